@@ -1,0 +1,33 @@
+package dev.pulsecache.protocol;
+
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The instant at which a result expires. It has passed as soon as either clock says so, so a holder
+ * whose wall clock is behind that of the handler's instance does not extend it.
+ */
+public record Expiry(long epochMs, long monotonicNs) {
+  private static final long MAX_REMAINING_MS = TimeUnit.DAYS.toMillis(3650);
+
+  /** Returns the expiry at wall-clock time {@code epochMs} of {@code clock}. */
+  public static Expiry at(long epochMs, Clock clock) {
+    long nowNs = clock.getMonotonicNs();
+    // The wall clock is truncated to milliseconds, so round it up.
+    long nowMs = clock.getEpochMs() + 1;
+    long remainingMs = Math.clamp(epochMs, nowMs, nowMs + MAX_REMAINING_MS) - nowMs;
+    return new Expiry(epochMs, nowNs + TimeUnit.MILLISECONDS.toNanos(remainingMs));
+  }
+
+  static Expiry min(@Nullable Expiry first, Expiry second) {
+    return first == null
+        ? second
+        : new Expiry(
+            Math.min(first.epochMs, second.epochMs),
+            Math.min(first.monotonicNs, second.monotonicNs));
+  }
+
+  boolean hasPassed(Clock clock) {
+    return clock.getMonotonicNs() >= monotonicNs || clock.getEpochMs() >= epochMs;
+  }
+}

@@ -1,0 +1,62 @@
+package dev.pulsecache.protocol;
+
+import org.jspecify.annotations.Nullable;
+
+/** A message on a link. Arrays are never modified after a frame is constructed. */
+@SuppressWarnings("ArrayRecordComponent") // Frames carry primitive arrays to avoid copies.
+public sealed interface Frame {
+  /**
+   * Holder to grantor: a call.
+   *
+   * @param timeoutNs the time that remains until the caller's deadline
+   * @param traceContext W3C trace context, opaque to the protocol and hidden from handlers
+   */
+  record Request(
+      long requestId, RequestKind kind, CallKey key, long timeoutNs, @Nullable String traceContext)
+      implements Frame {}
+
+  /** Grantor to holder: the answer to a {@link Request}. */
+  sealed interface Response extends Frame {
+    long requestId();
+
+    Status status();
+
+    byte[] body();
+  }
+
+  /** A response that must not be cached. */
+  record UnsavedResponse(long requestId, Status status, byte[] body, UnsavedReason reason)
+      implements Response {}
+
+  /**
+   * A response that is also the save message (R1).
+   *
+   * @param grantId never reused on a link; both 32-bit halves are small non-negative numbers
+   * @param expiry when the result expires regardless of writes, on the holder's clock
+   */
+  record SavedResponse(
+      long requestId, Status status, byte[] body, long grantId, int height, @Nullable Expiry expiry)
+      implements Response {}
+
+  /** Grantor to holder: stop serving these grants (R2). */
+  record Invalidate(long[] grantIds) implements Frame {}
+
+  /** Holder to grantor: nothing derived from these invalidated grants is servable (R3). */
+  record Ack(long[] grantIds) implements Frame {}
+
+  /** Holder to grantor: these grants were forgotten, and nothing depends on them (R12). */
+  record Release(long[] grantIds) implements Frame {}
+
+  /** Holder to grantor: a sample of the holder's monotonic clock (R5). */
+  record ClockSample(long timestampNs) implements Frame {}
+
+  /**
+   * Grantor to holder: grants not invalidated before this frame are valid until a deadline (R5).
+   *
+   * @param heightMask bit h is set if height h is included
+   * @param deadlinesNs on the holder's clock, one per set bit, in ascending order of height
+   * @param waves the wave number of each deadline (R13)
+   */
+  record Lease(long leaseDurationNs, int heightMask, long[] deadlinesNs, long[] waves)
+      implements Frame {}
+}

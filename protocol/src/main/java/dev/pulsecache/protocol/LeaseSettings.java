@@ -1,0 +1,16 @@
+package dev.pulsecache.protocol;
+
+/**
+ * Lease timing. Processes of one cluster may use different values.
+ *
+ * @param maxClockDrift the greatest relative difference between the rates of any two clocks
+ */
+public record LeaseSettings(
+    long leaseDurationNs,
+    long leaseIntervalNs,
+    long linkTimeoutNs,
+    long clockIntervalNs,
+    double maxClockDrift) {
+  public static final LeaseSettings DEFAULT =
+      new LeaseSettings(2_000_000_000L, 500_000_000L, 1_000_000_000L, 1_000_000_000L, 0.01);
+}

@@ -1,0 +1,28 @@
+package dev.pulsecache.protocol;
+
+/** The outcome of a request. The body of any response but {@code OK} is a UTF-8 message. */
+public enum Status {
+  OK,
+  /** The handler reported that the requested entity does not exist. */
+  NOT_FOUND,
+  /** The request is malformed or exceeds a limit. It had no effect. */
+  INVALID_REQUEST,
+  UNKNOWN_ENDPOINT,
+  /** The application rejected the request, for example for insufficient stock. */
+  REJECTED,
+  /** The handler threw an exception. */
+  FAILED,
+  /** Admission control shed the request. It had no effect. */
+  OVERLOADED,
+  /** The callee or a dependency is draining or unreachable. The request had no effect. */
+  UNAVAILABLE,
+  /** The store replica does not lead its shard. The body names the leader, if known. */
+  NOT_LEADER,
+  /** The request timed out or lost its link. A write may have taken effect wholly or partly. */
+  OUTCOME_UNKNOWN;
+
+  /** Returns whether a response with this status may be saved. */
+  public boolean isCacheable() {
+    return this == OK || this == NOT_FOUND;
+  }
+}

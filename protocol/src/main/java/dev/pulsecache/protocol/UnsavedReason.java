@@ -1,0 +1,30 @@
+package dev.pulsecache.protocol;
+
+/** Why a response was not saved. A result inherits the reason of an unsaved dependency. */
+public enum UnsavedReason {
+  /** The request was a write or did not ask for a save. */
+  NOT_REQUESTED,
+  /** A handler declared itself nondeterministic. Callers never share such an outcome (R11). */
+  NONDETERMINISTIC,
+  /** A handler read from a source that the protocol does not track. Never shared either. */
+  UNTRACKED_INPUT,
+  /** A handler failed, or consumed an error or a timeout. */
+  ERROR,
+  /** A dependency was invalidated or evicted while the handler ran (R1). */
+  INVALIDATED,
+  /** A write barrier blocks a store key (R4). */
+  WRITE_IN_PROGRESS,
+  /** A dependency's link is late, or its lease is behind the horizon (R6, R9). */
+  LEASE_BEHIND,
+  /** The result is above {@code max_height}. */
+  TOO_HIGH,
+  /** A memory budget has no room (R12). */
+  OUT_OF_BUDGET,
+  /** The instance is draining, or caching is switched off. */
+  DISABLED;
+
+  /** Returns whether several callers may share an outcome with this reason. */
+  public boolean isShareable() {
+    return this != NONDETERMINISTIC && this != UNTRACKED_INPUT;
+  }
+}
