@@ -1,0 +1,75 @@
+package dev.pulsecache.replication;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica of a shard's replicated log.
+ *
+ * <p>The replica runs on the event loop that it is opened with; only disk writes use other threads.
+ * Call every method on that event loop unless it says otherwise. Only {@link #close} blocks.
+ * Futures complete on the event loop, never inside the call that returned them.
+ */
+public interface ReplicatedLog extends AutoCloseable {
+  /** The largest entry that {@link #proposeEntry} accepts. */
+  int MAX_ENTRY_BYTES = 32 << 20;
+
+  /**
+   * Appends {@code data}, which the caller must not modify afterwards. An entry has a fixed cost
+   * far above that of its bytes, so batch writes into entries. Proposals are logged in call order,
+   * and are never forwarded to another replica or retried.
+   *
+   * @return completes after this replica has applied the entry. {@link NotLeaderException} means
+   *     that the entry was not logged. After any other failure the outcome is unknown, and {@link
+   *     StateMachine#onLeadershipStopped} has been called.
+   */
+  CompletableFuture<Void> proposeEntry(byte[] data);
+
+  /**
+   * Confirms leadership with a quorum round that is sent after this call. No leader lease is used.
+   * Concurrent checks share rounds.
+   *
+   * @return the term in which this replica still led at some instant after the call, once every
+   *     entry committed before the call is applied; or {@link NotLeaderException}
+   */
+  CompletableFuture<Long> checkLeadership();
+
+  /** Ends this replica's leadership if it still leads in {@code term}. */
+  void stepDown(long term);
+
+  /**
+   * Lets {@code memberId} catch up and start an election. Proposals are refused meanwhile. On
+   * failure, which takes a bounded time, this replica may still lead.
+   */
+  CompletableFuture<Void> transferLeadership(String memberId);
+
+  /**
+   * Returns the ids of the followers that respond, may vote and have caught up, which makes them
+   * suitable for {@link #transferLeadership}. Empty unless this replica leads.
+   */
+  List<String> getReadyFollowerIds();
+
+  /**
+   * Sets the addresses of the members, whose ids must be unchanged. To replace a replica, stop it,
+   * call this on the others, and start its id at the new address with an empty data directory.
+   * Thread-safe.
+   */
+  void updateMembers(List<Member> members);
+
+  /** Returns the id of the last known leader, which is only a hint. Thread-safe. */
+  @Nullable String getLeaderId();
+
+  /** Returns whether this replica has caught up, may vote and knows a leader. Thread-safe. */
+  boolean isReady();
+
+  /**
+   * Returns a future that completes after {@link #close}, or fails when the replica stops itself
+   * after a disk or state machine error; the process should then exit. Thread-safe.
+   */
+  CompletableFuture<Void> getTermination();
+
+  /** Stops the replica and unlocks its data directory. Blocks; call it off the event loop. */
+  @Override
+  void close();
+}
