@@ -1,0 +1,80 @@
+package dev.pulsecache.config;
+
+import dev.pulsecache.protocol.LeaseSettings;
+import dev.pulsecache.protocol.MemoryLimits;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A validated cluster file. Obtain one from {@link ClusterFile}, in tests too, so that a new
+ * component breaks no caller.
+ *
+ * @param application null if the cluster has only a store and services that embed the runtime
+ * @param services by name, in file order
+ * @param cachingEnabled false runs the same transport and store with no caching or bookkeeping
+ * @param memory the budgets of each process
+ * @param routingSubsetSize the most instances of one callee to which one caller opens links
+ * @param requestTimeout the deadline of a request that enters the cluster
+ * @param jvmOptions appended to the launcher's own options
+ */
+public record ClusterConfig(
+    String name,
+    @Nullable ApplicationConfig application,
+    Map<String, ServiceConfig> services,
+    StoreConfig store,
+    boolean cachingEnabled,
+    LeaseSettings lease,
+    MemoryLimits memory,
+    int routingSubsetSize,
+    Duration requestTimeout,
+    SecurityConfig security,
+    List<String> jvmOptions) {
+  private static final int MAX_SUGGESTED_ID_COUNT = 20;
+
+  /** Returns the listed store replicas, then the listed service instances. */
+  public List<ProcessConfig> getProcesses() {
+    List<ProcessConfig> processes = new ArrayList<>();
+    store.shards().forEach(shard -> processes.addAll(shard.replicas()));
+    services.values().forEach(service -> processes.addAll(service.instances()));
+    return processes;
+  }
+
+  /**
+   * Returns the listed process with this id. Failing that, an id of the form {@code SERVICE-SUFFIX}
+   * (a Kubernetes pod name) is an instance of that DNS service, and listens on every interface.
+   *
+   * @throws InvalidInputException if there is no such process
+   */
+  public ProcessConfig getProcess(String id) {
+    List<ProcessConfig> processes = getProcesses();
+    for (ProcessConfig process : processes) {
+      if (process.id().equals(id)) {
+        return process;
+      }
+    }
+    InstanceConfig longestMatch = null;
+    for (ServiceConfig service : services.values()) {
+      if (service.dns() != null
+          && id.replace('_', '-').startsWith(service.name().replace('_', '-') + "-")
+          && (longestMatch == null || service.name().length() > longestMatch.service().length())) {
+        longestMatch = service.dns().createInstance(id, service.name(), "0.0.0.0");
+      }
+    }
+    if (longestMatch != null) {
+      return longestMatch;
+    }
+    String knownIds =
+        processes.stream()
+            .limit(MAX_SUGGESTED_ID_COUNT)
+            .map(ProcessConfig::id)
+            .collect(Collectors.joining(", "));
+    throw new InvalidInputException(
+        "cluster %s has no process with id \"%s\"; listed ids: [%s%s]"
+            .formatted(
+                name, id, knownIds, processes.size() > MAX_SUGGESTED_ID_COUNT ? ", ..." : ""));
+  }
+}

@@ -1,0 +1,114 @@
+package dev.pulsecache.config;
+
+import dev.pulsecache.config.yaml.YamlNode;
+import dev.pulsecache.protocol.LeaseSettings;
+import dev.pulsecache.protocol.MemoryLimits;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Decodes and validates the settings of a cluster file. Every default is here. */
+final class ClusterDecoder {
+  private static final long MIN_BUDGET_BYTES = 64 << 10;
+
+  private ClusterDecoder() {}
+
+  static ClusterConfig decodeCluster(YamlNode root) {
+    YamlNode name = root.get("name").orDefault("pulse");
+    MembershipCodec.checkName(name, name.asString());
+    SecurityConfig security = decodeSecurity(root.get("security"));
+    var membership = new MembershipCodec(security);
+    return new ClusterConfig(
+        name.asString(),
+        decodeApplication(root.get("application")),
+        membership.decodeServices(root.get("services")),
+        membership.decodeStore(root.get("store")),
+        root.get("caching").orDefault(true).asBoolean(),
+        decodeLease(root.get("lease")),
+        new MemoryLimits(
+            decodeBudget(root.get("memory").get("results").orDefault("64MiB")),
+            decodeBudget(root.get("memory").get("dependencies").orDefault("32MiB"))),
+        root.get("routing").get("subset_size").orDefault(8).asInt(1, 100_000),
+        root.get("request_timeout").orDefault("5s").asDuration(),
+        security,
+        root.get("jvm_options").asList(YamlNode::asString));
+  }
+
+  private static @Nullable ApplicationConfig decodeApplication(YamlNode node) {
+    if (!node.isPresent()) {
+      return null;
+    }
+    Map<String, String> settings = new LinkedHashMap<>();
+    node.get("settings").asMap().forEach((name, value) -> settings.put(name, value.asString()));
+    return new ApplicationConfig(
+        node.get("class").asString(),
+        node.get("classpath").asList(YamlNode::asPath),
+        Collections.unmodifiableMap(settings));
+  }
+
+  private static SecurityConfig decodeSecurity(YamlNode node) {
+    YamlNode tls = node.get("tls");
+    return new SecurityConfig(
+        tls.isPresent()
+            ? new TlsConfig(
+                tls.get("certificate").asPath(),
+                tls.get("private_key").asPath(),
+                tls.get("trusted_certificates").asPath())
+            : null,
+        node.get("allow_plaintext").orDefault(false).asBoolean());
+  }
+
+  private static long decodeBudget(YamlNode node) {
+    long budgetBytes = node.asByteSize();
+    if (budgetBytes < MIN_BUDGET_BYTES) {
+      node.reportError("expected at least " + (MIN_BUDGET_BYTES >> 10) + "KiB");
+    }
+    return budgetBytes;
+  }
+
+  /**
+   * Checks the two conditions under which healthy leases do not lapse, at their weakest: a round
+   * trip and wall-clock skew of zero, and a call graph of depth one.
+   */
+  private static LeaseSettings decodeLease(YamlNode node) {
+    LeaseSettings defaults = LeaseSettings.DEFAULT;
+    YamlNode duration = node.get("duration").orDefault(formatMs(defaults.leaseDurationNs()));
+    YamlNode interval = node.get("interval").orDefault(formatMs(defaults.leaseIntervalNs()));
+    YamlNode linkTimeout = node.get("link_timeout").orDefault(formatMs(defaults.linkTimeoutNs()));
+    YamlNode clockInterval =
+        node.get("clock_interval").orDefault(formatMs(defaults.clockIntervalNs()));
+    YamlNode drift = node.get("max_clock_drift").orDefault(defaults.maxClockDrift());
+    var lease =
+        new LeaseSettings(
+            duration.asDuration().toNanos(),
+            interval.asDuration().toNanos(),
+            linkTimeout.asDuration().toNanos(),
+            clockInterval.asDuration().toNanos(),
+            drift.asDouble(0.0001, 0.2));
+    if (!Stream.of(duration, interval, linkTimeout, clockInterval, drift)
+        .allMatch(YamlNode::isValid)) {
+      return lease;
+    }
+    double driftNs = lease.maxClockDrift() * (lease.leaseDurationNs() + lease.clockIntervalNs());
+    long minLinkTimeoutNs = (long) (1.2 * lease.leaseIntervalNs() + 2 * driftNs);
+    if (lease.linkTimeoutNs() < minLinkTimeoutNs) {
+      linkTimeout.reportError(
+          "expected at least 1.2 * interval + 2 * max_clock_drift * (duration + clock_interval) = "
+              + formatMs(minLinkTimeoutNs));
+    }
+    long minDurationNs = (long) (2.0 * lease.linkTimeoutNs() - lease.leaseIntervalNs() + driftNs);
+    if (lease.leaseDurationNs() < minDurationNs) {
+      duration.reportError(
+          "expected at least 2 * link_timeout - interval + max_clock_drift * (duration +"
+              + " clock_interval) = "
+              + formatMs(minDurationNs));
+    }
+    return lease;
+  }
+
+  private static String formatMs(long durationNs) {
+    return Math.ceilDiv(durationNs, 1_000_000) + "ms";
+  }
+}

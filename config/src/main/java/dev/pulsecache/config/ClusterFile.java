@@ -1,0 +1,86 @@
+package dev.pulsecache.config;
+
+import dev.pulsecache.config.yaml.YamlFiles;
+import dev.pulsecache.config.yaml.YamlNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A valid cluster file: the YAML document and the {@link ClusterConfig} that it decodes to. Edits
+ * apply to the document, so a new field needs no code for writing. Immutable. Every factory method
+ * and edit throws {@link InvalidInputException} with all of the document's mistakes.
+ */
+public final class ClusterFile {
+  private final Map<String, Object> document;
+  private final ClusterConfig config;
+
+  private ClusterFile(YamlNode root) {
+    this.config = ClusterDecoder.decodeCluster(root);
+    this.document = copyMapping(root.toPlainValue());
+  }
+
+  public static ClusterFile read(Path file) {
+    return YamlFiles.read(List.of(file), ClusterFile::new);
+  }
+
+  /** Parses YAML text. Relative paths start at the working directory. */
+  public static ClusterFile parse(String text) {
+    return YamlFiles.parse("cluster", text, ClusterFile::new);
+  }
+
+  /** Decodes a tree of maps, lists, strings, numbers and booleans with the file's field names. */
+  public static ClusterFile of(Map<String, ?> document) {
+    return parse(YamlFiles.format(document));
+  }
+
+  public ClusterConfig getConfig() {
+    return config;
+  }
+
+  /** Returns a copy in which one top-level field has {@code value}. */
+  public ClusterFile withField(String name, Object value) {
+    Map<String, Object> copy = copyMapping(document);
+    copy.put(name, value);
+    return of(copy);
+  }
+
+  /** Returns a copy that lists exactly these processes, in place of its counts and lists. */
+  public ClusterFile withProcesses(List<? extends ProcessConfig> processes) {
+    Map<String, Object> services = copyMapping(document.get("services"));
+    for (ServiceConfig service : config.services().values()) {
+      if (service.dns() == null) {
+        Map<String, Object> fields = copyMapping(services.get(service.name()));
+        fields.remove("http_port");
+        fields.put("instances", MembershipCodec.encodeInstances(service.name(), processes));
+        services.put(service.name(), fields);
+      }
+    }
+    Map<String, Object> store = copyMapping(document.get("store"));
+    store.put("shards", MembershipCodec.encodeShards(processes));
+    Map<String, Object> copy = copyMapping(document);
+    copy.put("services", services);
+    copy.put("store", store);
+    return of(copy);
+  }
+
+  /** Replaces {@code file} atomically, so that a watcher never reads a part. Paths are absolute. */
+  public void write(Path file) throws IOException {
+    Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
+    Files.writeString(temporaryFile, YamlFiles.format(document));
+    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  private static Map<String, Object> copyMapping(@Nullable Object value) {
+    Map<String, Object> copy = new LinkedHashMap<>();
+    if (value instanceof Map<?, ?> mapping) {
+      mapping.forEach((name, field) -> copy.put(name.toString(), field));
+    }
+    return copy;
+  }
+}

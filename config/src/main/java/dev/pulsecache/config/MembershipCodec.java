@@ -1,0 +1,194 @@
+package dev.pulsecache.config;
+
+import dev.pulsecache.config.yaml.YamlNode;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+
+/** Decodes, validates and encodes the {@code services} and {@code store} of one cluster file. */
+final class MembershipCodec {
+  private static final Pattern NAME = Pattern.compile("\\w[\\w-]{0,127}");
+  private static final int MAX_LOCAL_INSTANCE_COUNT = 10_000;
+  private static final int MAX_SHARD_COUNT = 1_024;
+
+  private final SecurityConfig security;
+  private final Set<String> ids = new HashSet<>();
+
+  /** The id of the process that uses each address, and each data directory of each host. */
+  private final Map<Object, String> resourceOwners = new HashMap<>();
+
+  MembershipCodec(SecurityConfig security) {
+    this.security = security;
+  }
+
+  /** Names become file names, URL path segments and metric labels. */
+  static void checkName(YamlNode node, String name) {
+    if (!NAME.matcher(name).matches()) {
+      node.reportError("expected a name of at most 128 letters, digits, \"_\" and \"-\"");
+    }
+  }
+
+  Map<String, ServiceConfig> decodeServices(YamlNode node) {
+    Map<String, ServiceConfig> services = new LinkedHashMap<>();
+    node.asMap().forEach((name, service) -> services.put(name, decodeService(name, service)));
+    return Collections.unmodifiableMap(services);
+  }
+
+  StoreConfig decodeStore(YamlNode node) {
+    YamlNode shardsNode = node.get("shards");
+    if (!shardsNode.isList()) {
+      return new StoreConfig(shardsNode.orDefault(1).asInt(0, MAX_SHARD_COUNT), List.of());
+    }
+    List<ShardConfig> shards = new ArrayList<>();
+    for (YamlNode shard : shardsNode.asList()) {
+      int index = shards.size();
+      YamlNode replicasNode = shard.get("replicas").require();
+      List<ReplicaConfig> replicas = replicasNode.asList(replica -> decodeReplica(index, replica));
+      if (replicas.size() != ShardConfig.REPLICA_COUNT) {
+        replicasNode.reportError(
+            "expected " + ShardConfig.REPLICA_COUNT + " replicas, found " + replicas.size());
+      }
+      shards.add(new ShardConfig(index, replicas));
+    }
+    return new StoreConfig(shards.size(), List.copyOf(shards));
+  }
+
+  static List<Object> encodeInstances(String service, List<? extends ProcessConfig> processes) {
+    List<Object> instances = new ArrayList<>();
+    for (ProcessConfig process : processes) {
+      if (process instanceof InstanceConfig instance && instance.service().equals(service)) {
+        Map<String, String> fields = encodeProcess(instance);
+        if (instance.httpAddress() != null) {
+          fields.put("http", instance.httpAddress().toString());
+        }
+        instances.add(fields);
+      }
+    }
+    return instances;
+  }
+
+  static List<?> encodeShards(List<? extends ProcessConfig> processes) {
+    Map<Integer, List<Object>> shards = new TreeMap<>();
+    for (ProcessConfig process : processes) {
+      if (process instanceof ReplicaConfig replica) {
+        Map<String, String> fields = encodeProcess(replica);
+        fields.put("raft", replica.raftAddress().toString());
+        fields.put("data_directory", replica.dataDirectory().toString());
+        shards.computeIfAbsent(replica.shardIndex(), _ -> new ArrayList<>()).add(fields);
+      }
+    }
+    return shards.values().stream().map(replicas -> Map.of("replicas", replicas)).toList();
+  }
+
+  private static Map<String, String> encodeProcess(ProcessConfig process) {
+    Map<String, String> fields = new LinkedHashMap<>();
+    fields.put("id", process.id());
+    fields.put("link", process.linkAddress().toString());
+    fields.put("admin", process.adminAddress().toString());
+    return fields;
+  }
+
+  private ServiceConfig decodeService(String name, YamlNode node) {
+    checkName(node, name);
+    boolean entry = node.get("entry").orDefault(false).asBoolean();
+    YamlNode instancesNode = node.get("instances");
+    YamlNode dnsNode = node.get("dns");
+    int localInstanceCount = 0;
+    int localHttpPort = 0;
+    List<InstanceConfig> instances = List.of();
+    DnsConfig dns = null;
+    if (dnsNode.isPresent()) {
+      if (instancesNode.isPresent()) {
+        instancesNode.reportError("expected either instances or dns, found both");
+      }
+      dns = decodeDns(entry, dnsNode);
+    } else if (instancesNode.isList()) {
+      instances = instancesNode.asList(instance -> decodeInstance(name, entry, instance));
+    } else {
+      localInstanceCount = instancesNode.orDefault(1).asInt(1, MAX_LOCAL_INSTANCE_COUNT);
+      if (entry) {
+        int maxFirstPort = Address.MAX_PORT + 1 - localInstanceCount;
+        localHttpPort = node.get("http_port").orDefault(0).asInt(0, maxFirstPort);
+      }
+    }
+    return new ServiceConfig(name, entry, localInstanceCount, localHttpPort, instances, dns);
+  }
+
+  private DnsConfig decodeDns(boolean entry, YamlNode node) {
+    var dns =
+        new DnsConfig(
+            node.get("name").asString(),
+            node.get("link_port").asInt(1, Address.MAX_PORT),
+            node.get("admin_port").asInt(1, Address.MAX_PORT),
+            entry ? node.get("http_port").asInt(1, Address.MAX_PORT) : 0);
+    checkTransportSecurity(node.get("name"), false);
+    return dns;
+  }
+
+  private InstanceConfig decodeInstance(String service, boolean entry, YamlNode node) {
+    String id = decodeId(node.get("id"));
+    YamlNode http = node.get("http");
+    if (!entry && http.isPresent()) {
+      http.reportError("only a service with entry: true has an http address");
+    }
+    return new InstanceConfig(
+        id,
+        service,
+        decodeAddress(id, node.get("link")),
+        decodeAddress(id, node.get("admin")),
+        entry ? decodeAddress(id, http) : null);
+  }
+
+  private ReplicaConfig decodeReplica(int shardIndex, YamlNode node) {
+    String id = decodeId(node.get("id"));
+    Address link = decodeAddress(id, node.get("link"));
+    YamlNode directoryNode = node.get("data_directory");
+    Path dataDirectory = directoryNode.asPath();
+    claimResource(directoryNode, List.of(link.host(), dataDirectory), id);
+    return new ReplicaConfig(
+        id,
+        shardIndex,
+        link,
+        decodeAddress(id, node.get("raft")),
+        decodeAddress(id, node.get("admin")),
+        dataDirectory);
+  }
+
+  private String decodeId(YamlNode node) {
+    String id = node.asString();
+    checkName(node, id);
+    if (!ids.add(id)) {
+      node.reportError("another process has the same id");
+    }
+    return id;
+  }
+
+  private Address decodeAddress(String id, YamlNode node) {
+    Address address = node.asScalar(Address::parse, Address.ofLoopback(0));
+    claimResource(node, address, id);
+    checkTransportSecurity(node, address.isLoopback());
+    return address;
+  }
+
+  private void claimResource(YamlNode node, Object resource, String id) {
+    String owner = resourceOwners.putIfAbsent(resource, id);
+    if (owner != null) {
+      node.reportError("already used by " + owner);
+    }
+  }
+
+  private void checkTransportSecurity(YamlNode node, boolean loopback) {
+    if (!loopback && security.tls() == null && !security.allowPlaintext()) {
+      node.reportError(
+          "an address other than loopback needs security.tls or security.allow_plaintext: true");
+    }
+  }
+}

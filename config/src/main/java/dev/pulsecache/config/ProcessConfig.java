@@ -1,0 +1,18 @@
+package dev.pulsecache.config;
+
+import java.util.List;
+
+/** One operating-system process of a cluster. */
+public sealed interface ProcessConfig permits InstanceConfig, ReplicaConfig {
+  /** Unique in the cluster. */
+  String id();
+
+  /** Where callers open links. */
+  Address linkAddress();
+
+  /** Where {@code /healthz}, {@code /readyz} and {@code /metrics} are served. */
+  Address adminAddress();
+
+  /** Returns every address on which the process listens. */
+  List<Address> getAddresses();
+}

@@ -1,0 +1,86 @@
+package dev.pulsecache.config.yaml;
+
+import dev.pulsecache.config.InvalidInputException;
+import dev.pulsecache.config.yaml.YamlValue.Located;
+import java.io.IOException;
+import java.io.Reader;
+import java.io.StringReader;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.snakeyaml.engine.v2.api.Dump;
+import org.snakeyaml.engine.v2.api.DumpSettings;
+import org.snakeyaml.engine.v2.api.YamlUnicodeReader;
+
+/**
+ * Reads YAML strictly. A decoder function converts the root {@link YamlNode} to a model. Every
+ * mistake that it meets, and every field that it never asks for, is then thrown in one {@link
+ * InvalidInputException} as {@code file:line: field: message} lines.
+ */
+public final class YamlFiles {
+  private YamlFiles() {}
+
+  /** Decodes one or more files. A later file's top-level fields replace an earlier file's. */
+  public static <T> T read(List<Path> files, Function<YamlNode, T> decoder) {
+    var errors = new ErrorList();
+    Map<String, Located> fields = new LinkedHashMap<>();
+    for (Path file : files) {
+      fields.putAll(parseFile(file, errors));
+    }
+    return decode(files.getFirst().toString(), fields, errors, decoder);
+  }
+
+  /** Decodes {@code text}. Errors name {@code sourceName} as the file. */
+  public static <T> T parse(String sourceName, String text, Function<YamlNode, T> decoder) {
+    var errors = new ErrorList();
+    var fields = YamlParser.parseDocument(sourceName, new StringReader(text), errors);
+    return decode(sourceName, fields, errors, decoder);
+  }
+
+  /** Returns the YAML text of a tree of maps, lists, strings, numbers and booleans. */
+  public static String format(Object document) {
+    return new Dump(DumpSettings.builder().setSplitLines(false).build()).dumpToString(document);
+  }
+
+  private static Map<String, Located> parseFile(Path file, ErrorList errors) {
+    if (Files.isDirectory(file)) {
+      throw new InvalidInputException(file + ": expected a file, found a directory");
+    }
+    try (Reader reader = new YamlUnicodeReader(Files.newInputStream(file))) {
+      long sizeBytes = Files.size(file);
+      if (sizeBytes > YamlParser.MAX_FILE_BYTES) {
+        throw new InvalidInputException(
+            "%s: the file has %d bytes, which exceeds the limit of %d MiB"
+                .formatted(file, sizeBytes, YamlParser.MAX_FILE_BYTES >> 20));
+      }
+      return YamlParser.parseDocument(file.toString(), reader, errors);
+    } catch (NoSuchFileException e) {
+      throw new InvalidInputException(file + ": no such file");
+    } catch (IOException e) {
+      throw new InvalidInputException(file + ": cannot read the file: " + e);
+    }
+  }
+
+  private static <T> T decode(
+      String sourceName,
+      Map<String, Located> fields,
+      ErrorList errors,
+      Function<YamlNode, T> decoder) {
+    var root = new YamlNode(errors, "", new Located(sourceName, 1, new YamlValue.Mapping(fields)));
+    T model;
+    try {
+      model = decoder.apply(root);
+    } catch (RuntimeException e) {
+      // A placeholder for an invalid value can make the decoder fail; the mistake is the cause.
+      errors.throwIfNotEmpty();
+      throw e;
+    }
+    root.reportUnknownFields();
+    errors.throwIfNotEmpty();
+    return model;
+  }
+}

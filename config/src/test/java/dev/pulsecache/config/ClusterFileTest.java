@@ -1,0 +1,116 @@
+package dev.pulsecache.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.pulsecache.protocol.LeaseSettings;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ClusterFileTest {
+  @TempDir Path directory;
+
+  @Test
+  void appliesDefaults() {
+    ClusterConfig config = ClusterFile.parse("services: {stock: }").getConfig();
+
+    assertThat(config.cachingEnabled()).isTrue();
+    assertThat(config.lease()).isEqualTo(LeaseSettings.DEFAULT);
+    assertThat(config.store().shardCount()).isEqualTo(1);
+    assertThat(config.services().get("stock").localInstanceCount()).isEqualTo(1);
+  }
+
+  @Test
+  void reportsEveryMistakeInLineOrder() {
+    String text =
+        """
+        caching: ttl
+        services:
+          stock: {instances: -1}
+          gateway:
+            entyr: true
+        request_timeout: 5
+        """;
+
+    assertThatThrownBy(() -> ClusterFile.parse(text))
+        .isInstanceOf(InvalidInputException.class)
+        .message()
+        .hasLineCount(4)
+        .containsSubsequence(
+            "cluster:1: caching: expected true or false (found \"ttl\")",
+            "cluster:3: services.stock.instances: expected an integer of at least 1 (found \"-1\")",
+            "cluster:5: services.gateway.entyr: unknown field; expected one of entry,",
+            "cluster:6: request_timeout: expected a duration with a unit");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          lease: {duration: 1s}                | lease.duration: expected at least 2 * link_timeout
+          lease: {link_timeout: 600ms}         | = 660ms (found "600ms")
+          memory: {results: 1KiB}              | memory.results: expected at least 64KiB
+          application: {classpath: [a.jar]}    | application.class: required field is missing
+          store: {shards: [{replicas: []}]}    | expected 3 replicas, found 0
+          services: {../a: {}}                 | services.../a: expected a name
+          services: [a]                        | services: expected a mapping
+          services: {a: {instances: [{id: a, link: "10.0.0.1:1", admin: "localhost:2"}]}} | needs security.tls
+          services: {a: {instances: [{id: a, link: "[::1]:1", admin: "[::1]:1"}]}}        | already used by a
+          services: {a: {instances: [{id: a, link: "localhost", admin: "localhost:2"}]}}  | expected host:port
+          """)
+  void rejectsInvalidSetting(String text, String expectedMessage) {
+    assertThatThrownBy(() -> ClusterFile.parse(text))
+        .message()
+        .hasLineCount(1)
+        .contains(expectedMessage);
+  }
+
+  @Test
+  void resolvesPodNameToDnsService() {
+    ClusterConfig config =
+        ClusterFile.parse(
+                """
+                security: {allow_plaintext: true}
+                services:
+                  cart: {dns: {name: cart.invalid, link_port: 1, admin_port: 2}}
+                  cart_view: {dns: {name: cart-view.invalid, link_port: 3, admin_port: 4}}
+                """)
+            .getConfig();
+
+    assertThat(config.getProcess("cart-view-5d8f").linkAddress()).hasToString("0.0.0.0:3");
+    assertThatThrownBy(() -> config.getProcess("stock-0")).hasMessageContaining("\"stock-0\"");
+  }
+
+  @Test
+  void writesTenThousandInstancesAndAbsolutePaths() throws IOException {
+    Path source = directory.resolve("source.yaml");
+    Files.writeString(
+        source,
+        """
+        application: {class: Shop, classpath: [shop.jar], settings: {empty: "", word: "null"}}
+        services: {stock: {instances: 2}}
+        """);
+    List<ProcessConfig> processes = new ArrayList<>();
+    for (int index = 0; index < 10_000; index++) {
+      Address link = Address.ofLoopback(1 + 2 * index);
+      Address admin = Address.ofLoopback(2 + 2 * index);
+      processes.add(new InstanceConfig("stock-" + index, "stock", link, admin, null));
+    }
+    ClusterFile resolved = ClusterFile.read(source).withProcesses(processes);
+    Path copy = Files.createDirectory(directory.resolve("state")).resolve("cluster.yaml");
+    resolved.write(copy);
+
+    ClusterConfig config = ClusterFile.read(copy).getConfig();
+    assertThat(config.getProcesses()).isEqualTo(processes);
+    assertThat(config.application()).isEqualTo(ClusterFile.read(source).getConfig().application());
+    assertThat(config.application().classpath()).containsExactly(directory.resolve("shop.jar"));
+  }
+}
