@@ -1,0 +1,188 @@
+package dev.pulsecache.transport;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelPromise;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.util.AttributeKey;
+import io.netty.util.NetUtil;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Opens TCP channels under one security policy: TLS if it is configured, and otherwise plaintext on
+ * loopback addresses only, unless plaintext is explicitly allowed. Thread-safe.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Netty reports these failures through the channel.
+public final class ChannelFactory {
+  /** No TLS and no customizer. */
+  public static final ChannelFactory LOOPBACK =
+      new ChannelFactory(null, false, ChannelCustomizer.NONE);
+
+  /** The instance id of the remote process. The channel's owner sets it as soon as it is known. */
+  public static final AttributeKey<String> PEER_ID = AttributeKey.valueOf("pulse.peerId");
+
+  private static final Logger logger = LoggerFactory.getLogger(ChannelFactory.class);
+  private static final Executor RESOLVER =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("pulse-resolver").daemon().factory());
+
+  // A read that fills its buffer is followed by another system call, so buffers stay large.
+  private static final int MIN_READ_BYTES = 8 * 1024;
+  private static final int MAX_READ_BYTES = 256 * 1024;
+
+  private final @Nullable TlsContexts tls;
+  private final boolean allowPlaintext;
+  private final ChannelCustomizer customizer;
+
+  /**
+   * Creates a factory.
+   *
+   * @param allowPlaintext whether to use non-loopback addresses although {@code tls} is null
+   */
+  public ChannelFactory(
+      @Nullable TlsContexts tls, boolean allowPlaintext, ChannelCustomizer customizer) {
+    this.tls = tls;
+    this.allowPlaintext = allowPlaintext;
+    this.customizer = customizer;
+  }
+
+  /**
+   * Binds {@code address} and returns the server channel. Blocks, so it must not be called on
+   * {@code loop}.
+   *
+   * @param maxConnectionCount connections above this count are closed as they are accepted
+   * @param initializer appends the caller's handlers to each accepted channel, on {@code loop}
+   */
+  public Channel listen(
+      IoLoop loop, InetSocketAddress address, int maxConnectionCount, Consumer<Channel> initializer)
+      throws IOException {
+    ChannelFuture binding =
+        new ServerBootstrap()
+            .group(loop.getNettyLoop())
+            .channel(EpollServerSocketChannel.class)
+            .childHandler(new Acceptor(maxConnectionCount, initializer))
+            .bind(resolveAddress(address))
+            .awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      throw new IOException(
+          "Cannot listen on %s: %s"
+              .formatted(NetUtil.toSocketAddressString(address), binding.cause().getMessage()),
+          binding.cause());
+    }
+    return binding.channel();
+  }
+
+  /**
+   * Starts to connect, and resolves an unresolved {@code address} on another thread. A failure
+   * closes the returned future's channel.
+   *
+   * @param initializer appends the caller's handlers, on {@code loop}, before the channel connects
+   */
+  public ChannelFuture connect(
+      IoLoop loop, InetSocketAddress address, Consumer<Channel> initializer) {
+    Channel channel = new EpollSocketChannel();
+    channel
+        .pipeline()
+        .addLast(
+            new ChannelInitializer<>() {
+              @Override
+              protected void initChannel(Channel channel) {
+                configureChannel(channel);
+                if (tls != null) {
+                  channel
+                      .pipeline()
+                      .addLast(
+                          tls.client()
+                              .newHandler(
+                                  channel.alloc(), address.getHostString(), address.getPort()));
+                }
+                initializer.accept(channel);
+              }
+            });
+    loop.getNettyLoop().register(channel);
+    ChannelPromise connection = channel.newPromise();
+    connection.addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+    boolean needsLookup =
+        address.isUnresolved()
+            && NetUtil.createByteArrayFromIpAddressString(address.getHostString()) == null;
+    (needsLookup ? RESOLVER : loop)
+        .execute(
+            () -> {
+              try {
+                channel.connect(resolveAddress(address), connection);
+              } catch (IOException e) {
+                connection.tryFailure(e);
+              }
+            });
+    return connection;
+  }
+
+  private InetSocketAddress resolveAddress(InetSocketAddress address) throws IOException {
+    InetAddress host =
+        address.isUnresolved()
+            ? InetAddress.getAllByName(address.getHostString())[0]
+            : address.getAddress();
+    if (tls == null && !allowPlaintext && !host.isLoopbackAddress()) {
+      throw new IOException(
+          NetUtil.toSocketAddressString(address)
+              + " is not a loopback address: configure tls, or set allow_plaintext: true");
+    }
+    return new InetSocketAddress(host, address.getPort());
+  }
+
+  private void configureChannel(Channel channel) {
+    channel
+        .config()
+        .setRecvByteBufAllocator(
+            new AdaptiveRecvByteBufAllocator(MIN_READ_BYTES, MIN_READ_BYTES, MAX_READ_BYTES)
+                .maxMessagesPerRead(4));
+    customizer.customize(channel);
+  }
+
+  private final class Acceptor extends ChannelInitializer<Channel> {
+    private final int maxConnectionCount;
+    private final Consumer<Channel> initializer;
+    private int connectionCount;
+    private long refusedCount;
+
+    Acceptor(int maxConnectionCount, Consumer<Channel> initializer) {
+      this.maxConnectionCount = maxConnectionCount;
+      this.initializer = initializer;
+    }
+
+    @Override
+    protected void initChannel(Channel channel) {
+      if (connectionCount == maxConnectionCount) {
+        // Logging only at powers of two keeps a connection flood out of the log.
+        if (Long.bitCount(++refusedCount) == 1) {
+          logger.warn(
+              "{} is at its limit of {} connections; {} refused so far",
+              channel.localAddress(),
+              maxConnectionCount,
+              refusedCount);
+        }
+        channel.close();
+        return;
+      }
+      connectionCount++;
+      channel.closeFuture().addListener(_ -> connectionCount--);
+      configureChannel(channel);
+      if (tls != null) {
+        channel.pipeline().addLast(tls.server().newHandler(channel.alloc()));
+      }
+      initializer.accept(channel);
+    }
+  }
+}

@@ -1,0 +1,135 @@
+package dev.pulsecache.transport;
+
+import static dev.pulsecache.transport.WirePrimitives.decodeZigZag;
+import static dev.pulsecache.transport.WirePrimitives.readBoundedVarint;
+import static dev.pulsecache.transport.WirePrimitives.readEnum;
+import static dev.pulsecache.transport.WirePrimitives.readPayload;
+import static dev.pulsecache.transport.WirePrimitives.readString;
+import static dev.pulsecache.transport.WirePrimitives.readVarint;
+
+import dev.pulsecache.protocol.CallKey;
+import dev.pulsecache.protocol.Expiry;
+import dev.pulsecache.protocol.Frame;
+import dev.pulsecache.protocol.RequestKind;
+import dev.pulsecache.protocol.Status;
+import dev.pulsecache.protocol.UnsavedReason;
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Decodes the frames of one direction of one link. It allocates in proportion to its input. */
+final class FrameDecoder {
+  private static final RequestKind[] REQUEST_KINDS = RequestKind.values();
+  private static final Status[] STATUSES = Status.values();
+  private static final UnsavedReason[] UNSAVED_REASONS = UnsavedReason.values();
+
+  /** The highest bit of a lease's height mask. */
+  private static final int MAX_HEIGHT = Integer.SIZE - 1;
+
+  private final List<String> endpoints = new ArrayList<>();
+
+  /**
+   * Consumes the next frame, or consumes nothing and returns null if it is incomplete.
+   *
+   * @throws WireFormatException if the frame is malformed; the decoder is then unusable
+   */
+  @Nullable Frame decode(ByteBuf input) {
+    if (input.readableBytes() < FrameHeader.BYTES) {
+      return null;
+    }
+    int header = input.getInt(input.readerIndex());
+    int type = FrameHeader.getType(header);
+    int length = FrameHeader.getLength(header);
+    if (input.readableBytes() < FrameHeader.BYTES + length) {
+      return null;
+    }
+    // Lowering the writer index confines reads to this frame without allocating a slice.
+    int writerIndex = input.writerIndex();
+    input.skipBytes(FrameHeader.BYTES).writerIndex(input.readerIndex() + length);
+    try {
+      Frame frame = readFrame(type, input);
+      if (input.isReadable()) {
+        throw new WireFormatException(
+            "frame of type %d has %d trailing bytes".formatted(type, input.readableBytes()));
+      }
+      return frame;
+    } catch (IndexOutOfBoundsException _) {
+      throw new WireFormatException(
+          "frame of type %d is truncated at %d bytes".formatted(type, length));
+    } finally {
+      input.writerIndex(writerIndex);
+    }
+  }
+
+  private Frame readFrame(int type, ByteBuf input) {
+    return switch (type) {
+      case FrameHeader.REQUEST -> readRequest(input);
+      case FrameHeader.UNSAVED_RESPONSE, FrameHeader.SAVED_RESPONSE -> readResponse(type, input);
+      case FrameHeader.INVALIDATE -> new Frame.Invalidate(GrantIdCodec.readGrantIds(input));
+      case FrameHeader.ACK -> new Frame.Ack(GrantIdCodec.readGrantIds(input));
+      case FrameHeader.RELEASE -> new Frame.Release(GrantIdCodec.readGrantIds(input));
+      case FrameHeader.CLOCK_SAMPLE -> new Frame.ClockSample(input.readLong());
+      case FrameHeader.LEASE -> readLease(input);
+      default -> throw new WireFormatException("frame type " + type + " is unknown");
+    };
+  }
+
+  private Frame readRequest(ByteBuf input) {
+    long requestId = readVarint(input);
+    RequestKind kind = readEnum(input, "request kind", REQUEST_KINDS);
+    long timeoutNs = readVarint(input);
+    String endpoint = readEndpoint(input);
+    String traceContext = input.readBoolean() ? readString(input) : null;
+    CallKey key = new CallKey(endpoint, readPayload(input));
+    return new Frame.Request(requestId, kind, key, timeoutNs, traceContext);
+  }
+
+  private String readEndpoint(ByteBuf input) {
+    int number = readBoundedVarint(input, "endpoint number", endpoints.size());
+    if (number > 0) {
+      return endpoints.get(number - 1);
+    }
+    // One instance across all links lets key comparisons succeed by identity.
+    String endpoint = readString(input).intern();
+    if (endpoints.size() < WireLimits.MAX_INTERNED_ENDPOINTS) {
+      endpoints.add(endpoint);
+    }
+    return endpoint;
+  }
+
+  private static Frame readResponse(int type, ByteBuf input) {
+    long requestId = readVarint(input);
+    Status status = readEnum(input, "status", STATUSES);
+    byte[] body = readPayload(input);
+    if (type == FrameHeader.UNSAVED_RESPONSE) {
+      return new Frame.UnsavedResponse(
+          requestId, status, body, readEnum(input, "unsaved reason", UNSAVED_REASONS));
+    }
+    long grantId = GrantIdCodec.readGrantId(input, 0);
+    int height = readBoundedVarint(input, "height", MAX_HEIGHT);
+    Expiry expiry = input.readBoolean() ? new Expiry(input.readLong(), input.readLong()) : null;
+    return new Frame.SavedResponse(requestId, status, body, grantId, height, expiry);
+  }
+
+  private static Frame readLease(ByteBuf input) {
+    long leaseDurationNs = readVarint(input);
+    int heightMask = input.readInt();
+    int heightCount = Integer.bitCount(heightMask);
+    return new Frame.Lease(
+        leaseDurationNs,
+        heightMask,
+        readDeltas(input, heightCount),
+        readDeltas(input, heightCount));
+  }
+
+  private static long[] readDeltas(ByteBuf input, int count) {
+    long[] values = new long[count];
+    long value = 0;
+    for (int i = 0; i < count; i++) {
+      value += decodeZigZag(readVarint(input));
+      values[i] = value;
+    }
+    return values;
+  }
+}

@@ -1,0 +1,127 @@
+package dev.pulsecache.transport;
+
+import static dev.pulsecache.transport.WirePrimitives.encodeZigZag;
+import static dev.pulsecache.transport.WirePrimitives.writePayload;
+import static dev.pulsecache.transport.WirePrimitives.writeString;
+import static dev.pulsecache.transport.WirePrimitives.writeVarint;
+
+import dev.pulsecache.protocol.Expiry;
+import dev.pulsecache.protocol.Frame;
+import io.netty.buffer.ByteBuf;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Encodes the frames of one direction of one link. The inverse of {@link FrameDecoder}. */
+@SuppressWarnings("EnumOrdinal") // Ordinals are wire codes; FrameCodecTest pins them.
+final class FrameEncoder {
+  private final Map<String, Integer> endpointNumbers = new HashMap<>();
+
+  /** Appends {@code frame}. After an exception, neither the encoder nor the output is usable. */
+  void encode(Frame frame, ByteBuf output) {
+    switch (frame) {
+      case Frame.Request request -> writeRequest(output, request);
+      case Frame.SavedResponse response -> writeSavedResponse(output, response);
+      case Frame.UnsavedResponse response -> writeUnsavedResponse(output, response);
+      case Frame.Invalidate(long[] grantIds) ->
+          writeBatch(output, FrameHeader.INVALIDATE, grantIds);
+      case Frame.Ack(long[] grantIds) -> writeBatch(output, FrameHeader.ACK, grantIds);
+      case Frame.Release(long[] grantIds) -> writeBatch(output, FrameHeader.RELEASE, grantIds);
+      case Frame.ClockSample(long timestampNs) ->
+          output
+              .writeInt(FrameHeader.encode(FrameHeader.CLOCK_SAMPLE, Long.BYTES))
+              .writeLong(timestampNs);
+      case Frame.Lease lease -> writeLease(output, lease);
+    }
+  }
+
+  private void writeRequest(ByteBuf output, Frame.Request request) {
+    int headerIndex = startFrame(output);
+    writeVarint(output, request.requestId());
+    writeVarint(output, request.kind().ordinal());
+    writeVarint(output, request.timeoutNs());
+    writeEndpoint(output, request.key().getEndpoint());
+    String traceContext = request.traceContext();
+    output.writeBoolean(traceContext != null);
+    if (traceContext != null) {
+      writeString(output, traceContext);
+    }
+    writePayload(output, request.key().getArgument());
+    finishFrame(output, headerIndex, FrameHeader.REQUEST);
+  }
+
+  private void writeEndpoint(ByteBuf output, String endpoint) {
+    int number = endpointNumbers.getOrDefault(endpoint, 0);
+    writeVarint(output, number);
+    if (number == 0) {
+      writeString(output, endpoint);
+      if (endpointNumbers.size() < WireLimits.MAX_INTERNED_ENDPOINTS) {
+        endpointNumbers.put(endpoint, endpointNumbers.size() + 1);
+      }
+    }
+  }
+
+  private static void writeUnsavedResponse(ByteBuf output, Frame.UnsavedResponse response) {
+    int headerIndex = startFrame(output);
+    writeResponseFields(output, response);
+    writeVarint(output, response.reason().ordinal());
+    finishFrame(output, headerIndex, FrameHeader.UNSAVED_RESPONSE);
+  }
+
+  private static void writeSavedResponse(ByteBuf output, Frame.SavedResponse response) {
+    int headerIndex = startFrame(output);
+    writeResponseFields(output, response);
+    GrantIdCodec.writeGrantId(output, response.grantId(), 0);
+    writeVarint(output, response.height());
+    Expiry expiry = response.expiry();
+    output.writeBoolean(expiry != null);
+    if (expiry != null) {
+      output.writeLong(expiry.epochMs()).writeLong(expiry.monotonicNs());
+    }
+    finishFrame(output, headerIndex, FrameHeader.SAVED_RESPONSE);
+  }
+
+  private static void writeResponseFields(ByteBuf output, Frame.Response response) {
+    writeVarint(output, response.requestId());
+    writeVarint(output, response.status().ordinal());
+    writePayload(output, response.body());
+  }
+
+  private static void writeBatch(ByteBuf output, int type, long[] grantIds) {
+    int startIndex = 0;
+    do {
+      int endIndex = Math.min(grantIds.length, startIndex + WireLimits.MAX_GRANT_IDS_PER_FRAME);
+      int headerIndex = startFrame(output);
+      GrantIdCodec.writeGrantIds(output, grantIds, startIndex, endIndex);
+      finishFrame(output, headerIndex, type);
+      startIndex = endIndex;
+    } while (startIndex < grantIds.length);
+  }
+
+  private static void writeLease(ByteBuf output, Frame.Lease lease) {
+    int headerIndex = startFrame(output);
+    writeVarint(output, lease.leaseDurationNs());
+    output.writeInt(lease.heightMask());
+    writeDeltas(output, lease.deadlinesNs());
+    writeDeltas(output, lease.waves());
+    finishFrame(output, headerIndex, FrameHeader.LEASE);
+  }
+
+  private static void writeDeltas(ByteBuf output, long[] values) {
+    long previous = 0;
+    for (long value : values) {
+      writeVarint(output, encodeZigZag(value - previous));
+      previous = value;
+    }
+  }
+
+  private static int startFrame(ByteBuf output) {
+    int headerIndex = output.writerIndex();
+    output.writeInt(0);
+    return headerIndex;
+  }
+
+  private static void finishFrame(ByteBuf output, int headerIndex, int type) {
+    int length = output.writerIndex() - headerIndex - FrameHeader.BYTES;
+    output.setInt(headerIndex, FrameHeader.encode(type, length));
+  }
+}

@@ -1,0 +1,30 @@
+package dev.pulsecache.transport;
+
+/** The four bytes that start a frame: an 8-bit type and the 24-bit length of what follows. */
+final class FrameHeader {
+  static final int BYTES = Integer.BYTES;
+
+  static final int REQUEST = 1;
+  static final int UNSAVED_RESPONSE = 2;
+  static final int SAVED_RESPONSE = 3;
+  static final int INVALIDATE = 4;
+  static final int ACK = 5;
+  static final int RELEASE = 6;
+  static final int CLOCK_SAMPLE = 7;
+  static final int LEASE = 8;
+
+  private FrameHeader() {}
+
+  static int encode(int type, int length) {
+    return (type << 24) | length;
+  }
+
+  static int getType(int header) {
+    return header >>> 24;
+  }
+
+  static int getLength(int header) {
+    return WirePrimitives.checkLimit(
+        "frame length", header & 0xFF_FFFF, WireLimits.MAX_FRAME_BYTES);
+  }
+}

@@ -1,0 +1,60 @@
+package dev.pulsecache.transport;
+
+import io.netty.buffer.ByteBuf;
+import org.jspecify.annotations.Nullable;
+
+/** The first message in each direction of a link: the identity of its sender. */
+record Handshake(String clusterName, String instanceId) {
+  /** "PULS" in ASCII. */
+  private static final int MAGIC = 0x50554C53;
+
+  private static final int WIRE_VERSION = 1;
+  private static final int HEADER_BYTES = 8;
+
+  void encode(ByteBuf output) {
+    output.writeInt(MAGIC).writeShort(WIRE_VERSION).writeShort(0);
+    int startIndex = output.writerIndex();
+    WirePrimitives.writeString(output, clusterName);
+    WirePrimitives.writeString(output, instanceId);
+    output.setShort(startIndex - Short.BYTES, output.writerIndex() - startIndex);
+  }
+
+  /** Consumes a handshake, or consumes nothing and returns null if it is incomplete. */
+  static @Nullable Handshake decode(ByteBuf input) {
+    if (input.readableBytes() < HEADER_BYTES) {
+      return null;
+    }
+    ByteBuf header = input.slice();
+    int magic = header.readInt();
+    if (magic != MAGIC) {
+      throw new WireFormatException(
+          "magic number is 0x%08X, expected 0x%08X; the peer uses another protocol or TLS setting"
+              .formatted(magic, MAGIC));
+    }
+    int version = header.readUnsignedShort();
+    if (version != WIRE_VERSION) {
+      throw new WireFormatException("wire version is " + version + ", expected " + WIRE_VERSION);
+    }
+    int length =
+        WirePrimitives.checkLimit(
+            "handshake length", header.readUnsignedShort(), 4 * WireLimits.MAX_STRING_BYTES);
+    if (header.readableBytes() < length) {
+      return null;
+    }
+    ByteBuf fields = input.skipBytes(HEADER_BYTES).readSlice(length);
+    try {
+      return new Handshake(readName(fields), readName(fields));
+    } catch (IndexOutOfBoundsException _) {
+      throw new WireFormatException("handshake is truncated at " + length + " bytes");
+    }
+  }
+
+  /** Names appear in log lines, so control characters are refused. */
+  private static String readName(ByteBuf input) {
+    String name = WirePrimitives.readString(input);
+    if (name.chars().anyMatch(Character::isISOControl)) {
+      throw new WireFormatException("handshake contains a control character");
+    }
+    return name;
+  }
+}

@@ -1,0 +1,33 @@
+package dev.pulsecache.transport;
+
+/** Totals over all links of a process. The event loop writes them; other threads may lag. */
+public final class LinkStatistics {
+  long sentFrameCount;
+  int openLinkCount;
+  private long sentByteCount;
+  private long writeCount;
+
+  LinkStatistics() {}
+
+  void recordWrite(int byteCount) {
+    writeCount++;
+    sentByteCount += byteCount;
+  }
+
+  public long getSentFrameCount() {
+    return sentFrameCount;
+  }
+
+  public long getSentByteCount() {
+    return sentByteCount;
+  }
+
+  /** Returns the number of socket writes that carried the sent frames. */
+  public long getWriteCount() {
+    return writeCount;
+  }
+
+  public int getOpenLinkCount() {
+    return openLinkCount;
+  }
+}

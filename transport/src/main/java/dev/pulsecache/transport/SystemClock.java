@@ -1,0 +1,51 @@
+package dev.pulsecache.transport;
+
+import dev.pulsecache.protocol.Clock;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.lang.invoke.MethodHandle;
+
+/**
+ * The Linux clocks. Monotonic time is {@code CLOCK_BOOTTIME}, because {@link System#nanoTime} stops
+ * while the machine is suspended and would extend a lease.
+ */
+public final class SystemClock implements Clock {
+  public static final SystemClock INSTANCE = new SystemClock();
+
+  private static final int CLOCK_BOOTTIME = 7;
+
+  // A critical downcall skips the thread state transition and may write to a heap array.
+  private static final MethodHandle CLOCK_GETTIME =
+      Linker.nativeLinker()
+          .downcallHandle(
+              Linker.nativeLinker().defaultLookup().findOrThrow("clock_gettime"),
+              FunctionDescriptor.of(
+                  ValueLayout.JAVA_INT, ValueLayout.JAVA_INT, ValueLayout.ADDRESS),
+              Linker.Option.critical(true));
+
+  private SystemClock() {}
+
+  /** Allocates nothing on an event loop, and one 32-byte array on any other thread. */
+  @Override
+  public long getMonotonicNs() {
+    long[] timespec =
+        Thread.currentThread() instanceof IoLoop.LoopThread thread ? thread.timespec : new long[2];
+    int returnCode;
+    try {
+      returnCode = (int) CLOCK_GETTIME.invokeExact(CLOCK_BOOTTIME, MemorySegment.ofArray(timespec));
+    } catch (Throwable e) {
+      throw new IllegalStateException("clock_gettime(CLOCK_BOOTTIME) failed", e);
+    }
+    if (returnCode != 0) {
+      throw new IllegalStateException("clock_gettime(CLOCK_BOOTTIME) returned " + returnCode);
+    }
+    return timespec[0] * 1_000_000_000L + timespec[1];
+  }
+
+  @Override
+  public long getEpochMs() {
+    return System.currentTimeMillis();
+  }
+}
