@@ -1,0 +1,100 @@
+package dev.pulsecache.launcher.local;
+
+import dev.pulsecache.config.Address;
+import dev.pulsecache.config.ClusterConfig;
+import dev.pulsecache.config.ClusterFile;
+import dev.pulsecache.config.InstanceConfig;
+import dev.pulsecache.config.InvalidInputException;
+import dev.pulsecache.config.ProcessConfig;
+import dev.pulsecache.config.ReplicaConfig;
+import dev.pulsecache.config.ServiceConfig;
+import dev.pulsecache.config.ShardConfig;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Replaces the instance and shard counts of a cluster file by processes on loopback ports. A
+ * process that the state directory already lists keeps each address that no other program took.
+ */
+final class ClusterResolver {
+  private final StateDirectory state;
+  private final Map<String, ProcessConfig> previousProcesses = new HashMap<>();
+
+  ClusterResolver(StateDirectory state) {
+    this.state = state;
+  }
+
+  ClusterFile resolveCounts(ClusterFile file) throws IOException {
+    ClusterConfig config = file.getConfig();
+    loadPreviousProcesses(config);
+    List<ProcessConfig> processes = new ArrayList<>(config.getProcesses());
+    for (int shard = config.store().shards().size(); shard < config.store().shardCount(); shard++) {
+      for (int index = 0; index < ShardConfig.REPLICA_COUNT; index++) {
+        String id = "store-" + shard + "-" + index;
+        processes.add(
+            new ReplicaConfig(
+                id,
+                shard,
+                chooseAddress(id, 0),
+                chooseAddress(id, 1),
+                chooseAddress(id, 2),
+                state.getDataDirectory(id)));
+      }
+    }
+    for (ServiceConfig service : config.services().values()) {
+      for (int index = 0; index < service.localInstanceCount(); index++) {
+        processes.add(createInstance(service, index));
+      }
+    }
+    return file.withProcesses(processes);
+  }
+
+  static String formatInstanceId(String service, int index) {
+    return service + "-" + index;
+  }
+
+  InstanceConfig createInstance(ServiceConfig service, int index) throws IOException {
+    String id = formatInstanceId(service.name(), index);
+    Address http = null;
+    if (service.localHttpPort() != 0) {
+      http = Address.ofLoopback(service.localHttpPort() + index);
+    } else if (service.entry()) {
+      http = chooseAddress(id, 2);
+    }
+    return new InstanceConfig(id, service.name(), chooseAddress(id, 0), chooseAddress(id, 1), http);
+  }
+
+  private void loadPreviousProcesses(ClusterConfig config) {
+    if (!state.containsCluster()) {
+      if (Files.exists(state.getClusterFile())) {
+        throw new InvalidInputException(
+            state.getClusterFile() + " would be overwritten; choose another state directory");
+      }
+      return;
+    }
+    ClusterConfig previous = ClusterFile.read(state.getClusterFile()).getConfig();
+    int shardCount = previous.store().shardCount();
+    if (shardCount != 0 && shardCount != config.store().shardCount()) {
+      throw new InvalidInputException(
+          "store.shards is %d, but the data in %s is hashed over %d; choose another state directory"
+              .formatted(config.store().shardCount(), state.root(), shardCount));
+    }
+    previous.getProcesses().forEach(process -> previousProcesses.put(process.id(), process));
+  }
+
+  /** Returns the address at {@code addressIndex} of {@link ProcessConfig#getAddresses}. */
+  private Address chooseAddress(String id, int addressIndex) throws IOException {
+    ProcessConfig previous = previousProcesses.get(id);
+    if (previous != null && addressIndex < previous.getAddresses().size()) {
+      Address address = previous.getAddresses().get(addressIndex);
+      if (state.findProcess(id).isPresent() || PortAllocator.isFree(address)) {
+        return address;
+      }
+    }
+    return PortAllocator.allocateAddress();
+  }
+}

@@ -1,0 +1,65 @@
+package dev.pulsecache.launcher.local;
+
+import dev.pulsecache.config.ClusterConfig;
+import dev.pulsecache.config.InstanceConfig;
+import dev.pulsecache.config.ProcessConfig;
+import dev.pulsecache.protocol.MemoryLimits;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Builds the command line of a cluster process, with JVM options that suit many per machine. */
+public final class JvmCommand {
+  /** Heap for everything outside the budgets: requests in flight, stacks and application data. */
+  private static final long BASE_HEAP_BYTES = 256 << 20;
+
+  private static final List<String> DEFAULT_OPTIONS =
+      List.of(
+          "--add-opens=java.base/java.lang=ALL-UNNAMED",
+          "--enable-native-access=ALL-UNNAMED",
+          "--sun-misc-unsafe-memory-access=allow",
+          "-XX:+ExitOnOutOfMemoryError",
+          "-XX:+UseCompactObjectHeaders",
+          "-XX:-UsePerfData",
+          "-XX:CICompilerCount=2",
+          "-Xms32m");
+
+  private static final List<String> COLLECTOR_OPTIONS =
+      List.of(
+          "-XX:+UseG1GC",
+          "-XX:MaxGCPauseMillis=10",
+          "-XX:MaxNewSize=48m",
+          "-XX:ParallelGCThreads=2",
+          "-XX:ConcGCThreads=1");
+
+  private JvmCommand() {}
+
+  /** Returns the command that runs {@code process} on this JVM's JDK and classpath. */
+  public static List<String> build(
+      Path clusterFile, ClusterConfig config, ProcessConfig process, LaunchOptions options) {
+    List<String> userOptions = new ArrayList<>(config.jvmOptions());
+    userOptions.addAll(options.jvmOptions());
+
+    List<String> command = new ArrayList<>();
+    if (!options.cpuList().isEmpty()) {
+      command.addAll(List.of("taskset", "--cpu-list", options.cpuList()));
+    }
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(DEFAULT_OPTIONS);
+    if (userOptions.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
+      command.addAll(COLLECTOR_OPTIONS);
+    }
+    // A replica keeps the JVM's default limit, because no budget bounds the data that it stores.
+    if (process instanceof InstanceConfig) {
+      command.add("-Xmx" + (getHeapBytes(config.memory()) >> 20) + "m");
+    }
+    command.addAll(userOptions);
+    command.addAll(List.of("-cp", System.getProperty("java.class.path"), options.mainClassName()));
+    command.addAll(List.of("--config", clusterFile.toString(), "--id", process.id()));
+    return command;
+  }
+
+  private static long getHeapBytes(MemoryLimits memory) {
+    return BASE_HEAP_BYTES + (memory.resultBytes() + memory.dependencyBytes()) * 3 / 2;
+  }
+}

@@ -1,0 +1,55 @@
+package dev.pulsecache.launcher.local;
+
+import dev.pulsecache.config.yaml.YamlNode;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * How the processes of a cluster are started. Kept in the state directory for later restarts.
+ *
+ * @param mainClassName a class on this JVM's classpath that takes {@code --config FILE --id ID}
+ * @param cpuList the CPU affinity in {@code taskset} syntax, such as {@code 0-23}; empty for none
+ * @param hosts only processes whose link address has one of these hosts are started; empty for all
+ * @param jvmOptions appended after the default options and those of the cluster file
+ */
+public record LaunchOptions(
+    String mainClassName, String cpuList, List<String> hosts, List<String> jvmOptions) {
+  public static final LaunchOptions DEFAULT =
+      new LaunchOptions("dev.pulsecache.launcher.ProcessMain", "", List.of(), List.of());
+
+  public LaunchOptions withMainClass(Class<?> mainClass) {
+    return new LaunchOptions(mainClass.getName(), cpuList, hosts, jvmOptions);
+  }
+
+  public LaunchOptions withCpuList(String cpuList) {
+    return new LaunchOptions(mainClassName, cpuList, hosts, jvmOptions);
+  }
+
+  public LaunchOptions withHosts(List<String> hosts) {
+    return new LaunchOptions(mainClassName, cpuList, hosts, jvmOptions);
+  }
+
+  public LaunchOptions withJvmOptions(List<String> jvmOptions) {
+    return new LaunchOptions(mainClassName, cpuList, hosts, jvmOptions);
+  }
+
+  static LaunchOptions decode(YamlNode root) {
+    return new LaunchOptions(
+        root.get("main_class").asString(),
+        root.get("cpu_list").asString(),
+        root.get("hosts").asList(YamlNode::asString),
+        root.get("jvm_options").asList(YamlNode::asString));
+  }
+
+  Map<String, Object> encode() {
+    return Map.of(
+        "main_class",
+        mainClassName,
+        "cpu_list",
+        cpuList,
+        "hosts",
+        hosts,
+        "jvm_options",
+        jvmOptions);
+  }
+}

@@ -1,0 +1,291 @@
+package dev.pulsecache.launcher.local;
+
+import dev.pulsecache.config.ClusterConfig;
+import dev.pulsecache.config.ClusterFile;
+import dev.pulsecache.config.InstanceConfig;
+import dev.pulsecache.config.InvalidInputException;
+import dev.pulsecache.config.ProcessConfig;
+import dev.pulsecache.config.ServiceConfig;
+import dev.pulsecache.launcher.ProcessReport;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The processes of a cluster on this machine.
+ *
+ * <p>All state is in the state directory, so any JVM can {@link #open} a cluster that another
+ * started. Methods block until their effect is complete, and may be called concurrently. An unknown
+ * id or service throws {@link InvalidInputException}. A failed start kills what it started and
+ * throws {@link LaunchException} with the end of the failed process's log.
+ */
+public final class LocalCluster implements AutoCloseable {
+  private enum Lifetime {
+    DETACHED,
+    OWNED,
+    OWNED_TEMPORARY
+  }
+
+  private final StateDirectory state;
+  private final LaunchOptions options;
+  private final Lifetime lifetime;
+  private final AdminClient adminClient = new AdminClient();
+  private final ProcessController controller;
+  private volatile ClusterConfig config;
+  private boolean closed;
+
+  private LocalCluster(StateDirectory state, Lifetime lifetime) {
+    this.state = state;
+    this.lifetime = lifetime;
+    this.options = state.readLaunchOptions();
+    this.config = ClusterFile.read(state.getClusterFile()).getConfig();
+    this.controller =
+        new ProcessController(state, options, adminClient, lifetime != Lifetime.DETACHED);
+  }
+
+  /**
+   * Starts a cluster that outlives this JVM, and returns when every process is ready. An existing
+   * state directory is reopened with its data and addresses.
+   */
+  public static LocalCluster startDetached(
+      Path stateDirectory, ClusterFile file, LaunchOptions options)
+      throws IOException, InterruptedException {
+    return start(stateDirectory, file, options, Lifetime.DETACHED);
+  }
+
+  /**
+   * Like {@link #startDetached}, but the processes end with {@link #close} or with this JVM, even
+   * if it is killed.
+   *
+   * @param stateDirectory null for a temporary directory, which is deleted at the end
+   */
+  public static LocalCluster startOwned(
+      @Nullable Path stateDirectory, ClusterFile file, LaunchOptions options)
+      throws IOException, InterruptedException {
+    return stateDirectory == null
+        ? start(Files.createTempDirectory("pulse-"), file, options, Lifetime.OWNED_TEMPORARY)
+        : start(stateDirectory, file, options, Lifetime.OWNED);
+  }
+
+  /** Opens an existing state directory without starting anything. */
+  public static LocalCluster open(Path stateDirectory) throws IOException {
+    if (!new StateDirectory(stateDirectory).containsCluster()) {
+      throw new InvalidInputException(
+          "state directory " + stateDirectory + " has no cluster; start one with pulse up");
+    }
+    return new LocalCluster(StateDirectory.create(stateDirectory), Lifetime.DETACHED);
+  }
+
+  private static LocalCluster start(
+      Path stateDirectory, ClusterFile file, LaunchOptions options, Lifetime lifetime)
+      throws IOException, InterruptedException {
+    StateDirectory state = StateDirectory.create(stateDirectory);
+    LocalCluster cluster =
+        state.runLocked(
+            _ -> {
+              ClusterFile resolved = new ClusterResolver(state).resolveCounts(file);
+              if (state.listRunningIds().isEmpty()) {
+                resolved.write(state.getClusterFile());
+                state.writeLaunchOptions(options);
+                return new LocalCluster(state, lifetime);
+              }
+              var running = new LocalCluster(state, Lifetime.DETACHED);
+              if (lifetime == Lifetime.DETACHED
+                  && running.config.equals(resolved.getConfig())
+                  && running.options.equals(options)) {
+                return running;
+              }
+              running.close();
+              throw new LaunchException(
+                  "another cluster is running in " + stateDirectory + "; stop it with pulse down");
+            });
+    if (lifetime == Lifetime.OWNED_TEMPORARY) {
+      Runtime.getRuntime().addShutdownHook(new Thread(cluster::close));
+    }
+    try {
+      cluster.startAll();
+      return cluster;
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      cluster.close();
+      throw e;
+    }
+  }
+
+  /** Returns the resolved configuration, which lists every process. */
+  public ClusterConfig getConfig() {
+    return config;
+  }
+
+  public Path getStateDirectory() {
+    return state.root();
+  }
+
+  public Path getLogFile(String id) {
+    return state.getLogFile(checkId(id));
+  }
+
+  public AdminClient getAdminClient() {
+    return adminClient;
+  }
+
+  /** Returns the pid of the Java process, or empty if it is not running on this machine. */
+  public OptionalLong getPid(String id) {
+    return state.findProcess(id).stream().mapToLong(OsProcess::pid).findAny();
+  }
+
+  /** Probes every process, on other hosts too. Takes about a second at most. */
+  public List<ProcessStatus> getStatus() throws IOException, InterruptedException {
+    return ConcurrentTasks.runAll(config.getProcesses(), this::getStatus);
+  }
+
+  private ProcessStatus getStatus(ProcessConfig process) throws InterruptedException {
+    OptionalLong pid = getPid(process.id());
+    Optional<ProcessReport> report =
+        isLocal(process) && pid.isEmpty() ? Optional.empty() : controller.fetchReport(process);
+    return new ProcessStatus(
+        process,
+        pid,
+        report.filter(ProcessReport::ready).isPresent(),
+        report.filter(ProcessReport::leader).isPresent());
+  }
+
+  /** Starts every process of this machine that is not running, and waits until all are ready. */
+  public void startAll() throws IOException, InterruptedException {
+    List<ProcessConfig> processes = config.getProcesses().stream().filter(this::isLocal).toList();
+    if (processes.isEmpty()) {
+      String scope = options.hosts().isEmpty() ? "" : " on hosts " + options.hosts();
+      throw new InvalidInputException("cluster " + config.name() + " lists no process" + scope);
+    }
+    controller.startAll(config, processes);
+  }
+
+  /** Starts one process at its old addresses, unless it is running, and waits until it is ready. */
+  public void startProcess(String id) throws IOException, InterruptedException {
+    controller.startAll(config, List.of(config.getProcess(checkId(id))));
+  }
+
+  /** Drains one process (SIGTERM) and waits until it has exited. */
+  public void stopProcess(String id) throws IOException, InterruptedException {
+    controller.drainAll(List.of(checkId(id)));
+  }
+
+  /** Sends SIGKILL and waits until the process has exited. */
+  public void killProcess(String id) throws IOException, InterruptedException {
+    controller.killAll(List.of(checkId(id)));
+  }
+
+  /** Sends SIGSTOP. */
+  public void pauseProcess(String id) throws IOException, InterruptedException {
+    getRunningProcess(id).sendSignal("STOP");
+  }
+
+  /** Sends SIGCONT. */
+  public void resumeProcess(String id) throws IOException, InterruptedException {
+    getRunningProcess(id).sendSignal("CONT");
+  }
+
+  /**
+   * Adds loopback instances to a service or drains its last ones. The other processes learn of the
+   * change from the cluster file, which they watch.
+   */
+  public void resizeService(String serviceName, int instanceCount)
+      throws IOException, InterruptedException {
+    List<InstanceConfig> previous =
+        state.runLocked(_ -> writeInstanceCount(serviceName, instanceCount));
+    List<InstanceConfig> current = getService(config, serviceName).instances();
+    controller.startAll(config, current.stream().skip(previous.size()).toList());
+    controller.drainAll(previous.stream().skip(instanceCount).map(InstanceConfig::id).toList());
+  }
+
+  /** Drains the entry services, then the other services, then the store. The data stays. */
+  public void stopAll() throws IOException, InterruptedException {
+    controller.drainAll(getInstanceIds(ServiceConfig::entry));
+    controller.drainAll(getInstanceIds(_ -> true));
+    controller.drainAll(state.listRunningIds());
+  }
+
+  /** Kills the processes of an owned cluster; leaves those of any other running. */
+  @Override
+  public synchronized void close() {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    adminClient.close();
+    try {
+      if (lifetime != Lifetime.DETACHED) {
+        controller.killAll(state.listRunningIds());
+      }
+      if (lifetime == Lifetime.OWNED_TEMPORARY) {
+        state.delete();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** Returns the instances that the service had before. */
+  private List<InstanceConfig> writeInstanceCount(String serviceName, int instanceCount)
+      throws IOException {
+    ClusterFile file = ClusterFile.read(state.getClusterFile());
+    ServiceConfig service = getService(file.getConfig(), serviceName);
+    List<ProcessConfig> processes = new ArrayList<>(file.getConfig().getProcesses());
+    Set<String> usedIds = Set.copyOf(processes.stream().map(ProcessConfig::id).toList());
+    processes.removeAll(service.instances().stream().skip(instanceCount).toList());
+    for (int index = 0, count = service.instances().size(); count < instanceCount; index++) {
+      if (!usedIds.contains(ClusterResolver.formatInstanceId(serviceName, index))) {
+        processes.add(new ClusterResolver(state).createInstance(service, index));
+        count++;
+      }
+    }
+    ClusterFile resized = file.withProcesses(processes);
+    resized.write(state.getClusterFile());
+    config = resized.getConfig();
+    return service.instances();
+  }
+
+  private static ServiceConfig getService(ClusterConfig config, String name) {
+    ServiceConfig service = config.services().get(name);
+    if (service == null) {
+      throw new InvalidInputException(
+          "unknown service \"" + name + "\"; expected one of " + config.services().keySet());
+    }
+    return service;
+  }
+
+  private List<String> getInstanceIds(Predicate<ServiceConfig> filter) {
+    return config.services().values().stream()
+        .filter(filter)
+        .flatMap(service -> service.instances().stream())
+        .map(InstanceConfig::id)
+        .toList();
+  }
+
+  private OsProcess getRunningProcess(String id) throws LaunchException {
+    return state
+        .findProcess(checkId(id))
+        .orElseThrow(() -> new LaunchException(id + " is not running"));
+  }
+
+  private String checkId(String id) {
+    ProcessConfig process = config.getProcess(id);
+    if (!isLocal(process)) {
+      throw new InvalidInputException(id + " runs on host " + process.linkAddress().host());
+    }
+    return id;
+  }
+
+  private boolean isLocal(ProcessConfig process) {
+    return options.hosts().isEmpty() || options.hosts().contains(process.linkAddress().host());
+  }
+}

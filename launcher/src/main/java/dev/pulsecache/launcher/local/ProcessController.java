@@ -1,0 +1,184 @@
+package dev.pulsecache.launcher.local;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.pulsecache.config.ClusterConfig;
+import dev.pulsecache.config.ProcessConfig;
+import dev.pulsecache.launcher.ProcessReport;
+import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Semaphore;
+import java.util.function.Predicate;
+
+/** Starts, probes and stops the processes of one state directory. Thread-safe. */
+final class ProcessController {
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration PROBE_INTERVAL = Duration.ofMillis(100);
+  private static final Duration READY_TIMEOUT = Duration.ofMinutes(3);
+  private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(30);
+  private static final int MAX_LOG_LINE_COUNT = 15;
+
+  /** A running process, and the offset in its log file at which its output begins. */
+  private record Startup(ProcessConfig process, long logOffset) {}
+
+  private final StateDirectory state;
+  private final LaunchOptions options;
+  private final AdminClient adminClient;
+  private final boolean owned;
+
+  /** Bounds the JVMs that are loading classes, so that they do not starve the running ones. */
+  private final Semaphore startPermits =
+      new Semaphore(Runtime.getRuntime().availableProcessors() + 2, true);
+
+  ProcessController(
+      StateDirectory state, LaunchOptions options, AdminClient adminClient, boolean owned) {
+    this.state = state;
+    this.options = options;
+    this.adminClient = adminClient;
+    this.owned = owned;
+  }
+
+  /**
+   * Starts those of {@code processes} that are not running and waits until all are ready. On
+   * failure, kills the ones that it started.
+   */
+  void startAll(ClusterConfig config, List<? extends ProcessConfig> processes)
+      throws IOException, InterruptedException {
+    Queue<String> startedIds = new ConcurrentLinkedQueue<>();
+    try {
+      List<Startup> startups =
+          ConcurrentTasks.runAll(
+              processes, (ProcessConfig process) -> startProcess(config, process, startedIds));
+      ConcurrentTasks.runAll(startups, startup -> waitForReport(startup, ProcessReport::ready));
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      killAll(startedIds);
+      throw e;
+    }
+  }
+
+  /** Drains the processes together, and kills any that outlasts {@link #EXIT_TIMEOUT}. */
+  void drainAll(Collection<String> ids) throws IOException, InterruptedException {
+    ConcurrentTasks.runAll(
+        findProcesses(ids),
+        process -> {
+          process.terminate();
+          process.sendSignal("CONT");
+          return process.waitForExit(EXIT_TIMEOUT);
+        });
+    killAll(ids);
+  }
+
+  void killAll(Collection<String> ids) throws IOException, InterruptedException {
+    List<OsProcess> processes = findProcesses(ids);
+    processes.forEach(OsProcess::kill);
+    for (OsProcess process : processes) {
+      if (!process.waitForExit(EXIT_TIMEOUT)) {
+        throw new LaunchException("pid " + process.pid() + " is still running after SIGKILL");
+      }
+    }
+  }
+
+  /** Returns empty unless this very process answers within {@link #PROBE_TIMEOUT}. */
+  Optional<ProcessReport> fetchReport(ProcessConfig process) throws InterruptedException {
+    try {
+      String body = adminClient.sendRequest(process, "GET", ProcessReport.PATH, PROBE_TIMEOUT);
+      return ProcessReport.parse(body).filter(report -> report.id().equals(process.id()));
+    } catch (IOException e) {
+      return Optional.empty();
+    }
+  }
+
+  private List<OsProcess> findProcesses(Collection<String> ids) {
+    return ids.stream().map(state::findProcess).flatMap(Optional::stream).toList();
+  }
+
+  private Startup startProcess(
+      ClusterConfig config, ProcessConfig process, Queue<String> startedIds)
+      throws IOException, InterruptedException {
+    startPermits.acquire();
+    try {
+      var startup = new Startup(process, state.getLogFile(process.id()).toFile().length());
+      state.runLocked(
+          _ -> {
+            if (state.findProcess(process.id()).isEmpty()) {
+              startedIds.add(process.id());
+              spawnProcess(config, process);
+            }
+            return startup;
+          });
+      waitForReport(startup, _ -> true);
+      return startup;
+    } finally {
+      startPermits.release();
+    }
+  }
+
+  private void spawnProcess(ClusterConfig config, ProcessConfig process) throws IOException {
+    // In its own session, the process does not receive the signals of the launcher's terminal.
+    List<String> command = new ArrayList<>(List.of("setsid"));
+    command.addAll(JvmCommand.build(state.getClusterFile(), config, process, options));
+    var builder =
+        new ProcessBuilder(command)
+            .redirectErrorStream(true)
+            .redirectOutput(Redirect.appendTo(state.getLogFile(process.id()).toFile()));
+    if (owned) {
+      builder.environment().put(ProcessReport.OWNED_VARIABLE, "true");
+    } else {
+      builder.redirectInput(new File("/dev/null"));
+    }
+    Process child = builder.start();
+    try {
+      Optional<OsProcess> started = OsProcess.find(child.pid());
+      if (started.isPresent()) {
+        state.recordProcess(process.id(), started.get());
+      }
+    } catch (IOException e) {
+      child.destroyForcibly();
+      throw e;
+    }
+  }
+
+  private ProcessReport waitForReport(Startup startup, Predicate<ProcessReport> condition)
+      throws IOException, InterruptedException {
+    long startNs = System.nanoTime();
+    while (System.nanoTime() - startNs < READY_TIMEOUT.toNanos()) {
+      Optional<OsProcess> running = state.findProcess(startup.process().id());
+      if (running.isEmpty()) {
+        throw createStartupError(startup, "exited before it was ready");
+      }
+      Optional<ProcessReport> report = fetchReport(startup.process()).filter(condition);
+      if (report.isPresent() && report.get().pid() == running.get().pid()) {
+        return report.get();
+      }
+      Thread.sleep(PROBE_INTERVAL);
+    }
+    throw createStartupError(startup, "was not ready after " + READY_TIMEOUT.toSeconds() + " s");
+  }
+
+  private LaunchException createStartupError(Startup startup, String problem) throws IOException {
+    String id = startup.process().id();
+    try (InputStream log = Files.newInputStream(state.getLogFile(id))) {
+      log.skipNBytes(startup.logOffset());
+      List<String> lines =
+          new String(log.readAllBytes(), UTF_8)
+              .lines()
+              .filter(line -> !line.startsWith("\t")) // Stack frames would displace the cause.
+              .toList();
+      List<String> tail =
+          lines.subList(Math.max(0, lines.size() - MAX_LOG_LINE_COUNT), lines.size());
+      return new LaunchException(
+          "%s %s. The end of %s:\n  %s"
+              .formatted(id, problem, state.getLogFile(id), String.join("\n  ", tail)));
+    }
+  }
+}
