@@ -29,6 +29,17 @@ public final class ClusterFile {
     return YamlFiles.read(List.of(file), ClusterFile::new);
   }
 
+  /** Reads a file from which a process can run: one with no instance or shard counts. */
+  public static ClusterFile readResolved(Path file) {
+    return YamlFiles.read(
+        List.of(file),
+        root -> {
+          var clusterFile = new ClusterFile(root);
+          MembershipCodec.rejectCounts(root, clusterFile.config);
+          return clusterFile;
+        });
+  }
+
   /** Parses YAML text. Relative paths start at the working directory. */
   public static ClusterFile parse(String text) {
     return YamlFiles.parse("cluster", text, ClusterFile::new);

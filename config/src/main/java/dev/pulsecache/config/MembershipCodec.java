@@ -36,6 +36,18 @@ final class MembershipCodec {
     }
   }
 
+  static void rejectCounts(YamlNode root, ClusterConfig config) {
+    String message = "expected a list with addresses; only pulse up accepts a count";
+    for (ServiceConfig service : config.services().values()) {
+      if (service.localInstanceCount() > 0) {
+        root.get("services").get(service.name()).get("instances").reportError(message);
+      }
+    }
+    if (config.store().shardCount() > config.store().shards().size()) {
+      root.get("store").get("shards").reportError(message);
+    }
+  }
+
   Map<String, ServiceConfig> decodeServices(YamlNode node) {
     Map<String, ServiceConfig> services = new LinkedHashMap<>();
     node.asMap().forEach((name, service) -> services.put(name, decodeService(name, service)));
