@@ -1,0 +1,204 @@
+package dev.pulsecache.protocol;
+
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The manager of a service instance: the holder of its callees' grants and the grantor of its own
+ * results. See {@link Manager} for the threading contract.
+ *
+ * <p>A call tries {@link #findEntry}. On a miss it sends a request of the kind that {@link
+ * DownstreamLink#prepareRead} returns, and passes the response to {@link DownstreamLink#install}.
+ * Either outcome goes into the calling handler's {@link ReadSet}.
+ *
+ * <p>An incoming read tries {@link #findResult}. On a miss it runs the handler and calls {@link
+ * #save}. Either outcome goes to {@link UpstreamLink#respond}, or straight to a local client.
+ */
+public final class CacheManager extends Manager {
+  final Holder holder;
+
+  private final AtomicInteger clearCount = new AtomicInteger();
+  private final long[] minDeadlinesNs = new long[Deadlines.HEIGHT_COUNT];
+  private final long[] minWaves = new long[Deadlines.HEIGHT_COUNT];
+  private @Nullable Runnable onDrained;
+
+  public CacheManager(Clock clock, LeaseSettings settings, MemoryLimits limits) {
+    super(clock, settings, limits);
+    this.holder = new Holder(this);
+    horizons.addHeight(0);
+    updateHorizons(clock.getMonotonicNs());
+  }
+
+  /** Registers a connection, established or not, to the callee {@code peerName}. */
+  public DownstreamLink openDownstreamLink(FrameSink sink, String peerName) {
+    var link = new DownstreamLink(this, sink, peerName);
+    holder.links.put(link.id, link);
+    return link;
+  }
+
+  /** Returns the servable entry for a downstream call (R8). Lock-free, on any thread. */
+  public @Nullable CachedResponse findEntry(CallKey key) {
+    return holder.entries.findServable(key, clock);
+  }
+
+  /** Returns the servable result of a call to this instance (R8). Lock-free, on any thread. */
+  public @Nullable CachedResponse findResult(CallKey key) {
+    return grantor.results.findServable(key, clock);
+  }
+
+  /** Returns an empty read set for a handler that is about to start. Callable on any thread. */
+  public ReadSet newReadSet() {
+    return new ReadSet(clearCount.get());
+  }
+
+  /** R1: saves a handler's output as a result if everything that it consumed is still valid. */
+  public Outcome save(CallKey key, Status status, byte[] body, ReadSet readSet) {
+    UnsavedReason reason = checkSave(key, status, body, readSet);
+    if (reason != null) {
+      return new Outcome.Unsaved(status, body, reason);
+    }
+    if (!horizons.hasHeight(readSet.height)) {
+      horizons.addHeight(readSet.height);
+      updateHorizons(clock.getMonotonicNs());
+    }
+    CachedResponse result =
+        grantor.addResult(
+            key, status, body, readSet.height, readSet.expiry, readSet.entries.size());
+    for (CachedResponse entry : readSet.entries) {
+      holder.edges.add(result.slot, entry.slot);
+    }
+    return result;
+  }
+
+  private @Nullable UnsavedReason checkSave(
+      CallKey key, Status status, byte[] body, ReadSet readSet) {
+    if (readSet.getUnsavedReason() != null) {
+      return readSet.getUnsavedReason();
+    } else if (!status.isCacheable()) {
+      return UnsavedReason.ERROR;
+    } else if (isDraining) {
+      return UnsavedReason.DISABLED;
+    } else if (readSet.clearCount != clearCount.get()) {
+      return UnsavedReason.INVALIDATED;
+    } else if (readSet.height > Deadlines.MAX_HEIGHT) {
+      return UnsavedReason.TOO_HIGH;
+    } else if (!makeRoom(Grantor.getResultBytes(key, readSet.entries.size()), body.length)) {
+      return UnsavedReason.OUT_OF_BUDGET;
+    }
+    // The entries are checked last, because making room may have evicted one.
+    long horizonNs = horizons.getNs(readSet.height);
+    for (CachedResponse entry : readSet.entries) {
+      if (!entry.table.equals(holder.entries)) {
+        throw new IllegalArgumentException("readSet holds " + entry.key + ", which is no entry");
+      } else if (!entry.isValid()) {
+        return UnsavedReason.INVALIDATED;
+      }
+      DownstreamLink link = holder.getLink(entry.slot);
+      if (!link.isCurrent() || link.deadlines.getNs(entry.height) < horizonNs) {
+        return UnsavedReason.LEASE_BEHIND; // R6
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Revokes the results and releases the entries whose key matches {@code filter}. Handlers that
+   * are running are not saved. {@code onCleared} runs when this instance serves none of them any
+   * more.
+   */
+  public void clear(Predicate<CallKey> filter, Runnable onCleared) {
+    clearCount.incrementAndGet();
+    grantor.revokeAll(filter);
+    for (DownstreamLink link : holder.links.values()) {
+      long[] grantIds =
+          link.entriesByGrantId
+              .keySet()
+              .longStream()
+              .filter(
+                  id -> filter.test(holder.entries.getHandle(link.entriesByGrantId.get(id)).key))
+              .toArray();
+      link.scheduleRevocation(grantIds, RevocationTask.Mode.RELEASE);
+    }
+    work.runAfterEarlierTasks(() -> runBeforeFlush(onCleared));
+  }
+
+  /**
+   * R12: stops saving for good, revokes every result and releases every entry. Calls still work,
+   * uncached. {@code onDrained} runs once the last release is enqueued.
+   */
+  public void drain(Runnable onDrained) {
+    isDraining = true;
+    holder.links.values().forEach(DownstreamLink::flushReplies);
+    clear(_ -> true, () -> {});
+    this.onDrained = onDrained;
+  }
+
+  @Override
+  void continueDrain() {
+    if (onDrained != null
+        && grantor.results.getRecordCount() == 0
+        && holder.entries.getRecordCount() == 0) {
+      runBeforeFlush(onDrained);
+      onDrained = null;
+    }
+  }
+
+  @Override
+  public void tick() {
+    super.tick();
+    long nowNs = clock.getMonotonicNs();
+    holder.links.values().removeIf(link -> link.isClosed && link.entriesByGrantId.isEmpty());
+    for (DownstreamLink link : holder.links.values()) {
+      link.tick(nowNs);
+    }
+  }
+
+  /** R5: the horizon of a height is the earliest deadline of any lower height. */
+  @Override
+  void updateHorizons(long nowNs) {
+    Arrays.fill(minDeadlinesNs, Long.MAX_VALUE);
+    Arrays.fill(minWaves, Long.MAX_VALUE);
+    for (DownstreamLink link : holder.links.values()) {
+      if (link.limitsHorizons()) {
+        for (int mask = link.deadlines.heightMask; mask != 0; mask &= mask - 1) {
+          int height = Integer.numberOfTrailingZeros(mask);
+          minDeadlinesNs[height] = Math.min(minDeadlinesNs[height], link.deadlines.getNs(height));
+          minWaves[height] = Math.min(minWaves[height], link.deadlines.waves[height]);
+        }
+      }
+    }
+    long localWave = getLocalWave();
+    long horizonNs = nowNs + settings.leaseDurationNs();
+    long wave = Long.MAX_VALUE;
+    for (int height = 0; height < Deadlines.HEIGHT_COUNT; height++) {
+      if (horizons.hasHeight(height)) {
+        horizons.raise(height, horizonNs, wave == Long.MAX_VALUE ? localWave : wave);
+      }
+      horizonNs = Math.min(horizonNs, minDeadlinesNs[height]);
+      wave = Math.min(wave, minWaves[height]);
+    }
+  }
+
+  @Override
+  void onResultFreed(int result) {
+    holder.onResultFreed(result);
+  }
+
+  @Override
+  int removeEdges(int result, int stepLimit) {
+    return holder.removeEdges(result, stepLimit);
+  }
+
+  @Override
+  boolean reclaim(int stepLimit) {
+    boolean hasDeadResults = super.reclaim(stepLimit);
+    return holder.reclaim(stepLimit) || hasDeadResults;
+  }
+
+  @Override
+  public ManagerStats getStats() {
+    return createStats(holder);
+  }
+}

@@ -1,0 +1,109 @@
+package dev.pulsecache.protocol;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.util.concurrent.atomic.AtomicLongArray;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A handle to a saved response: an entry at its holder, or a result at its grantor. Public methods
+ * are lock-free and may be called from any thread.
+ */
+public final class CachedResponse implements Outcome {
+  static final VarHandle STAMPS = MethodHandles.arrayElementVarHandle(int[].class);
+  static final byte[] NO_BYTES = new byte[0];
+
+  private static final int MAX_FREQUENCY = 3;
+
+  final ResponseTable table;
+  final int slot;
+  final CallKey key;
+  final @Nullable Expiry expiry;
+  final byte height;
+
+  // Eviction state. Hits update the frequency with a benign race.
+  @Nullable ResponseQueue queue;
+  @Nullable CachedResponse previous;
+  @Nullable CachedResponse next;
+  byte frequency;
+
+  /** Whether the body is indexed and counts against the budget. */
+  boolean isStored;
+
+  private final Status status;
+  private final byte[] body;
+
+  /** The link's deadlines for an entry; the manager's horizons for a result. */
+  private final AtomicLongArray deadlinesNs;
+
+  private final int[] stampPage;
+  private final short stampOffset;
+  private final int validStamp;
+  private volatile @Nullable Object attachment;
+
+  CachedResponse(
+      ResponseTable table,
+      int slot,
+      CallKey key,
+      Status status,
+      byte[] body,
+      int height,
+      @Nullable Expiry expiry,
+      AtomicLongArray deadlinesNs) {
+    this.table = table;
+    this.slot = slot;
+    this.key = key;
+    this.status = status;
+    this.body = body;
+    this.height = (byte) height;
+    this.expiry = expiry;
+    this.deadlinesNs = deadlinesNs;
+    this.stampPage = table.getPage(slot);
+    this.stampOffset = (short) table.getOffset(slot);
+    this.validStamp = table.getStamp(slot, StampedTable.VALID);
+  }
+
+  @Override
+  public Status status() {
+    return status;
+  }
+
+  @Override
+  public byte[] body() {
+    return body;
+  }
+
+  /** Returns whether this response has never been invalidated or forgotten. */
+  public boolean isValid() {
+    return (int) STAMPS.getVolatile(stampPage, (int) stampOffset) == validStamp;
+  }
+
+  /** R8: reads the deadline, then the validity, then the clock. */
+  public boolean isServable(Clock clock) {
+    long deadlineNs = deadlinesNs.get(height);
+    return isValid()
+        && clock.getMonotonicNs() < deadlineNs
+        && (expiry == null || !expiry.hasPassed(clock));
+  }
+
+  /** Returns the object that the runtime derived from the body, such as its decoded form. */
+  public @Nullable Object getAttachment() {
+    return attachment;
+  }
+
+  public void setAttachment(Object attachment) {
+    this.attachment = attachment;
+  }
+
+  void recordHit() {
+    byte current = frequency;
+    if (current < MAX_FREQUENCY) {
+      frequency = (byte) (current + 1);
+    }
+  }
+
+  /** Returns an unpublished handle to the same record with other content. */
+  CachedResponse withContent(Status newStatus, byte[] newBody) {
+    return new CachedResponse(table, slot, key, newStatus, newBody, height, expiry, deadlinesNs);
+  }
+}

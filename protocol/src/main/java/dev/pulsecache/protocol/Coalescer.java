@@ -1,0 +1,161 @@
+package dev.pulsecache.protocol;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Shares one execution among identical reads (R11). An execution is a request at the caller, or a
+ * handler run at the callee. Confined to the manager's thread.
+ *
+ * <p>A read that arrives during an execution may use its outcome only if that is saved and
+ * servable. Otherwise it shares the next execution. That one starts early if the running ones are
+ * slow, so a stalled execution does not stall later reads. The delay doubles with each concurrent
+ * execution.
+ *
+ * @param <R> the driver's representation of a waiting read
+ */
+public final class Coalescer<R> {
+  private static final long INITIAL_DELAY_NS = 50_000_000;
+  private static final int MAX_DELAY_DOUBLINGS = 10;
+
+  /** Executes and answers reads. Both methods may call back into the coalescer. */
+  public interface Driver<R> {
+    /** Starts an execution, which must end in exactly one {@link Coalescer#complete}. */
+    void start(Execution<R> execution);
+
+    void deliver(R read, Outcome outcome);
+  }
+
+  /** One execution and the reads that began before it. */
+  public static final class Execution<R> {
+    private final CallKey key;
+    private final List<R> reads;
+    private final @Nullable Group<R> group;
+
+    private Execution(CallKey key, List<R> reads, @Nullable Group<R> group) {
+      this.key = key;
+      this.reads = reads;
+      this.group = group;
+    }
+
+    public CallKey getKey() {
+      return key;
+    }
+
+    /** Returns at least one read. The execution should last until the latest of their deadlines. */
+    public List<R> getReads() {
+      return reads;
+    }
+  }
+
+  /** The executions of one key, and the reads that arrived after the newest one started. */
+  private static final class Group<R> {
+    final CallKey key;
+    List<R> lateReads = List.of();
+    int executionCount;
+    long nextStartNs;
+
+    Group(CallKey key) {
+      this.key = key;
+    }
+  }
+
+  private final Clock clock;
+  private final Driver<R> driver;
+  private final Map<CallKey, Group<R>> groups = new HashMap<>();
+  private final Set<Group<R>> groupsWithLateReads = new LinkedHashSet<>();
+
+  /** Endpoints whose last outcome could not be shared, so that waiting is unlikely to pay. */
+  private final Set<String> unshareableEndpoints = new HashSet<>();
+
+  public Coalescer(Clock clock, Driver<R> driver) {
+    this.clock = clock;
+    this.driver = driver;
+  }
+
+  /** Submits a read that has missed the cache. */
+  public void submit(CallKey key, R read) {
+    if (unshareableEndpoints.contains(key.getEndpoint())) {
+      startAlone(key, read);
+      return;
+    }
+    Group<R> group = groups.computeIfAbsent(key, Group::new);
+    if (group.executionCount == 0) {
+      start(group, List.of(read));
+      return;
+    }
+    if (groupsWithLateReads.add(group)) {
+      group.lateReads = new ArrayList<>();
+      int doublings = Math.min(group.executionCount - 1, MAX_DELAY_DOUBLINGS);
+      group.nextStartNs = clock.getMonotonicNs() + (INITIAL_DELAY_NS << doublings);
+    }
+    group.lateReads.add(read);
+  }
+
+  /** Delivers {@code outcome} to the reads that may use it, and starts executions for the rest. */
+  public void complete(Execution<R> execution, Outcome outcome) {
+    CallKey key = execution.key;
+    Group<R> group = execution.group;
+    List<R> lateReads = group == null ? List.of() : takeLateReads(group);
+    if (group != null && --group.executionCount == 0) {
+      groups.remove(key);
+    }
+    if (outcome instanceof Outcome.Unsaved unsaved && !unsaved.reason().isShareable()) {
+      unshareableEndpoints.add(key.getEndpoint());
+      driver.deliver(execution.reads.getFirst(), outcome);
+      execution.reads.subList(1, execution.reads.size()).forEach(read -> startAlone(key, read));
+      lateReads.forEach(read -> startAlone(key, read));
+      return;
+    }
+    unshareableEndpoints.remove(key.getEndpoint());
+    if (!lateReads.isEmpty()) {
+      if (outcome instanceof CachedResponse saved && saved.isServable(clock)) {
+        saved.recordHit();
+        deliverAll(lateReads, outcome);
+      } else {
+        start(groups.computeIfAbsent(key, Group::new), lateReads);
+      }
+    }
+    deliverAll(execution.reads, outcome);
+  }
+
+  /** Starts the executions that are overdue. Call it with {@link Manager#tick}. */
+  public void tick() {
+    long nowNs = clock.getMonotonicNs();
+    for (Group<R> group : List.copyOf(groupsWithLateReads)) {
+      if (nowNs >= group.nextStartNs && !group.lateReads.isEmpty()) {
+        start(group, takeLateReads(group));
+      }
+    }
+  }
+
+  private List<R> takeLateReads(Group<R> group) {
+    List<R> reads = group.lateReads;
+    if (!reads.isEmpty()) {
+      groupsWithLateReads.remove(group);
+      group.lateReads = List.of();
+    }
+    return reads;
+  }
+
+  private void deliverAll(List<R> reads, Outcome outcome) {
+    for (R read : reads) {
+      driver.deliver(read, outcome);
+    }
+  }
+
+  private void start(Group<R> group, List<R> reads) {
+    group.executionCount++;
+    driver.start(new Execution<>(group.key, reads, group));
+  }
+
+  private void startAlone(CallKey key, R read) {
+    driver.start(new Execution<>(key, List.of(read), null));
+  }
+}

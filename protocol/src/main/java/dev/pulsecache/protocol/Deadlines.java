@@ -1,0 +1,46 @@
+package dev.pulsecache.protocol;
+
+import java.util.concurrent.atomic.AtomicLongArray;
+
+/**
+ * A deadline and a wave number per height: the horizons of a manager, or the lease of a link (R5).
+ * Deadlines start expired and never decrease.
+ */
+final class Deadlines {
+  static final int MAX_HEIGHT = 16;
+  static final int HEIGHT_COUNT = MAX_HEIGHT + 1;
+  static final long EXPIRED = Long.MIN_VALUE;
+
+  /** Read by hits on any thread. */
+  final AtomicLongArray timesNs = new AtomicLongArray(HEIGHT_COUNT);
+
+  final long[] waves = new long[HEIGHT_COUNT];
+
+  /** Bit h is set if height h is in use. */
+  int heightMask;
+
+  Deadlines() {
+    for (int height = 0; height < HEIGHT_COUNT; height++) {
+      timesNs.setPlain(height, EXPIRED);
+    }
+  }
+
+  long getNs(int height) {
+    return timesNs.getPlain(height);
+  }
+
+  boolean hasHeight(int height) {
+    return (heightMask & (1 << height)) != 0;
+  }
+
+  void addHeight(int height) {
+    heightMask |= 1 << height;
+  }
+
+  void raise(int height, long timeNs, long wave) {
+    if (timeNs > getNs(height)) {
+      timesNs.set(height, timeNs);
+    }
+    waves[height] = wave;
+  }
+}

@@ -1,0 +1,69 @@
+package dev.pulsecache.protocol;
+
+/**
+ * The dependency edges from results to the entries that they consumed, at 20 bytes each.
+ *
+ * <p>An edge is always in its result's singly linked list. It is also in its entry's doubly linked
+ * list of dependents until the entry revokes the result. It then moves to the result's list of
+ * waiting edges, so that freeing a result visits only the entries that wait for it.
+ */
+final class EdgeTable extends RecordTable {
+  static final int ENTRY = 0;
+  static final int RESULT = 1;
+  static final int NEXT_OF_RESULT = 2;
+  private static final int PREVIOUS = 3;
+  static final int NEXT = 4;
+  private static final int WIDTH = 5;
+  static final int RECORD_BYTES = WIDTH * Integer.BYTES;
+
+  /** The value of {@code PREVIOUS} in an edge that has left its entry's list. */
+  private static final int DETACHED = -2;
+
+  final RecordList edgesByEntry;
+
+  private final ResponseTable results;
+  private final MemoryBudget budget;
+
+  EdgeTable(ResponseTable entries, ResponseTable results, MemoryBudget budget) {
+    super(WIDTH);
+    this.edgesByEntry = new RecordList(entries, Holder.FIRST_EDGE, this, PREVIOUS, NEXT);
+    this.results = results;
+    this.budget = budget;
+  }
+
+  void add(int result, int entry) {
+    int edge = allocate();
+    set(edge, ENTRY, entry);
+    set(edge, RESULT, result);
+    set(edge, NEXT_OF_RESULT, results.get(result, Grantor.FIRST_EDGE));
+    results.set(result, Grantor.FIRST_EDGE, edge);
+    edgesByEntry.addFirst(entry, edge);
+    budget.dependencyBytes += RECORD_BYTES;
+  }
+
+  void detach(int edge) {
+    edgesByEntry.remove(get(edge, ENTRY), edge);
+    set(edge, PREVIOUS, DETACHED);
+  }
+
+  /** Adds a detached edge to its result's waiting edges. */
+  void addWaiting(int edge) {
+    int result = get(edge, RESULT);
+    set(edge, NEXT, results.get(result, Grantor.FIRST_WAITING_EDGE));
+    results.set(result, Grantor.FIRST_WAITING_EDGE, edge);
+  }
+
+  /** Frees the first edge of a dead result. Returns the entry that lost it, or {@link #NONE}. */
+  int removeFirst(int result) {
+    int edge = results.get(result, Grantor.FIRST_EDGE);
+    results.set(result, Grantor.FIRST_EDGE, get(edge, NEXT_OF_RESULT));
+    int entry = NONE;
+    if (get(edge, PREVIOUS) != DETACHED) {
+      entry = get(edge, ENTRY);
+      detach(edge);
+    }
+    free(edge);
+    budget.dependencyBytes -= RECORD_BYTES;
+    return entry;
+  }
+}

@@ -1,0 +1,125 @@
+package dev.pulsecache.protocol;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps entries and results within both budgets, with the S3-FIFO policy (Yang et al., SOSP 2023).
+ *
+ * <p>New responses enter a probation queue, and move to the main queue only after two hits or when
+ * they are requested again after eviction. A scan therefore evicts only its own responses. The
+ * second condition matters at a grantor, which never sees the hits at its holders.
+ */
+final class Evictor {
+  private static final int PROMOTION_FREQUENCY = 2;
+  private static final int MAIN_TO_PROBATION_RATIO = 9;
+  private static final int BUDGET_BYTES_PER_GHOST = 512;
+  private static final int MAX_GHOST_COUNT = 1 << 20;
+
+  private final MemoryBudget budget;
+  private final ResponseQueue probation = new ResponseQueue();
+  private final ResponseQueue main = new ResponseQueue();
+
+  /** Results that have grants but no body. */
+  private final ResponseQueue bodiless = new ResponseQueue();
+
+  /** A direct-mapped table of the key hashes of recently evicted responses. */
+  private final int[] ghosts;
+
+  private long evictionCount;
+
+  Evictor(MemoryBudget budget) {
+    this.budget = budget;
+    long ghostCount = budget.limits.dependencyBytes() / BUDGET_BYTES_PER_GHOST;
+    this.ghosts = new int[Integer.highestOneBit(Math.clamp(ghostCount, 1, MAX_GHOST_COUNT))];
+    budget.dependencyBytes += (long) Integer.BYTES * ghosts.length;
+  }
+
+  long getEvictionCount() {
+    return evictionCount;
+  }
+
+  void add(CachedResponse response) {
+    int hash = response.key.hashCode();
+    boolean wasEvicted = evictionCount > 0 && ghosts[hash & (ghosts.length - 1)] == hash;
+    (wasEvicted ? main : probation).add(response);
+  }
+
+  void addBodiless(CachedResponse result) {
+    bodiless.add(result);
+  }
+
+  void remove(CachedResponse response) {
+    if (main.equals(response.queue)) {
+      addGhost(response); // The successor of an invalidated response skips probation.
+    }
+    ResponseQueue.unlink(response);
+  }
+
+  /** Drops bodies until {@code byteCount} more fit. Refuses a body above half of the budget. */
+  boolean makeRoomForBody(int byteCount) {
+    long limit = budget.limits.resultBytes();
+    if (byteCount > limit / 2) {
+      return false;
+    }
+    while (budget.resultBytes + byteCount > limit) {
+      CachedResponse victim = pollVictim();
+      if (victim != null) {
+        recordEviction(victim);
+        victim.table.dropBody(victim);
+      }
+    }
+    return true;
+  }
+
+  /** Examines up to {@code stepLimit} records. Returns whether calling again would evict more. */
+  boolean evictRecords(int stepLimit) {
+    long initialCount = evictionCount;
+    for (int step = 0; step < stepLimit && budget.needsEviction(); step++) {
+      // Bodiless results are examined in proportion to their share of all records.
+      int recordCount = bodiless.size() + probation.size() + main.size();
+      CachedResponse victim =
+          (long) step * recordCount < (long) stepLimit * bodiless.size()
+              ? bodiless.peek()
+              : pollVictim();
+      if (victim == null) {
+        continue;
+      }
+      ResponseQueue.unlink(victim);
+      if (victim.table.owner.tryEvict(victim.slot)) {
+        recordEviction(victim);
+        if (victim.body().length > 0) {
+          victim.table.dropBody(victim);
+        }
+      } else {
+        main.add(victim);
+      }
+    }
+    return evictionCount > initialCount && budget.needsEviction();
+  }
+
+  /** Takes one step of the policy, and returns a dequeued victim if the step found one. */
+  private @Nullable CachedResponse pollVictim() {
+    boolean isProbation = (long) probation.size() * MAIN_TO_PROBATION_RATIO > main.size();
+    CachedResponse oldest = (isProbation ? probation : main).peek();
+    if (oldest == null) {
+      return null;
+    }
+    ResponseQueue.unlink(oldest);
+    if (oldest.frequency < (isProbation ? PROMOTION_FREQUENCY : 1) || !oldest.isValid()) {
+      return oldest;
+    }
+    oldest.frequency = (byte) (isProbation ? 0 : oldest.frequency - 1);
+    main.add(oldest);
+    return null;
+  }
+
+  private void recordEviction(CachedResponse victim) {
+    evictionCount++;
+    addGhost(victim);
+  }
+
+  private void addGhost(CachedResponse response) {
+    int hash = response.key.hashCode();
+    ghosts[hash & (ghosts.length - 1)] = hash;
+  }
+}

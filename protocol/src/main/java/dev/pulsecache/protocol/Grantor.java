@@ -1,0 +1,222 @@
+package dev.pulsecache.protocol;
+
+import static dev.pulsecache.protocol.RecordTable.NONE;
+import static dev.pulsecache.protocol.ResponseTable.DEAD;
+import static dev.pulsecache.protocol.StampedTable.FREE;
+import static dev.pulsecache.protocol.StampedTable.VALID;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The results of a manager and their grants.
+ *
+ * <p>A result moves from {@code VALID} to {@code REVOKING} when it is revoked, and to {@code DEAD}
+ * ("freed" in the protocol) when its last grant is acknowledged, released or timed out. Its memory
+ * is reclaimed later, so that acknowledgements do not wait for that.
+ */
+final class Grantor implements ResponseTable.Owner {
+  static final int REVOKING = 3;
+
+  // Fields of a result.
+  private static final int HEIGHT = 1;
+  private static final int FIRST_GRANT = 2;
+  static final int FIRST_EDGE = 3;
+  static final int FIRST_WAITING_EDGE = 4;
+  private static final int BYTE_COUNT = 5;
+  private static final int WIDTH = 6;
+
+  final ResponseTable results;
+  final GrantTable grants = new GrantTable();
+  final RecordList grantsByResult;
+
+  /** Open links, and closed links that still have grants. */
+  final Int2ObjectMap<UpstreamLink> links = new Int2ObjectLinkedOpenHashMap<>();
+
+  long revokedResultCount;
+  long invalidatedGrantCount;
+  long timedOutGrantCount;
+  int revokingResultCount;
+
+  private final Manager manager;
+  private final IntArrayList deadResults = new IntArrayList();
+  private boolean isScanningTimeouts;
+
+  /** A recent time that is not in the future. It spares a clock read per grant. */
+  private long lastTickNs;
+
+  Grantor(Manager manager) {
+    this.manager = manager;
+    this.results = new ResponseTable(WIDTH, this, manager.budget, manager.evictor);
+    this.grantsByResult =
+        new RecordList(results, FIRST_GRANT, grants, GrantTable.PREVIOUS, GrantTable.NEXT);
+    this.lastTickNs = manager.clock.getMonotonicNs();
+  }
+
+  static long getResultBytes(CallKey key, int edgeCount) {
+    return ResponseTable.getRecordBytes(key) + (long) edgeCount * EdgeTable.RECORD_BYTES;
+  }
+
+  /** Adds a result. The caller has made room for it, and adds its {@code edgeCount} edges next. */
+  CachedResponse addResult(
+      CallKey key, Status status, byte[] body, int height, @Nullable Expiry expiry, int edgeCount) {
+    int slot = results.allocate();
+    results.set(slot, HEIGHT, height);
+    results.set(slot, FIRST_GRANT, NONE);
+    results.set(slot, FIRST_EDGE, NONE);
+    results.set(slot, FIRST_WAITING_EDGE, NONE);
+    results.set(slot, BYTE_COUNT, (int) getResultBytes(key, edgeCount));
+    results.setState(slot, VALID);
+    var result =
+        new CachedResponse(
+            results, slot, key, status, body, height, expiry, manager.horizons.timesNs);
+    results.publish(result);
+    return result;
+  }
+
+  /** Returns the id of a new grant of {@code result} on {@code link}. */
+  long addGrant(int result, UpstreamLink link) {
+    int grant = grants.allocate();
+    grants.setState(grant, VALID);
+    grants.set(grant, GrantTable.LINK, link.id);
+    grants.set(grant, GrantTable.RESULT, result);
+    grantsByResult.addFirst(result, grant);
+    link.grantCount++;
+    manager.budget.dependencyBytes += GrantTable.RECORD_BYTES;
+    return grants.getId(grant);
+  }
+
+  UpstreamLink getLink(int grant) {
+    return links.get(grants.get(grant, GrantTable.LINK));
+  }
+
+  boolean isRevoking(int result) {
+    return results.getState(result) == REVOKING;
+  }
+
+  /** R2: invalidates every grant of {@code result}, unless it has been revoked already. */
+  void revoke(int result) {
+    if (results.getState(result) != VALID) {
+      return;
+    }
+    revokedResultCount++;
+    manager.budget.reclaimableBytes += results.get(result, BYTE_COUNT);
+    if (grantsByResult.isEmpty(result)) {
+      markDead(result);
+      return;
+    }
+    results.setState(result, REVOKING);
+    revokingResultCount++;
+    int height = results.get(result, HEIGHT);
+    for (int grant = grantsByResult.getFirst(result);
+        grant != NONE;
+        grant = grantsByResult.getNext(grant)) {
+      UpstreamLink link = getLink(grant);
+      grants.markInvalidated(grant, Math.max(lastTickNs, link.sentHorizons.getNs(height)));
+      link.enqueueInvalidation(grants.getId(grant));
+      invalidatedGrantCount++;
+    }
+  }
+
+  /** Schedules the revocation of every result whose key matches {@code filter}. */
+  void revokeAll(Predicate<CallKey> filter) {
+    manager.work.addScan(
+        results.getSlotLimit(),
+        result -> {
+          if (results.getState(result) != FREE && filter.test(results.getHandle(result).key)) {
+            revoke(result);
+          }
+        });
+  }
+
+  void removeGrants(UpstreamLink link, long[] grantIds) {
+    for (long grantId : grantIds) {
+      int grant = grants.find(grantId, link.id);
+      if (grant != NONE) {
+        removeGrant(grant, link);
+      }
+    }
+  }
+
+  private void removeGrant(int grant, UpstreamLink link) {
+    int result = grants.get(grant, GrantTable.RESULT);
+    grantsByResult.remove(result, grant);
+    grants.free(grant);
+    link.grantCount--;
+    manager.budget.dependencyBytes -= GrantTable.RECORD_BYTES;
+    if (!grantsByResult.isEmpty(result)) {
+      return;
+    }
+    if (isRevoking(result)) {
+      revokingResultCount--;
+      markDead(result);
+    } else if (results.get(result, HEIGHT) == 0 || !results.getHandle(result).isStored) {
+      revoke(result); // It has neither a holder nor a body to answer from.
+    }
+  }
+
+  private void markDead(int result) {
+    results.setState(result, DEAD);
+    deadResults.add(result);
+    manager.onResultFreed(result);
+  }
+
+  @Override
+  public void onBodyDropped(int result) {
+    if (grantsByResult.isEmpty(result)) {
+      revoke(result);
+    } else if (!isRevoking(result)) {
+      manager.evictor.addBodiless(results.getHandle(result));
+    }
+  }
+
+  @Override
+  public boolean tryEvict(int result) {
+    revoke(result);
+    return true;
+  }
+
+  /** Reclaims the memory of dead results. Returns whether any remain. */
+  boolean reclaim(int stepLimit) {
+    int remainingSteps = stepLimit;
+    while (remainingSteps > 0 && !deadResults.isEmpty()) {
+      int result = deadResults.topInt();
+      remainingSteps -= 1 + manager.removeEdges(result, remainingSteps);
+      if (results.get(result, FIRST_EDGE) == NONE) {
+        manager.budget.reclaimableBytes -= results.get(result, BYTE_COUNT);
+        results.free(deadResults.popInt());
+      }
+    }
+    return !deadResults.isEmpty();
+  }
+
+  void tick(long nowNs) {
+    lastTickNs = nowNs;
+    links.values().removeIf(link -> link.isClosed && link.grantCount == 0);
+    boolean hasLapsedGrants = grants.hasAnyTimedOut(nowNs);
+    for (UpstreamLink link : links.values()) {
+      link.tick(nowNs);
+      hasLapsedGrants |= link.grantCount > 0 && link.hasLapsed(nowNs);
+    }
+    if (hasLapsedGrants && !isScanningTimeouts) {
+      // Only a fault leads here, so a scan is cheaper than an index of grants by link and time.
+      isScanningTimeouts = true;
+      manager.work.addScan(grants.getSlotLimit(), grant -> removeIfLapsed(grant, nowNs));
+      manager.work.runAfterEarlierTasks(() -> isScanningTimeouts = false);
+    }
+  }
+
+  /** R7. */
+  private void removeIfLapsed(int grant, long nowNs) {
+    if (grants.getState(grant) != FREE) {
+      UpstreamLink link = getLink(grant);
+      if (grants.hasTimedOut(grant, nowNs) || link.hasLapsed(nowNs)) {
+        timedOutGrantCount++;
+        removeGrant(grant, link);
+      }
+    }
+  }
+}

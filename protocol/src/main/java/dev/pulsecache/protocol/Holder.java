@@ -1,0 +1,167 @@
+package dev.pulsecache.protocol;
+
+import static dev.pulsecache.protocol.RecordTable.NONE;
+import static dev.pulsecache.protocol.ResponseTable.DEAD;
+import static dev.pulsecache.protocol.StampedTable.VALID;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+
+/**
+ * The entries of a manager and the edges of the results that depend on them.
+ *
+ * <p>An entry leaves {@code VALID} for {@code INVALIDATED} on its grantor's request, or for {@code
+ * RELEASING} on the holder's own decision. It becomes {@code DEAD}, and is acknowledged or
+ * released, when every result that depended on it is freed (R3, R12). Its memory is reclaimed
+ * later.
+ */
+final class Holder implements ResponseTable.Owner {
+  static final int RELEASING = 3;
+  static final int INVALIDATED = 4;
+
+  // Fields of an entry.
+  static final int FIRST_EDGE = 1;
+  private static final int WAITING_EDGE_COUNT = 2;
+  private static final int LINK = 3;
+  private static final int GRANT_ID_HIGH = 4;
+  private static final int GRANT_ID_LOW = 5;
+  private static final int WIDTH = 6;
+
+  final ResponseTable entries;
+  final EdgeTable edges;
+
+  /** Open links, and closed links that still have entries. */
+  final Int2ObjectMap<DownstreamLink> links = new Int2ObjectLinkedOpenHashMap<>();
+
+  private final Grantor grantor;
+  private final IntArrayList deadEntries = new IntArrayList();
+
+  Holder(Manager manager) {
+    this.grantor = manager.grantor;
+    this.entries = new ResponseTable(WIDTH, this, manager.budget, manager.evictor);
+    this.edges = new EdgeTable(entries, grantor.results, manager.budget);
+  }
+
+  CachedResponse addEntry(DownstreamLink link, CallKey key, Frame.SavedResponse response) {
+    int slot = entries.allocate();
+    entries.set(slot, FIRST_EDGE, NONE);
+    entries.set(slot, WAITING_EDGE_COUNT, 0);
+    entries.set(slot, LINK, link.id);
+    entries.set(slot, GRANT_ID_HIGH, (int) (response.grantId() >>> Integer.SIZE));
+    entries.set(slot, GRANT_ID_LOW, (int) response.grantId());
+    entries.setState(slot, VALID);
+    link.entriesByGrantId.put(response.grantId(), slot);
+    var entry =
+        new CachedResponse(
+            entries,
+            slot,
+            key,
+            response.status(),
+            response.body(),
+            response.height(),
+            response.expiry(),
+            link.deadlines.timesNs);
+    entries.publish(entry);
+    return entry;
+  }
+
+  DownstreamLink getLink(int entry) {
+    return links.get(entries.get(entry, LINK));
+  }
+
+  long getGrantId(int entry) {
+    return ((long) entries.get(entry, GRANT_ID_HIGH) << Integer.SIZE)
+        | Integer.toUnsignedLong(entries.get(entry, GRANT_ID_LOW));
+  }
+
+  /** Revokes one dependent of {@code entry}. Returns false if it has none left. */
+  boolean revokeNextDependent(int entry) {
+    int edge = edges.edgesByEntry.getFirst(entry);
+    if (edge == NONE) {
+      return false;
+    }
+    int result = edges.get(edge, EdgeTable.RESULT);
+    edges.detach(edge);
+    grantor.revoke(result);
+    // R3: the entry also waits for a result that was already being revoked for another reason.
+    if (grantor.isRevoking(result)) {
+      edges.addWaiting(edge);
+      entries.set(entry, WAITING_EDGE_COUNT, entries.get(entry, WAITING_EDGE_COUNT) + 1);
+    }
+    return true;
+  }
+
+  void onResultFreed(int result) {
+    for (int edge = grantor.results.get(result, Grantor.FIRST_WAITING_EDGE);
+        edge != NONE;
+        edge = edges.get(edge, EdgeTable.NEXT)) {
+      int entry = edges.get(edge, EdgeTable.ENTRY);
+      entries.set(entry, WAITING_EDGE_COUNT, entries.get(entry, WAITING_EDGE_COUNT) - 1);
+      forgetIfUnused(entry);
+    }
+  }
+
+  /** Frees up to {@code stepLimit} edges of a dead result, and returns their number. */
+  int removeEdges(int result, int stepLimit) {
+    int edgeCount = 0;
+    while (edgeCount < stepLimit && grantor.results.get(result, Grantor.FIRST_EDGE) != NONE) {
+      int entry = edges.removeFirst(result);
+      if (entry != NONE) {
+        forgetIfUnused(entry);
+      }
+      edgeCount++;
+    }
+    return edgeCount;
+  }
+
+  private boolean hasDependents(int entry) {
+    return !edges.edgesByEntry.isEmpty(entry) || entries.get(entry, WAITING_EDGE_COUNT) > 0;
+  }
+
+  /** Forgets {@code entry} if it can serve no hit and nothing depends on it. */
+  void forgetIfUnused(int entry) {
+    if (!hasDependents(entry)
+        && (entries.getState(entry) != VALID || !entries.getHandle(entry).isStored)) {
+      forget(entry);
+    }
+  }
+
+  private void forget(int entry) {
+    int state = entries.getState(entry);
+    if (state == DEAD) {
+      return;
+    }
+    entries.setState(entry, DEAD); // R12: invalid before the grantor can learn of it.
+    deadEntries.add(entry);
+    if (state == INVALIDATED) {
+      getLink(entry).enqueueAck(getGrantId(entry));
+    } else {
+      getLink(entry).enqueueRelease(getGrantId(entry));
+    }
+  }
+
+  @Override
+  public void onBodyDropped(int entry) {
+    forgetIfUnused(entry);
+  }
+
+  @Override
+  public boolean tryEvict(int entry) {
+    if (hasDependents(entry)) {
+      return false;
+    }
+    forget(entry);
+    return true;
+  }
+
+  /** Reclaims the memory of dead entries. Returns whether any remain. */
+  boolean reclaim(int stepLimit) {
+    for (int step = 0; step < stepLimit && !deadEntries.isEmpty(); step++) {
+      int entry = deadEntries.popInt();
+      getLink(entry).entriesByGrantId.remove(getGrantId(entry));
+      entries.free(entry);
+    }
+    return !deadEntries.isEmpty();
+  }
+}

@@ -1,0 +1,166 @@
+package dev.pulsecache.protocol;
+
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What cache managers and origin managers share: results, grants, upstream links and budgets.
+ *
+ * <p>A manager and its links are confined to one thread, unless a method says otherwise. That
+ * thread calls {@link #tick} every {@link #TICK_INTERVAL_NS}, and {@link #runPendingWork} after
+ * each batch of other calls, before it flushes its sockets. Late calls cost time but never
+ * correctness.
+ */
+public abstract sealed class Manager permits CacheManager, OriginManager {
+  public static final long TICK_INTERVAL_NS = 20_000_000;
+
+  private static final int DEFAULT_SLICE_STEPS = 4096;
+
+  /** Reclamation and eviction touch objects, so their steps cost more than revocation steps. */
+  private static final int CLEANUP_STEP_COST = 16;
+
+  final Clock clock;
+  final LeaseSettings settings;
+  final MemoryBudget budget;
+  final Evictor evictor;
+  final Grantor grantor;
+  final Deadlines horizons = new Deadlines();
+  final WorkQueue work = new WorkQueue();
+
+  boolean isDraining;
+  long linkTimeoutCount;
+  long leaseFrameCount;
+  long clockFrameCount;
+
+  private final ArrayDeque<Runnable> deferredActions = new ArrayDeque<>();
+  private boolean isRenewalRequested;
+  private int nextLinkId;
+
+  Manager(Clock clock, LeaseSettings settings, MemoryLimits limits) {
+    this.clock = clock;
+    this.settings = settings;
+    this.budget = new MemoryBudget(limits);
+    this.evictor = new Evictor(budget);
+    this.grantor = new Grantor(this);
+  }
+
+  /** Registers a connection from the caller {@code peerName}. */
+  public final UpstreamLink openUpstreamLink(FrameSink sink, String peerName) {
+    var link = new UpstreamLink(this, sink, peerName);
+    grantor.links.put(link.id, link);
+    return link;
+  }
+
+  /** Handles timeouts and renewals. */
+  public void tick() {
+    grantor.tick(clock.getMonotonicNs());
+    requestLeaseRenewal();
+  }
+
+  /** Calls {@link #runPendingWork(int)} with a slice of a few hundred microseconds. */
+  public final boolean runPendingWork() {
+    return runPendingWork(DEFAULT_SLICE_STEPS);
+  }
+
+  /**
+   * Processes one slice of invalidations, sends batched frames and runs callbacks. It is cheap when
+   * there is nothing to do.
+   *
+   * @return whether work remains, in which case the caller polls its sockets and calls again
+   */
+  public final boolean runPendingWork(int stepLimit) {
+    work.runSlice(stepLimit);
+    int cleanupSteps = Math.ceilDiv(stepLimit, CLEANUP_STEP_COST);
+    boolean hasMoreWork = evictor.evictRecords(cleanupSteps);
+    // Acknowledgements come first, unless memory is short.
+    if (work.isEmpty() || !budget.hasDependencyRoom(budget.limits.dependencyBytes() / 16)) {
+      hasMoreWork |= reclaim(cleanupSteps);
+    }
+    if (isRenewalRequested) {
+      isRenewalRequested = false;
+      long nowNs = clock.getMonotonicNs();
+      updateHorizons(nowNs);
+      for (UpstreamLink link : grantor.links.values()) {
+        link.renewLeaseIfDue(nowNs);
+      }
+    }
+    if (isDraining) {
+      continueDrain();
+    }
+    while (!deferredActions.isEmpty()) {
+      deferredActions.remove().run();
+    }
+    return hasMoreWork || !work.isEmpty();
+  }
+
+  public abstract ManagerStats getStats();
+
+  final ManagerStats createStats(@Nullable Holder holder) {
+    return new ManagerStats(
+        budget.resultBytes,
+        budget.dependencyBytes,
+        holder == null ? 0 : holder.entries.getRecordCount(),
+        grantor.results.getRecordCount(),
+        holder == null ? 0 : holder.edges.getRecordCount(),
+        grantor.grants.getRecordCount(),
+        grantor.revokingResultCount,
+        grantor.links.size(),
+        holder == null ? 0 : holder.links.size(),
+        holder == null
+            ? 0
+            : (int)
+                holder.links.values().stream()
+                    .filter(link -> !link.isClosed && link.isLate())
+                    .count(),
+        grantor.revokedResultCount,
+        grantor.invalidatedGrantCount,
+        grantor.timedOutGrantCount,
+        evictor.getEvictionCount(),
+        linkTimeoutCount,
+        leaseFrameCount,
+        clockFrameCount);
+  }
+
+  /** Called when the last grant of a revoked result is gone. */
+  abstract void onResultFreed(int result);
+
+  /** Called at the end of every slice while {@link #isDraining}. */
+  abstract void continueDrain();
+
+  /** Frees up to {@code stepLimit} edges of a dead result, and returns their number. */
+  int removeEdges(int result, int stepLimit) {
+    return 0;
+  }
+
+  /** Reclaims the memory of dead records. Returns whether any remain. */
+  boolean reclaim(int stepLimit) {
+    return grantor.reclaim(stepLimit);
+  }
+
+  /** Raises the horizons that follow from the clock and from downstream leases. */
+  void updateHorizons(long nowNs) {}
+
+  /** Returns whether a record and its body fit, after dropping other bodies if necessary. */
+  final boolean makeRoom(long recordBytes, int bodyBytes) {
+    return recordBytes <= Integer.MAX_VALUE
+        && budget.hasDependencyRoom(recordBytes)
+        && evictor.makeRoomForBody(bodyBytes);
+  }
+
+  /** Runs {@code action} at the end of the slice, when no table is being modified. */
+  final void runBeforeFlush(Runnable action) {
+    deferredActions.add(action);
+  }
+
+  final void requestLeaseRenewal() {
+    isRenewalRequested = true;
+  }
+
+  final long getLocalWave() {
+    return Math.floorDiv(clock.getEpochMs(), Math.max(1, settings.leaseIntervalNs() / 1_000_000));
+  }
+
+  final int allocateLinkId() {
+    return nextLinkId++;
+  }
+}

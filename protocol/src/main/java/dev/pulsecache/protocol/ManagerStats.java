@@ -1,0 +1,29 @@
+package dev.pulsecache.protocol;
+
+/**
+ * A snapshot of one manager. The first group are gauges; the rest, from {@code revokedResultCount}
+ * on, are totals since its creation.
+ *
+ * @param revokingResultCount results that wait for acknowledgements
+ * @param lateLinkCount open downstream links whose lease is overdue
+ * @param timedOutGrantCount grants removed because their lease passed without an acknowledgement
+ * @param linkTimeoutCount times that a downstream link ceased to be current by lateness
+ */
+public record ManagerStats(
+    long resultBytes,
+    long dependencyBytes,
+    int entryCount,
+    int resultCount,
+    int edgeCount,
+    int grantCount,
+    int revokingResultCount,
+    int upstreamLinkCount,
+    int downstreamLinkCount,
+    int lateLinkCount,
+    long revokedResultCount,
+    long invalidatedGrantCount,
+    long timedOutGrantCount,
+    long evictionCount,
+    long linkTimeoutCount,
+    long leaseFrameCount,
+    long clockFrameCount) {}

@@ -1,0 +1,258 @@
+package dev.pulsecache.protocol;
+
+import static dev.pulsecache.protocol.CachedResponse.NO_BYTES;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The manager at a store shard's leader, for one term (R4, R10). Its results are keys and scanned
+ * prefixes; the store holds their values. See {@link Manager} for the threading contract.
+ */
+public final class OriginManager extends Manager {
+  private static final String KEY = "key";
+  private static final String PREFIX = "prefix";
+
+  private enum State {
+    /** The wait that this term's leases impose on a successor is not committed yet. */
+    STARTING,
+    SERVING,
+    /** Everything is revoked for a handover, and no read is served. */
+    HANDING_OVER,
+    CLOSED
+  }
+
+  final BlockedKeys blockedKeys = new BlockedKeys();
+
+  private final OriginLog log;
+  private final long inheritedWaitNs;
+  private final long ownWaitNs;
+  private final long startNs;
+  private final BitSet scannedPrefixLengths = new BitSet();
+  private final Int2ObjectMap<List<WriteBarrier>> barriersByResult = new Int2ObjectOpenHashMap<>();
+  private final List<WriteBarrier> barriersAwaitingPredecessor = new ArrayList<>();
+
+  private State state = State.STARTING;
+  private boolean hasPredecessorLapsed;
+  private long lastCheckNs;
+  private long lastCheckWave;
+  private @Nullable Runnable onHandedOver;
+
+  /**
+   * Starts a term. Call it after an entry of that term has been applied.
+   *
+   * @param inheritedWaitNs the last value applied from {@link OriginLog#commitSuccessorWait}
+   */
+  public OriginManager(
+      Clock clock,
+      LeaseSettings settings,
+      MemoryLimits limits,
+      OriginLog log,
+      long inheritedWaitNs) {
+    super(clock, settings, limits);
+    this.log = log;
+    this.inheritedWaitNs = inheritedWaitNs;
+    this.ownWaitNs = (long) Math.ceil(settings.leaseDurationNs() / (1 - settings.maxClockDrift()));
+    this.startNs = clock.getMonotonicNs();
+    this.hasPredecessorLapsed = inheritedWaitNs == 0;
+    log.commitSuccessorWait(Math.max(inheritedWaitNs, ownWaitNs), this::startServing);
+  }
+
+  private void startServing() {
+    if (state == State.STARTING) {
+      state = State.SERVING;
+      checkLeadership();
+    }
+  }
+
+  private void checkLeadership() {
+    long checkStartNs = clock.getMonotonicNs();
+    long wave = getLocalWave();
+    lastCheckNs = checkStartNs;
+    lastCheckWave = wave;
+    log.checkLeadership(
+        () -> {
+          horizons.raise(0, checkStartNs + settings.leaseDurationNs(), wave);
+          requestLeaseRenewal();
+        });
+  }
+
+  /**
+   * Returns whether no other leader can have committed a write. A value that was read from the
+   * applied state before this call, with no proposal on its key outstanding, is then current.
+   */
+  public boolean canServeReads() {
+    return state == State.SERVING && clock.getMonotonicNs() < horizons.getNs(0);
+  }
+
+  /**
+   * Answers a read of {@code key}, or of every key that starts with it, once the earlier proposals
+   * on those keys have an outcome. Without a leader lease it answers {@link Status#NOT_LEADER} with
+   * an empty body. Only {@link RequestKind#READ} causes bookkeeping.
+   */
+  public void read(
+      UpstreamLink link, Frame.Request request, byte[] key, boolean isPrefix, OriginRead source) {
+    Runnable answer = () -> link.respond(request, evaluate(request.kind(), key, isPrefix, source));
+    for (WriteBarrier barrier : blockedKeys.find(key, isPrefix)) {
+      if (barrier.state == WriteBarrier.State.PROPOSED) {
+        Runnable next = answer;
+        answer = () -> barrier.runWhenLifted(next);
+      }
+    }
+    answer.run();
+  }
+
+  private Outcome evaluate(RequestKind kind, byte[] key, boolean isPrefix, OriginRead source) {
+    if (!canServeReads()) {
+      return new Outcome.Unsaved(Status.NOT_LEADER, NO_BYTES, UnsavedReason.ERROR);
+    }
+    byte[] body = source.readBody();
+    Status status = source.getStatus();
+    UnsavedReason reason;
+    if (!status.isCacheable()) {
+      reason = UnsavedReason.ERROR;
+    } else if (kind != RequestKind.READ) {
+      reason = UnsavedReason.NOT_REQUESTED;
+    } else if (isDraining) {
+      reason = UnsavedReason.DISABLED;
+    } else if (!blockedKeys.find(key, isPrefix).isEmpty()) {
+      reason = UnsavedReason.WRITE_IN_PROGRESS;
+    } else {
+      if (isPrefix) {
+        scannedPrefixLengths.set(key.length);
+      }
+      return findOrAddResult(new CallKey(isPrefix ? PREFIX : KEY, key), status, body);
+    }
+    return new Outcome.Unsaved(status, body, reason);
+  }
+
+  private Outcome findOrAddResult(CallKey key, Status status, byte[] body) {
+    CachedResponse result = grantor.results.find(key);
+    if (result != null && result.isValid()) {
+      result.recordHit();
+    } else if (result != null && grantor.isRevoking(result.slot)) {
+      // A new result would displace this one from the index, where a barrier must find it.
+      return new Outcome.Unsaved(status, body, UnsavedReason.INVALIDATED);
+    } else if (makeRoom(Grantor.getResultBytes(key, 0), 0)) {
+      result = grantor.addResult(key, Status.OK, NO_BYTES, 0, null, 0);
+    } else {
+      return new Outcome.Unsaved(status, body, UnsavedReason.OUT_OF_BUDGET);
+    }
+    return result.withContent(status, body);
+  }
+
+  /**
+   * R4 (a) and (b): blocks the saves of {@code keys} and revokes them and the scans that cover
+   * them. {@code onReady} runs from {@link #runPendingWork} when nothing derived from them is
+   * servable.
+   */
+  public WriteBarrier beginWrite(List<byte[]> keys, Runnable onReady) {
+    var barrier = new WriteBarrier(this, keys, onReady);
+    blockedKeys.add(barrier);
+    barrier.addPrecondition(); // The predecessor's leases (R10).
+    for (byte[] key : keys) {
+      revokeFor(barrier, new CallKey(KEY, key));
+      for (int length = scannedPrefixLengths.previousSetBit(key.length);
+          length >= 0;
+          length = scannedPrefixLengths.previousSetBit(length - 1)) {
+        revokeFor(barrier, new CallKey(PREFIX, Arrays.copyOf(key, length)));
+      }
+    }
+    if (hasPredecessorLapsed) {
+      barrier.satisfyPrecondition();
+    } else {
+      barriersAwaitingPredecessor.add(barrier);
+    }
+    return barrier;
+  }
+
+  private void revokeFor(WriteBarrier barrier, CallKey key) {
+    CachedResponse result = grantor.results.find(key);
+    if (result != null) {
+      grantor.revoke(result.slot);
+      if (grantor.isRevoking(result.slot)) {
+        barrier.addPrecondition();
+        barriersByResult.computeIfAbsent(result.slot, _ -> new ArrayList<>(1)).add(barrier);
+      }
+    }
+  }
+
+  @Override
+  void onResultFreed(int result) {
+    List<WriteBarrier> barriers = barriersByResult.remove(result);
+    if (barriers != null) {
+      barriers.forEach(WriteBarrier::satisfyPrecondition);
+    }
+  }
+
+  @Override
+  public void tick() {
+    if (state == State.CLOSED) {
+      return;
+    }
+    super.tick();
+    long nowNs = clock.getMonotonicNs();
+    if (!hasPredecessorLapsed && nowNs - startNs > inheritedWaitNs) {
+      hasPredecessorLapsed = true;
+      barriersAwaitingPredecessor.forEach(WriteBarrier::satisfyPrecondition);
+      barriersAwaitingPredecessor.clear();
+      if (inheritedWaitNs > ownWaitNs) {
+        log.commitSuccessorWait(ownWaitNs, () -> {});
+      }
+    }
+    if (state == State.SERVING
+        && (getLocalWave() != lastCheckWave
+            || nowNs - lastCheckNs >= settings.getRenewalTimeoutNs())) {
+      checkLeadership();
+    }
+  }
+
+  /**
+   * R10: prepares a planned transfer of leadership, after which the successor need not wait. It
+   * stops saving, revokes everything, stops serving reads and commits a wait of 0. The replica must
+   * then transfer leadership or step down: this term never serves again.
+   */
+  public void beginHandover(Runnable onReadyToTransfer) {
+    isDraining = true;
+    onHandedOver = onReadyToTransfer;
+    grantor.revokeAll(_ -> true);
+  }
+
+  @Override
+  void continueDrain() {
+    if (onHandedOver != null
+        && state == State.SERVING
+        && hasPredecessorLapsed
+        && grantor.grants.getRecordCount() == 0) {
+      state = State.HANDING_OVER;
+      log.commitSuccessorWait(0, onHandedOver);
+    }
+  }
+
+  /**
+   * Ends the term and closes every link, which fails the reads that still wait. Call it before
+   * applying any entry of a later term.
+   */
+  public void close() {
+    state = State.CLOSED;
+    for (UpstreamLink link : grantor.links.values()) {
+      if (!link.isClosed) {
+        link.close("the store replica stopped leading");
+      }
+    }
+  }
+
+  boolean isClosed() {
+    return state == State.CLOSED;
+  }
+
+  @Override
+  public ManagerStats getStats() {
+    return createStats(null);
+  }
+}

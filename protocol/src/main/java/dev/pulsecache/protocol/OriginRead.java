@@ -1,0 +1,12 @@
+package dev.pulsecache.protocol;
+
+/** The source of a store read's answer. It is evaluated at the moment at which the read occurs. */
+public interface OriginRead {
+  /** Returns the encoded answer from the applied state. */
+  byte[] readBody();
+
+  /** Returns the status of the answer that {@link #readBody} has just returned. */
+  default Status getStatus() {
+    return Status.OK;
+  }
+}

@@ -1,0 +1,75 @@
+package dev.pulsecache.protocol;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.function.Function;
+
+/** One end of a link. Confined to the manager's thread. */
+public abstract sealed class ProtocolLink permits UpstreamLink, DownstreamLink {
+  private static final int RETAINED_BATCH_CAPACITY = 512;
+
+  final int id;
+  final FrameSink sink;
+  final Manager manager;
+
+  boolean isClosed;
+
+  private final String peerName;
+  private long lastReceivedNs;
+
+  ProtocolLink(Manager manager, FrameSink sink, String peerName) {
+    this.id = manager.allocateLinkId();
+    this.manager = manager;
+    this.sink = sink;
+    this.peerName = peerName;
+  }
+
+  public final String getPeerName() {
+    return peerName;
+  }
+
+  /** Handles any frame but a request or a response. An invalid frame closes the link. */
+  public final void receive(Frame frame) {
+    if (!isClosed) {
+      lastReceivedNs = manager.clock.getMonotonicNs();
+      handleControlFrame(frame, lastReceivedNs);
+    }
+  }
+
+  /** Reports that the connection has closed. Idempotent. */
+  public final void onClosed() {
+    if (!isClosed) {
+      isClosed = true;
+      handleClose();
+    }
+  }
+
+  abstract void handleControlFrame(Frame frame, long nowNs);
+
+  abstract void handleClose();
+
+  final void close(String reason) {
+    sink.close(reason);
+    onClosed();
+  }
+
+  /** Sends {@code grantIds}, if there are any, in one frame and clears the list. */
+  final void sendBatch(LongArrayList grantIds, Function<long[], Frame> frameFactory) {
+    if (!grantIds.isEmpty()) {
+      sink.send(frameFactory.apply(grantIds.toLongArray()));
+      grantIds.clear();
+      grantIds.trim(RETAINED_BATCH_CAPACITY);
+    }
+  }
+
+  final void rejectFrame(Frame frame) {
+    close("invalid or misdirected " + frame.getClass().getSimpleName() + " frame");
+  }
+
+  /** R9: closes a leased link on which no control frame has arrived in time. */
+  final void closeIfSilent(long nowNs) {
+    long silenceNs = nowNs - lastReceivedNs;
+    if (silenceNs > manager.settings.clockIntervalNs() + manager.settings.linkTimeoutNs()) {
+      close("no control frame for " + silenceNs / 1_000_000 + " ms");
+    }
+  }
+}

@@ -1,0 +1,53 @@
+package dev.pulsecache.protocol;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one run of a read handler consumed (R1). Create it with {@link CacheManager#newReadSet}. Not
+ * thread-safe: the handler's context guards it, then passes it to {@link CacheManager#save}.
+ */
+public final class ReadSet {
+  final List<CachedResponse> entries = new ArrayList<>();
+
+  /** The number of times that the cache had been cleared when the handler started. */
+  final int clearCount;
+
+  @Nullable Expiry expiry;
+  int height = 1;
+
+  private @Nullable UnsavedReason unsavedReason;
+
+  ReadSet(int clearCount) {
+    this.clearCount = clearCount;
+  }
+
+  /** Records an outcome of {@link CacheManager#findEntry} or {@link DownstreamLink#install}. */
+  public void add(Outcome outcome) {
+    if (outcome instanceof CachedResponse entry) {
+      entries.add(entry);
+      height = Math.max(height, entry.height + 1);
+      if (entry.expiry != null) {
+        expireAt(entry.expiry);
+      }
+    } else {
+      markUnsaved(((Outcome.Unsaved) outcome).reason());
+    }
+  }
+
+  /** Prevents the save. A reason that also prevents sharing replaces any other. */
+  public void markUnsaved(UnsavedReason reason) {
+    if (unsavedReason == null || !reason.isShareable()) {
+      unsavedReason = reason;
+    }
+  }
+
+  public void expireAt(Expiry instant) {
+    expiry = Expiry.min(expiry, instant);
+  }
+
+  public @Nullable UnsavedReason getUnsavedReason() {
+    return unsavedReason;
+  }
+}

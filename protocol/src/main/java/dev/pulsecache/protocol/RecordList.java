@@ -1,0 +1,43 @@
+package dev.pulsecache.protocol;
+
+import static dev.pulsecache.protocol.RecordTable.NONE;
+
+/** Doubly linked lists of the records of {@code members}, one per record of {@code owners}. */
+record RecordList(
+    RecordTable owners, int firstField, RecordTable members, int previousField, int nextField) {
+
+  int getFirst(int owner) {
+    return owners.get(owner, firstField);
+  }
+
+  int getNext(int member) {
+    return members.get(member, nextField);
+  }
+
+  boolean isEmpty(int owner) {
+    return getFirst(owner) == NONE;
+  }
+
+  void addFirst(int owner, int member) {
+    int first = getFirst(owner);
+    members.set(member, previousField, NONE);
+    members.set(member, nextField, first);
+    if (first != NONE) {
+      members.set(first, previousField, member);
+    }
+    owners.set(owner, firstField, member);
+  }
+
+  void remove(int owner, int member) {
+    int previous = members.get(member, previousField);
+    int next = getNext(member);
+    if (previous == NONE) {
+      owners.set(owner, firstField, next);
+    } else {
+      members.set(previous, nextField, next);
+    }
+    if (next != NONE) {
+      members.set(next, previousField, previous);
+    }
+  }
+}

@@ -1,0 +1,80 @@
+package dev.pulsecache.protocol;
+
+import java.util.Arrays;
+
+/**
+ * Fixed-width records of {@code int} fields, addressed by slot. Pages never move, so growth copies
+ * no records and the garbage collector has no references to trace. Freed slots are reused.
+ */
+class RecordTable {
+  static final int NONE = -1;
+
+  private static final int PAGE_SHIFT = 10;
+  private static final int PAGE_MASK = (1 << PAGE_SHIFT) - 1;
+
+  private final int width;
+  private int[][] pages = new int[4][];
+  private int slotLimit;
+  private int recordCount;
+
+  /** The head of the free list, which is linked through each record's last field. */
+  private int firstFreeSlot = NONE;
+
+  RecordTable(int width) {
+    this.width = width;
+  }
+
+  /** Returns a slot whose fields the caller must initialize. */
+  final int allocate() {
+    recordCount++;
+    if (firstFreeSlot != NONE) {
+      int slot = firstFreeSlot;
+      firstFreeSlot = get(slot, width - 1);
+      return slot;
+    }
+    if ((slotLimit & PAGE_MASK) == 0) {
+      int pageIndex = slotLimit >> PAGE_SHIFT;
+      if (pageIndex == pages.length) {
+        pages = Arrays.copyOf(pages, 2 * pageIndex);
+      }
+      pages[pageIndex] = new int[width << PAGE_SHIFT];
+    }
+    return slotLimit++;
+  }
+
+  void free(int slot) {
+    retire();
+    set(slot, width - 1, firstFreeSlot);
+    firstFreeSlot = slot;
+  }
+
+  /** Counts one record as removed without reusing its slot. */
+  final void retire() {
+    recordCount--;
+  }
+
+  final int get(int slot, int field) {
+    return getPage(slot)[getOffset(slot) + field];
+  }
+
+  final void set(int slot, int field, int value) {
+    getPage(slot)[getOffset(slot) + field] = value;
+  }
+
+  final int[] getPage(int slot) {
+    return pages[slot >> PAGE_SHIFT];
+  }
+
+  final int getOffset(int slot) {
+    return (slot & PAGE_MASK) * width;
+  }
+
+  /** Returns one more than the highest slot ever allocated. */
+  final int getSlotLimit() {
+    return slotLimit;
+  }
+
+  final int getRecordCount() {
+    return recordCount;
+  }
+}

@@ -1,0 +1,108 @@
+package dev.pulsecache.protocol;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** The records of all entries, or of all results, with their handles and an index by call. */
+final class ResponseTable extends StampedTable {
+  /** The state of a record that the protocol has finished with and that awaits reclamation. */
+  static final int DEAD = 2;
+
+  /** Heap bytes of a record, its handle, its key, two array headers and its index nodes. */
+  private static final int OVERHEAD_BYTES = 216;
+
+  /** The protocol role whose records a table holds. */
+  interface Owner {
+    void onBodyDropped(int slot);
+
+    /** Starts forgetting the record, or returns false if others depend on it. */
+    boolean tryEvict(int slot);
+  }
+
+  final Owner owner;
+
+  private final MemoryBudget budget;
+  private final Evictor evictor;
+  private final List<@Nullable CachedResponse> handles = new ArrayList<>();
+  private final ConcurrentHashMap<CallKey, CachedResponse> index = new ConcurrentHashMap<>();
+
+  ResponseTable(int width, Owner owner, MemoryBudget budget, Evictor evictor) {
+    super(width);
+    this.owner = owner;
+    this.budget = budget;
+    this.evictor = evictor;
+  }
+
+  static int getRecordBytes(CallKey key) {
+    return OVERHEAD_BYTES + key.getArgument().length;
+  }
+
+  @Override
+  void setStamp(int slot, int stamp) {
+    CachedResponse.STAMPS.setVolatile(getPage(slot), getOffset(slot), stamp);
+  }
+
+  /** Returns the newest handle for {@code key}, in any state. Thread-safe. */
+  @Nullable CachedResponse find(CallKey key) {
+    return index.get(key);
+  }
+
+  /** Returns a servable handle for {@code key} and counts the hit. Thread-safe. */
+  @Nullable CachedResponse findServable(CallKey key, Clock clock) {
+    CachedResponse response = index.get(key);
+    if (response == null || !response.isServable(clock)) {
+      return null;
+    }
+    response.recordHit();
+    return response;
+  }
+
+  CachedResponse getHandle(int slot) {
+    return requireNonNull(handles.get(slot));
+  }
+
+  /** Publishes the handle of a new record. A displaced record stays tracked without its body. */
+  void publish(CachedResponse response) {
+    if (response.slot == handles.size()) {
+      handles.add(response);
+    } else {
+      handles.set(response.slot, response);
+    }
+    response.isStored = true;
+    budget.resultBytes += response.body().length;
+    budget.dependencyBytes += getRecordBytes(response.key);
+    CachedResponse displaced = index.put(response.key, response);
+    if (displaced != null) {
+      dropBody(displaced);
+    }
+    evictor.add(response);
+  }
+
+  void dropBody(CachedResponse response) {
+    unpublish(response);
+    handles.set(response.slot, response.withContent(response.status(), CachedResponse.NO_BYTES));
+    owner.onBodyDropped(response.slot);
+  }
+
+  @Override
+  void free(int slot) {
+    CachedResponse response = getHandle(slot);
+    unpublish(response);
+    budget.dependencyBytes -= getRecordBytes(response.key);
+    handles.set(slot, null);
+    super.free(slot);
+  }
+
+  private void unpublish(CachedResponse response) {
+    evictor.remove(response);
+    if (response.isStored) {
+      response.isStored = false;
+      index.remove(response.key, response);
+      budget.resultBytes -= response.body().length;
+    }
+  }
+}

@@ -1,0 +1,66 @@
+package dev.pulsecache.protocol;
+
+import static dev.pulsecache.protocol.RecordTable.NONE;
+import static dev.pulsecache.protocol.ResponseTable.DEAD;
+
+/** Revokes, in slices, every result that depends on some grants of one link (R2, R9). */
+final class RevocationTask implements WorkQueue.Task {
+  /** What becomes of the entries themselves. */
+  enum Mode {
+    /** They become invalid and are acknowledged. */
+    INVALIDATE,
+    /** They become invalid and are released. */
+    RELEASE,
+    /** They stay as they are. */
+    RETAIN
+  }
+
+  private final Holder holder;
+  private final DownstreamLink link;
+  private final long[] grantIds;
+  private final Mode mode;
+  private int nextIndex;
+
+  RevocationTask(Holder holder, DownstreamLink link, long[] grantIds, Mode mode) {
+    this.holder = holder;
+    this.link = link;
+    this.grantIds = grantIds;
+    this.mode = mode;
+  }
+
+  @Override
+  public int run(int stepLimit) {
+    int stepCount = 0;
+    while (stepCount < stepLimit && nextIndex < grantIds.length) {
+      stepCount += processGrant(grantIds[nextIndex], stepLimit - stepCount);
+    }
+    return stepCount;
+  }
+
+  /** Returns the steps taken, and advances to the next grant if this one has no dependents left. */
+  private int processGrant(long grantId, int stepLimit) {
+    // The lookup is repeated in every slice, because the entry may be forgotten in between.
+    int entry = link.entriesByGrantId.get(grantId);
+    int state = entry == NONE ? DEAD : holder.entries.getState(entry);
+    if (state == DEAD) {
+      if (mode == Mode.INVALIDATE) {
+        link.enqueueAck(grantId);
+      }
+      nextIndex++;
+      return 1;
+    }
+    if (mode != Mode.RETAIN && state != Holder.INVALIDATED) {
+      holder.entries.setState(
+          entry, mode == Mode.INVALIDATE ? Holder.INVALIDATED : Holder.RELEASING);
+    }
+    // Another task may have started on this entry. Leases wait for this one, so it continues too.
+    for (int stepCount = 1; stepCount <= stepLimit; stepCount++) {
+      if (!holder.revokeNextDependent(entry)) {
+        holder.forgetIfUnused(entry);
+        nextIndex++;
+        return stepCount;
+      }
+    }
+    return stepLimit;
+  }
+}

@@ -1,0 +1,153 @@
+package dev.pulsecache.protocol;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+
+/** The grantor's end of a link: it sends invalidations and leases (R2, R5, R13). */
+public final class UpstreamLink extends ProtocolLink {
+  /** The last horizons sent, on the grantor's clock, and the heights of all saved responses. */
+  final Deadlines sentHorizons = new Deadlines();
+
+  int grantCount;
+
+  private final LongArrayList pendingInvalidations = new LongArrayList();
+  private boolean hasClockSample;
+  private long sampleTimestampNs;
+  private long sampleReceivedNs;
+  private long lastLeaseNs;
+
+  UpstreamLink(Manager manager, FrameSink sink, String peerName) {
+    super(manager, sink, peerName);
+  }
+
+  /**
+   * Answers {@code request}. If it asks for a save and {@code outcome} is a result that is still
+   * valid, this adds a grant and enqueues the response in one step (R1).
+   */
+  public void respond(Frame.Request request, Outcome outcome) {
+    UnsavedReason reason;
+    if (!(outcome instanceof CachedResponse result)) {
+      reason = ((Outcome.Unsaved) outcome).reason();
+    } else if (request.kind() != RequestKind.READ || !hasClockSample || isClosed) {
+      reason = UnsavedReason.NOT_REQUESTED;
+    } else if (!result.isValid()) {
+      reason = UnsavedReason.INVALIDATED;
+    } else if (!manager.budget.hasDependencyRoom(GrantTable.RECORD_BYTES)) {
+      reason = UnsavedReason.OUT_OF_BUDGET;
+    } else {
+      sendSavedResponse(request.requestId(), result);
+      return;
+    }
+    sink.send(
+        new Frame.UnsavedResponse(request.requestId(), outcome.status(), outcome.body(), reason));
+  }
+
+  private void sendSavedResponse(long requestId, CachedResponse result) {
+    if (!sentHorizons.hasHeight(result.height)) {
+      sentHorizons.addHeight(result.height);
+      sendLease(manager.clock.getMonotonicNs());
+    }
+    long grantId = manager.grantor.addGrant(result.slot, this);
+    Expiry expiry =
+        result.expiry == null
+            ? null
+            : new Expiry(result.expiry.epochMs(), toHolderClock(result.expiry.monotonicNs()));
+    sink.send(
+        new Frame.SavedResponse(
+            requestId, result.status(), result.body(), grantId, result.height, expiry));
+  }
+
+  @Override
+  void handleControlFrame(Frame frame, long nowNs) {
+    switch (frame) {
+      case Frame.Ack ack -> manager.grantor.removeGrants(this, ack.grantIds());
+      case Frame.Release release -> manager.grantor.removeGrants(this, release.grantIds());
+      case Frame.ClockSample sample -> handleClockSample(sample.timestampNs(), nowNs);
+      default -> rejectFrame(frame);
+    }
+  }
+
+  /** R7: a closed connection is not an acknowledgement, so the grants stay until they lapse. */
+  @Override
+  void handleClose() {
+    pendingInvalidations.clear();
+  }
+
+  /** Every sample gives a safe conversion, so keep the one that gives the latest deadlines. */
+  private void handleClockSample(long timestampNs, long nowNs) {
+    long gainNs = hasClockSample ? timestampNs - toHolderClock(nowNs) : Long.MAX_VALUE;
+    if (gainNs > 0) {
+      hasClockSample = true;
+      sampleTimestampNs = timestampNs;
+      sampleReceivedNs = nowNs;
+    }
+    if (gainNs > manager.settings.leaseIntervalNs() / 8) {
+      sendLease(nowNs);
+    }
+  }
+
+  /** Returns a time that the holder's clock reaches no later than ours reaches {@code timeNs}. */
+  private long toHolderClock(long timeNs) {
+    if (timeNs == Deadlines.EXPIRED) {
+      return timeNs;
+    }
+    double rate = 1 - manager.settings.maxClockDrift();
+    return sampleTimestampNs + (long) Math.floor((double) (timeNs - sampleReceivedNs) * rate);
+  }
+
+  void enqueueInvalidation(long grantId) {
+    if (!isClosed) {
+      if (pendingInvalidations.isEmpty()) {
+        manager.runBeforeFlush(this::flushInvalidations);
+      }
+      pendingInvalidations.add(grantId);
+    }
+  }
+
+  private void flushInvalidations() {
+    sendBatch(pendingInvalidations, Frame.Invalidate::new);
+  }
+
+  void tick(long nowNs) {
+    if (hasClockSample && !isClosed) {
+      closeIfSilent(nowNs);
+    }
+  }
+
+  /** R13: renews when the wave of one of the link's heights has changed, or when overdue. */
+  void renewLeaseIfDue(long nowNs) {
+    if (!hasClockSample || isClosed) {
+      return;
+    }
+    boolean isDue = nowNs - lastLeaseNs >= manager.settings.getRenewalTimeoutNs();
+    for (int mask = sentHorizons.heightMask; mask != 0 && !isDue; mask &= mask - 1) {
+      int height = Integer.numberOfTrailingZeros(mask);
+      isDue = manager.horizons.waves[height] != sentHorizons.waves[height];
+    }
+    if (isDue) {
+      sendLease(nowNs);
+    }
+  }
+
+  private void sendLease(long nowNs) {
+    flushInvalidations(); // A lease covers only what was not invalidated before it.
+    int heightMask = sentHorizons.heightMask | 1;
+    long[] deadlinesNs = new long[Integer.bitCount(heightMask)];
+    long[] waves = new long[deadlinesNs.length];
+    for (int mask = heightMask, index = 0; mask != 0; mask &= mask - 1, index++) {
+      int height = Integer.numberOfTrailingZeros(mask);
+      long horizonNs = manager.horizons.getNs(height);
+      waves[index] = manager.horizons.waves[height];
+      deadlinesNs[index] = toHolderClock(horizonNs);
+      sentHorizons.raise(height, horizonNs, waves[index]);
+    }
+    lastLeaseNs = nowNs;
+    manager.leaseFrameCount++;
+    sink.send(new Frame.Lease(manager.settings.leaseDurationNs(), heightMask, deadlinesNs, waves));
+  }
+
+  /** Returns whether the link is closed and every horizon sent on it has passed. */
+  boolean hasLapsed(long nowNs) {
+    // No horizon is later than the one at height 0.
+    return isClosed && nowNs > sentHorizons.getNs(0);
+  }
+}

@@ -1,0 +1,78 @@
+package dev.pulsecache.protocol;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Blocks the saves of some store keys for one write or batch (R4). Obtain it from {@link
+ * OriginManager#beginWrite}; once it is ready, call {@link #markProposed}, propose the write, and
+ * call {@link #lift} when the outcome is known.
+ */
+public final class WriteBarrier {
+  enum State {
+    REVOKING,
+    READY,
+    PROPOSED,
+    LIFTED
+  }
+
+  final List<byte[]> keys;
+
+  State state = State.REVOKING;
+
+  private final OriginManager manager;
+  private final Runnable onReady;
+  private final List<Runnable> waitingReads = new ArrayList<>();
+  private int unsatisfiedCount;
+
+  WriteBarrier(OriginManager manager, List<byte[]> keys, Runnable onReady) {
+    this.manager = manager;
+    this.keys = keys;
+    this.onReady = onReady;
+  }
+
+  /** Makes later reads of the keys wait for the outcome. Call it before the write is proposed. */
+  public void markProposed() {
+    if (state != State.READY) {
+      throw new IllegalStateException("barrier state is " + state + ", expected READY");
+    }
+    state = State.PROPOSED;
+  }
+
+  /**
+   * Unblocks the keys and answers the waiting reads. Call it after the write was applied, or if it
+   * is certain that it never will be. A timeout is no such certainty. Idempotent.
+   */
+  public void lift() {
+    if (state != State.LIFTED) {
+      state = State.LIFTED;
+      manager.blockedKeys.remove(this);
+      waitingReads.forEach(Runnable::run);
+    }
+  }
+
+  void runWhenLifted(Runnable read) {
+    if (state == State.LIFTED) {
+      read.run();
+    } else {
+      waitingReads.add(read);
+    }
+  }
+
+  void addPrecondition() {
+    unsatisfiedCount++;
+  }
+
+  void satisfyPrecondition() {
+    if (--unsatisfiedCount == 0) {
+      manager.runBeforeFlush(this::notifyReady);
+    }
+  }
+
+  private void notifyReady() {
+    if (state == State.REVOKING && !manager.isClosed()) {
+      state = State.READY;
+      onReady.run();
+    }
+  }
+}
