@@ -1,0 +1,69 @@
+package dev.pulsecache.api;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Operations that the store applies in order and atomically. All keys must be in one {@linkplain
+ * Table#withPartitionParts partition}, whatever the number of shards. Not thread-safe.
+ */
+@SuppressWarnings("ArrayRecordComponent") // Operations carry encoded values.
+public final class Batch {
+  /** One step of a batch. A null value stands for an absent row. */
+  public sealed interface Operation {
+    Key<?> key();
+  }
+
+  /** Cancels the batch unless the row holds {@code value}. */
+  public record Expect(Key<?> key, byte @Nullable [] value) implements Operation {}
+
+  /** Replaces or deletes the row. */
+  public record Put(Key<?> key, byte @Nullable [] value) implements Operation {}
+
+  /** Runs an update function on the row. */
+  public record Apply(Key<?> key, String functionName, byte[] argument) implements Operation {}
+
+  private final List<Operation> operations = new ArrayList<>();
+
+  /** Makes the batch conditional on {@code key} holding {@code expected} (null: being absent). */
+  @CanIgnoreReturnValue
+  public <V> Batch expect(Key<V> key, @Nullable V expected) {
+    return add(
+        new Expect(key, expected == null ? null : key.getTable().getCodec().encode(expected)));
+  }
+
+  @CanIgnoreReturnValue
+  public <V> Batch put(Key<V> key, V value) {
+    return add(new Put(key, key.getTable().getCodec().encode(value)));
+  }
+
+  @CanIgnoreReturnValue
+  public Batch delete(Key<?> key) {
+    return add(new Put(key, null));
+  }
+
+  /** Runs {@code function} on {@code key} and discards its result. */
+  @CanIgnoreReturnValue
+  public <V, A> Batch update(Key<V> key, UpdateFunction<V, A, ?> function, A argument) {
+    return add(new Apply(key, function.name(), function.argumentCodec().encode(argument)));
+  }
+
+  public List<Operation> getOperations() {
+    return List.copyOf(operations);
+  }
+
+  private Batch add(Operation operation) {
+    if (!operations.isEmpty()) {
+      Key<?> firstKey = operations.getFirst().key();
+      if (firstKey.getPartitionHash() != operation.key().getPartitionHash()) {
+        throw new IllegalArgumentException(
+            "keys %s and %s of one batch are in different partitions; see Table.withPartitionParts"
+                .formatted(firstKey, operation.key()));
+      }
+    }
+    operations.add(operation);
+    return this;
+  }
+}

@@ -1,0 +1,176 @@
+package dev.pulsecache.api;
+
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.Type;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.net.URI;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Currency;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.UnaryOperator;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.JsonParser;
+import tools.jackson.databind.BeanDescription;
+import tools.jackson.databind.DeserializationConfig;
+import tools.jackson.databind.DeserializationContext;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.JavaType;
+import tools.jackson.databind.SerializationConfig;
+import tools.jackson.databind.SerializationContext;
+import tools.jackson.databind.SerializationFeature;
+import tools.jackson.databind.ValueDeserializer;
+import tools.jackson.databind.ValueSerializer;
+import tools.jackson.databind.deser.ValueDeserializerModifier;
+import tools.jackson.databind.deser.std.DelegatingDeserializer;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.module.SimpleModule;
+import tools.jackson.databind.ser.ValueSerializerModifier;
+import tools.jackson.databind.type.CollectionType;
+import tools.jackson.databind.type.MapType;
+
+/**
+ * The Jackson configuration that makes JSON fit for caching: equal values encode to equal bytes,
+ * whatever the iteration order of their maps and sets, and collections decode as unmodifiable.
+ */
+final class CanonicalJson {
+  private static final Map<Class<?>, UnaryOperator<Object>> UNMODIFIABLE_VIEWS =
+      Map.of(
+          List.class, value -> Collections.unmodifiableList((List<?>) value),
+          Set.class, value -> Collections.unmodifiableSet((Set<?>) value),
+          Collection.class, value -> Collections.unmodifiableCollection((Collection<?>) value),
+          Map.class, value -> Collections.unmodifiableMap((Map<?, ?>) value));
+
+  private static final Set<Class<?>> IMMUTABLE_SCALARS =
+      Set.of(
+          Void.class,
+          Boolean.class,
+          Byte.class,
+          Short.class,
+          Character.class,
+          Integer.class,
+          Long.class,
+          Float.class,
+          Double.class,
+          String.class,
+          BigInteger.class,
+          BigDecimal.class,
+          UUID.class,
+          URI.class,
+          Currency.class,
+          Locale.class);
+
+  private CanonicalJson() {}
+
+  static JsonMapper createMapper() {
+    SimpleModule module = new SimpleModule("pulse-canonical-json");
+    module.setSerializerModifier(new SetSorter());
+    module.setDeserializerModifier(new CollectionWrapper());
+    return JsonMapper.builder()
+        .enable(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS)
+        .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+        .addModule(module)
+        .build();
+  }
+
+  /** Returns whether no part of a decoded {@code type} can be modified. Unknown types cannot. */
+  static boolean isDeeplyImmutable(Class<?> type) {
+    return isDeeplyImmutable(type, new HashSet<>());
+  }
+
+  private static boolean isDeeplyImmutable(Type type, Set<Class<?>> visitedRecords) {
+    if (type instanceof ParameterizedType generic) {
+      Class<?> rawType = (Class<?>) generic.getRawType();
+      return (rawType == Optional.class || UNMODIFIABLE_VIEWS.containsKey(rawType))
+          && Arrays.stream(generic.getActualTypeArguments())
+              .allMatch(argument -> isDeeplyImmutable(argument, visitedRecords));
+    }
+    if (!(type instanceof Class<?> rawType)) {
+      return false;
+    }
+    if (rawType.isRecord()) {
+      return !visitedRecords.add(rawType)
+          || Arrays.stream(rawType.getRecordComponents())
+              .allMatch(component -> isDeeplyImmutable(component.getGenericType(), visitedRecords));
+    }
+    return rawType.isPrimitive()
+        || rawType.isEnum()
+        || IMMUTABLE_SCALARS.contains(rawType)
+        || (!rawType.isArray() && rawType.getPackageName().equals("java.time"));
+  }
+
+  private static final class SetSorter extends ValueSerializerModifier {
+    @Override
+    public ValueSerializer<?> modifyCollectionSerializer(
+        SerializationConfig config,
+        CollectionType type,
+        BeanDescription.Supplier description,
+        ValueSerializer<?> serializer) {
+      return type.isTypeOrSubTypeOf(Set.class) ? new SortedSetSerializer() : serializer;
+    }
+  }
+
+  private static final class SortedSetSerializer extends ValueSerializer<Set<?>> {
+    @Override
+    public void serialize(Set<?> set, JsonGenerator generator, SerializationContext context) {
+      List<String> elements =
+          set.stream().map(element -> context.valueToTree(element).toString()).sorted().toList();
+      generator.writeStartArray();
+      elements.forEach(generator::writeRawValue);
+      generator.writeEndArray();
+    }
+  }
+
+  private static final class CollectionWrapper extends ValueDeserializerModifier {
+    @Override
+    public ValueDeserializer<?> modifyCollectionDeserializer(
+        DeserializationConfig config,
+        CollectionType type,
+        BeanDescription.Supplier description,
+        ValueDeserializer<?> deserializer) {
+      return wrapDeserializer(type, deserializer);
+    }
+
+    @Override
+    public ValueDeserializer<?> modifyMapDeserializer(
+        DeserializationConfig config,
+        MapType type,
+        BeanDescription.Supplier description,
+        ValueDeserializer<?> deserializer) {
+      return wrapDeserializer(type, deserializer);
+    }
+
+    private static ValueDeserializer<?> wrapDeserializer(
+        JavaType type, ValueDeserializer<?> deserializer) {
+      UnaryOperator<Object> view = UNMODIFIABLE_VIEWS.get(type.getRawClass());
+      return view == null ? deserializer : new UnmodifiableDeserializer(deserializer, view);
+    }
+  }
+
+  private static final class UnmodifiableDeserializer extends DelegatingDeserializer {
+    private final UnaryOperator<Object> view;
+
+    UnmodifiableDeserializer(ValueDeserializer<?> delegate, UnaryOperator<Object> view) {
+      super(delegate);
+      this.view = view;
+    }
+
+    @Override
+    protected ValueDeserializer<?> newDelegatingInstance(ValueDeserializer<?> delegate) {
+      return new UnmodifiableDeserializer(delegate, view);
+    }
+
+    @Override
+    public Object deserialize(JsonParser parser, DeserializationContext context) {
+      return view.apply(super.deserialize(parser, context));
+    }
+  }
+}

@@ -1,0 +1,49 @@
+package dev.pulsecache.api;
+
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Converts values to and from bytes. Implementations are thread-safe and deterministic: equal
+ * values give equal bytes in every process.
+ */
+public interface Codec<T> {
+  /** Returns the default codec: JSON with sorted map keys and set elements. */
+  static <T> Codec<T> json(Class<T> type) {
+    return new JsonCodec<>(type);
+  }
+
+  /** Returns a codec that copies bytes unchanged. */
+  static Codec<byte[]> bytes() {
+    return BytesCodec.INSTANCE;
+  }
+
+  /** Returns an array that nothing modifies afterwards. */
+  byte[] encode(T value);
+
+  /**
+   * Decodes {@code bytes}, which may be cached: never modify the array or let a caller do so.
+   *
+   * @throws IllegalArgumentException if the bytes are malformed
+   */
+  T decode(byte[] bytes);
+
+  /** Returns whether decoded values are deeply immutable, so that callers can share one object. */
+  default boolean isImmutable() {
+    return false;
+  }
+
+  /** Returns the media type with which the HTTP gateway sends and accepts the encoded bytes. */
+  default String getContentType() {
+    return "application/octet-stream";
+  }
+
+  /**
+   * Builds a request from the parameters of an HTTP query string.
+   *
+   * @throws IllegalArgumentException if a parameter is missing, unknown or malformed
+   */
+  default T decodeParameters(Map<String, List<String>> parameters) {
+    throw new IllegalArgumentException("this endpoint does not accept query parameters");
+  }
+}

@@ -1,0 +1,32 @@
+package dev.pulsecache.api;
+
+/** A call that did not succeed. Uncaught, it becomes the outcome of the calling handler. */
+public class ServiceException extends RuntimeException {
+  /** What happened to the call. */
+  public enum Kind {
+    /** The callee threw {@link NotFoundException}. */
+    NOT_FOUND,
+    /** The callee or an update function threw {@link RejectedException}. */
+    REJECTED,
+    /** The callee threw another exception, or could not accept the request. Nothing was written. */
+    FAILED,
+    /** The callee or one of its dependencies shed the request. Nothing was written. */
+    OVERLOADED,
+    /** The callee or one of its dependencies could not be reached. Nothing was written. */
+    UNAVAILABLE,
+    /** The call timed out or failed midway. A write may have taken effect wholly or partly. */
+    OUTCOME_UNKNOWN
+  }
+
+  private final Kind kind;
+
+  public ServiceException(Kind kind, String message) {
+    // Not-found and rejection are ordinary outcomes, which should not pay for a stack trace.
+    super(message, null, true, kind != Kind.NOT_FOUND && kind != Kind.REJECTED);
+    this.kind = kind;
+  }
+
+  public Kind getKind() {
+    return kind;
+  }
+}

@@ -1,0 +1,42 @@
+package dev.pulsecache.api;
+
+import java.util.Optional;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A named read-modify-write of one row that runs at the store. Register it with {@link
+ * Registry#addUpdateFunction}.
+ *
+ * @param body maps the current value and the argument to an {@link Update}, or throws {@link
+ *     RejectedException}. It must be quick, must not block, and may run more than once per write.
+ */
+public record UpdateFunction<V, A, R>(
+    String name,
+    Table<V> table,
+    Codec<A> argumentCodec,
+    Codec<R> resultCodec,
+    BiFunction<Optional<V>, A, Update<V, R>> body) {
+
+  /** Returns a function whose argument and result use {@link Codec#json}. */
+  public static <V, A, R> UpdateFunction<V, A, R> of(
+      String name,
+      Table<V> table,
+      Class<A> argumentType,
+      Class<R> resultType,
+      BiFunction<Optional<V>, A, Update<V, R>> body) {
+    return new UpdateFunction<>(
+        name, table, Codec.json(argumentType), Codec.json(resultType), body);
+  }
+
+  /** Runs the function on encoded values. A null value stands for an absent row. */
+  public Update<byte[], byte[]> applyEncoded(byte @Nullable [] currentValue, byte[] argument) {
+    Codec<V> codec = table.getCodec();
+    Update<V, R> update =
+        body.apply(
+            Optional.ofNullable(currentValue).map(codec::decode), argumentCodec.decode(argument));
+    V value = update.value();
+    return new Update<>(
+        value == null ? null : codec.encode(value), resultCodec.encode(update.result()));
+  }
+}
