@@ -1,0 +1,172 @@
+package dev.pulsecache.protocol;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/** A gateway, a service and an origin, joined by in-memory links. */
+final class TestChain {
+  static final MemoryLimits LARGE = new MemoryLimits(1 << 28, 1 << 28);
+
+  /** One direction of a link. */
+  static final class Pipe implements FrameSink {
+    final ArrayDeque<Frame> frames = new ArrayDeque<>();
+    ProtocolLink receiver;
+    boolean isPaused;
+    String closeReason;
+
+    @Override
+    public void send(Frame frame) {
+      frames.add(frame);
+    }
+
+    @Override
+    public void close(String reason) {
+      closeReason = reason;
+    }
+
+    boolean deliverControlFrames() {
+      boolean hasDelivered = false;
+      while (!isPaused && !frames.isEmpty() && !(frames.peek() instanceof Frame.Response)) {
+        receiver.receive(frames.remove());
+        hasDelivered = true;
+      }
+      return hasDelivered;
+    }
+  }
+
+  final class Connection {
+    final Pipe toHolder = new Pipe();
+    final Pipe toGrantor = new Pipe();
+    final UpstreamLink upstream;
+    final DownstreamLink downstream;
+
+    Connection(CacheManager holder, Manager grantor) {
+      upstream = grantor.openUpstreamLink(toHolder, "holder");
+      downstream = holder.openDownstreamLink(toGrantor, "grantor");
+      toHolder.receiver = downstream;
+      toGrantor.receiver = upstream;
+      pipes.addAll(List.of(toHolder, toGrantor));
+      downstream.requestLease();
+    }
+
+    Outcome receiveResponse(CallKey key) {
+      toHolder.deliverControlFrames();
+      return downstream.install(key, (Frame.Response) toHolder.frames.remove());
+    }
+  }
+
+  private static final class ImmediateLog implements OriginLog {
+    @Override
+    public void checkLeadership(Runnable onConfirmed) {
+      onConfirmed.run();
+    }
+
+    @Override
+    public void commitSuccessorWait(long waitNs, Runnable onApplied) {
+      onApplied.run();
+    }
+  }
+
+  final ManualClock clock = new ManualClock();
+  final Map<String, String> rows = new HashMap<>();
+  final OriginManager origin =
+      new OriginManager(clock, LeaseSettings.DEFAULT, LARGE, new ImmediateLog(), 0);
+  final CacheManager gateway = new CacheManager(clock, LeaseSettings.DEFAULT, LARGE);
+  final CacheManager service;
+  final Connection serviceToOrigin;
+  final Connection gatewayToService;
+
+  private final List<Pipe> pipes = new ArrayList<>();
+
+  TestChain(MemoryLimits serviceLimits) {
+    service = new CacheManager(clock, LeaseSettings.DEFAULT, serviceLimits);
+    serviceToOrigin = new Connection(service, origin);
+    gatewayToService = new Connection(gateway, service);
+    runUntilIdle();
+  }
+
+  static CallKey createKey(String name) {
+    return new CallKey("test.get", name.getBytes(UTF_8));
+  }
+
+  static Frame.Request createRequest(CallKey key) {
+    return new Frame.Request(0, RequestKind.READ, key, Long.MAX_VALUE, null);
+  }
+
+  /** Reads a row at the service. */
+  Outcome readRow(String row) {
+    CallKey key = createKey(row);
+    CachedResponse entry = service.findEntry(key);
+    if (entry != null) {
+      return entry;
+    }
+    origin.read(
+        serviceToOrigin.upstream,
+        createRequest(key),
+        key.getArgument(),
+        false,
+        () -> rows.getOrDefault(row, "").getBytes(UTF_8));
+    return serviceToOrigin.receiveResponse(key);
+  }
+
+  /** Makes the gateway call a handler that reads {@code rowNames} and returns {@code body}. */
+  Outcome call(String name, List<String> rowNames, byte[] body) {
+    CallKey key = createKey(name);
+    Outcome outcome = gateway.findEntry(key);
+    if (outcome != null) {
+      return outcome;
+    }
+    outcome = service.findResult(key);
+    if (outcome == null) {
+      ReadSet readSet = service.newReadSet();
+      rowNames.forEach(row -> readSet.add(readRow(row)));
+      outcome = service.save(key, Status.OK, body, readSet);
+    }
+    gatewayToService.upstream.respond(createRequest(key), outcome);
+    outcome = gatewayToService.receiveResponse(key);
+    runUntilIdle();
+    return outcome;
+  }
+
+  boolean isCachedAtGateway(String name) {
+    return gateway.findEntry(createKey(name)) != null;
+  }
+
+  /** Starts a write barrier. The result becomes true when the barrier is ready. */
+  AtomicBoolean beginWrite(String row) {
+    var isReady = new AtomicBoolean();
+    origin.beginWrite(List.of(row.getBytes(UTF_8)), () -> isReady.set(true));
+    return isReady;
+  }
+
+  /** Runs one slice at each manager and delivers its frames. Returns whether work may remain. */
+  boolean runSlice() {
+    boolean isBusy = false;
+    for (Manager manager : List.of(origin, service, gateway)) {
+      isBusy |= manager.runPendingWork();
+    }
+    for (Pipe pipe : pipes) {
+      isBusy |= pipe.deliverControlFrames();
+    }
+    return isBusy;
+  }
+
+  void runUntilIdle() {
+    while (runSlice()) {}
+  }
+
+  void advanceMs(long durationMs) {
+    long endNs = clock.nowNs + durationMs * 1_000_000;
+    while (clock.nowNs < endNs) {
+      clock.nowNs += Manager.TICK_INTERVAL_NS;
+      List.of(origin, service, gateway).forEach(Manager::tick);
+      runUntilIdle();
+    }
+  }
+}

@@ -1,0 +1,77 @@
+package dev.pulsecache.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+
+class WriteBarrierTest {
+  private static final byte[] BODY = {1};
+
+  private final TestChain chain = new TestChain(TestChain.LARGE);
+
+  @Test
+  void smallWriteOvertakesLargeFanOut() {
+    for (int user = 0; user < 100_000; user++) {
+      chain.call("cart" + user, List.of("hot"), BODY);
+    }
+    chain.call("other", List.of("cold"), BODY);
+
+    var isHotReady = chain.beginWrite("hot");
+    chain.runSlice();
+    var isColdReady = chain.beginWrite("cold");
+    while (!isColdReady.get()) {
+      chain.runSlice();
+    }
+
+    assertThat(isHotReady).isFalse();
+    chain.runUntilIdle();
+    assertThat(isHotReady).isTrue();
+    assertThat(chain.gateway.getStats().entryCount()).isZero();
+  }
+
+  @Test
+  void closedLinkDelaysOnlyItsKeysAndOnlyForOneLease() {
+    chain.call("cart", List.of("held"), BODY);
+    chain.readRow("unrelated");
+    chain.gatewayToService.toHolder.isPaused = true;
+    chain.gatewayToService.upstream.onClosed();
+
+    var isHeldReady = chain.beginWrite("held");
+    var isUnrelatedReady = chain.beginWrite("unrelated");
+    chain.advanceMs(1000);
+    assertThat(isUnrelatedReady).isTrue();
+    assertThat(isHeldReady).isFalse();
+    assertThat(chain.isCachedAtGateway("cart")).isTrue();
+
+    chain.advanceMs(1040);
+    assertThat(isHeldReady).isTrue();
+    assertThat(chain.isCachedAtGateway("cart")).isFalse();
+  }
+
+  @Test
+  void drainedInstanceDelaysNoWrite() {
+    chain.call("cart", List.of("row"), BODY);
+    var isDrained = new AtomicBoolean();
+    chain.service.drain(() -> isDrained.set(true));
+    chain.runUntilIdle();
+    assertThat(isDrained).isTrue();
+    chain.serviceToOrigin.upstream.onClosed();
+
+    var isReady = chain.beginWrite("row");
+    chain.runUntilIdle();
+
+    assertThat(isReady).isTrue();
+    assertThat(chain.isCachedAtGateway("cart")).isFalse();
+  }
+
+  @Test
+  void misdirectedFrameClosesTheLink() {
+    chain.call("cart", List.of("row"), BODY);
+    chain.gatewayToService.downstream.receive(new Frame.Ack(new long[] {0}));
+    chain.runUntilIdle();
+    assertThat(chain.gatewayToService.toGrantor.closeReason).contains("Ack");
+    assertThat(chain.isCachedAtGateway("cart")).isFalse();
+  }
+}
