@@ -2,6 +2,7 @@ package dev.pulsecache.protocol;
 
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CacheManager extends Manager {
   final Holder holder;
+  final EarlyCutoff earlyCutoff;
 
   private final AtomicInteger clearCount = new AtomicInteger();
   private final long[] minDeadlinesNs = new long[Deadlines.HEIGHT_COUNT];
@@ -27,8 +29,16 @@ public final class CacheManager extends Manager {
   public CacheManager(Clock clock, LeaseSettings settings, MemoryLimits limits) {
     super(clock, settings, limits);
     this.holder = new Holder(this);
+    this.earlyCutoff = new EarlyCutoff(this, holder);
     horizons.addHeight(0);
     updateHorizons(clock.getMonotonicNs());
+  }
+
+  /**
+   * Sets what runs handlers for early cutoff (R14). Without it, a probe revokes every dependent.
+   */
+  public void setRerunExecutor(Consumer<Rerun> executor) {
+    earlyCutoff.executor = executor;
   }
 
   /** Registers a connection, established or not, to the callee {@code peerName}. */

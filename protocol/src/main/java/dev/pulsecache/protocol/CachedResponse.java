@@ -95,6 +95,11 @@ public final class CachedResponse implements Outcome {
     this.attachment = attachment;
   }
 
+  /** Returns whether the slot still holds this response's record, in any state. */
+  boolean isAllocated() {
+    return table.getStamp(slot, StampedTable.VALID) == validStamp;
+  }
+
   void recordHit() {
     byte current = frequency;
     if (current < MAX_FREQUENCY) {

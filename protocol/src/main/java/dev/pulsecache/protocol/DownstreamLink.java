@@ -22,6 +22,7 @@ public final class DownstreamLink extends ProtocolLink {
   final Long2IntOpenHashMap entriesByGrantId = new Long2IntOpenHashMap();
 
   private final Holder holder;
+  private final EarlyCutoff earlyCutoff;
   private final LongArrayList pendingAcks = new LongArrayList();
   private final LongArrayList pendingReleases = new LongArrayList();
   private State state = State.UNLEASED;
@@ -31,6 +32,7 @@ public final class DownstreamLink extends ProtocolLink {
   DownstreamLink(CacheManager manager, FrameSink sink, String peerName) {
     super(manager, sink, peerName);
     this.holder = manager.holder;
+    this.earlyCutoff = manager.earlyCutoff;
     entriesByGrantId.defaultReturnValue(RecordTable.NONE);
   }
 
@@ -106,6 +108,7 @@ public final class DownstreamLink extends ProtocolLink {
     switch (frame) {
       case Frame.Invalidate invalidate ->
           scheduleRevocation(invalidate.grantIds(), RevocationTask.Mode.INVALIDATE);
+      case Frame.Probe probe -> earlyCutoff.handleProbe(this, probe);
       case Frame.Lease lease when isWellFormed(lease) ->
           // R5: a lease takes effect only after the invalidations that precede it.
           manager.work.runAfterEarlierTasks(() -> applyLease(lease));

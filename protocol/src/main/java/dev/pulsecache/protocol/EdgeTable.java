@@ -41,6 +41,11 @@ final class EdgeTable extends RecordTable {
     budget.dependencyBytes += RECORD_BYTES;
   }
 
+  boolean isOnlyEdgeOfResult(int edge) {
+    return get(edge, NEXT_OF_RESULT) == NONE
+        && results.get(get(edge, RESULT), Grantor.FIRST_EDGE) == edge;
+  }
+
   void detach(int edge) {
     edgesByEntry.remove(get(edge, ENTRY), edge);
     set(edge, PREVIOUS, DETACHED);

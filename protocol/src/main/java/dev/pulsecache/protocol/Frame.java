@@ -47,6 +47,12 @@ public sealed interface Frame {
   /** Holder to grantor: these grants were forgotten, and nothing depends on them (R12). */
   record Release(long[] grantIds) implements Frame {}
 
+  /** Grantor to holder: a write is about to give this grant's call the given content (R14). */
+  record Probe(long grantId, Status status, byte[] body) implements Frame {}
+
+  /** Holder to grantor: what still derives from this grant also holds for the probed content. */
+  record Keep(long grantId) implements Frame {}
+
   /** Holder to grantor: a sample of the holder's monotonic clock (R5). */
   record ClockSample(long timestampNs) implements Frame {}
 

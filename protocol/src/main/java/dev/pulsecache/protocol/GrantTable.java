@@ -13,7 +13,8 @@ final class GrantTable extends StampedTable {
   private static final int WIDTH = 6;
   static final int RECORD_BYTES = WIDTH * Integer.BYTES;
 
-  private static final int INVALIDATED = 2;
+  static final int PROBED = 2;
+  private static final int INVALIDATED = 3;
 
   /** Timeouts are stored in units of about 4 ms, modulo 2^32. */
   private static final int TIME_SHIFT = 22;

@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 final class Grantor implements ResponseTable.Owner {
   static final int REVOKING = 3;
 
+  /** A write changed its output. It is never served, and tracks only the kept grants (R14). */
+  static final int SUPERSEDED = 4;
+
   // Fields of a result.
   private static final int HEIGHT = 1;
   private static final int FIRST_GRANT = 2;
@@ -32,6 +35,7 @@ final class Grantor implements ResponseTable.Owner {
   final ResponseTable results;
   final GrantTable grants = new GrantTable();
   final RecordList grantsByResult;
+  final Settlements settlements;
 
   /** Open links, and closed links that still have grants. */
   final Int2ObjectMap<UpstreamLink> links = new Int2ObjectLinkedOpenHashMap<>();
@@ -53,6 +57,7 @@ final class Grantor implements ResponseTable.Owner {
     this.results = new ResponseTable(WIDTH, this, manager.budget, manager.evictor);
     this.grantsByResult =
         new RecordList(results, FIRST_GRANT, grants, GrantTable.PREVIOUS, GrantTable.NEXT);
+    this.settlements = new Settlements(manager, this);
     this.lastTickNs = manager.clock.getMonotonicNs();
   }
 
@@ -93,13 +98,19 @@ final class Grantor implements ResponseTable.Owner {
     return links.get(grants.get(grant, GrantTable.LINK));
   }
 
+  /** Returns whether {@code result} has not been revoked. */
+  boolean isLive(int result) {
+    int state = results.getState(result);
+    return state == VALID || state == SUPERSEDED;
+  }
+
   boolean isRevoking(int result) {
     return results.getState(result) == REVOKING;
   }
 
   /** R2: invalidates every grant of {@code result}, unless it has been revoked already. */
   void revoke(int result) {
-    if (results.getState(result) != VALID) {
+    if (!isLive(result)) {
       return;
     }
     revokedResultCount++;
@@ -143,6 +154,9 @@ final class Grantor implements ResponseTable.Owner {
 
   private void removeGrant(int grant, UpstreamLink link) {
     int result = grants.get(grant, GrantTable.RESULT);
+    if (grants.getState(grant) == GrantTable.PROBED) {
+      settlements.countAnswer(result);
+    }
     grantsByResult.remove(result, grant);
     grants.free(grant);
     link.grantCount--;
@@ -161,6 +175,7 @@ final class Grantor implements ResponseTable.Owner {
   private void markDead(int result) {
     results.setState(result, DEAD);
     deadResults.add(result);
+    settlements.settle(result);
     manager.onResultFreed(result);
   }
 
@@ -195,6 +210,7 @@ final class Grantor implements ResponseTable.Owner {
 
   void tick(long nowNs) {
     lastTickNs = nowNs;
+    settlements.tick(nowNs);
     links.values().removeIf(link -> link.isClosed && link.grantCount == 0);
     boolean hasLapsedGrants = grants.hasAnyTimedOut(nowNs);
     for (UpstreamLink link : links.values()) {

@@ -20,6 +20,12 @@ final class Holder implements ResponseTable.Owner {
   static final int RELEASING = 3;
   static final int INVALIDATED = 4;
 
+  /** Invalid, and its grantor awaits the answer to a probe (R14). */
+  static final int PROBED = 5;
+
+  /** Invalid, and tracked for the sake of dependents that survived a probe. */
+  static final int KEPT = 6;
+
   // Fields of an entry.
   static final int FIRST_EDGE = 1;
   private static final int WAITING_EDGE_COUNT = 2;
@@ -115,6 +121,17 @@ final class Holder implements ResponseTable.Owner {
     return edgeCount;
   }
 
+  boolean isAnswerAwaited(int entry) {
+    int state = entries.getState(entry);
+    return state == INVALIDATED || state == PROBED;
+  }
+
+  /** Returns whether no revocation through {@code entry} is in progress. */
+  boolean canBeProbed(int entry) {
+    int state = entries.getState(entry);
+    return (state == VALID || state == KEPT) && entries.get(entry, WAITING_EDGE_COUNT) == 0;
+  }
+
   private boolean hasDependents(int entry) {
     return !edges.edgesByEntry.isEmpty(entry) || entries.get(entry, WAITING_EDGE_COUNT) > 0;
   }
@@ -128,13 +145,13 @@ final class Holder implements ResponseTable.Owner {
   }
 
   private void forget(int entry) {
-    int state = entries.getState(entry);
-    if (state == DEAD) {
+    if (entries.getState(entry) == DEAD) {
       return;
     }
+    boolean isAnswerAwaited = isAnswerAwaited(entry);
     entries.setState(entry, DEAD); // R12: invalid before the grantor can learn of it.
     deadEntries.add(entry);
-    if (state == INVALIDATED) {
+    if (isAnswerAwaited) {
       getLink(entry).enqueueAck(getGrantId(entry));
     } else {
       getLink(entry).enqueueRelease(getGrantId(entry));

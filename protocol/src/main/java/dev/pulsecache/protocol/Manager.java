@@ -28,6 +28,7 @@ public abstract sealed class Manager permits CacheManager, OriginManager {
   final WorkQueue work = new WorkQueue();
 
   boolean isDraining;
+  long unchangedResultCount;
   long linkTimeoutCount;
   long leaseFrameCount;
   long clockFrameCount;
@@ -113,6 +114,7 @@ public abstract sealed class Manager permits CacheManager, OriginManager {
                     .filter(link -> !link.isClosed && link.isLate())
                     .count(),
         grantor.revokedResultCount,
+        unchangedResultCount,
         grantor.invalidatedGrantCount,
         grantor.timedOutGrantCount,
         evictor.getEvictionCount(),
@@ -122,7 +124,7 @@ public abstract sealed class Manager permits CacheManager, OriginManager {
   }
 
   /** Called when the last grant of a revoked result is gone. */
-  abstract void onResultFreed(int result);
+  void onResultFreed(int result) {}
 
   /** Called at the end of every slice while {@link #isDraining}. */
   abstract void continueDrain();

@@ -6,6 +6,7 @@ package dev.pulsecache.protocol;
  *
  * @param revokingResultCount results that wait for acknowledgements
  * @param lateLinkCount open downstream links whose lease is overdue
+ * @param unchangedResultCount results that survived a write by early cutoff
  * @param timedOutGrantCount grants removed because their lease passed without an acknowledgement
  * @param linkTimeoutCount times that a downstream link ceased to be current by lateness
  */
@@ -21,6 +22,7 @@ public record ManagerStats(
     int downstreamLinkCount,
     int lateLinkCount,
     long revokedResultCount,
+    long unchangedResultCount,
     long invalidatedGrantCount,
     long timedOutGrantCount,
     long evictionCount,

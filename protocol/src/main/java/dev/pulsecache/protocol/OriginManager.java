@@ -2,12 +2,11 @@ package dev.pulsecache.protocol;
 
 import static dev.pulsecache.protocol.CachedResponse.NO_BYTES;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +33,6 @@ public final class OriginManager extends Manager {
   private final long ownWaitNs;
   private final long startNs;
   private final BitSet scannedPrefixLengths = new BitSet();
-  private final Int2ObjectMap<List<WriteBarrier>> barriersByResult = new Int2ObjectOpenHashMap<>();
   private final List<WriteBarrier> barriersAwaitingPredecessor = new ArrayList<>();
 
   private State state = State.STARTING;
@@ -152,15 +150,29 @@ public final class OriginManager extends Manager {
    * servable.
    */
   public WriteBarrier beginWrite(List<byte[]> keys, Runnable onReady) {
+    return beginWrite(keys, _ -> null, onReady);
+  }
+
+  /**
+   * Like {@link #beginWrite(List, Runnable)}, but results that the write does not change survive
+   * (R14). While this barrier stands, each key must take exactly its next value or stay as it is:
+   * no intermediate value may ever be readable, under this leader or a later one.
+   *
+   * @param nextValues maps an index in {@code keys} to the answer that a read of that key gets
+   *     after the write, or to null if that is unknown
+   */
+  public WriteBarrier beginWrite(
+      List<byte[]> keys, IntFunction<@Nullable OriginRead> nextValues, Runnable onReady) {
     var barrier = new WriteBarrier(this, keys, onReady);
     blockedKeys.add(barrier);
     barrier.addPrecondition(); // The predecessor's leases (R10).
-    for (byte[] key : keys) {
-      revokeFor(barrier, new CallKey(KEY, key));
+    for (int index = 0; index < keys.size(); index++) {
+      byte[] key = keys.get(index);
+      settleFor(barrier, new CallKey(KEY, key), nextValues.apply(index));
       for (int length = scannedPrefixLengths.previousSetBit(key.length);
           length >= 0;
           length = scannedPrefixLengths.previousSetBit(length - 1)) {
-        revokeFor(barrier, new CallKey(PREFIX, Arrays.copyOf(key, length)));
+        settleFor(barrier, new CallKey(PREFIX, Arrays.copyOf(key, length)), null);
       }
     }
     if (hasPredecessorLapsed) {
@@ -171,22 +183,18 @@ public final class OriginManager extends Manager {
     return barrier;
   }
 
-  private void revokeFor(WriteBarrier barrier, CallKey key) {
+  private void settleFor(WriteBarrier barrier, CallKey key, @Nullable OriginRead nextValue) {
     CachedResponse result = grantor.results.find(key);
-    if (result != null) {
-      grantor.revoke(result.slot);
-      if (grantor.isRevoking(result.slot)) {
-        barrier.addPrecondition();
-        barriersByResult.computeIfAbsent(result.slot, _ -> new ArrayList<>(1)).add(barrier);
-      }
+    if (result == null) {
+      return;
     }
-  }
-
-  @Override
-  void onResultFreed(int result) {
-    List<WriteBarrier> barriers = barriersByResult.remove(result);
-    if (barriers != null) {
-      barriers.forEach(WriteBarrier::satisfyPrecondition);
+    barrier.addPrecondition();
+    if (nextValue == null) {
+      grantor.settlements.revoke(result.slot, barrier::satisfyPrecondition);
+    } else {
+      byte[] body = nextValue.readBody();
+      grantor.settlements.probe(
+          result.slot, nextValue.getStatus(), body, barrier::satisfyPrecondition);
     }
   }
 

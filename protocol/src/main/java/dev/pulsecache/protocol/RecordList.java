@@ -18,6 +18,15 @@ record RecordList(
     return getFirst(owner) == NONE;
   }
 
+  /** Returns the length of the list, or {@code limit} if it is longer. */
+  int count(int owner, int limit) {
+    int count = 0;
+    for (int member = getFirst(owner); member != NONE && count < limit; member = getNext(member)) {
+      count++;
+    }
+    return count;
+  }
+
   void addFirst(int owner, int member) {
     int first = getFirst(owner);
     members.set(member, previousField, NONE);

@@ -49,9 +49,9 @@ final class RevocationTask implements WorkQueue.Task {
       nextIndex++;
       return 1;
     }
-    if (mode != Mode.RETAIN && state != Holder.INVALIDATED) {
-      holder.entries.setState(
-          entry, mode == Mode.INVALIDATE ? Holder.INVALIDATED : Holder.RELEASING);
+    if (mode != Mode.RETAIN) {
+      boolean needsAck = mode == Mode.INVALIDATE || holder.isAnswerAwaited(entry);
+      holder.entries.setState(entry, needsAck ? Holder.INVALIDATED : Holder.RELEASING);
     }
     // Another task may have started on this entry. Leases wait for this one, so it continues too.
     for (int stepCount = 1; stepCount <= stepLimit; stepCount++) {

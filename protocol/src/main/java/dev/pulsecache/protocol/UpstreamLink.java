@@ -61,6 +61,7 @@ public final class UpstreamLink extends ProtocolLink {
     switch (frame) {
       case Frame.Ack ack -> manager.grantor.removeGrants(this, ack.grantIds());
       case Frame.Release release -> manager.grantor.removeGrants(this, release.grantIds());
+      case Frame.Keep keep -> manager.grantor.settlements.handleKeep(this, keep.grantId());
       case Frame.ClockSample sample -> handleClockSample(sample.timestampNs(), nowNs);
       default -> rejectFrame(frame);
     }

@@ -71,6 +71,10 @@ final class FrameDecoder {
       case FrameHeader.RELEASE -> new Frame.Release(GrantIdCodec.readGrantIds(input));
       case FrameHeader.CLOCK_SAMPLE -> new Frame.ClockSample(input.readLong());
       case FrameHeader.LEASE -> readLease(input);
+      case FrameHeader.PROBE ->
+          new Frame.Probe(
+              input.readLong(), readEnum(input, "status", STATUSES), readPayload(input));
+      case FrameHeader.KEEP -> new Frame.Keep(input.readLong());
       default -> throw new WireFormatException("frame type " + type + " is unknown");
     };
   }

@@ -31,6 +31,9 @@ final class FrameEncoder {
               .writeInt(FrameHeader.encode(FrameHeader.CLOCK_SAMPLE, Long.BYTES))
               .writeLong(timestampNs);
       case Frame.Lease lease -> writeLease(output, lease);
+      case Frame.Probe probe -> writeProbe(output, probe);
+      case Frame.Keep(long grantId) ->
+          output.writeInt(FrameHeader.encode(FrameHeader.KEEP, Long.BYTES)).writeLong(grantId);
     }
   }
 
@@ -95,6 +98,14 @@ final class FrameEncoder {
       finishFrame(output, headerIndex, type);
       startIndex = endIndex;
     } while (startIndex < grantIds.length);
+  }
+
+  private static void writeProbe(ByteBuf output, Frame.Probe probe) {
+    int headerIndex = startFrame(output);
+    output.writeLong(probe.grantId());
+    writeVarint(output, probe.status().ordinal());
+    writePayload(output, probe.body());
+    finishFrame(output, headerIndex, FrameHeader.PROBE);
   }
 
   private static void writeLease(ByteBuf output, Frame.Lease lease) {

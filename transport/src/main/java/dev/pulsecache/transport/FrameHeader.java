@@ -12,6 +12,8 @@ final class FrameHeader {
   static final int RELEASE = 6;
   static final int CLOCK_SAMPLE = 7;
   static final int LEASE = 8;
+  static final int PROBE = 9;
+  static final int KEEP = 10;
 
   private FrameHeader() {}
 

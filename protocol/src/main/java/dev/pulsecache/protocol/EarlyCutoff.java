@@ -1,0 +1,122 @@
+package dev.pulsecache.protocol;
+
+import static dev.pulsecache.protocol.RecordTable.NONE;
+
+import java.util.Arrays;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The holder's side of R14: lets results survive a write that does not change them.
+ *
+ * <p>A probed entry becomes invalid but keeps its edges. Each dependent with no other dependency is
+ * re-run against the probed content. If its output is unchanged it is correct before and after the
+ * write, and stays. If not, its own holders are probed with the new output. All others are revoked.
+ */
+final class EarlyCutoff {
+  /** A write does not wait for more re-runs than this per entry. */
+  private static final int MAX_DEPENDENTS = 16;
+
+  /** One probe that awaits its answer. */
+  private final class PendingProbe {
+    final DownstreamLink link;
+    final long grantId;
+    int unsettledCount;
+    boolean hasSurvivor;
+
+    PendingProbe(DownstreamLink link, long grantId, int dependentCount) {
+      this.link = link;
+      this.grantId = grantId;
+      this.unsettledCount = dependentCount;
+    }
+
+    void onSettled(CachedResponse result) {
+      if (result.isAllocated() && grantor.isLive(result.slot)) {
+        hasSurvivor = true;
+        policy.recordSurvivor(result.key.getEndpoint());
+      }
+      if (--unsettledCount > 0) {
+        return;
+      }
+      int entry = link.entriesByGrantId.get(grantId);
+      if (entry == NONE || holder.entries.getState(entry) != Holder.PROBED) {
+        return; // It has been invalidated since, and the acknowledgement is the answer.
+      }
+      if (hasSurvivor) {
+        holder.entries.setState(entry, Holder.KEPT);
+        link.sink.send(new Frame.Keep(grantId));
+      } else {
+        invalidate(link, grantId);
+      }
+    }
+  }
+
+  @Nullable Consumer<Rerun> executor;
+
+  private final Manager manager;
+  private final Grantor grantor;
+  private final Holder holder;
+  private final RerunPolicy policy = new RerunPolicy();
+
+  EarlyCutoff(Manager manager, Holder holder) {
+    this.manager = manager;
+    this.grantor = manager.grantor;
+    this.holder = holder;
+  }
+
+  void handleProbe(DownstreamLink link, Frame.Probe probe) {
+    int entry = link.entriesByGrantId.get(probe.grantId());
+    RecordList dependents = holder.edges.edgesByEntry;
+    int dependentCount =
+        entry != NONE && holder.canBeProbed(entry)
+            ? dependents.count(entry, MAX_DEPENDENTS + 1)
+            : 0;
+    if (dependentCount == 0 || dependentCount > MAX_DEPENDENTS) {
+      invalidate(link, probe.grantId());
+      return;
+    }
+    holder.entries.setState(entry, Holder.PROBED);
+    CallKey entryKey = holder.entries.getHandle(entry).key;
+    var pending = new PendingProbe(link, probe.grantId(), dependentCount);
+    for (int edge = dependents.getFirst(entry); edge != NONE; edge = dependents.getNext(edge)) {
+      CachedResponse result = grantor.results.getHandle(holder.edges.get(edge, EdgeTable.RESULT));
+      Runnable onSettled = () -> pending.onSettled(result);
+      Consumer<Rerun> rerunExecutor = executor;
+      if (rerunExecutor != null
+          && grantor.isLive(result.slot)
+          && holder.edges.isOnlyEdgeOfResult(edge)
+          && result.expiry == null
+          && policy.tryAcquire(result.key.getEndpoint())) {
+        var rerun =
+            new Rerun(
+                result.key, entryKey, probe, output -> handleOutput(result, output, onSettled));
+        manager.runBeforeFlush(() -> rerunExecutor.accept(rerun));
+      } else {
+        grantor.settlements.revoke(result.slot, onSettled);
+      }
+    }
+  }
+
+  private void handleOutput(CachedResponse result, Outcome output, Runnable onSettled) {
+    if (!result.isAllocated()) {
+      manager.runBeforeFlush(onSettled);
+    } else if (!grantor.isLive(result.slot)) {
+      grantor.settlements.revoke(result.slot, onSettled);
+    } else if (result.isStored
+        && result.status() == output.status()
+        && Arrays.equals(result.body(), output.body())) {
+      manager.unchangedResultCount++;
+      manager.runBeforeFlush(onSettled);
+    } else {
+      grantor.results.setState(result.slot, Grantor.SUPERSEDED);
+      if (result.isStored) {
+        grantor.results.dropBody(result);
+      }
+      grantor.settlements.probe(result.slot, output.status(), output.body(), onSettled);
+    }
+  }
+
+  private static void invalidate(DownstreamLink link, long grantId) {
+    link.scheduleRevocation(new long[] {grantId}, RevocationTask.Mode.INVALIDATE);
+  }
+}

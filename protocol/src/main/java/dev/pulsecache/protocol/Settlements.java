@@ -1,0 +1,101 @@
+package dev.pulsecache.protocol;
+
+import static dev.pulsecache.protocol.RecordTable.NONE;
+import static dev.pulsecache.protocol.StampedTable.VALID;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The results for which a write waits. A result is settled when it is freed, or when every one of
+ * its grants has answered a probe with {@code KEEP} or is gone (R14).
+ */
+final class Settlements {
+  private static final long PROBE_TIMEOUT_NS = 100_000_000;
+  private static final int MAX_PROBE_BYTES = 16 << 10;
+  private static final int MAX_PROBED_GRANTS = 256;
+
+  private static final class Settlement {
+    final List<Runnable> listeners = new ArrayList<>(1);
+    int unansweredCount;
+    long probeDeadlineNs;
+  }
+
+  private final Manager manager;
+  private final Grantor grantor;
+  private final Int2ObjectMap<Settlement> settlementsByResult = new Int2ObjectLinkedOpenHashMap<>();
+
+  Settlements(Manager manager, Grantor grantor) {
+    this.manager = manager;
+    this.grantor = grantor;
+  }
+
+  /** Revokes {@code result}, and runs {@code onSettled} in the slice in which it is freed. */
+  void revoke(int result, Runnable onSettled) {
+    grantor.revoke(result);
+    if (grantor.isRevoking(result)) {
+      settlementsByResult.computeIfAbsent(result, _ -> new Settlement()).listeners.add(onSettled);
+    } else {
+      manager.runBeforeFlush(onSettled);
+    }
+  }
+
+  /** Asks the holders of {@code result} whether their results also hold for this new content. */
+  void probe(int result, Status status, byte[] body, Runnable onSettled) {
+    int grantCount = grantor.grantsByResult.count(result, MAX_PROBED_GRANTS + 1);
+    // Probes of one grant never overlap, because KEEP does not say which one it answers.
+    if (settlementsByResult.containsKey(result)
+        || !grantor.isLive(result)
+        || grantCount == 0
+        || grantCount > MAX_PROBED_GRANTS
+        || body.length > MAX_PROBE_BYTES
+        || !status.isCacheable()) {
+      revoke(result, onSettled);
+      return;
+    }
+    var settlement = new Settlement();
+    settlement.listeners.add(onSettled);
+    settlement.unansweredCount = grantCount;
+    settlement.probeDeadlineNs = manager.clock.getMonotonicNs() + PROBE_TIMEOUT_NS;
+    settlementsByResult.put(result, settlement);
+    for (int grant = grantor.grantsByResult.getFirst(result);
+        grant != NONE;
+        grant = grantor.grantsByResult.getNext(grant)) {
+      grantor.grants.setState(grant, GrantTable.PROBED);
+      grantor.getLink(grant).sink.send(new Frame.Probe(grantor.grants.getId(grant), status, body));
+    }
+  }
+
+  void handleKeep(UpstreamLink link, long grantId) {
+    int grant = grantor.grants.find(grantId, link.id);
+    // The grants of a revoking result are no longer PROBED, so it ignores KEEP.
+    if (grant != NONE && grantor.grants.getState(grant) == GrantTable.PROBED) {
+      grantor.grants.setState(grant, VALID);
+      countAnswer(grantor.grants.get(grant, GrantTable.RESULT));
+    }
+  }
+
+  void countAnswer(int result) {
+    if (--settlementsByResult.get(result).unansweredCount == 0) {
+      settle(result);
+    }
+  }
+
+  void settle(int result) {
+    Settlement settlement = settlementsByResult.remove(result);
+    if (settlement != null) {
+      settlement.listeners.forEach(manager::runBeforeFlush);
+    }
+  }
+
+  /** No lease times out a probe, so an overdue one becomes a revocation. */
+  void tick(long nowNs) {
+    for (Int2ObjectMap.Entry<Settlement> pending : settlementsByResult.int2ObjectEntrySet()) {
+      if (nowNs >= pending.getValue().probeDeadlineNs) {
+        grantor.revoke(pending.getIntKey());
+      }
+    }
+  }
+}
