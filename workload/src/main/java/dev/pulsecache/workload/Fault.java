@@ -1,0 +1,64 @@
+package dev.pulsecache.workload;
+
+import dev.pulsecache.workload.expression.ListValue;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.OptionalDouble;
+
+/**
+ * A fault that starts {@code atS} seconds into the run.
+ *
+ * @param durationS the time until it is undone; empty if it lasts until the traffic ends
+ */
+public record Fault(double atS, OptionalDouble durationS, Action action, Target target) {
+  /** What happens to the target. */
+  public sealed interface Action {
+    /** Returns the name that workload files use. */
+    default String getName() {
+      return getClass().getSimpleName().replaceAll("(?<=.)(?=[A-Z])", "_").toLowerCase(Locale.ROOT);
+    }
+  }
+
+  /** SIGKILL; started again afterwards. */
+  public record Crash() implements Action {}
+
+  /** SIGKILL of a store replica, which starts again with an empty data directory. */
+  public record DiskLoss() implements Action {}
+
+  /** SIGSTOP, then SIGCONT. */
+  public record Pause() implements Action {}
+
+  /** Drops the packets that peers send to the target and, if bidirectional, those that it sends. */
+  public record Partition(boolean isBidirectional) implements Action {}
+
+  /** Delays what the target sends by {@code delay} plus a uniform extra of up to {@code jitter}. */
+  public record Delay(Duration delay, Duration jitter) implements Action {}
+
+  /** Moves the target's wall clock. */
+  public record ClockStep(long offsetMs) implements Action {}
+
+  /** Drains and restarts each instance, one at a time per service, evenly over the duration. */
+  public record RollingRestart() implements Action {}
+
+  /** Sets the instance count to {@code factor} times the starting count, rounded up. */
+  public record Resize(double factor) implements Action {}
+
+  /** The processes that a fault affects. */
+  public sealed interface Target {}
+
+  /** One instance of a service. */
+  public record Instance(String service, int index) implements Target {}
+
+  /** Every instance of the services. */
+  public record AllInstances(List<String> services) implements Target {}
+
+  /** The store process that orders the writes to one row. */
+  public record RowLeader(TableSpec table, ListValue key) implements Target {}
+
+  /** One store replica, whether or not it leads. */
+  public record StoreReplica(int shard, int index) implements Target {}
+
+  /** Every cached result, dropped at once. */
+  public record AllCaches() implements Target {}
+}

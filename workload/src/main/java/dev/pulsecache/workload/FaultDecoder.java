@@ -1,0 +1,110 @@
+package dev.pulsecache.workload;
+
+import dev.pulsecache.config.yaml.YamlNode;
+import dev.pulsecache.workload.expression.ListValue;
+import dev.pulsecache.workload.expression.Scope;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalDouble;
+
+/** Decodes the faults of a workload file. */
+record FaultDecoder(
+    Map<String, Long> params,
+    Map<String, Workload.Service> services,
+    Map<String, TableSpec> tables) {
+  private enum ActionType {
+    CRASH,
+    PAUSE,
+    PARTITION,
+    DELAY,
+    CLOCK_STEP,
+    ROLLING_RESTART,
+    RESIZE,
+    DISK_LOSS
+  }
+
+  private enum TargetType {
+    ALL_CACHES,
+    INSTANCE,
+    ALL_INSTANCES,
+    ROW_LEADER,
+    STORE_REPLICA
+  }
+
+  private enum Direction {
+    INBOUND,
+    BOTH
+  }
+
+  Fault decodeFault(YamlNode node) {
+    Fault.Action action = decodeAction(node);
+    YamlNode duration = node.get("duration_s");
+    if (action instanceof Fault.RollingRestart) {
+      duration.require();
+    }
+    return new Fault(
+        node.get("at_s").asDouble(0, Fields.MAX_TIME_S),
+        duration.isPresent()
+            ? OptionalDouble.of(duration.asDouble(0, Fields.MAX_TIME_S))
+            : OptionalDouble.empty(),
+        action,
+        decodeTarget(node.get("target").require()));
+  }
+
+  private static Fault.Action decodeAction(YamlNode node) {
+    return switch (node.get("action").asEnum(ActionType.class)) {
+      case CRASH -> new Fault.Crash();
+      case DISK_LOSS -> new Fault.DiskLoss();
+      case PAUSE -> new Fault.Pause();
+      case PARTITION ->
+          new Fault.Partition(
+              node.get("direction").orDefault(Direction.BOTH).asEnum(Direction.class)
+                  == Direction.BOTH);
+      case DELAY ->
+          new Fault.Delay(
+              Fields.decodeMilliseconds(node.get("delay_ms"), 0),
+              Fields.decodeMilliseconds(node.get("jitter_ms").orDefault(0), 0));
+      case CLOCK_STEP ->
+          new Fault.ClockStep(
+              node.get("offset_ms").asLong(-1_000_000_000_000L, 1_000_000_000_000L));
+      case ROLLING_RESTART -> new Fault.RollingRestart();
+      case RESIZE -> new Fault.Resize(node.get("factor").asDouble(1e-6, 1000));
+    };
+  }
+
+  private Fault.Target decodeTarget(YamlNode node) {
+    return switch (node.get("type").asEnum(TargetType.class)) {
+      case ALL_CACHES -> new Fault.AllCaches();
+      case INSTANCE ->
+          new Fault.Instance(
+              decodeServiceName(node.get("service")), decodeIndex(node.get("index")));
+      case ALL_INSTANCES ->
+          new Fault.AllInstances(
+              node.get("services").isPresent()
+                  ? node.get("services").asList(this::decodeServiceName)
+                  : List.copyOf(services.keySet()));
+      case ROW_LEADER -> decodeRowLeader(node.get("table"), node.get("key"));
+      case STORE_REPLICA ->
+          new Fault.StoreReplica(decodeIndex(node.get("shard")), decodeIndex(node.get("index")));
+    };
+  }
+
+  private Fault.Target decodeRowLeader(YamlNode tableNode, YamlNode keyNode) {
+    var key = ListValue.copyOf(keyNode.asList(part -> Fields.decodeConstant(part, params)));
+    TableSpec table = Fields.resolveReference(tableNode, "table", tables);
+    if (table == null) {
+      return new Fault.AllCaches();
+    }
+    Fields.decodeArguments(keyNode, table.keyNames(), new Scope(params));
+    return new Fault.RowLeader(table, key);
+  }
+
+  private String decodeServiceName(YamlNode node) {
+    Fields.resolveReference(node, "service", services);
+    return node.asString();
+  }
+
+  private static int decodeIndex(YamlNode node) {
+    return node.orDefault(0).asInt(0, 100_000);
+  }
+}

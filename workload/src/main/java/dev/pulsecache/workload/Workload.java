@@ -1,0 +1,50 @@
+package dev.pulsecache.workload;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * An application and its traffic, after scaling. The {@code index} of a table, endpoint or stream
+ * is its position in the list here. The call graph of the endpoints has no cycle.
+ *
+ * @param endpoints callees before their callers
+ * @param resultLimitBytes each instance's cap on cached values
+ * @param dependencyLimitBytes each instance's cap on bookkeeping
+ */
+public record Workload(
+    String name,
+    String description,
+    long seed,
+    int durationS,
+    int warmupS,
+    double scale,
+    Map<String, Long> params,
+    long resultLimitBytes,
+    long dependencyLimitBytes,
+    Client client,
+    List<Service> services,
+    List<TableSpec> tables,
+    List<EndpointSpec> endpoints,
+    List<StreamSpec> streams,
+    List<Fault> faults,
+    List<Objective> objectives) {
+
+  /** The timeout applies per attempt. Writes are never retried. */
+  public record Client(Duration timeout, int readRetryCount, Duration retryDelay) {}
+
+  /** Clients call only the one entry service. */
+  public record Service(String name, int instanceCount, boolean isEntry) {}
+
+  public Service getEntryService() {
+    return services.stream().filter(Service::isEntry).findFirst().orElseThrow();
+  }
+
+  /** Returns the endpoint named {@code service.method}, by linear search. */
+  public EndpointSpec getEndpoint(String name) {
+    return endpoints.stream()
+        .filter(endpoint -> endpoint.getName().equals(name))
+        .findFirst()
+        .orElseThrow(() -> new IllegalArgumentException("unknown endpoint " + name));
+  }
+}

@@ -1,0 +1,65 @@
+package dev.pulsecache.workload;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.pulsecache.config.InvalidInputException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class WorkloadFileTest {
+  private static final Path DIRECTORY = Path.of("../workloads");
+  private static final Path PEAK = DIRECTORY.resolve("pullwick-peak.yaml");
+
+  @Test
+  void readsEveryBundledFileAndItsMergedText() throws IOException {
+    try (Stream<Path> files = Files.list(DIRECTORY)) {
+      for (Path file : files.filter(path -> path.toString().endsWith(".yaml")).toList()) {
+        boolean isOverlay = !Files.readString(file).contains("\nservices:");
+        var read =
+            WorkloadFile.read(isOverlay ? List.of(PEAK, file) : List.of(file), Overrides.NONE);
+        Workload copy = WorkloadFile.parse(read.mergedText(), Overrides.NONE).workload();
+        assertThat(copy.name() + ".yaml").isEqualTo(file.getFileName().toString());
+        assertThat(copy.tables()).isEqualTo(read.workload().tables());
+      }
+    }
+  }
+
+  @Test
+  void scalesParametersRatesAndInstances() {
+    Workload workload = WorkloadFile.read(List.of(PEAK), Overrides.NONE).workload();
+    assertThat(workload.params()).containsEntry("STORES", 5L).containsEntry("PRODUCTS", 50_000L);
+    assertThat(workload.getEntryService().instanceCount()).isEqualTo(5);
+    assertThat(workload.services().getLast().instanceCount()).isEqualTo(2);
+    assertThat(
+            workload.streams().stream().map(stream -> stream.rate().getLast().arrivalsPerSecond()))
+        .containsExactly(4000.0, 5.0);
+  }
+
+  @Test
+  void reportsEveryMistakeWithLineAndField() {
+    String text =
+        """
+        name: broken
+        duration_s: 10
+        services: {web: {instances: 1, entry: true}}
+        tables: {rows: {service: web, key: [id]}}
+        endpoints:
+          web.first: {kind: read, steps: [{put: rows, key: [], value: 1}]}
+          web.second: {kind: read, steps: [{call: web.second}], cpu: 1}
+          web.third: {kind: read, steps: [{parallel: [{let: 1, as: a}, {let: a}]}]}
+        """;
+    assertThatThrownBy(() -> WorkloadFile.parse(text, Overrides.NONE))
+        .isInstanceOf(InvalidInputException.class)
+        .hasMessageContainingAll(
+            ":6: endpoints.web.first.steps[0].put: an endpoint of kind read cannot put",
+            ":6: endpoints.web.first.steps[0].key: expected 1 value(s)",
+            ":7: endpoints.web.second.steps[0].call: endpoints call each other in a cycle",
+            ":7: endpoints.web.second.cpu: unknown field",
+            ":8: endpoints.web.third.steps[0].parallel[1].let: unknown name a");
+  }
+}
