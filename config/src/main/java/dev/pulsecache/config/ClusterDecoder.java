@@ -55,7 +55,8 @@ final class ClusterDecoder {
             ? new TlsConfig(
                 tls.get("certificate").asPath(),
                 tls.get("private_key").asPath(),
-                tls.get("trusted_certificates").asPath())
+                tls.get("trusted_certificates").asPath(),
+                tls.get("gateway").orDefault("mutual").asEnum(TlsConfig.GatewayTlsMode.class))
             : null,
         node.get("allow_plaintext").orDefault(false).asBoolean());
   }

@@ -1,5 +1,8 @@
 package dev.pulsecache.transport;
 
+import dev.pulsecache.config.ClusterConfig;
+import dev.pulsecache.config.TlsConfig;
+import dev.pulsecache.config.TlsConfig.GatewayTlsMode;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
@@ -9,6 +12,8 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
 import io.netty.util.AttributeKey;
 import io.netty.util.NetUtil;
 import java.io.IOException;
@@ -29,7 +34,7 @@ import org.slf4j.LoggerFactory;
 public final class ChannelFactory {
   /** No TLS and no customizer. */
   public static final ChannelFactory LOOPBACK =
-      new ChannelFactory(null, false, ChannelCustomizer.NONE);
+      new ChannelFactory(null, ClientAuth.REQUIRE, false, ChannelCustomizer.NONE);
 
   /** The instance id of the remote process. The channel's owner sets it as soon as it is known. */
   public static final AttributeKey<String> PEER_ID = AttributeKey.valueOf("pulse.peerId");
@@ -42,20 +47,54 @@ public final class ChannelFactory {
   private static final int MIN_READ_BYTES = 8 * 1024;
   private static final int MAX_READ_BYTES = 256 * 1024;
 
-  private final @Nullable TlsContexts tls;
+  private final @Nullable TlsCredentials credentials;
+  private final @Nullable SslContext serverContext;
+  private final @Nullable SslContext clientContext;
   private final boolean allowPlaintext;
   private final ChannelCustomizer customizer;
 
-  /**
-   * Creates a factory.
-   *
-   * @param allowPlaintext whether to use non-loopback addresses although {@code tls} is null
-   */
-  public ChannelFactory(
-      @Nullable TlsContexts tls, boolean allowPlaintext, ChannelCustomizer customizer) {
-    this.tls = tls;
+  private ChannelFactory(
+      @Nullable TlsCredentials credentials,
+      ClientAuth clientAuth,
+      boolean allowPlaintext,
+      ChannelCustomizer customizer) {
+    this.credentials = credentials;
+    this.serverContext = credentials == null ? null : credentials.createServerContext(clientAuth);
+    this.clientContext = credentials == null ? null : credentials.createClientContext();
     this.allowPlaintext = allowPlaintext;
     this.customizer = customizer;
+  }
+
+  /**
+   * Returns the factory for links and Raft traffic, whose TLS is mutual.
+   *
+   * @throws dev.pulsecache.config.InvalidInputException if a TLS file is unusable
+   */
+  public static ChannelFactory create(ClusterConfig config, ChannelCustomizer customizer) {
+    TlsConfig tls = config.security().tls();
+    return new ChannelFactory(
+        tls == null ? null : new TlsCredentials(config.name(), tls),
+        ClientAuth.REQUIRE,
+        config.security().allowPlaintext(),
+        customizer);
+  }
+
+  /** Returns the admin server's variant: no customizer, and an optional client certificate. */
+  public ChannelFactory createAdminFactory() {
+    return new ChannelFactory(
+        credentials, ClientAuth.OPTIONAL, allowPlaintext, ChannelCustomizer.NONE);
+  }
+
+  /** Returns the gateway's variant: no customizer, and the configured {@link GatewayTlsMode}. */
+  public ChannelFactory createGatewayFactory() {
+    GatewayTlsMode mode =
+        credentials == null ? GatewayTlsMode.MUTUAL : credentials.getConfig().gatewayMode();
+    boolean plaintext = mode == GatewayTlsMode.PLAINTEXT;
+    return new ChannelFactory(
+        plaintext ? null : credentials,
+        mode == GatewayTlsMode.MUTUAL ? ClientAuth.REQUIRE : ClientAuth.NONE,
+        allowPlaintext || plaintext,
+        ChannelCustomizer.NONE);
   }
 
   /**
@@ -100,13 +139,8 @@ public final class ChannelFactory {
               @Override
               protected void initChannel(Channel channel) {
                 configureChannel(channel);
-                if (tls != null) {
-                  channel
-                      .pipeline()
-                      .addLast(
-                          tls.client()
-                              .newHandler(
-                                  channel.alloc(), address.getHostString(), address.getPort()));
+                if (clientContext != null) {
+                  channel.pipeline().addLast(clientContext.newHandler(channel.alloc()));
                 }
                 initializer.accept(channel);
               }
@@ -134,10 +168,10 @@ public final class ChannelFactory {
         address.isUnresolved()
             ? InetAddress.getAllByName(address.getHostString())[0]
             : address.getAddress();
-    if (tls == null && !allowPlaintext && !host.isLoopbackAddress()) {
+    if (credentials == null && !allowPlaintext && !host.isLoopbackAddress()) {
       throw new IOException(
           NetUtil.toSocketAddressString(address)
-              + " is not a loopback address: configure tls, or set allow_plaintext: true");
+              + " is not a loopback address: set security.tls or security.allow_plaintext");
     }
     return new InetSocketAddress(host, address.getPort());
   }
@@ -179,8 +213,8 @@ public final class ChannelFactory {
       connectionCount++;
       channel.closeFuture().addListener(_ -> connectionCount--);
       configureChannel(channel);
-      if (tls != null) {
-        channel.pipeline().addLast(tls.server().newHandler(channel.alloc()));
+      if (serverContext != null) {
+        channel.pipeline().addLast(serverContext.newHandler(channel.alloc()));
       }
       initializer.accept(channel);
     }

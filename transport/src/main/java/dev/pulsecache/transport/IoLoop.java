@@ -70,6 +70,15 @@ public final class IoLoop implements Executor, AutoCloseable {
     return CompletableFuture.supplyAsync(task, this);
   }
 
+  /** Runs {@code task} on the loop and waits for it, or does nothing if the loop has stopped. */
+  public void runUnlessStopped(Runnable task) {
+    if (inEventLoop()) {
+      task.run();
+    } else if (!nettyLoop.isShuttingDown()) {
+      CompletableFuture.runAsync(task, this).join();
+    }
+  }
+
   /** Runs {@code task} once, after {@code delayNs}. */
   @CanIgnoreReturnValue
   public Timer schedule(Runnable task, long delayNs) {

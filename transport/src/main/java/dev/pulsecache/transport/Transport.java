@@ -8,7 +8,6 @@ import java.net.InetSocketAddress;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -103,12 +102,11 @@ public final class Transport implements AutoCloseable {
   /** Stops listening and closes every link, but not the loop. Thread-safe; waits for the loop. */
   @Override
   public void close() {
-    if (loop.inEventLoop()) {
-      serverChannels.forEach(Channel::close);
-      List.copyOf(openLinks).forEach(link -> link.close("process is stopping"));
-    } else if (!loop.getNettyLoop().isShuttingDown()) {
-      CompletableFuture.runAsync(this::close, loop).join();
-    }
+    loop.runUnlessStopped(
+        () -> {
+          serverChannels.forEach(Channel::close);
+          List.copyOf(openLinks).forEach(link -> link.close("process is stopping"));
+        });
   }
 
   Handshake getHandshake() {

@@ -1,0 +1,94 @@
+package dev.pulsecache.http;
+
+import dev.pulsecache.config.Address;
+import dev.pulsecache.config.ClusterConfig;
+import dev.pulsecache.config.TlsConfig;
+import dev.pulsecache.transport.TlsCredentials;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * Calls the {@link AdminServer}s of one cluster with that cluster's credentials. Thread-safe. A
+ * future fails on a timeout, a connection failure, or any status but 200. A {@code target} is a
+ * path with an optional, percent-encoded query.
+ */
+public final class AdminClient implements AutoCloseable {
+  private final HttpClient client;
+  private final String scheme;
+  private final Duration timeout;
+
+  public AdminClient(ClusterConfig config, Duration timeout) {
+    HttpClient.Builder builder =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .proxy(HttpClient.Builder.NO_PROXY);
+    TlsConfig tls = config.security().tls();
+    if (tls != null) {
+      builder.sslContext(new TlsCredentials(config.name(), tls).createJdkClientContext());
+    }
+    this.client = builder.build();
+    this.scheme = config.security().getAdminScheme();
+    this.timeout = timeout;
+  }
+
+  /** Returns whether {@code /readyz} answers 200 within the timeout. The future never fails. */
+  public CompletableFuture<Boolean> isReady(Address address) {
+    return getText(address, "/readyz").handle((_, failure) -> failure == null);
+  }
+
+  public CompletableFuture<String> getText(Address address, String target) {
+    return sendRequest(HttpRequest.newBuilder(), address, target);
+  }
+
+  public <T> CompletableFuture<T> getJson(Address address, String target, Class<T> responseType) {
+    return getText(address, target)
+        .thenApply(text -> JsonMapper.shared().readValue(text, responseType));
+  }
+
+  /** Invokes an action with {@code body} encoded as JSON. */
+  public <T> CompletableFuture<T> postJson(
+      Address address, String target, Object body, Class<T> responseType) {
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder()
+            .header("Content-Type", "application/json")
+            .POST(
+                HttpRequest.BodyPublishers.ofByteArray(
+                    JsonMapper.shared().writeValueAsBytes(body)));
+    return sendRequest(request, address, target)
+        .thenApply(text -> JsonMapper.shared().readValue(text, responseType));
+  }
+
+  /** Aborts the requests in progress. */
+  @Override
+  public void close() {
+    client.shutdownNow();
+  }
+
+  private CompletableFuture<String> sendRequest(
+      HttpRequest.Builder request, Address address, String target) {
+    URI uri = URI.create(scheme + "://" + address + target);
+    return client
+        .sendAsync(request.uri(uri).timeout(timeout).build(), HttpResponse.BodyHandlers.ofString())
+        .thenApply(AdminClient::getBody)
+        // The request's own timeout ends with the response headers.
+        .orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS);
+  }
+
+  private static String getBody(HttpResponse<String> response) {
+    if (response.statusCode() != 200) {
+      throw new CompletionException(
+          new IOException(
+              "%s answered %d: %s"
+                  .formatted(response.uri(), response.statusCode(), response.body())));
+    }
+    return response.body();
+  }
+}

@@ -1,0 +1,27 @@
+package dev.pulsecache.http;
+
+import dev.pulsecache.http.server.ProblemException;
+import java.util.Map;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.json.JsonMapper;
+
+/** The query parameters and JSON body of a request to the {@link AdminServer}. */
+public record AdminRequest(Map<String, String> parameters, String body) {
+  /** Returns a required query parameter. Its absence is answered with 400. */
+  public String getParameter(String name) {
+    String value = parameters.get(name);
+    if (value == null) {
+      throw new ProblemException(400, "Query parameter '" + name + "' is required");
+    }
+    return value;
+  }
+
+  /** Decodes the body. A malformed one is answered with 400. */
+  public <T> T decodeBody(Class<T> type) {
+    try {
+      return JsonMapper.shared().readValue(body, type);
+    } catch (JacksonException e) {
+      throw new ProblemException(400, "Invalid request body: " + e.getOriginalMessage());
+    }
+  }
+}

@@ -1,0 +1,197 @@
+package dev.pulsecache.http.server;
+
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.socket.DuplexChannel;
+import io.netty.handler.ssl.SslHandler;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Orders the exchanges of one connection. Confined to the server's event loop.
+ *
+ * <p>Pipelined GET requests run concurrently; any other method runs alone (RFC 9112, section
+ * 9.3.2), so a read behind a write sees that write. A request that cannot start yet pauses the
+ * input. Responses leave in request order, at the end of the loop iteration.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Netty reports these failures through the channel.
+final class HttpConnection {
+  private static final Logger logger = LoggerFactory.getLogger(HttpConnection.class);
+  private static final int MAX_CONCURRENT_REQUESTS = 64;
+
+  /** How long input is discarded after the last response, so that no reset destroys it. */
+  private static final long LINGER_TIMEOUT_MS = 5000;
+
+  private final HttpServer server;
+  private final Channel channel;
+  private final RequestReader reader;
+  private final ResponseWriter writer;
+  private final Runnable flushTask = this::flushResponses;
+
+  /** Started exchanges whose responses are not yet encoded, in request order. */
+  private final Queue<HttpExchange> activeExchanges = new ArrayDeque<>(2);
+
+  /** The exchange that cannot start yet. Input is paused exactly while there is one. */
+  private @Nullable HttpExchange blockedExchange;
+
+  private long idleMs;
+  private boolean flushRequested;
+  private boolean inputEnded;
+  private boolean outputEnded;
+
+  HttpConnection(HttpServer server, Channel channel) {
+    this.server = server;
+    this.channel = channel;
+    this.reader = new RequestReader(server, this);
+    this.writer = new ResponseWriter(channel);
+    channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
+    channel.pipeline().addLast(reader);
+  }
+
+  Channel getChannel() {
+    return channel;
+  }
+
+  void addExchange(HttpExchange exchange) {
+    idleMs = 0;
+    if (canStart(exchange)) {
+      startExchange(exchange);
+    } else {
+      blockedExchange = exchange;
+      reader.pauseInput();
+    }
+  }
+
+  /** Sends 100 (Continue) unless it would overtake a response; the client then times out on it. */
+  void sendContinue() {
+    if (isIdle()) {
+      writer.writeContinue();
+      requestFlush();
+    }
+  }
+
+  void requestFlush() {
+    if (!flushRequested) {
+      server.getLoop().requestFlush(flushTask);
+      flushRequested = true;
+    }
+  }
+
+  void handleEndOfInput() {
+    inputEnded = true;
+    requestFlush();
+  }
+
+  /** Closes the connection if the client has made no progress for too long. */
+  void checkTimeout(long elapsedMs) {
+    boolean awaitsHandler = !activeExchanges.isEmpty() && channel.isWritable();
+    idleMs = awaitsHandler ? 0 : idleMs + elapsedMs;
+    long timeoutMs =
+        (isIdle() && channel.isWritable()) || isOutputShutdown()
+            ? server.getKeepAliveTimeoutMs()
+            : server.getLimits().idleTimeout().toMillis();
+    if (idleMs > timeoutMs || (isOutputShutdown() && idleMs > LINGER_TIMEOUT_MS)) {
+      channel.close();
+    }
+  }
+
+  void closeOnFailure(Throwable failure) {
+    if (failure instanceof IOException || failure.getCause() instanceof IOException) {
+      logger.debug("HTTP connection from {} failed", channel.remoteAddress(), failure);
+    } else {
+      logger.error("Closing the HTTP connection from {}", channel.remoteAddress(), failure);
+    }
+    channel.close();
+  }
+
+  /** Frees the memory of a closed connection. Its running requests complete without a response. */
+  void releaseResources() {
+    reader.discardInput();
+    writer.discardOutput();
+    if (blockedExchange != null) {
+      activeExchanges.add(blockedExchange);
+      blockedExchange = null;
+    }
+    while (!activeExchanges.isEmpty()) {
+      server.releaseBodyBytes(activeExchanges.remove().getRequestBody().length);
+    }
+  }
+
+  private boolean canStart(HttpExchange exchange) {
+    HttpExchange oldest = activeExchanges.peek();
+    return oldest == null
+        || (oldest.isSafe()
+            && exchange.isSafe()
+            && activeExchanges.size() < MAX_CONCURRENT_REQUESTS);
+  }
+
+  private void startExchange(HttpExchange exchange) {
+    activeExchanges.add(exchange);
+    if (exchange.getResponse() == null) {
+      server.dispatchExchange(exchange);
+    } else {
+      requestFlush();
+    }
+  }
+
+  private boolean isIdle() {
+    return activeExchanges.isEmpty() && blockedExchange == null && !writer.hasPendingBody();
+  }
+
+  private void flushResponses() {
+    flushRequested = false;
+    try {
+      encodeResponses();
+      writer.flush();
+      HttpExchange next = blockedExchange;
+      if (next != null && canStart(next)) {
+        blockedExchange = null;
+        startExchange(next);
+        reader.resumeInput();
+      }
+      if ((inputEnded || reader.isDiscarding()) && isIdle()) {
+        endOutput();
+      }
+    } catch (RuntimeException | Error e) {
+      closeOnFailure(e);
+    }
+  }
+
+  private void encodeResponses() {
+    idleMs = 0;
+    while (writer.writeBody() && !activeExchanges.isEmpty()) {
+      HttpExchange.Response response = activeExchanges.element().getResponse();
+      if (response == null) {
+        return;
+      }
+      HttpExchange exchange = activeExchanges.remove();
+      server.releaseBodyBytes(exchange.getRequestBody().length);
+      boolean isLast = (reader.isDiscarding() || server.isDraining()) && isIdle();
+      if (isLast) {
+        reader.discardInput();
+      }
+      writer.startResponse(exchange.getRequest(), response, server.getDateHeader(), isLast);
+    }
+  }
+
+  /** Half-closes after the last response, and closes once the client has done so too. */
+  private void endOutput() {
+    if (inputEnded) {
+      channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> channel.close());
+    } else if (!outputEnded) {
+      outputEnded = true;
+      SslHandler tls = channel.pipeline().get(SslHandler.class);
+      (tls == null ? channel.writeAndFlush(Unpooled.EMPTY_BUFFER) : tls.closeOutbound())
+          .addListener(_ -> ((DuplexChannel) channel).shutdownOutput());
+    }
+  }
+
+  private boolean isOutputShutdown() {
+    return ((DuplexChannel) channel).isOutputShutdown();
+  }
+}

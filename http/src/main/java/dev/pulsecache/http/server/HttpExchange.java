@@ -1,0 +1,81 @@
+package dev.pulsecache.http.server;
+
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.ssl.SslHandler;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import org.jspecify.annotations.Nullable;
+
+/** One complete request and its response, confined to the server's event loop. */
+public final class HttpExchange {
+  private final HttpConnection connection;
+  private final HttpRequest request;
+  private final byte[] requestBody;
+  private @Nullable Response response;
+
+  @SuppressWarnings("ArrayRecordComponent") // The body is shared with the cache, not copied.
+  record Response(ResponseHead head, byte[] body) {}
+
+  HttpExchange(HttpConnection connection, HttpRequest request, byte[] requestBody) {
+    this.connection = connection;
+    this.request = request;
+    this.requestBody = requestBody;
+  }
+
+  public HttpRequest getRequest() {
+    return request;
+  }
+
+  public byte[] getRequestBody() {
+    return requestBody;
+  }
+
+  /** Returns whether the method is GET or HEAD. */
+  public boolean isSafe() {
+    return request.method().equals(HttpMethod.GET) || request.method().equals(HttpMethod.HEAD);
+  }
+
+  /** Returns whether a browser sent the request on behalf of a page of another origin. */
+  public boolean isCrossOrigin() {
+    String fetchSite = request.headers().get("Sec-Fetch-Site");
+    if (fetchSite != null) {
+      return !fetchSite.equals("same-origin") && !fetchSite.equals("none");
+    }
+    String origin = request.headers().get("Origin");
+    return origin != null && !origin.endsWith("://" + request.headers().get("Host"));
+  }
+
+  public boolean usesTls() {
+    return getSslHandler() != null;
+  }
+
+  /** Returns whether the client presented a certificate, which the TLS handshake validated. */
+  public boolean hasClientCertificate() {
+    SslHandler handler = getSslHandler();
+    try {
+      return handler != null && handler.engine().getSession().getPeerCertificates().length > 0;
+    } catch (SSLPeerUnverifiedException _) {
+      return false;
+    }
+  }
+
+  /** Sends the response, unless one was sent. {@code body} must not be modified afterwards. */
+  public void sendResponse(ResponseHead head, byte[] body) {
+    if (response == null) {
+      response = new Response(head, body);
+      connection.requestFlush();
+    }
+  }
+
+  public void sendProblem(ProblemException problem) {
+    sendResponse(problem.getHead(), problem.encodeBody());
+  }
+
+  @Nullable Response getResponse() {
+    return response;
+  }
+
+  private @Nullable SslHandler getSslHandler() {
+    return connection.getChannel().pipeline().get(SslHandler.class);
+  }
+}

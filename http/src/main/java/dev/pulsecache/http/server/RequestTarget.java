@@ -1,0 +1,62 @@
+package dev.pulsecache.http.server;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** The decoded path and query parameters of a request. */
+public record RequestTarget(String path, Map<String, String> parameters) {
+  private static final int MAX_PARAMETER_COUNT = 256;
+
+  /**
+   * Parses {@code target}, which has one character per byte of the request line.
+   *
+   * @throws ProblemException if it is malformed, or ambiguous because a parameter is repeated
+   */
+  public static RequestTarget parse(String target) {
+    String originForm =
+        target.startsWith("/") ? target : target.replaceFirst("^https?://[^/?]*", "");
+    var decoder =
+        new QueryStringDecoder(
+            originForm,
+            ISO_8859_1,
+            /* hasPath= */ true,
+            MAX_PARAMETER_COUNT + 1,
+            /* semicolonIsNormalChar= */ true);
+    try {
+      Map<String, String> parameters = new LinkedHashMap<>();
+      decoder
+          .parameters()
+          .forEach(
+              (name, values) -> {
+                if (values.size() > 1) {
+                  throw new ProblemException(
+                      400, "Query parameter '" + decodeUtf8(name) + "' is repeated");
+                }
+                parameters.put(decodeUtf8(name), decodeUtf8(values.getFirst()));
+              });
+      if (parameters.size() > MAX_PARAMETER_COUNT) {
+        throw new ProblemException(
+            400, "The query has more than " + MAX_PARAMETER_COUNT + " parameters");
+      }
+      return new RequestTarget(decodeUtf8(decoder.path()), parameters);
+    } catch (IllegalArgumentException _) {
+      throw new ProblemException(
+          400, "The request target has a '%' that is not followed by two hexadecimal digits");
+    }
+  }
+
+  /** Refuses malformed input, because replacing it would give different requests one cache key. */
+  private static String decodeUtf8(String bytes) {
+    try {
+      return UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes.getBytes(ISO_8859_1))).toString();
+    } catch (CharacterCodingException _) {
+      throw new ProblemException(400, "The request target is not valid UTF-8");
+    }
+  }
+}
