@@ -1,0 +1,36 @@
+package dev.pulsecache.checker;
+
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The result of a check.
+ *
+ * @param replyCount the successful replies in the history, without the quiescent ones
+ * @param checkedCount those that were proven valid or invalid; the others are undecided
+ * @param ambiguousCount those that read a row with more than one possible value
+ * @param violationCounts a count for every invariant
+ * @param examples descriptions of the first few violations of each invariant
+ * @param uncachedHandlerRuns by the second in which requests were sent, the handler runs that the
+ *     valid and invalid replies need without a cache
+ */
+public record CheckReport(
+    long replyCount,
+    long checkedCount,
+    long ambiguousCount,
+    Map<Invariant, Long> violationCounts,
+    List<String> examples,
+    Map<Integer, Long> uncachedHandlerRuns) {
+
+  public long getViolationCount() {
+    return violationCounts.values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  /** Sums {@link #uncachedHandlerRuns} from {@code startS} up to, not including, {@code endS}. */
+  public long countUncachedHandlerRuns(int startS, int endS) {
+    return uncachedHandlerRuns.entrySet().stream()
+        .filter(entry -> entry.getKey() >= startS && entry.getKey() < endS)
+        .mapToLong(Map.Entry::getValue)
+        .sum();
+  }
+}

@@ -1,0 +1,15 @@
+package dev.pulsecache.checker.history;
+
+import dev.pulsecache.workload.expression.ListValue;
+
+/** Identifies a row of a workload's table. */
+public record RowKey(int tableIndex, ListValue key) {
+  void writeTo(ValueWriter output) {
+    output.writeLong(tableIndex);
+    output.writeValue(key);
+  }
+
+  static RowKey readFrom(ValueReader input) {
+    return new RowKey((int) input.readLong(), input.readValue().asList());
+  }
+}
