@@ -17,7 +17,8 @@ final class EventCodec {
     switch (event) {
       case Event.Reply reply -> writeReply(REPLY, reply, output);
       case Event.QuiescentReply quiescent -> writeReply(QUIESCENT_REPLY, quiescent.reply(), output);
-      case Event.InDoubtWrite write -> writeRequest(IN_DOUBT_WRITE, write.invocation(), write.sentNs(), output);
+      case Event.InDoubtWrite write ->
+          writeRequest(IN_DOUBT_WRITE, write.invocation(), write.sentNs(), output);
       case Event.FinalRow row -> {
         output.writeLong(FINAL_ROW);
         row.row().writeTo(output);
@@ -43,15 +44,20 @@ final class EventCodec {
     return switch (type) {
       case REPLY -> readReply(input, workload);
       case QUIESCENT_REPLY -> new Event.QuiescentReply(readReply(input, workload));
-      case IN_DOUBT_WRITE -> new Event.InDoubtWrite(readInvocation(input, workload), input.readLong());
-      case FINAL_ROW -> new Event.FinalRow(RowKey.readFrom(input), input.readLong(), input.readValue());
-      case MEMORY_SAMPLE -> new Event.MemorySample(input.readText(), input.readLong(), input.readLong(), input.readLong());
+      case IN_DOUBT_WRITE ->
+          new Event.InDoubtWrite(readInvocation(input, workload), input.readLong());
+      case FINAL_ROW ->
+          new Event.FinalRow(RowKey.readFrom(input), input.readLong(), input.readValue());
+      case MEMORY_SAMPLE ->
+          new Event.MemorySample(
+              input.readText(), input.readLong(), input.readLong(), input.readLong());
       case OUT_OF_MEMORY -> new Event.OutOfMemory(input.readText());
       default -> throw new IllegalArgumentException("unknown event type " + type);
     };
   }
 
-  private static void writeRequest(int type, Invocation invocation, long sentNs, ValueWriter output) {
+  private static void writeRequest(
+      int type, Invocation invocation, long sentNs, ValueWriter output) {
     output.writeLong(type);
     output.writeLong(invocation.endpoint().index());
     output.writeValue(invocation.arguments());
@@ -66,12 +72,14 @@ final class EventCodec {
   }
 
   private static Invocation readInvocation(ValueReader input, Workload workload) {
-    return new Invocation(workload.endpoints().get((int) input.readLong()), input.readValue().asList());
+    return new Invocation(
+        workload.endpoints().get((int) input.readLong()), input.readValue().asList());
   }
 
   private static Event.Reply readReply(ValueReader input, Workload workload) {
     Invocation invocation = readInvocation(input, workload);
     long sentNs = input.readLong();
-    return new Event.Reply(invocation, sentNs, sentNs + input.readLong(), input.readValue(), Witness.readFrom(input));
+    return new Event.Reply(
+        invocation, sentNs, sentNs + input.readLong(), input.readValue(), Witness.readFrom(input));
   }
 }

@@ -27,7 +27,8 @@ public final class HistoryWriter implements Closeable {
   private final DataOutputStream output;
   private final List<Recorder> recorders = new ArrayList<>();
   private final ExecutorService executor =
-      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("history-writer").daemon().factory());
+      Executors.newSingleThreadExecutor(
+          Thread.ofPlatform().name("history-writer").daemon().factory());
   private CompletableFuture<Void> lastWrite = CompletableFuture.completedFuture(null);
 
   public HistoryWriter(Path file) throws IOException {
@@ -73,7 +74,8 @@ public final class HistoryWriter implements Closeable {
   /** Writes what the recorders have buffered. No recorder may be in use concurrently or later. */
   @Override
   public synchronized void close() throws IOException {
-    try (output; executor) {
+    try (output;
+        executor) {
       recorders.forEach(Recorder::flushBlocks);
       lastWrite.join();
     } catch (CompletionException e) {

@@ -61,7 +61,11 @@ public final class ValueReader {
   private int checkCount(long count) {
     if (count < 0 || count > bytes.length - offset) {
       throw new IllegalArgumentException(
-          "element count " + count + " does not fit the " + (bytes.length - offset) + " remaining bytes");
+          "element count "
+              + count
+              + " does not fit the "
+              + (bytes.length - offset)
+              + " remaining bytes");
     }
     return (int) count;
   }

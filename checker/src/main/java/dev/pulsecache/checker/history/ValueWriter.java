@@ -6,8 +6,8 @@ import dev.pulsecache.workload.expression.Value;
 import java.util.Arrays;
 
 /**
- * Encodes integers and values as zigzag varints. A value starts with a tag: an even tag is twice
- * an integer, a positive odd tag is twice a list's size plus one, and {@link #WIDE_TAG} precedes an
+ * Encodes integers and values as zigzag varints. A value starts with a tag: an even tag is twice an
+ * integer, a positive odd tag is twice a list's size plus one, and {@link #WIDE_TAG} precedes an
  * integer that needs all 64 bits. Not thread-safe.
  */
 public final class ValueWriter {
@@ -30,7 +30,8 @@ public final class ValueWriter {
 
   public void writeValue(Value value) {
     switch (value) {
-      case IntegerValue(long integer) when (integer << 1) >> 1 == integer -> writeLong(integer << 1);
+      case IntegerValue(long integer) when (integer << 1) >> 1 == integer ->
+          writeLong(integer << 1);
       case IntegerValue(long integer) -> {
         writeLong(WIDE_TAG);
         writeLong(integer);

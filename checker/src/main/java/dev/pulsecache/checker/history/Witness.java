@@ -69,7 +69,8 @@ public record Witness(List<Put> puts, List<Long> draws) {
   public static Witness readFrom(ValueReader input) {
     List<Put> puts = new ArrayList<>();
     for (int remaining = input.readCount(); remaining > 0; remaining--) {
-      puts.add(new Put(RowKey.readFrom(input), input.readLong(), input.readValue(), input.readValue()));
+      puts.add(
+          new Put(RowKey.readFrom(input), input.readLong(), input.readValue(), input.readValue()));
     }
     List<Long> draws = new ArrayList<>();
     for (int remaining = input.readCount(); remaining > 0; remaining--) {
