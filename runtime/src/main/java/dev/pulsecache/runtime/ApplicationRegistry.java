@@ -1,0 +1,112 @@
+package dev.pulsecache.runtime;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.pulsecache.api.Application;
+import dev.pulsecache.api.Codec;
+import dev.pulsecache.api.Handler;
+import dev.pulsecache.api.Key;
+import dev.pulsecache.api.ReadContext;
+import dev.pulsecache.api.ReadEndpoint;
+import dev.pulsecache.api.Registry;
+import dev.pulsecache.api.Table;
+import dev.pulsecache.api.UpdateFunction;
+import dev.pulsecache.api.WriteContext;
+import dev.pulsecache.api.WriteEndpoint;
+import dev.pulsecache.config.InvalidInputException;
+import dev.pulsecache.runtime.handler.Registration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** What an {@link Application} registered. Not modified after {@link #load}. */
+public final class ApplicationRegistry implements Registry {
+  private final Map<String, String> settings;
+  private final Map<String, Registration<?, ?>> registrations = new LinkedHashMap<>();
+  private final Map<String, UpdateFunction<?, ?, ?>> updateFunctions = new HashMap<>();
+  private final Map<String, Function<byte[], byte[]>> initialValuesByTable = new HashMap<>();
+
+  private ApplicationRegistry(Map<String, String> settings) {
+    this.settings = settings;
+  }
+
+  public static ApplicationRegistry load(Application application, Map<String, String> settings) {
+    var registry = new ApplicationRegistry(settings);
+    application.register(registry);
+    return registry;
+  }
+
+  @Override
+  public <Q, R> void addRead(ReadEndpoint<Q, R> endpoint, Handler<ReadContext, Q, R> handler) {
+    addUnique(registrations, "endpoint", endpoint.getName(), new Registration<>(endpoint, handler));
+  }
+
+  @Override
+  public <Q, R> void addWrite(WriteEndpoint<Q, R> endpoint, Handler<WriteContext, Q, R> handler) {
+    addUnique(registrations, "endpoint", endpoint.getName(), new Registration<>(endpoint, handler));
+  }
+
+  @Override
+  public void addUpdateFunction(UpdateFunction<?, ?, ?> function) {
+    addUnique(updateFunctions, "update function", function.name(), function);
+  }
+
+  @Override
+  public <V> void addInitialValues(Table<V> table, Function<Key<V>, V> function) {
+    addUnique(
+        initialValuesByTable,
+        "initial value function of table",
+        table.getName(),
+        key -> table.getCodec().encode(function.apply(Key.decode(table, key))));
+  }
+
+  @Override
+  public <S> S getSettings(Class<S> type) {
+    Map<String, List<String>> parameters = new LinkedHashMap<>();
+    settings.forEach((name, value) -> parameters.put(toCamelCase(name), List.of(value)));
+    try {
+      return Codec.json(type).decodeParameters(parameters);
+    } catch (IllegalArgumentException e) {
+      throw new InvalidInputException("application.settings: " + e.getMessage());
+    }
+  }
+
+  /** Returns the endpoints of {@code service}. */
+  public List<Registration<?, ?>> getRegistrations(String service) {
+    return registrations.values().stream()
+        .filter(registration -> registration.endpoint().getService().equals(service))
+        .toList();
+  }
+
+  public @Nullable UpdateFunction<?, ?, ?> findUpdateFunction(String name) {
+    return updateFunctions.get(name);
+  }
+
+  /** Returns the encoded initial value of the encoded {@code key}, or null if it has none. */
+  public byte @Nullable [] findInitialValue(byte[] key) {
+    int nameLength = 0;
+    while (nameLength < key.length && key[nameLength] != 0) {
+      nameLength++;
+    }
+    Function<byte[], byte[]> function =
+        initialValuesByTable.get(new String(key, 0, nameLength, UTF_8));
+    return function == null ? null : function.apply(key);
+  }
+
+  private static String toCamelCase(String name) {
+    return Pattern.compile("_(\\p{Alnum})")
+        .matcher(name)
+        .replaceAll(match -> match.group(1).toUpperCase(Locale.ROOT));
+  }
+
+  private static <T> void addUnique(Map<String, T> map, String kind, String name, T value) {
+    if (map.putIfAbsent(name, value) != null) {
+      throw new IllegalArgumentException(kind + " " + name + " is registered twice");
+    }
+  }
+}

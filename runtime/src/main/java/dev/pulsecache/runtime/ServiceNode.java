@@ -1,0 +1,242 @@
+package dev.pulsecache.runtime;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.pulsecache.config.ClusterConfig;
+import dev.pulsecache.config.InstanceConfig;
+import dev.pulsecache.protocol.CacheManager;
+import dev.pulsecache.protocol.CallKey;
+import dev.pulsecache.protocol.Clock;
+import dev.pulsecache.protocol.Frame;
+import dev.pulsecache.protocol.Manager;
+import dev.pulsecache.protocol.ManagerStats;
+import dev.pulsecache.protocol.Outcome;
+import dev.pulsecache.protocol.RequestKind;
+import dev.pulsecache.runtime.call.Caller;
+import dev.pulsecache.runtime.handler.Dispatcher;
+import dev.pulsecache.runtime.handler.HandlerServices;
+import dev.pulsecache.runtime.handler.HostedEndpoint;
+import dev.pulsecache.runtime.handler.InboundLinks;
+import dev.pulsecache.runtime.handler.Registration;
+import dev.pulsecache.runtime.routing.Membership;
+import dev.pulsecache.runtime.scheduler.HandlerScheduler;
+import dev.pulsecache.transport.IoLoop;
+import dev.pulsecache.transport.LinkSettings;
+import dev.pulsecache.transport.Transport;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.binder.MeterBinder;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One instance of a service: its handlers, its cache manager and its links, on one event loop.
+ * Thread-safe.
+ */
+public final class ServiceNode implements MeterBinder, AutoCloseable {
+  final Transport transport;
+  final CacheManager manager;
+  final HandlerScheduler scheduler;
+  final Caller caller;
+  final Dispatcher dispatcher;
+
+  private final IoLoop loop;
+  private final Clock clock;
+  private final Membership membership;
+  private final InboundLinks inboundLinks;
+  private final IoLoop.Timer tickTimer;
+  private final List<IoLoop.Timer> metricTimers = new CopyOnWriteArrayList<>();
+  private final AtomicBoolean isReady = new AtomicBoolean(true);
+  private final CompletableFuture<@Nullable Void> drained = new CompletableFuture<>();
+  private volatile ClusterConfig config;
+
+  /** When callers were asked to close their links, or null before that. Event loop only. */
+  private @Nullable Long goAwayNs;
+
+  private ServiceNode(IoLoop loop, ClusterConfig config, String instanceId, NodeOptions options) {
+    this.loop = loop;
+    this.config = config;
+    this.clock = options.clock();
+    this.transport =
+        new Transport(
+            loop, options.channelFactory(), config.name(), instanceId, LinkSettings.DEFAULT);
+    this.manager = new CacheManager(clock, config.lease(), config.memory());
+    this.scheduler = new HandlerScheduler(loop);
+    this.caller = new Caller(transport, manager, clock, options.untrackedCache());
+    this.membership = new Membership(loop, caller, instanceId, options.nameResolver(), config);
+    var services =
+        new HandlerServices(
+            loop,
+            scheduler,
+            caller,
+            membership,
+            _ -> {
+              throw new IllegalStateException("the cluster has no store");
+            });
+    this.dispatcher = new Dispatcher(services, manager, clock, config.cachingEnabled());
+    this.inboundLinks = new InboundLinks(manager, dispatcher);
+    this.tickTimer = loop.scheduleWithFixedDelay(this::tick, Manager.TICK_INTERVAL_NS);
+    loop.addIterationHook(this::finishIteration);
+  }
+
+  /**
+   * Starts serving the endpoints of {@code instance}'s service on its link address. Blocks, so it
+   * must not be called on {@code loop}. The caller closes the loop after the node.
+   */
+  public static ServiceNode start(
+      IoLoop loop,
+      ClusterConfig config,
+      InstanceConfig instance,
+      ApplicationRegistry registry,
+      NodeOptions options)
+      throws IOException {
+    var node = new ServiceNode(loop, config, instance.id(), options);
+    try {
+      registry.getRegistrations(instance.service()).forEach(node::addEndpoint);
+      node.transport.listen(
+          instance.linkAddress().toSocketAddress(), node.inboundLinks::acceptLink);
+      return node;
+    } catch (IOException | RuntimeException e) {
+      node.close();
+      throw e;
+    }
+  }
+
+  /** Starts serving another endpoint. With {@link dev.pulsecache.api.Codec#bytes} it is untyped. */
+  @CanIgnoreReturnValue
+  public HostedEndpoint addEndpoint(Registration<?, ?> registration) {
+    return dispatcher.addEndpoint(registration);
+  }
+
+  /** Returns this instance's endpoint named {@code service.method}, or null. */
+  public @Nullable HostedEndpoint findEndpoint(String name) {
+    return dispatcher.findEndpoint(name);
+  }
+
+  public Collection<HostedEndpoint> getEndpoints() {
+    return dispatcher.getEndpoints();
+  }
+
+  /** Returns the cached answer to a local client's read, or null. Lock-free. */
+  public @Nullable Outcome findHit(HostedEndpoint endpoint, CallKey key) {
+    return dispatcher.findHit(endpoint, key);
+  }
+
+  /**
+   * Runs a local client's write, or a read for which {@link #findHit} returned null.
+   *
+   * @param responder called once, on the event loop, at the latest one tick after the timeout, and
+   *     possibly before this method returns. It must not throw. The outcome is a {@link
+   *     dev.pulsecache.protocol.CachedResponse} if it was saved.
+   */
+  public void invoke(
+      HostedEndpoint endpoint,
+      CallKey key,
+      long timeoutNs,
+      @Nullable String traceContext,
+      Consumer<Outcome> responder) {
+    RequestKind kind = endpoint.isWrite() ? RequestKind.WRITE : RequestKind.READ;
+    var request = new Frame.Request(0, kind, key, timeoutNs, traceContext);
+    if (loop.inEventLoop()) {
+      dispatcher.handleLocalRequest(endpoint, request, responder);
+    } else {
+      loop.execute(() -> dispatcher.handleLocalRequest(endpoint, request, responder));
+    }
+  }
+
+  public ClusterConfig getConfig() {
+    return config;
+  }
+
+  /** Applies the membership, the routing subset size and the caching switch of a changed file. */
+  public void updateConfig(ClusterConfig newConfig) {
+    config = newConfig;
+    membership.updateConfig(newConfig);
+    loop.execute(() -> dispatcher.setCachingEnabled(config.cachingEnabled()));
+  }
+
+  /** Drops the results and entries whose key matches {@code filter}. */
+  public CompletableFuture<@Nullable Void> clearCache(Predicate<CallKey> filter) {
+    var cleared = new CompletableFuture<@Nullable Void>();
+    loop.execute(() -> manager.clear(filter, () -> cleared.complete(null)));
+    return cleared;
+  }
+
+  public CompletableFuture<ManagerStats> getStats() {
+    return loop.submit(manager::getStats);
+  }
+
+  /** Returns false once the node is draining or closed. */
+  public boolean isReady() {
+    return isReady.get();
+  }
+
+  /**
+   * Prepares a stop that fails no request and makes no write wait for a lease. The node revokes its
+   * results and releases its entries, then asks its callers to close their links. It serves every
+   * request that still arrives. The future completes when links and handlers are finished, or a
+   * request timeout after the callers were asked. Idempotent.
+   */
+  public CompletableFuture<@Nullable Void> drain() {
+    if (isReady.getAndSet(false)) {
+      loop.execute(() -> manager.drain(this::sendGoAway));
+    }
+    return drained;
+  }
+
+  private void sendGoAway() {
+    goAwayNs = clock.getMonotonicNs();
+    inboundLinks.sendGoAway();
+  }
+
+  private void tick() {
+    long nowNs = clock.getMonotonicNs();
+    manager.tick();
+    caller.tick(nowNs);
+    dispatcher.tick(nowNs);
+    if (goAwayNs != null) {
+      boolean isIdle = inboundLinks.isEmpty() && dispatcher.getRunningHandlerCount() == 0;
+      // One tick lets a connection that was accepted last finish its handshake.
+      long waitNs = isIdle ? Manager.TICK_INTERVAL_NS : config.requestTimeout().toNanos();
+      if (nowNs - goAwayNs >= waitNs) {
+        drained.complete(null);
+      }
+    }
+  }
+
+  private void finishIteration() {
+    scheduler.finishIteration();
+    if (manager.runPendingWork()) {
+      loop.execute(() -> {});
+    }
+  }
+
+  /** Fails the requests in progress and closes every link. Waits for the event loop. */
+  @Override
+  public void close() {
+    isReady.set(false);
+    tickTimer.cancel();
+    metricTimers.forEach(IoLoop.Timer::cancel);
+    membership.close();
+    loop.execute(
+        () -> {
+          dispatcher.close();
+          caller.close();
+        });
+    transport.close();
+    drained.complete(null);
+  }
+
+  /** Registers the {@code pulse_*} meters. */
+  @Override
+  public void bindTo(MeterRegistry registry) {
+    var metrics = new NodeMetrics(this, registry);
+    metricTimers.add(
+        loop.scheduleWithFixedDelay(metrics::refresh, NodeMetrics.REFRESH_INTERVAL_NS));
+  }
+}

@@ -1,0 +1,92 @@
+package dev.pulsecache.runtime.call;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.pulsecache.api.CallFuture;
+import dev.pulsecache.protocol.CallKey;
+import dev.pulsecache.protocol.Outcome;
+import dev.pulsecache.protocol.RequestKind;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A call that missed the cache, or a write. It is also the task that submits it to the loop. */
+final class Call<R> implements CallFuture<R>, Runnable, DeadlineList.Operation {
+  final CallScope scope;
+  final Callee callee;
+  final CallKey key;
+  final long routingHash;
+  final RequestKind kind;
+
+  /** Written on the event loop, under the scope's lock. */
+  volatile @Nullable Outcome outcome;
+
+  /** Whether the handler's own thread is parked for this call. Guarded by the scope's lock. */
+  boolean isAwaited;
+
+  /** Whether the handler has received the outcome. */
+  volatile boolean isJoined;
+
+  private final ResponseDecoder<R> decoder;
+
+  Call(
+      CallScope scope,
+      Callee callee,
+      CallKey key,
+      long routingHash,
+      RequestKind kind,
+      ResponseDecoder<R> decoder) {
+    this.scope = scope;
+    this.callee = callee;
+    this.key = key;
+    this.routingHash = routingHash;
+    this.kind = kind;
+    this.decoder = decoder;
+  }
+
+  static <R> R decode(Callee callee, Outcome outcome, ResponseDecoder<R> decoder) {
+    return switch (outcome.status()) {
+      case OK -> decoder.decode(outcome.body());
+      case NOT_FOUND -> decoder.decodeNotFound(outcome.body());
+      default -> throw Failures.toException(callee.name, outcome.status(), outcome.body());
+    };
+  }
+
+  @Override
+  public R join() {
+    if (outcome == null) {
+      scope.awaitAll(List.of(this));
+    }
+    scope.checkOpen();
+    isJoined = true;
+    return decodeOutcome();
+  }
+
+  @CanIgnoreReturnValue
+  R decodeOutcome() {
+    return decode(callee, requireNonNull(outcome), decoder);
+  }
+
+  @Override
+  public void run() {
+    scope.caller.dispatch(this);
+  }
+
+  @Override
+  public long getDeadlineNs() {
+    return scope.deadlineNs;
+  }
+
+  @Override
+  public boolean isDone() {
+    return outcome != null;
+  }
+
+  @Override
+  public void complete(Outcome newOutcome) {
+    if (outcome == null) {
+      callee.counters.recordMiss(newOutcome);
+      scope.completeCall(this, newOutcome);
+    }
+  }
+}

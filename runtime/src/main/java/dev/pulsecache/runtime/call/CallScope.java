@@ -1,0 +1,301 @@
+package dev.pulsecache.runtime.call;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.pulsecache.api.CallFuture;
+import dev.pulsecache.protocol.CachedResponse;
+import dev.pulsecache.protocol.CallKey;
+import dev.pulsecache.protocol.Expiry;
+import dev.pulsecache.protocol.Outcome;
+import dev.pulsecache.protocol.ReadSet;
+import dev.pulsecache.protocol.RequestKind;
+import dev.pulsecache.protocol.UnsavedReason;
+import dev.pulsecache.runtime.scheduler.HandlerThread;
+import dev.pulsecache.transport.WireLimits;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The calls of one handler run, at the level of bytes. Service calls and store operations both pass
+ * through it, so it sees everything that the handler's result depends on.
+ *
+ * <p>Thread-safe. A hit completes on the calling thread; anything else is handed to the event loop.
+ * The lock is this object, which application code never sees, and is never held while the handler's
+ * thread is parked. That thread is resumed once, when the last call that it awaits completes.
+ */
+public final class CallScope {
+  final Caller caller;
+  final long deadlineNs;
+  final @Nullable String traceContext;
+
+  private final HandlerThread handlerThread;
+  private final RequestKind readKind;
+  private final boolean allowsWrites;
+
+  @GuardedBy("this")
+  private final ReadSet readSet;
+
+  @GuardedBy("this")
+  private final List<Call<?>> calls = new ArrayList<>();
+
+  @GuardedBy("this")
+  private boolean hasOtherWaiters;
+
+  @GuardedBy("this")
+  private int awaitedCallCount;
+
+  private volatile boolean isClosed;
+
+  /**
+   * Opens a scope.
+   *
+   * @param readKind {@link RequestKind#READ} to use this instance's cache, or the kind with which
+   *     to send every read
+   */
+  public CallScope(
+      Caller caller,
+      HandlerThread handlerThread,
+      RequestKind readKind,
+      boolean allowsWrites,
+      long deadlineNs,
+      @Nullable String traceContext) {
+    this.caller = caller;
+    this.handlerThread = handlerThread;
+    this.readKind = readKind;
+    this.allowsWrites = allowsWrites;
+    this.deadlineNs = deadlineNs;
+    this.traceContext = traceContext;
+    this.readSet = caller.manager.newReadSet();
+  }
+
+  /** Starts a read: looks it up in the cache, and sends it on a miss. */
+  public <R> CallFuture<R> startRead(
+      Callee callee, CallKey key, long routingHash, ResponseDecoder<R> decoder) {
+    CallFuture<R> hit = findHit(callee, key, decoder);
+    return hit != null ? hit : sendRead(callee, key, routingHash, decoder);
+  }
+
+  /** Returns the cached response as a completed future and records the dependency, or null. */
+  public <R> @Nullable CallFuture<R> findHit(
+      Callee callee, CallKey key, ResponseDecoder<R> decoder) {
+    if (readKind != RequestKind.READ) {
+      return null;
+    }
+    if (caller.untrackedCache != null) {
+      UntrackedCache.Entry entry = caller.untrackedCache.find(key);
+      if (entry == null) {
+        return null;
+      }
+      callee.counters.recordHit();
+      R shared = DecodedValue.find(entry.attachment, decoder);
+      return shared != null
+          ? new CompletedCall<>(shared)
+          : decodeOnJoin(callee, entry.outcome, decoder, value -> entry.attachment = value);
+    }
+    CachedResponse entry = caller.manager.findEntry(key);
+    if (entry == null) {
+      return null;
+    }
+    synchronized (this) {
+      checkOpen();
+      readSet.add(entry);
+    }
+    callee.counters.recordHit();
+    R shared = DecodedValue.find(entry.getAttachment(), decoder);
+    return shared != null
+        ? new CompletedCall<>(shared)
+        : decodeOnJoin(callee, entry, decoder, entry::setAttachment);
+  }
+
+  private static <R> CallFuture<R> decodeOnJoin(
+      Callee callee, Outcome hit, ResponseDecoder<R> decoder, Consumer<DecodedValue> attacher) {
+    return () -> {
+      R value = Call.decode(callee, hit, decoder);
+      if (decoder.isImmutable()) {
+        attacher.accept(new DecodedValue(decoder, value));
+      }
+      return value;
+    };
+  }
+
+  /** Starts a read for which {@link #findHit} returned null. */
+  public <R> CallFuture<R> sendRead(
+      Callee callee, CallKey key, long routingHash, ResponseDecoder<R> decoder) {
+    return submit(new Call<>(this, callee, key, routingHash, readKind, decoder));
+  }
+
+  public <R> CallFuture<R> startWrite(
+      Callee callee, CallKey key, long routingHash, ResponseDecoder<R> decoder) {
+    if (!allowsWrites) {
+      throw new IllegalStateException("a read handler cannot call " + callee.name);
+    }
+    return submit(new Call<>(this, callee, key, routingHash, RequestKind.WRITE, decoder));
+  }
+
+  private <R> Call<R> submit(Call<R> call) {
+    int requestBytes = call.key.getArgument().length;
+    if (requestBytes > WireLimits.MAX_PAYLOAD_BYTES) {
+      throw new IllegalArgumentException(
+          "request to %s has %d bytes; the limit is %d"
+              .formatted(call.callee.name, requestBytes, WireLimits.MAX_PAYLOAD_BYTES));
+    }
+    synchronized (this) {
+      checkOpen();
+      calls.add(call);
+    }
+    caller.loop.execute(call);
+    return call;
+  }
+
+  /** Waits for all of {@code futures}, then returns their values or throws the first failure. */
+  public <R> List<R> joinAll(List<? extends CallFuture<? extends R>> futures) {
+    checkOpen();
+    awaitAll(futures);
+    for (CallFuture<?> future : futures) {
+      if (future instanceof Call<?> call) {
+        call.isJoined = true;
+      }
+    }
+    List<R> values = new ArrayList<>(futures.size());
+    for (CallFuture<? extends R> future : futures) {
+      values.add(future.join());
+    }
+    return values;
+  }
+
+  /** Waits uninterruptibly, since the event loop completes every call by its deadline. */
+  void awaitAll(List<? extends CallFuture<?>> futures) {
+    boolean wasInterrupted =
+        handlerThread.isCurrentThread() ? parkUntilDone(futures) : waitUntilDone(futures);
+    if (wasInterrupted) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private boolean parkUntilDone(List<? extends CallFuture<?>> futures) {
+    synchronized (this) {
+      for (CallFuture<?> future : futures) {
+        if (future instanceof Call<?> call && isPending(call) && !call.isAwaited) {
+          call.isAwaited = true;
+          awaitedCallCount++;
+        }
+      }
+      if (awaitedCallCount == 0) {
+        return false;
+      }
+    }
+    boolean wasInterrupted = false;
+    do {
+      LockSupport.park(this);
+      wasInterrupted |= Thread.interrupted();
+    } while (hasAwaitedCalls());
+    return wasInterrupted;
+  }
+
+  private synchronized boolean hasAwaitedCalls() {
+    return awaitedCallCount > 0;
+  }
+
+  private synchronized boolean waitUntilDone(List<? extends CallFuture<?>> futures) {
+    boolean wasInterrupted = false;
+    for (CallFuture<?> future : futures) {
+      while (future instanceof Call<?> call && isPending(call)) {
+        hasOtherWaiters = true;
+        try {
+          wait();
+        } catch (InterruptedException e) {
+          wasInterrupted = true;
+        }
+      }
+    }
+    return wasInterrupted;
+  }
+
+  private boolean isPending(Call<?> call) {
+    return call.outcome == null && call.scope.equals(this);
+  }
+
+  /** Event loop only. */
+  void completeCall(Call<?> call, Outcome outcome) {
+    boolean shouldResume;
+    synchronized (this) {
+      if (!isClosed && call.kind != RequestKind.WRITE) {
+        readSet.add(outcome);
+      }
+      call.outcome = outcome;
+      shouldResume = call.isAwaited && --awaitedCallCount == 0;
+      if (hasOtherWaiters) {
+        notifyAll();
+      }
+    }
+    if (shouldResume) {
+      handlerThread.resume();
+    }
+  }
+
+  public synchronized void markUnsaved(UnsavedReason reason) {
+    checkOpen();
+    readSet.markUnsaved(reason);
+  }
+
+  public synchronized void expireAt(long epochMs) {
+    checkOpen();
+    readSet.expireAt(Expiry.at(epochMs, caller.clock));
+  }
+
+  /** Throws {@link IllegalStateException} if the handler has returned. */
+  public void checkOpen() {
+    if (isClosed) {
+      throw new IllegalStateException("the context was used after its handler returned");
+    }
+  }
+
+  /** Refuses further calls and returns what the handler consumed. */
+  public synchronized ReadSet close() {
+    isClosed = true;
+    for (Call<?> call : calls) {
+      // The handler may have stopped waiting for it and returned a fallback.
+      if (!call.isJoined) {
+        readSet.markUnsaved(UnsavedReason.ERROR);
+      }
+    }
+    return readSet;
+  }
+
+  /** After {@link #close}, waits for every write and returns whether any may have taken effect. */
+  public boolean awaitWrites() {
+    List<Call<?>> writes = getWrites();
+    awaitAll(writes);
+    for (Call<?> write : writes) {
+      if (Failures.mayHaveEffect(requireNonNull(write.outcome).status())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** After {@link #awaitWrites}, throws the failure of a write that the handler did not join. */
+  public void checkUnjoinedWrites() {
+    for (Call<?> write : getWrites()) {
+      if (!write.isJoined) {
+        write.decodeOutcome();
+      }
+    }
+  }
+
+  private synchronized List<Call<?>> getWrites() {
+    calls.removeIf(call -> call.kind != RequestKind.WRITE);
+    return calls;
+  }
+
+  private record CompletedCall<R>(R value) implements CallFuture<R> {
+    @Override
+    public R join() {
+      return value;
+    }
+  }
+}

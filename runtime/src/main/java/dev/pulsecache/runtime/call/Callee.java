@@ -1,0 +1,21 @@
+package dev.pulsecache.runtime.call;
+
+/** An endpoint that this instance calls: its router, and the counters of that call-graph edge. */
+public final class Callee {
+  final String name;
+  final Router router;
+  final CallCounters counters = new CallCounters();
+
+  Callee(String name, Router router) {
+    this.name = name;
+    this.router = router;
+  }
+
+  public String getName() {
+    return name;
+  }
+
+  public CallCounters getCounters() {
+    return counters;
+  }
+}

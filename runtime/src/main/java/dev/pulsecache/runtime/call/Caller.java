@@ -1,0 +1,146 @@
+package dev.pulsecache.runtime.call;
+
+import dev.pulsecache.protocol.CacheManager;
+import dev.pulsecache.protocol.CallKey;
+import dev.pulsecache.protocol.Clock;
+import dev.pulsecache.protocol.Coalescer;
+import dev.pulsecache.protocol.Outcome;
+import dev.pulsecache.protocol.RequestKind;
+import dev.pulsecache.protocol.UnsavedReason;
+import dev.pulsecache.transport.IoLoop;
+import dev.pulsecache.transport.Transport;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The calling side of an instance: it coalesces misses, sends them and times them out. Confined to
+ * the event loop unless a method says otherwise.
+ */
+public final class Caller {
+  final IoLoop loop;
+  final Transport transport;
+  final CacheManager manager;
+  final Clock clock;
+  final @Nullable UntrackedCache untrackedCache;
+
+  /** Copied on write, because a tick may open connections. */
+  final List<Connection> connections = new CopyOnWriteArrayList<>();
+
+  long retryCount;
+  boolean isClosed;
+
+  private final Map<String, Callee> callees = new ConcurrentHashMap<>();
+  private final DeadlineList deadlines = new DeadlineList();
+  private final Coalescer<Call<?>> coalescer;
+
+  public Caller(
+      Transport transport,
+      CacheManager manager,
+      Clock clock,
+      @Nullable UntrackedCache untrackedCache) {
+    this.loop = transport.getLoop();
+    this.transport = transport;
+    this.manager = manager;
+    this.clock = clock;
+    this.untrackedCache = untrackedCache;
+    this.coalescer = new Coalescer<>(clock, new CoalescerDriver());
+  }
+
+  /** Returns the callee with this endpoint name, or null. Thread-safe. */
+  public @Nullable Callee findCallee(String name) {
+    return callees.get(name);
+  }
+
+  /** Returns the callee with this endpoint name; a new one gets {@code router}. Thread-safe. */
+  public Callee addCallee(String name, Router router) {
+    return callees.computeIfAbsent(name, _ -> new Callee(name, router));
+  }
+
+  /** Returns a live view. Thread-safe. */
+  public Collection<Callee> getCallees() {
+    return callees.values();
+  }
+
+  public long getRetryCount() {
+    return retryCount;
+  }
+
+  /** Returns whether an {@link UntrackedCache} replaces the protocol. Thread-safe. */
+  public boolean hasUntrackedCache() {
+    return untrackedCache != null;
+  }
+
+  /** Returns the response in the {@link UntrackedCache}, if there is one. Thread-safe. */
+  public @Nullable Outcome findUntracked(CallKey key) {
+    UntrackedCache.Entry entry = untrackedCache == null ? null : untrackedCache.find(key);
+    return entry == null ? null : entry.outcome;
+  }
+
+  /** Offers a read's outcome to the {@link UntrackedCache}, if there is one. */
+  public void saveUntracked(CallKey key, Outcome outcome) {
+    if (untrackedCache != null
+        && outcome instanceof Outcome.Unsaved unsaved
+        && unsaved.status().isCacheable()
+        && unsaved.reason().isShareable()
+        && unsaved.reason() != UnsavedReason.ERROR) {
+      untrackedCache.put(key, new UntrackedCache.Entry(outcome));
+    }
+  }
+
+  public void tick(long nowNs) {
+    deadlines.expireOverdue(nowNs);
+    coalescer.tick();
+    for (Connection connection : connections) {
+      connection.tick(nowNs);
+    }
+  }
+
+  /** Fails every outstanding and future call. */
+  public void close() {
+    isClosed = true;
+    deadlines.expireOverdue(Long.MAX_VALUE);
+  }
+
+  void dispatch(Call<?> call) {
+    if (call.kind == RequestKind.READ) {
+      deadlines.add(call);
+      coalescer.submit(call.key, call);
+    } else {
+      startExchange(new Exchange(call, call.getDeadlineNs(), call::complete));
+    }
+  }
+
+  private void startExchange(Exchange exchange) {
+    deadlines.add(exchange);
+    exchange.startAttempt();
+  }
+
+  private final class CoalescerDriver implements Coalescer.Driver<Call<?>> {
+    @Override
+    public void start(Coalescer.Execution<Call<?>> execution) {
+      Outcome untracked = findUntracked(execution.getKey());
+      if (untracked != null) {
+        coalescer.complete(execution, untracked);
+        return;
+      }
+      List<Call<?>> calls = execution.getReads();
+      startExchange(
+          new Exchange(
+              calls.getFirst(),
+              DeadlineList.getLatestDeadlineNs(calls),
+              outcome -> {
+                saveUntracked(execution.getKey(), outcome);
+                coalescer.complete(execution, outcome);
+              }));
+    }
+
+    @Override
+    public void deliver(Call<?> call, Outcome outcome) {
+      call.complete(outcome);
+    }
+  }
+}

@@ -1,0 +1,135 @@
+package dev.pulsecache.runtime.call;
+
+import dev.pulsecache.config.Address;
+import dev.pulsecache.protocol.DownstreamLink;
+import dev.pulsecache.protocol.Frame;
+import dev.pulsecache.protocol.RequestKind;
+import dev.pulsecache.transport.Link;
+import dev.pulsecache.transport.LinkListener;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * One link to a peer and the requests outstanding on it. Event loop only.
+ *
+ * <p>A slow handler and a paused process look alike to a caller, so a link whose requests get no
+ * response is pinged, and is stalled if the ping gets none either. Only responses count: across a
+ * one-way partition, leases still arrive.
+ */
+final class Connection implements LinkListener {
+  private static final long PING_DELAY_NS = 100_000_000;
+  private static final long STALL_TIMEOUT_NS = 300_000_000;
+  private static final long CLOSE_TIMEOUT_NS = 5_000_000_000L;
+
+  final Peer peer;
+  final DownstreamLink protocolLink;
+
+  private final Caller caller;
+  private final Link link;
+  private final Long2ObjectOpenHashMap<Exchange> exchangesByRequestId =
+      new Long2ObjectOpenHashMap<>();
+  private long lastRequestId = LinkSignals.GO_AWAY.requestId();
+  private boolean hasResponseSinceTick = true;
+  private boolean isPingOutstanding;
+
+  /** When the outstanding ping was sent, or else the last tick at which the peer was not silent. */
+  private long silenceStartNs;
+
+  private boolean isStalled;
+  private boolean isGoingAway;
+
+  Connection(Caller caller, Peer peer) {
+    this.caller = caller;
+    this.peer = peer;
+    Address address = peer.getAddress();
+    this.link =
+        caller.transport.connect(
+            InetSocketAddress.createUnresolved(address.host(), address.port()), peer.getId(), this);
+    this.protocolLink = caller.manager.openDownstreamLink(link, peer.toString());
+    caller.connections.add(this);
+  }
+
+  boolean isHealthy() {
+    return !isStalled && link.isOpen();
+  }
+
+  int getPendingCount() {
+    return exchangesByRequestId.size();
+  }
+
+  boolean trySend(Exchange exchange, long timeoutNs) {
+    if (!link.isWritable()) {
+      return false;
+    }
+    RequestKind kind = exchange.kind;
+    if (kind == RequestKind.READ) {
+      kind = caller.untrackedCache == null ? protocolLink.prepareRead() : RequestKind.READ_UNSAVED;
+    }
+    exchangesByRequestId.put(++lastRequestId, exchange);
+    link.send(
+        new Frame.Request(lastRequestId, kind, exchange.key, timeoutNs, exchange.traceContext));
+    return true;
+  }
+
+  void sendPing() {
+    isPingOutstanding = true;
+    silenceStartNs = caller.clock.getMonotonicNs();
+    link.send(
+        new Frame.Request(
+            ++lastRequestId, RequestKind.READ_UNCACHED, LinkSignals.PING, CLOSE_TIMEOUT_NS, null));
+  }
+
+  @Override
+  public void onFrame(Frame frame) {
+    if (!(frame instanceof Frame.Response response)) {
+      protocolLink.receive(frame);
+      return;
+    }
+    hasResponseSinceTick = true;
+    isPingOutstanding = false;
+    if (response.requestId() == LinkSignals.GO_AWAY.requestId()) {
+      isGoingAway = true;
+      peer.detachConnection(this);
+    }
+    peer.recordResponse(this);
+    Exchange exchange = exchangesByRequestId.remove(response.requestId());
+    if (exchange == null) {
+      protocolLink.discard(response);
+    } else {
+      exchange.handleResponse(this, response);
+    }
+    if (isGoingAway && exchangesByRequestId.isEmpty()) {
+      link.close("the peer is draining");
+    }
+  }
+
+  @Override
+  public void onClosed(String reason) {
+    protocolLink.onClosed();
+    caller.connections.remove(this);
+    peer.detachConnection(this);
+    for (Exchange exchange : List.copyOf(exchangesByRequestId.values())) {
+      exchange.handleLinkFailure(this, link.wasEstablished(), reason);
+    }
+  }
+
+  void tick(long nowNs) {
+    if (!isPingOutstanding) {
+      if (hasResponseSinceTick || exchangesByRequestId.isEmpty()) {
+        silenceStartNs = nowNs;
+      } else if (nowNs - silenceStartNs >= PING_DELAY_NS) {
+        sendPing();
+      }
+    }
+    hasResponseSinceTick = false;
+    long pingAgeNs = isPingOutstanding ? nowNs - silenceStartNs : 0;
+    isStalled = pingAgeNs >= STALL_TIMEOUT_NS || protocolLink.isLate();
+    if (pingAgeNs >= CLOSE_TIMEOUT_NS) {
+      link.close("no response for " + TimeUnit.NANOSECONDS.toMillis(pingAgeNs) + " ms");
+    } else if (isStalled) {
+      List.copyOf(exchangesByRequestId.values()).forEach(exchange -> exchange.handleStall(this));
+    }
+  }
+}

@@ -1,0 +1,136 @@
+package dev.pulsecache.runtime.call;
+
+import dev.pulsecache.protocol.CallKey;
+import dev.pulsecache.protocol.Frame;
+import dev.pulsecache.protocol.Outcome;
+import dev.pulsecache.protocol.RequestKind;
+import dev.pulsecache.protocol.Status;
+import dev.pulsecache.protocol.UnsavedReason;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The attempts to get one response, for one call or several coalesced ones. Event loop only. */
+final class Exchange implements DeadlineList.Operation {
+  final CallKey key;
+  final RequestKind kind;
+  final @Nullable String traceContext;
+
+  private final Caller caller;
+  private final Route route;
+  private final long deadlineNs;
+  private final Consumer<Outcome> onDone;
+
+  /** The connection of the newest attempt while it is outstanding. Older ones can only succeed. */
+  private @Nullable Connection connection;
+
+  /** Whether an earlier attempt may have been executed. */
+  private boolean isInDoubt;
+
+  private boolean isDone;
+
+  Exchange(Call<?> call, long deadlineNs, Consumer<Outcome> onDone) {
+    this.key = call.key;
+    this.kind = call.kind;
+    this.traceContext = call.scope.traceContext;
+    this.caller = call.scope.caller;
+    this.route = call.callee.router.createRoute(call.routingHash, kind == RequestKind.WRITE);
+    this.deadlineNs = deadlineNs;
+    this.onDone = onDone;
+  }
+
+  void startAttempt() {
+    if (isDone) {
+      return;
+    }
+    long timeoutNs = deadlineNs - caller.clock.getMonotonicNs();
+    if (timeoutNs <= 0 || caller.isClosed) {
+      complete(Failures.TIMEOUT);
+      return;
+    }
+    Peer peer = route.selectPeer();
+    if (peer == null) {
+      complete(Failures.create(Status.UNAVAILABLE, "the cluster has no instance of this service"));
+      return;
+    }
+    Connection selected = peer.getConnection();
+    connection = selected;
+    if (!selected.trySend(this, timeoutNs)) {
+      handleLinkFailure(selected, false, "the link is closed or its send queue is full");
+    }
+  }
+
+  void handleResponse(Connection source, Frame.Response response) {
+    if (isDone) {
+      source.protocolLink.discard(response);
+      return;
+    }
+    Outcome outcome = source.protocolLink.install(key, response);
+    if (Failures.isAnswer(response.status())) {
+      complete(outcome);
+    } else if (source.equals(connection)) {
+      endAttempt(Failures.mayHaveEffect(response.status()));
+      retryOrFail(
+          route.handleFailedResponse(source.peer, response.status(), response.body()), outcome);
+    }
+  }
+
+  void handleLinkFailure(Connection source, boolean wasSent, String reason) {
+    if (!isDone && source.equals(connection)) {
+      endAttempt(wasSent);
+      retryOrFail(
+          route.handleLinkFailure(source.peer, wasSent),
+          Failures.create(Status.UNAVAILABLE, "link to " + source.peer + " failed: " + reason));
+    }
+  }
+
+  void handleStall(Connection source) {
+    if (!isDone && source.equals(connection) && route.shouldRetryStalled(source.peer)) {
+      endAttempt(true);
+      caller.retryCount++;
+      startAttempt();
+    }
+  }
+
+  private void endAttempt(boolean mayHaveExecuted) {
+    connection = null;
+    isInDoubt |= mayHaveExecuted;
+  }
+
+  private void retryOrFail(long delayNs, Outcome failure) {
+    if (delayNs == Route.NO_RETRY || caller.clock.getMonotonicNs() + delayNs >= deadlineNs) {
+      complete(failure);
+      return;
+    }
+    caller.retryCount++;
+    if (delayNs == 0) {
+      caller.loop.execute(this::startAttempt);
+    } else {
+      caller.loop.schedule(this::startAttempt, delayNs);
+    }
+  }
+
+  @Override
+  public long getDeadlineNs() {
+    return deadlineNs;
+  }
+
+  @Override
+  public boolean isDone() {
+    return isDone;
+  }
+
+  @Override
+  public void complete(Outcome outcome) {
+    if (!isDone) {
+      isDone = true;
+      boolean isFailedWrite = kind == RequestKind.WRITE && !Failures.isAnswer(outcome.status());
+      onDone.accept(isFailedWrite ? classifyFailedWrite(outcome) : outcome);
+    }
+  }
+
+  private Outcome classifyFailedWrite(Outcome failure) {
+    Status status =
+        Failures.getFailedWriteStatus(failure.status(), isInDoubt || connection != null);
+    return new Outcome.Unsaved(status, failure.body(), UnsavedReason.ERROR);
+  }
+}

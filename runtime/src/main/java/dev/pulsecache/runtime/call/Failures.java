@@ -1,0 +1,74 @@
+package dev.pulsecache.runtime.call;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.pulsecache.api.NotFoundException;
+import dev.pulsecache.api.RejectedException;
+import dev.pulsecache.api.ServiceException;
+import dev.pulsecache.protocol.Outcome;
+import dev.pulsecache.protocol.Status;
+import dev.pulsecache.protocol.UnsavedReason;
+
+/** Creates failed outcomes, and converts between them and the API's exceptions. */
+public final class Failures {
+  /**
+   * The answer of an instance that shed the request itself. An overload further down has a longer
+   * message, so a caller can tell whether another instance may do better.
+   */
+  public static final Outcome SHED = create(Status.OVERLOADED, "the instance is overloaded");
+
+  public static final Outcome TIMEOUT = create(Status.OUTCOME_UNKNOWN, "the deadline has passed");
+
+  private Failures() {}
+
+  public static Outcome create(Status status, String message) {
+    return new Outcome.Unsaved(status, message.getBytes(UTF_8), UnsavedReason.ERROR);
+  }
+
+  /** Returns the exception for a response of {@code endpoint} whose status is not OK. */
+  public static ServiceException toException(String endpoint, Status status, byte[] body) {
+    String message = new String(body, UTF_8);
+    String qualified = endpoint + ": " + message;
+    return switch (status) {
+      case NOT_FOUND -> new NotFoundException(message);
+      case REJECTED -> new RejectedException(message);
+      case INVALID_REQUEST, UNKNOWN_ENDPOINT, FAILED ->
+          new ServiceException(ServiceException.Kind.FAILED, qualified);
+      case OVERLOADED -> new ServiceException(ServiceException.Kind.OVERLOADED, qualified);
+      case UNAVAILABLE, NOT_LEADER ->
+          new ServiceException(ServiceException.Kind.UNAVAILABLE, qualified);
+      case OUTCOME_UNKNOWN ->
+          new ServiceException(ServiceException.Kind.OUTCOME_UNKNOWN, qualified);
+      case OK -> throw new IllegalArgumentException("status OK of " + endpoint + " is no failure");
+    };
+  }
+
+  public static Status toStatus(ServiceException exception) {
+    return switch (exception.getKind()) {
+      case NOT_FOUND -> Status.NOT_FOUND;
+      case REJECTED -> Status.REJECTED;
+      case FAILED -> Status.FAILED;
+      case OVERLOADED -> Status.OVERLOADED;
+      case UNAVAILABLE -> Status.UNAVAILABLE;
+      case OUTCOME_UNKNOWN -> Status.OUTCOME_UNKNOWN;
+    };
+  }
+
+  /** Returns whether {@code status} is the application's own answer, and no fault. */
+  public static boolean isAnswer(Status status) {
+    return status.isCacheable() || status == Status.REJECTED;
+  }
+
+  /** Returns whether a write that ended with {@code status} may have changed anything. */
+  public static boolean mayHaveEffect(Status status) {
+    return isAnswer(status) || status == Status.OUTCOME_UNKNOWN;
+  }
+
+  /** Returns the status of a failed write: unknown exactly if it may have taken effect. */
+  public static Status getFailedWriteStatus(Status failure, boolean mayHaveEffect) {
+    if (mayHaveEffect) {
+      return Status.OUTCOME_UNKNOWN;
+    }
+    return failure == Status.OUTCOME_UNKNOWN ? Status.UNAVAILABLE : failure;
+  }
+}

@@ -1,0 +1,84 @@
+package dev.pulsecache.runtime.call;
+
+import dev.pulsecache.config.Address;
+import org.jspecify.annotations.Nullable;
+
+/** A process that this instance may call. Its link is opened on demand. Event loop only. */
+public final class Peer {
+  private static final long PROBE_INTERVAL_NS = 200_000_000;
+
+  private final Caller caller;
+  private final Address address;
+  private final @Nullable String id;
+  private @Nullable Connection connection;
+
+  /** Whether the last link was lost, and no later one has carried a response. */
+  private boolean isDown;
+
+  private long nextProbeNs;
+
+  /**
+   * Creates a peer without connecting. Callable on any thread.
+   *
+   * @param id the instance id that the process must report, or null to accept any
+   */
+  public Peer(Caller caller, Address address, @Nullable String id) {
+    this.caller = caller;
+    this.address = address;
+    this.id = id;
+  }
+
+  public Address getAddress() {
+    return address;
+  }
+
+  public @Nullable String getId() {
+    return id;
+  }
+
+  /**
+   * Returns false if the peer is unreachable, draining, stalled or late. Asking about an
+   * unreachable peer also probes it in the background, so no call has to risk it.
+   */
+  public boolean checkHealth() {
+    if (!isDown) {
+      return connection == null || connection.isHealthy();
+    }
+    if (connection == null && caller.clock.getMonotonicNs() >= nextProbeNs) {
+      getConnection().sendPing();
+    }
+    return false;
+  }
+
+  /** Returns the number of this instance's requests that the peer has not answered. */
+  public int getPendingCount() {
+    return connection == null ? 0 : connection.getPendingCount();
+  }
+
+  Connection getConnection() {
+    if (connection == null) {
+      connection = new Connection(caller, this);
+    }
+    return connection;
+  }
+
+  void recordResponse(Connection source) {
+    if (isDown && source.equals(connection)) {
+      isDown = false;
+    }
+  }
+
+  /** Stops using {@code source} for new requests. */
+  void detachConnection(Connection source) {
+    if (source.equals(connection)) {
+      connection = null;
+      isDown = true;
+      nextProbeNs = caller.clock.getMonotonicNs() + PROBE_INTERVAL_NS;
+    }
+  }
+
+  @Override
+  public String toString() {
+    return id != null ? id : address.toString();
+  }
+}

@@ -1,0 +1,23 @@
+package dev.pulsecache.runtime.call;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.pulsecache.api.NotFoundException;
+
+/**
+ * Converts a response to the value that a handler receives. Runs on the handler's thread. Decoders
+ * that are {@code equals} share immutable values, so a record is the usual implementation.
+ */
+public interface ResponseDecoder<R> {
+  /** Decodes the body of an OK response, without modifying or exposing the array. */
+  R decode(byte[] body);
+
+  default R decodeNotFound(byte[] body) {
+    throw new NotFoundException(new String(body, UTF_8));
+  }
+
+  /** Returns whether decoded values are deeply immutable, so that hits can share one object. */
+  default boolean isImmutable() {
+    return false;
+  }
+}

@@ -1,0 +1,35 @@
+package dev.pulsecache.runtime.call;
+
+import dev.pulsecache.protocol.Status;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The routing and retry policy of one call. Called on the event loop. Every attempt sends the same
+ * bytes, and none starts after the deadline. A write that fails after any attempt of unknown
+ * outcome ends as {@link Status#OUTCOME_UNKNOWN}.
+ */
+public interface Route {
+  long NO_RETRY = -1;
+
+  /** Returns the peer for the next attempt, or null to fail the call as unavailable. */
+  @Nullable Peer selectPeer();
+
+  /**
+   * Returns the delay in nanoseconds before the next attempt, or {@link #NO_RETRY}. Called for each
+   * response that is not {@linkplain Failures#isAnswer an answer}.
+   */
+  long handleFailedResponse(Peer peer, Status status, byte[] body);
+
+  /**
+   * Returns the delay in nanoseconds before the next attempt, or {@link #NO_RETRY}.
+   *
+   * @param wasSent false if the request provably never left this process
+   */
+  long handleLinkFailure(Peer peer, boolean wasSent);
+
+  /**
+   * Returns whether to start another attempt now. Called periodically while {@code peer} answers no
+   * ping or its lease is late. The earlier attempt stays outstanding, and the first answer wins.
+   */
+  boolean shouldRetryStalled(Peer peer);
+}

@@ -1,0 +1,238 @@
+package dev.pulsecache.runtime.handler;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.pulsecache.protocol.CacheManager;
+import dev.pulsecache.protocol.CallKey;
+import dev.pulsecache.protocol.Clock;
+import dev.pulsecache.protocol.Coalescer;
+import dev.pulsecache.protocol.Frame;
+import dev.pulsecache.protocol.Outcome;
+import dev.pulsecache.protocol.ReadSet;
+import dev.pulsecache.protocol.RequestKind;
+import dev.pulsecache.protocol.Status;
+import dev.pulsecache.protocol.UnsavedReason;
+import dev.pulsecache.protocol.UpstreamLink;
+import dev.pulsecache.runtime.call.Caller;
+import dev.pulsecache.runtime.call.DeadlineList;
+import dev.pulsecache.runtime.call.Failures;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The called side of an instance: it answers requests from saved results, or admits, coalesces and
+ * runs them. Confined to the event loop unless a method says otherwise.
+ */
+public final class Dispatcher {
+  /** Keeps deadline arithmetic from overflowing. */
+  private static final long MAX_TIMEOUT_NS = TimeUnit.DAYS.toNanos(1);
+
+  private final HandlerServices services;
+  private final Caller caller;
+  private final CacheManager manager;
+  private final Clock clock;
+  private final Map<String, HostedEndpoint> endpoints = new ConcurrentHashMap<>();
+  private final DeadlineList deadlines = new DeadlineList();
+  private final Coalescer<IncomingRequest> coalescer;
+  private final AdmissionController admission;
+  private volatile boolean isCachingEnabled;
+  private int runningHandlerCount;
+
+  public Dispatcher(
+      HandlerServices services, CacheManager manager, Clock clock, boolean isCachingEnabled) {
+    this.services = services;
+    this.caller = services.caller();
+    this.manager = manager;
+    this.clock = clock;
+    this.isCachingEnabled = isCachingEnabled;
+    this.coalescer = new Coalescer<>(clock, new CoalescerDriver());
+    this.admission =
+        new AdmissionController(services.scheduler(), endpoints.values(), clock.getMonotonicNs());
+  }
+
+  /** Starts serving an endpoint. Thread-safe. */
+  @CanIgnoreReturnValue
+  public HostedEndpoint addEndpoint(Registration<?, ?> registration) {
+    var endpoint = new HostedEndpoint(registration);
+    if (endpoints.putIfAbsent(endpoint.getName(), endpoint) != null) {
+      throw new IllegalArgumentException("endpoint " + endpoint.getName() + " is already served");
+    }
+    return endpoint;
+  }
+
+  /** Thread-safe. */
+  public @Nullable HostedEndpoint findEndpoint(String name) {
+    return endpoints.get(name);
+  }
+
+  /** Returns a live view. Thread-safe. */
+  public Collection<HostedEndpoint> getEndpoints() {
+    return Collections.unmodifiableCollection(endpoints.values());
+  }
+
+  /** Switching off also revokes every result and releases every entry. */
+  public void setCachingEnabled(boolean isEnabled) {
+    if (isCachingEnabled && !isEnabled) {
+      manager.clear(_ -> true, () -> {});
+    }
+    isCachingEnabled = isEnabled;
+  }
+
+  public int getRunningHandlerCount() {
+    return runningHandlerCount;
+  }
+
+  public long getStandingDelayNs() {
+    return admission.getStandingDelayNs();
+  }
+
+  /** Returns the cached answer to a local client's read. Lock-free, on any thread. */
+  public @Nullable Outcome findHit(HostedEndpoint endpoint, CallKey key) {
+    Outcome hit = caller.hasUntrackedCache() ? caller.findUntracked(key) : findResult(key);
+    if (hit != null) {
+      endpoint.counters.recordHit();
+    }
+    return hit;
+  }
+
+  private @Nullable Outcome findResult(CallKey key) {
+    return savesResults() ? manager.findResult(key) : null;
+  }
+
+  private boolean savesResults() {
+    return isCachingEnabled && !caller.hasUntrackedCache();
+  }
+
+  /** Handles a local client's write, or a read for which {@link #findHit} returned null. */
+  public void handleLocalRequest(
+      HostedEndpoint endpoint, Frame.Request frame, Consumer<Outcome> responder) {
+    if (!endpoint.entryLimit.tryAcquire()) {
+      endpoint.counters.recordMiss(Failures.SHED);
+      responder.accept(Failures.SHED);
+      return;
+    }
+    submit(
+        endpoint,
+        frame,
+        outcome -> {
+          endpoint.entryLimit.release(outcome.status());
+          if (frame.kind() == RequestKind.READ) {
+            caller.saveUntracked(frame.key(), outcome);
+          }
+          responder.accept(outcome);
+        });
+  }
+
+  void handleLinkRequest(UpstreamLink link, Frame.Request frame) {
+    HostedEndpoint endpoint = endpoints.get(frame.key().getEndpoint());
+    if (endpoint == null) {
+      // This also answers a ping.
+      link.respond(
+          frame, Failures.create(Status.UNKNOWN_ENDPOINT, "the service has no such endpoint"));
+      return;
+    }
+    if (endpoint.isWrite() != (frame.kind() == RequestKind.WRITE)) {
+      String message =
+          "a %s endpoint cannot take a request of kind %s"
+              .formatted(endpoint.isWrite() ? "write" : "read", frame.kind());
+      link.respond(frame, Failures.create(Status.INVALID_REQUEST, message));
+      return;
+    }
+    Outcome hit = mayUseCache(frame) ? findResult(frame.key()) : null;
+    if (hit != null) {
+      endpoint.counters.recordHit();
+      link.respond(frame, hit);
+    } else {
+      submit(endpoint, frame, outcome -> link.respond(frame, outcome));
+    }
+  }
+
+  private static boolean mayUseCache(Frame.Request frame) {
+    return frame.kind() == RequestKind.READ || frame.kind() == RequestKind.READ_UNSAVED;
+  }
+
+  private void submit(HostedEndpoint endpoint, Frame.Request frame, Consumer<Outcome> responder) {
+    long deadlineNs = clock.getMonotonicNs() + Math.clamp(frame.timeoutNs(), 0, MAX_TIMEOUT_NS);
+    var request = new IncomingRequest(endpoint, frame, deadlineNs, responder);
+    if (runningHandlerCount >= AdmissionController.MAX_REQUEST_COUNT || admission.shouldShed()) {
+      request.complete(Failures.SHED);
+      return;
+    }
+    deadlines.add(request);
+    if (mayUseCache(frame) && savesResults()) {
+      coalescer.submit(frame.key(), request);
+    } else {
+      startHandler(
+          request,
+          deadlineNs,
+          (status, body, readSet) -> {
+            runningHandlerCount--;
+            request.complete(new Outcome.Unsaved(status, body, getUnsavedReason(frame, readSet)));
+          });
+    }
+  }
+
+  /**
+   * A caller that coalesces must learn of a nondeterministic result even if caching is off here.
+   */
+  private static UnsavedReason getUnsavedReason(Frame.Request frame, ReadSet readSet) {
+    if (frame.kind() == RequestKind.WRITE) {
+      return UnsavedReason.NOT_REQUESTED;
+    }
+    UnsavedReason reason = readSet.getUnsavedReason();
+    return reason == null || reason == UnsavedReason.NOT_REQUESTED
+        ? UnsavedReason.DISABLED
+        : reason;
+  }
+
+  private void startHandler(
+      IncomingRequest request, long deadlineNs, HandlerRun.Listener listener) {
+    RequestKind readKind;
+    if (request.frame.kind() == RequestKind.READ_UNCACHED) {
+      readKind = RequestKind.READ_UNCACHED;
+    } else {
+      readKind =
+          isCachingEnabled || caller.hasUntrackedCache()
+              ? RequestKind.READ
+              : RequestKind.READ_UNSAVED;
+    }
+    runningHandlerCount++;
+    request.endpoint.handlerRunCount++;
+    new HandlerRun(services, request, readKind, deadlineNs, listener).start();
+  }
+
+  public void tick(long nowNs) {
+    deadlines.expireOverdue(nowNs);
+    coalescer.tick();
+    admission.tick(nowNs);
+  }
+
+  /** Fails every request in progress. */
+  public void close() {
+    deadlines.expireOverdue(Long.MAX_VALUE);
+  }
+
+  private final class CoalescerDriver implements Coalescer.Driver<IncomingRequest> {
+    @Override
+    public void start(Coalescer.Execution<IncomingRequest> execution) {
+      List<IncomingRequest> requests = execution.getReads();
+      startHandler(
+          requests.getFirst(),
+          DeadlineList.getLatestDeadlineNs(requests),
+          (status, body, readSet) -> {
+            runningHandlerCount--;
+            coalescer.complete(execution, manager.save(execution.getKey(), status, body, readSet));
+          });
+    }
+
+    @Override
+    public void deliver(IncomingRequest request, Outcome outcome) {
+      request.complete(outcome);
+    }
+  }
+}

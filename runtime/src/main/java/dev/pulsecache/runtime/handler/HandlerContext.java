@@ -1,0 +1,122 @@
+package dev.pulsecache.runtime.handler;
+
+import dev.pulsecache.api.CallFuture;
+import dev.pulsecache.api.Codec;
+import dev.pulsecache.api.Endpoint;
+import dev.pulsecache.api.ReadEndpoint;
+import dev.pulsecache.api.StoreWriter;
+import dev.pulsecache.api.WriteContext;
+import dev.pulsecache.api.WriteEndpoint;
+import dev.pulsecache.protocol.CallKey;
+import dev.pulsecache.protocol.UnsavedReason;
+import dev.pulsecache.runtime.call.CallScope;
+import dev.pulsecache.runtime.call.Callee;
+import dev.pulsecache.runtime.call.ResponseDecoder;
+import dev.pulsecache.runtime.routing.RoutingHash;
+import java.time.Instant;
+import java.util.List;
+
+/** The typed view of a {@link CallScope} that a handler receives. Thread-safe. */
+public final class HandlerContext implements WriteContext {
+  private static final Instant MAX_EXPIRY = Instant.ofEpochMilli(Long.MAX_VALUE);
+
+  private final HandlerServices services;
+  private final CallScope scope;
+  private volatile boolean usesOutsideSystem;
+
+  HandlerContext(HandlerServices services, CallScope scope) {
+    this.services = services;
+    this.scope = scope;
+  }
+
+  /** Returns the byte-level call path, for integrations. */
+  public CallScope getScope() {
+    return scope;
+  }
+
+  @Override
+  public <Q, R> R call(ReadEndpoint<Q, R> endpoint, Q request) {
+    return callAsync(endpoint, request).join();
+  }
+
+  @Override
+  public <Q, R> CallFuture<R> callAsync(ReadEndpoint<Q, R> endpoint, Q request) {
+    Callee callee = getCallee(endpoint);
+    CallKey key = createKey(endpoint, request);
+    var decoder = new CodecDecoder<>(endpoint.getResponseCodec());
+    CallFuture<R> hit = scope.findHit(callee, key, decoder);
+    return hit != null
+        ? hit
+        : scope.sendRead(callee, key, hashRequest(endpoint, request, key), decoder);
+  }
+
+  @Override
+  public <Q, R> CallFuture<R> callAsync(WriteEndpoint<Q, R> endpoint, Q request) {
+    CallKey key = createKey(endpoint, request);
+    return scope.startWrite(
+        getCallee(endpoint),
+        key,
+        hashRequest(endpoint, request, key),
+        new CodecDecoder<>(endpoint.getResponseCodec()));
+  }
+
+  @Override
+  public <R> List<R> joinAll(List<? extends CallFuture<? extends R>> futures) {
+    return scope.joinAll(futures);
+  }
+
+  @Override
+  public StoreWriter getStore() {
+    scope.checkOpen();
+    return services.storeFactory().apply(scope);
+  }
+
+  @Override
+  public void markUncacheable() {
+    scope.markUnsaved(UnsavedReason.NONDETERMINISTIC);
+    usesOutsideSystem = true;
+  }
+
+  @Override
+  public void expireAt(Instant instant) {
+    if (instant.isBefore(Instant.EPOCH)) {
+      scope.expireAt(0);
+    } else {
+      scope.expireAt(instant.isAfter(MAX_EXPIRY) ? Long.MAX_VALUE : instant.toEpochMilli());
+    }
+  }
+
+  /** Returns whether the handler may have had effects that its scope did not see. */
+  boolean usesOutsideSystem() {
+    return usesOutsideSystem;
+  }
+
+  private Callee getCallee(Endpoint<?, ?> endpoint) {
+    Callee callee = services.caller().findCallee(endpoint.getName());
+    return callee != null
+        ? callee
+        : services
+            .caller()
+            .addCallee(endpoint.getName(), services.membership().getRouter(endpoint.getService()));
+  }
+
+  private static <Q> CallKey createKey(Endpoint<Q, ?> endpoint, Q request) {
+    return new CallKey(endpoint.getName(), endpoint.getRequestCodec().encode(request));
+  }
+
+  private static <Q> long hashRequest(Endpoint<Q, ?> endpoint, Q request, CallKey key) {
+    return RoutingHash.hashRequest(endpoint.getRoutingKey(request), key.getArgument());
+  }
+
+  private record CodecDecoder<R>(Codec<R> codec) implements ResponseDecoder<R> {
+    @Override
+    public R decode(byte[] body) {
+      return codec.decode(body);
+    }
+
+    @Override
+    public boolean isImmutable() {
+      return codec.isImmutable();
+    }
+  }
+}

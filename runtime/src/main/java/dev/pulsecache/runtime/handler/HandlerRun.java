@@ -1,0 +1,135 @@
+package dev.pulsecache.runtime.handler;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import dev.pulsecache.api.ServiceException;
+import dev.pulsecache.protocol.CallKey;
+import dev.pulsecache.protocol.ReadSet;
+import dev.pulsecache.protocol.RequestKind;
+import dev.pulsecache.protocol.Status;
+import dev.pulsecache.runtime.call.CallScope;
+import dev.pulsecache.runtime.call.Failures;
+import dev.pulsecache.runtime.scheduler.HandlerThread;
+import dev.pulsecache.transport.IoLoop;
+import dev.pulsecache.transport.WireLimits;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One run of a handler on its virtual thread, from decoding the request to the encoded response.
+ */
+final class HandlerRun implements Runnable {
+  private static final Logger logger = LoggerFactory.getLogger(HandlerRun.class);
+
+  /** Receives the output on the event loop. */
+  interface Listener {
+    void onFinished(Status status, byte[] body, ReadSet readSet);
+  }
+
+  private final IoLoop loop;
+  private final HostedEndpoint endpoint;
+  private final CallKey key;
+  private final Listener listener;
+  private final HandlerThread thread;
+  private final CallScope scope;
+  private final HandlerContext context;
+  private Status status = Status.OK;
+  private byte @Nullable [] body;
+
+  HandlerRun(
+      HandlerServices services,
+      IncomingRequest request,
+      RequestKind readKind,
+      long deadlineNs,
+      Listener listener) {
+    this.loop = services.loop();
+    this.endpoint = request.endpoint;
+    this.key = request.frame.key();
+    this.listener = listener;
+    this.thread =
+        new HandlerThread(services.scheduler(), endpoint.sliceProfile, endpoint.getName(), this);
+    this.scope =
+        new CallScope(
+            services.caller(),
+            thread,
+            readKind,
+            endpoint.isWrite(),
+            deadlineNs,
+            request.frame.traceContext());
+    this.context = new HandlerContext(services, scope);
+  }
+
+  /** Event loop only. */
+  void start() {
+    thread.start();
+  }
+
+  @Override
+  public void run() {
+    try {
+      invokeHandler(endpoint.registration);
+    } catch (Throwable e) {
+      recordException(e);
+    }
+    ReadSet readSet = scope.close();
+    if (requireNonNull(body).length > WireLimits.MAX_PAYLOAD_BYTES) {
+      recordFailure(
+          Status.FAILED,
+          "the response has %d bytes; the limit is %d"
+              .formatted(body.length, WireLimits.MAX_PAYLOAD_BYTES));
+    }
+    if (endpoint.isWrite()) {
+      finishWrites();
+    }
+    loop.execute(() -> listener.onFinished(status, requireNonNull(body), readSet));
+  }
+
+  private <Q, R> void invokeHandler(Registration<Q, R> registration) throws Exception {
+    Q request;
+    try {
+      request = registration.endpoint().getRequestCodec().decode(key.getArgument());
+    } catch (IllegalArgumentException e) {
+      recordFailure(Status.INVALID_REQUEST, "invalid request: " + e.getMessage());
+      return;
+    }
+    R response = registration.handler().handle(context, request);
+    body = registration.endpoint().getResponseCodec().encode(response);
+  }
+
+  /** A failure means "no effect" only if none of the handler's writes can have been applied. */
+  private void finishWrites() {
+    boolean mayHaveEffect = scope.awaitWrites() || context.usesOutsideSystem();
+    if (status == Status.OK) {
+      try {
+        scope.checkUnjoinedWrites();
+      } catch (RuntimeException e) {
+        recordException(e);
+      }
+    }
+    if (!Failures.isAnswer(status)) {
+      status = Failures.getFailedWriteStatus(status, mayHaveEffect);
+    }
+  }
+
+  private void recordException(Throwable exception) {
+    if (exception instanceof ServiceException failure) {
+      recordFailure(Failures.toStatus(failure), String.valueOf(failure.getMessage()));
+      return;
+    }
+    // The exception's message may hold private data, so only the log gets it.
+    recordFailure(Status.FAILED, "the handler threw " + exception.getClass().getName());
+    long second = TimeUnit.MILLISECONDS.toSeconds(System.currentTimeMillis());
+    if (second != endpoint.lastLoggedSecond) {
+      endpoint.lastLoggedSecond = second;
+      logger.error("Handler {} failed", endpoint.getName(), exception);
+    }
+  }
+
+  private void recordFailure(Status failure, String message) {
+    status = failure;
+    body = message.getBytes(UTF_8);
+  }
+}

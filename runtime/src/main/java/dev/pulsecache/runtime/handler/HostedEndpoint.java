@@ -1,0 +1,65 @@
+package dev.pulsecache.runtime.handler;
+
+import dev.pulsecache.api.Endpoint;
+import dev.pulsecache.api.WriteEndpoint;
+import dev.pulsecache.protocol.CallKey;
+import dev.pulsecache.runtime.call.CallCounters;
+import dev.pulsecache.runtime.scheduler.SliceProfile;
+import java.util.List;
+import java.util.Map;
+
+/** An endpoint with its handler, as one instance serves it. Public methods are thread-safe. */
+public final class HostedEndpoint {
+  final Registration<?, ?> registration;
+  final SliceProfile sliceProfile = new SliceProfile();
+  final CallCounters counters = new CallCounters();
+  final ConcurrencyLimit entryLimit = new ConcurrencyLimit();
+
+  /** Written by the event loop. */
+  long handlerRunCount;
+
+  /** Limits the log to one stack trace a second. */
+  volatile long lastLoggedSecond;
+
+  HostedEndpoint(Registration<?, ?> registration) {
+    this.registration = registration;
+  }
+
+  public Endpoint<?, ?> getEndpoint() {
+    return registration.endpoint();
+  }
+
+  public String getName() {
+    return getEndpoint().getName();
+  }
+
+  public boolean isWrite() {
+    return getEndpoint() instanceof WriteEndpoint;
+  }
+
+  /**
+   * Returns the call that HTTP query parameters describe.
+   *
+   * @throws IllegalArgumentException with a message for the client
+   */
+  public CallKey createKey(Map<String, List<String>> parameters) {
+    return new CallKey(getName(), registration.encodeParameters(parameters));
+  }
+
+  /**
+   * Returns the call that an HTTP body in the request codec's format describes.
+   *
+   * @throws IllegalArgumentException with a message for the client
+   */
+  public CallKey createKey(byte[] body) {
+    return new CallKey(getName(), registration.canonicalizeRequest(body));
+  }
+
+  public CallCounters getCounters() {
+    return counters;
+  }
+
+  public long getHandlerRunCount() {
+    return handlerRunCount;
+  }
+}

@@ -1,0 +1,130 @@
+package dev.pulsecache.runtime.routing;
+
+import dev.pulsecache.config.Address;
+import dev.pulsecache.config.ClusterConfig;
+import dev.pulsecache.config.DnsConfig;
+import dev.pulsecache.config.InstanceConfig;
+import dev.pulsecache.config.ServiceConfig;
+import dev.pulsecache.runtime.call.Caller;
+import dev.pulsecache.runtime.call.Peer;
+import dev.pulsecache.runtime.call.Router;
+import dev.pulsecache.transport.IoLoop;
+import java.net.UnknownHostException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps each service's router in step with the cluster file and with DNS. Thread-safe. A service is
+ * tracked from this instance's first call to it. Views need not agree between instances, because
+ * any instance may execute any call.
+ */
+public final class Membership implements AutoCloseable {
+  private static final Logger logger = LoggerFactory.getLogger(Membership.class);
+  private static final Duration DNS_INTERVAL = Duration.ofSeconds(1);
+
+  private final IoLoop loop;
+  private final Caller caller;
+  private final String instanceId;
+  private final NameResolver resolver;
+  private final Map<String, ServiceRouter> routers = new ConcurrentHashMap<>();
+  private final Map<String, Thread> dnsThreads = new ConcurrentHashMap<>();
+  private volatile ClusterConfig config;
+  private volatile boolean isClosed;
+
+  public Membership(
+      IoLoop loop, Caller caller, String instanceId, NameResolver resolver, ClusterConfig config) {
+    this.loop = loop;
+    this.caller = caller;
+    this.instanceId = instanceId;
+    this.resolver = resolver;
+    this.config = config;
+  }
+
+  /** Returns the router of {@code service}. Waits for its first DNS lookup, so not for the loop. */
+  public Router getRouter(String service) {
+    ServiceRouter router = routers.computeIfAbsent(service, _ -> new ServiceRouter(instanceId));
+    loop.execute(() -> updateRouter(service, router));
+    if (findDnsConfig(service) != null) {
+      router.firstLookup.join();
+    }
+    return router;
+  }
+
+  public void updateConfig(ClusterConfig newConfig) {
+    config = newConfig;
+    loop.execute(() -> routers.forEach(this::updateRouter));
+  }
+
+  private void updateRouter(String service, ServiceRouter router) {
+    ServiceConfig serviceConfig = config.services().get(service);
+    if (serviceConfig != null && serviceConfig.dns() != null) {
+      dnsThreads.computeIfAbsent(
+          service,
+          _ ->
+              Thread.ofPlatform()
+                  .name("pulse-dns-" + service)
+                  .daemon()
+                  .start(() -> pollDns(service, router)));
+      return;
+    }
+    List<InstanceConfig> instances = serviceConfig == null ? List.of() : serviceConfig.instances();
+    router.setPeers(
+        instances.stream()
+            .map(instance -> new Peer(caller, instance.linkAddress(), instance.id()))
+            .toList(),
+        config.routingSubsetSize());
+    router.firstLookup.complete(null);
+  }
+
+  /** A failed lookup keeps the previous addresses, so a DNS outage does not stop traffic. */
+  private void pollDns(String service, ServiceRouter router) {
+    boolean hasFailed = false;
+    while (!isClosed) {
+      DnsConfig dns = findDnsConfig(service);
+      try {
+        if (dns != null) {
+          List<Peer> peers =
+              resolver.resolve(dns.name()).stream()
+                  .distinct()
+                  .map(
+                      host ->
+                          new Peer(
+                              caller, new Address(host.getHostAddress(), dns.linkPort()), null))
+                  .toList();
+          loop.execute(
+              () -> {
+                if (dns.equals(findDnsConfig(service))) {
+                  router.setPeers(peers, config.routingSubsetSize());
+                }
+              });
+        }
+        hasFailed = false;
+      } catch (UnknownHostException e) {
+        if (!hasFailed) {
+          logger.warn("Cannot resolve the instances of service {}: {}", service, e.getMessage());
+        }
+        hasFailed = true;
+      } finally {
+        router.firstLookup.complete(null);
+      }
+      LockSupport.parkNanos(DNS_INTERVAL.toNanos());
+    }
+  }
+
+  private @Nullable DnsConfig findDnsConfig(String service) {
+    ServiceConfig serviceConfig = config.services().get(service);
+    return serviceConfig == null ? null : serviceConfig.dns();
+  }
+
+  @Override
+  public void close() {
+    isClosed = true;
+    dnsThreads.values().forEach(LockSupport::unpark);
+  }
+}
