@@ -7,12 +7,13 @@ import java.util.Map;
  * The result of a check.
  *
  * @param replyCount the successful replies in the history, without the quiescent ones
- * @param checkedCount those that were proven valid or invalid; the others are undecided
- * @param ambiguousCount those that read a row with more than one possible value
+ * @param checkedCount {@code replyCount} less the replies, quiescent ones included, that were
+ *     proven neither valid nor invalid
+ * @param ambiguousCount the replies that read a row with more than one possible value
  * @param violationCounts a count for every invariant
  * @param examples descriptions of the first few violations of each invariant
  * @param uncachedHandlerRuns by the second in which requests were sent, the handler runs that the
- *     valid and invalid replies need without a cache
+ *     successful requests need without a cache
  */
 public record CheckReport(
     long replyCount,

@@ -4,6 +4,8 @@ import dev.pulsecache.workload.expression.Builtin;
 import dev.pulsecache.workload.expression.Value;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /**
@@ -14,8 +16,8 @@ import java.util.stream.Stream;
  * step order and element order, and within a step {@code when}, {@code over}, then the operands and
  * the action for each element.
  *
- * @param draws one uniformly random 64-bit number per evaluation of {@code random()}, except those
- *     in the {@code value} of a put
+ * @param draws one uniformly random 64-bit number per evaluation of {@code random()}; a put whose
+ *     {@code value} contains {@code random()} has one draw, after those of its key
  */
 public record Witness(List<Put> puts, List<Long> draws) {
   public static final Witness EMPTY = new Witness(List.of(), List.of());
@@ -38,6 +40,12 @@ public record Witness(List<Put> puts, List<Long> draws) {
   /** Returns the value of {@code random()} for {@code draw}. */
   public static long toRandomValue(long draw) {
     return Math.floorMod(draw, Builtin.MODULUS);
+  }
+
+  /** Returns the values of {@code random()} in the {@code value} of a put with {@code draw}. */
+  public static LongSupplier createPutRandomSource(long draw) {
+    var random = new SplittableRandom(draw);
+    return () -> random.nextLong(Builtin.MODULUS);
   }
 
   public boolean isEmpty() {
