@@ -1,19 +1,20 @@
 package dev.pulsecache.http;
 
 import dev.pulsecache.http.server.ProblemException;
+import java.util.List;
 import java.util.Map;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.json.JsonMapper;
 
 /** The query parameters and JSON body of a request to the {@link AdminServer}. */
-public record AdminRequest(Map<String, String> parameters, String body) {
+public record AdminRequest(Map<String, List<String>> parameters, String body) {
   /** Returns a required query parameter. Its absence is answered with 400. */
   public String getParameter(String name) {
-    String value = parameters.get(name);
-    if (value == null) {
-      throw new ProblemException(400, "Query parameter '" + name + "' is required");
+    List<String> values = parameters.getOrDefault(name, List.of());
+    if (values.size() != 1) {
+      throw new ProblemException(400, "Query parameter '" + name + "' is required exactly once");
     }
-    return value;
+    return values.getFirst();
   }
 
   /** Decodes the body. A malformed one is answered with 400. */

@@ -53,7 +53,7 @@ public final class ChannelFactory {
   private final boolean allowPlaintext;
   private final ChannelCustomizer customizer;
 
-  private ChannelFactory(
+  ChannelFactory(
       @Nullable TlsCredentials credentials,
       ClientAuth clientAuth,
       boolean allowPlaintext,

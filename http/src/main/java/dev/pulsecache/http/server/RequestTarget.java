@@ -7,16 +7,17 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /** The decoded path and query parameters of a request. */
-public record RequestTarget(String path, Map<String, String> parameters) {
-  private static final int MAX_PARAMETER_COUNT = 256;
+public record RequestTarget(String path, Map<String, List<String>> parameters) {
+  private static final int MAX_PARAMETER_COUNT = 1024;
 
   /**
    * Parses {@code target}, which has one character per byte of the request line.
    *
-   * @throws ProblemException if it is malformed, or ambiguous because a parameter is repeated
+   * @throws ProblemException if it is malformed
    */
   public static RequestTarget parse(String target) {
     String originForm =
@@ -29,18 +30,15 @@ public record RequestTarget(String path, Map<String, String> parameters) {
             MAX_PARAMETER_COUNT + 1,
             /* semicolonIsNormalChar= */ true);
     try {
-      Map<String, String> parameters = new LinkedHashMap<>();
-      decoder
-          .parameters()
-          .forEach(
-              (name, values) -> {
-                if (values.size() > 1) {
-                  throw new ProblemException(
-                      400, "Query parameter '" + decodeUtf8(name) + "' is repeated");
-                }
-                parameters.put(decodeUtf8(name), decodeUtf8(values.getFirst()));
-              });
-      if (parameters.size() > MAX_PARAMETER_COUNT) {
+      Map<String, List<String>> parameters = new LinkedHashMap<>();
+      int parameterCount = 0;
+      for (var parameter : decoder.parameters().entrySet()) {
+        List<String> values = parameter.getValue();
+        values.replaceAll(RequestTarget::decodeUtf8);
+        parameters.put(decodeUtf8(parameter.getKey()), values);
+        parameterCount += values.size();
+      }
+      if (parameterCount > MAX_PARAMETER_COUNT) {
         throw new ProblemException(
             400, "The query has more than " + MAX_PARAMETER_COUNT + " parameters");
       }

@@ -1,0 +1,201 @@
+package dev.pulsecache.transport;
+
+import static dev.pulsecache.transport.TestProcess.takeNext;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.pulsecache.protocol.Frame;
+import dev.pulsecache.protocol.Status;
+import dev.pulsecache.protocol.UnsavedReason;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class LinkTest {
+  private static final Frame SAMPLE = new Frame.ClockSample(1);
+
+  @AutoClose private final TestProcess holder = new TestProcess(ChannelFactory.LOOPBACK, "cart-0");
+
+  @AutoClose
+  private final TestProcess grantor = new TestProcess(ChannelFactory.LOOPBACK, "stock-0");
+
+  LinkTest() throws IOException {}
+
+  @Test
+  void deliversFramesSentWhileConnectingInOrderWithOneWrite() throws Exception {
+    Frame[] frames =
+        LongStream.range(0, 1000).mapToObj(Frame.ClockSample::new).toArray(Frame[]::new);
+    var outbound =
+        holder.connect(
+            InetSocketAddress.createUnresolved("localhost", grantor.address.getPort()),
+            null,
+            frames);
+    var inbound = takeNext(grantor.acceptedLinks);
+    for (Frame frame : frames) {
+      assertThat(takeNext(inbound.frames)).isEqualTo(frame);
+    }
+    inbound.sendFrames(SAMPLE);
+    assertThat(takeNext(outbound.frames)).isEqualTo(SAMPLE);
+    assertThat(inbound.link.getPeerId()).isEqualTo("cart-0");
+    assertThat(outbound.link.getPeerId()).isEqualTo("stock-0");
+    assertThat(holder.transport.getStatistics().getWriteCount()).isEqualTo(1);
+  }
+
+  @Test
+  void writesQueuedFramesBeforeClosingAndReportsClosureLater() throws Exception {
+    var outbound = holder.connect(grantor.address, "stock-0");
+    var inbound = takeNext(grantor.acceptedLinks);
+    grantor.loop.runUnlessStopped(
+        () -> {
+          inbound.link.send(SAMPLE);
+          inbound.link.close("draining");
+          inbound.link.close("again");
+          inbound.link.send(SAMPLE);
+          assertThat(inbound.closeReasons).isEmpty();
+        });
+    assertThat(takeNext(inbound.closeReasons)).isEqualTo("draining");
+    takeNext(outbound.closeReasons);
+    assertThat(outbound.frames).containsExactly(SAMPLE);
+    assertThat(outbound.link.wasEstablished()).isTrue();
+    assertThat(inbound.closeReasons).isEmpty();
+  }
+
+  @Test
+  void carriesTheLargestPayloadAndClosesOnALargerOne() throws Exception {
+    byte[] body = new byte[WireLimits.MAX_PAYLOAD_BYTES];
+    new Random(1).nextBytes(body);
+    var outbound = holder.connect(grantor.address, null, createResponse(body));
+    assertThat(((Frame.Response) takeNext(takeNext(grantor.acceptedLinks).frames)).body())
+        .isEqualTo(body);
+    outbound.sendFrames(createResponse(new byte[body.length + 1]));
+    assertThat(takeNext(outbound.closeReasons)).contains("payload length is 8388609");
+  }
+
+  @Test
+  void sendsNothingToAnotherInstanceOrCluster() throws Exception {
+    assertNeverEstablished(
+        holder.connect(grantor.address, "stock-1", SAMPLE), "'stock-0', expected 'stock-1'");
+    try (var foreign =
+        new TestProcess(ChannelFactory.LOOPBACK, "staging", "stock-0", LinkSettings.DEFAULT)) {
+      assertNeverEstablished(
+          holder.connect(foreign.address, null, SAMPLE), "'staging', expected 'shop'");
+      assertThat(foreign.acceptedLinks).isEmpty();
+    }
+    assertThat(holder.transport.getStatistics().getSentByteCount()).isZero();
+  }
+
+  @Test
+  void reportsARefusedConnectionAsNeverEstablished() throws Exception {
+    try (var boundSocket = new Socket()) {
+      boundSocket.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+      assertNeverEstablished(
+          holder.connect((InetSocketAddress) boundSocket.getLocalSocketAddress(), null, SAMPLE),
+          "refused");
+    }
+  }
+
+  @Test
+  void timesOutOnAPeerThatAcceptsButNeverAnswers() throws Exception {
+    try (var pausedPeer = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        var caller =
+            new TestProcess(
+                ChannelFactory.LOOPBACK,
+                "shop",
+                "cart-1",
+                new LinkSettings(50_000_000, 1 << 20, 1))) {
+      assertNeverEstablished(
+          caller.connect((InetSocketAddress) pausedPeer.getLocalSocketAddress(), null, SAMPLE),
+          "no handshake within 50 ms");
+    }
+  }
+
+  @Test
+  void becomesUnwritableBeforeAFullQueueClosesTheLink() throws Exception {
+    var outbound = holder.connect(grantor.address, null, SAMPLE);
+    takeNext(takeNext(grantor.acceptedLinks).frames);
+    var resumed = new CompletableFuture<Void>();
+    grantor.loop.execute(resumed::join);
+    Frame frame = createResponse(new byte[1 << 20]);
+    try {
+      holder.loop.runUnlessStopped(
+          () -> {
+            for (int i = 0; i < 100 && outbound.link.isWritable(); i++) {
+              outbound.link.send(frame);
+            }
+            assertThat(outbound.link.isWritable()).isFalse();
+            assertThat(outbound.link.isOpen()).isTrue();
+            for (int i = 0; i < 100; i++) {
+              outbound.link.send(frame);
+            }
+          });
+      assertThat(takeNext(outbound.closeReasons)).contains("send queue is above the limit");
+    } finally {
+      resumed.complete(null);
+    }
+  }
+
+  @Test
+  void closesOnlyTheLinkWithMalformedInput() throws Exception {
+    var healthy = holder.connect(grantor.address, null);
+    var inbound = takeNext(grantor.acceptedLinks);
+    ByteBuf oversizedFrame = Unpooled.buffer();
+    new Handshake("shop", "cart-9").encode(oversizedFrame);
+    oversizedFrame.writeInt(0x01FF_FFFF);
+    for (byte[] input :
+        List.of(
+            "GET / HTTP/1.1\r\n\r\n".getBytes(US_ASCII),
+            "PULS\0\77\0\0".getBytes(US_ASCII),
+            ByteBufUtil.getBytes(oversizedFrame))) {
+      try (var socket = new Socket(grantor.address.getAddress(), grantor.address.getPort())) {
+        socket.setSoTimeout(30_000);
+        socket.getOutputStream().write(input);
+        assertThat(socket.getInputStream().readAllBytes()).asString(US_ASCII).startsWith("PULS");
+      }
+    }
+    assertThat(takeNext(takeNext(grantor.acceptedLinks).closeReasons)).contains("frame length");
+    healthy.sendFrames(SAMPLE);
+    assertThat(takeNext(inbound.frames)).isEqualTo(SAMPLE);
+  }
+
+  @Test
+  void refusesLinksAboveTheLimitUntilOneCloses() throws Exception {
+    for (int i = 0; i < 2; i++) {
+      holder.connect(grantor.address, null);
+      takeNext(grantor.acceptedLinks);
+    }
+    holder.connect(grantor.address, null);
+    var third = takeNext(grantor.acceptedLinks);
+    assertNeverEstablished(holder.connect(grantor.address, null), "");
+    grantor.loop.runUnlessStopped(() -> third.link.close("test"));
+    holder.connect(grantor.address, null, SAMPLE);
+    assertThat(takeNext(takeNext(grantor.acceptedLinks).frames)).isEqualTo(SAMPLE);
+  }
+
+  @Test
+  void refusesToListenInPlaintextOffLoopback() {
+    assertThatThrownBy(() -> grantor.transport.listen(new InetSocketAddress(0), _ -> null))
+        .hasMessageContaining("not a loopback address");
+  }
+
+  private static void assertNeverEstablished(
+      TestProcess.RecordedLink outbound, String expectedReason) throws InterruptedException {
+    assertThat(takeNext(outbound.closeReasons)).contains(expectedReason);
+    assertThat(outbound.link.wasEstablished()).isFalse();
+  }
+
+  private static Frame createResponse(byte[] body) {
+    return new Frame.UnsavedResponse(1, Status.OK, body, UnsavedReason.NOT_REQUESTED);
+  }
+}

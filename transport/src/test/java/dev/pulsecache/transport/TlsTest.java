@@ -1,0 +1,155 @@
+package dev.pulsecache.transport;
+
+import static dev.pulsecache.transport.TestProcess.takeNext;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.pulsecache.config.InvalidInputException;
+import dev.pulsecache.config.TlsConfig;
+import dev.pulsecache.protocol.Frame;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class TlsTest {
+  private static final Frame SAMPLE = new Frame.ClockSample(1);
+
+  @TempDir private static Path directory;
+  private static TlsConfig member;
+  private static TlsConfig untrustedAuthority;
+  private static TlsConfig otherCluster;
+
+  @BeforeAll
+  static void createCertificates() throws Exception {
+    member = DevelopmentCertificates.createFiles(directory, "shop", List.of("localhost", "::1"));
+    untrustedAuthority =
+        DevelopmentCertificates.createFiles(directory.resolve("untrusted"), "shop", List.of());
+    otherCluster =
+        DevelopmentCertificates.createFiles(directory.resolve("other"), "staging", List.of());
+    Files.write(
+        member.trustedCertificatesFile(),
+        Files.readAllBytes(otherCluster.trustedCertificatesFile()),
+        StandardOpenOption.APPEND);
+  }
+
+  static List<ChannelFactory> createMemberFactories() throws Exception {
+    return List.of(createFactory(member), createExternalFactory(member));
+  }
+
+  @ParameterizedTest
+  @MethodSource("createMemberFactories")
+  void acceptsClusterMember(ChannelFactory clientFactory) throws Exception {
+    try (var server = new TestProcess(createFactory(member), "stock-0");
+        var client = new TestProcess(clientFactory, "cart-0")) {
+      var outbound = client.connect(server.address, "stock-0", SAMPLE);
+      var inbound = takeNext(server.acceptedLinks);
+      inbound.sendFrames(takeNext(inbound.frames));
+      assertThat(takeNext(outbound.frames)).isEqualTo(SAMPLE);
+    }
+  }
+
+  static List<ChannelFactory> createNonMemberFactories() throws Exception {
+    return List.of(
+        ChannelFactory.LOOPBACK,
+        createExternalFactory(null),
+        createExternalFactory(untrustedAuthority),
+        createExternalFactory(otherCluster));
+  }
+
+  @ParameterizedTest
+  @MethodSource("createNonMemberFactories")
+  void refusesClientWithoutClusterCertificate(ChannelFactory clientFactory) throws Exception {
+    try (var server = new TestProcess(createFactory(member), "stock-0");
+        var client = new TestProcess(clientFactory, "cart-0")) {
+      var outbound = client.connect(server.address, null, SAMPLE);
+      takeNext(outbound.closeReasons);
+      assertThat(outbound.link.wasEstablished()).isFalse();
+      assertThat(server.acceptedLinks).isEmpty();
+    }
+  }
+
+  @Test
+  void refusesServerOfAnotherCluster() throws Exception {
+    var serverFactory =
+        new ChannelFactory(
+            new TlsCredentials("staging", otherCluster),
+            ClientAuth.NONE,
+            false,
+            ChannelCustomizer.NONE);
+    try (var server = new TestProcess(serverFactory, "stock-0");
+        var client = new TestProcess(createFactory(member), "cart-0")) {
+      assertThat(takeNext(client.connect(server.address, null, SAMPLE).closeReasons))
+          .contains("URI:pulse-cache://cluster/shop");
+    }
+  }
+
+  @Test
+  void namesTheUnusableFileAtStartup() {
+    assertRefused(
+        directory.resolve("absent.pem"),
+        member.privateKeyFile(),
+        "security.tls.certificate",
+        "absent.pem",
+        "missing");
+    assertRefused(
+        otherCluster.certificateFile(),
+        otherCluster.privateKeyFile(),
+        "security.tls.certificate",
+        "pulse-cache://cluster/shop");
+    assertRefused(member.certificateFile(), member.certificateFile(), "security.tls.private_key");
+  }
+
+  @Test
+  void protectsThePrivateKeyFile() throws Exception {
+    assertThat(
+            PosixFilePermissions.toString(Files.getPosixFilePermissions(member.privateKeyFile())))
+        .isEqualTo("rw-------");
+    assertThatThrownBy(() -> DevelopmentCertificates.createFiles(directory, "shop", List.of()))
+        .hasMessageContaining("exists");
+  }
+
+  private static void assertRefused(
+      Path certificateFile, Path privateKeyFile, String... expectedParts) {
+    var config =
+        new TlsConfig(
+            certificateFile,
+            privateKeyFile,
+            member.trustedCertificatesFile(),
+            member.gatewayMode());
+    assertThatThrownBy(() -> createFactory(config))
+        .isInstanceOf(InvalidInputException.class)
+        .hasMessageContainingAll(expectedParts);
+  }
+
+  private static ChannelFactory createFactory(TlsConfig config) {
+    return new ChannelFactory(
+        new TlsCredentials("shop", config), ClientAuth.REQUIRE, false, ChannelCustomizer.NONE);
+  }
+
+  /** Returns a client that trusts the server and presents {@code identity} without checking it. */
+  private static ChannelFactory createExternalFactory(TlsConfig identity) throws Exception {
+    SslContextBuilder builder =
+        SslContextBuilder.forClient()
+            .trustManager(member.trustedCertificatesFile().toFile())
+            .endpointIdentificationAlgorithm(null);
+    if (identity != null) {
+      builder.keyManager(identity.certificateFile().toFile(), identity.privateKeyFile().toFile());
+    }
+    SslContext context = builder.build();
+    return new ChannelFactory(
+        null,
+        ClientAuth.NONE,
+        false,
+        channel -> channel.pipeline().addLast(context.newHandler(channel.alloc())));
+  }
+}
