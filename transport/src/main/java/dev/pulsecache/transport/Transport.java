@@ -99,12 +99,17 @@ public final class Transport implements AutoCloseable {
     return statistics;
   }
 
+  /** Refuses new connections and keeps the open links. Thread-safe. */
+  public void stopListening() {
+    serverChannels.forEach(Channel::close);
+  }
+
   /** Stops listening and closes every link, but not the loop. Thread-safe; waits for the loop. */
   @Override
   public void close() {
     loop.runUnlessStopped(
         () -> {
-          serverChannels.forEach(Channel::close);
+          stopListening();
           List.copyOf(openLinks).forEach(link -> link.close("process is stopping"));
         });
   }
