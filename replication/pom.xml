@@ -16,5 +16,16 @@
       <artifactId>pulse-transport</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <!-- The raft package uses io.microraft.impl; see its package-info.java before upgrading. -->
+    <dependency>
+      <groupId>io.microraft</groupId>
+      <artifactId>microraft</artifactId>
+      <version>0.9</version>
+    </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-simple</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

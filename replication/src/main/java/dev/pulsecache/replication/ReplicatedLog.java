@@ -1,5 +1,9 @@
 package dev.pulsecache.replication;
 
+import dev.pulsecache.replication.raft.RaftReplica;
+import dev.pulsecache.transport.ChannelFactory;
+import dev.pulsecache.transport.IoLoop;
+import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -7,18 +11,33 @@ import org.jspecify.annotations.Nullable;
 /**
  * One replica of a shard's replicated log.
  *
- * <p>The replica runs on the event loop that it is opened with; only disk writes use other threads.
- * Call every method on that event loop unless it says otherwise. Only {@link #close} blocks.
- * Futures complete on the event loop, never inside the call that returned them.
+ * <p>The replica runs on the event loop that it is opened with. A follower syncs its disk on that
+ * loop; a leader uses a background thread. Call every method on that event loop unless it says
+ * otherwise. Only {@link #close} blocks. Futures complete on the event loop, never inside the call
+ * that returned them.
  */
 public interface ReplicatedLog extends AutoCloseable {
   /** The largest entry that {@link #proposeEntry} accepts. */
   int MAX_ENTRY_BYTES = 32 << 20;
 
   /**
-   * Appends {@code data}, which the caller must not modify afterwards. An entry has a fixed cost
-   * far above that of its bytes, so batch writes into entries. Proposals are logged in call order,
-   * and are never forwarded to another replica or retried.
+   * Locks and reads the data directory, creating it if necessary, and listens on the local member's
+   * address. The replica takes part in its group once it has heard from every other member. Blocks,
+   * so it must not be called on {@code loop}. {@code stateMachine} may be called before it returns.
+   */
+  static ReplicatedLog open(
+      ReplicaSettings settings,
+      IoLoop loop,
+      ChannelFactory channelFactory,
+      StateMachine stateMachine)
+      throws IOException {
+    return RaftReplica.open(settings, loop, channelFactory, stateMachine);
+  }
+
+  /**
+   * Appends {@code data}, which must not be empty, nor be modified afterwards. An entry has a fixed
+   * cost far above that of its bytes, so batch writes into entries. Proposals are logged in call
+   * order, and are never forwarded to another replica or retried.
    *
    * @return completes after this replica has applied the entry. {@link NotLeaderException} means
    *     that the entry was not logged. After any other failure the outcome is unknown, and {@link

@@ -1,0 +1,61 @@
+package dev.pulsecache.replication;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * The configuration of one replica.
+ *
+ * @param groupId names the shard; peers and data directories of another group are refused
+ * @param members all replicas of the shard, this one included; an odd number
+ * @param leaderTimeout the silence after which followers replace a leader that is still connected
+ * @param snapshotThresholdBytes the least growth of the log between two snapshots
+ */
+public record ReplicaSettings(
+    String groupId,
+    String localId,
+    List<Member> members,
+    Path dataDirectory,
+    Duration leaderTimeout,
+    long snapshotThresholdBytes) {
+  public static final Duration DEFAULT_LEADER_TIMEOUT = Duration.ofMillis(1200);
+  public static final long DEFAULT_SNAPSHOT_THRESHOLD_BYTES = 8 << 20;
+
+  public ReplicaSettings {
+    members = List.copyOf(members);
+    List<String> ids = members.stream().map(Member::id).toList();
+    if (ids.size() % 2 == 0
+        || !ids.contains(localId)
+        || ids.stream().distinct().count() < ids.size()) {
+      throw new IllegalArgumentException(
+          "members %s must be an odd number of distinct ids that include localId %s"
+              .formatted(ids, localId));
+    }
+    if (!leaderTimeout.isPositive() || snapshotThresholdBytes <= 0) {
+      throw new IllegalArgumentException(
+          "leaderTimeout %s and snapshotThresholdBytes %d must be positive"
+              .formatted(leaderTimeout, snapshotThresholdBytes));
+    }
+  }
+
+  public ReplicaSettings(String groupId, String localId, List<Member> members, Path dataDirectory) {
+    this(
+        groupId,
+        localId,
+        members,
+        dataDirectory,
+        DEFAULT_LEADER_TIMEOUT,
+        DEFAULT_SNAPSHOT_THRESHOLD_BYTES);
+  }
+
+  /** Returns the ids of all members, sorted. */
+  public List<String> getMemberIds() {
+    return members.stream().map(Member::id).sorted().toList();
+  }
+
+  /** Returns the ids of the other members, sorted. */
+  public List<String> getPeerIds() {
+    return getMemberIds().stream().filter(id -> !id.equals(localId)).toList();
+  }
+}

@@ -1,0 +1,209 @@
+package dev.pulsecache.replication.disk;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+
+/**
+ * The file names, lock and identity of one replica's directory.
+ *
+ * <p>Files belong to numbered generations. The state is the newest snapshot followed by the log
+ * segments of that generation and all later ones, so renaming a snapshot into place atomically
+ * supersedes everything older. Generation 0 has no snapshot.
+ */
+public final class DataDirectory implements Closeable {
+  static final String LOG_PREFIX = "log-";
+  static final String SNAPSHOT_PREFIX = "snapshot-";
+
+  private static final int FORMAT_VERSION = 1;
+  private static final String QUARANTINE_PREFIX = "corrupt-";
+  private static final String CHECKSUM_KEY = "crc32c=";
+  private static final String DATA_FILE_PATTERN = "(log|snapshot)-\\d{10}";
+
+  private final Path path;
+  private final FileChannel lockChannel;
+  private final String identity;
+
+  /** Creates {@code path} if necessary and locks it against other processes. */
+  public DataDirectory(Path path, String groupId, String localId, List<String> memberIds)
+      throws IOException {
+    this.path = path.toAbsolutePath();
+    identity =
+        "format=%d\ngroup=%s\nreplica=%s\nmembers=%s\n"
+            .formatted(FORMAT_VERSION, groupId, localId, String.join(",", memberIds));
+    createDirectoryDurably(this.path);
+    lockChannel = FileChannel.open(path.resolve("lock"), CREATE, WRITE);
+    try {
+      if (lockChannel.tryLock() == null) {
+        throw new OverlappingFileLockException();
+      }
+    } catch (OverlappingFileLockException e) {
+      lockChannel.close();
+      throw new IOException("Data directory " + path + " is in use by another replica", e);
+    }
+  }
+
+  /** Returns the file whose presence says that this replica has lost its data or never had any. */
+  public Path getIncompleteMarker() {
+    return path.resolve("incomplete");
+  }
+
+  public boolean isComplete() {
+    return Files.notExists(getIncompleteMarker());
+  }
+
+  /** Records that this replica has caught up with its group. */
+  public void markComplete() throws IOException {
+    if (Files.deleteIfExists(getIncompleteMarker())) {
+      syncPath(path);
+    }
+  }
+
+  /** Returns whether corrupt files were ever moved aside, which shows that the group had data. */
+  public boolean hasQuarantinedFiles() throws IOException {
+    return !listFiles(QUARANTINE_PREFIX + ".*").isEmpty();
+  }
+
+  /** Returns the path of a file that is deleted at the next start unless it is renamed. */
+  public Path getTemporaryPath(String name) {
+    return path.resolve(name + ".tmp");
+  }
+
+  /** Syncs {@code snapshot} and renames it to be the snapshot of {@code generation}. */
+  public SnapshotFile publishSnapshot(SnapshotFile snapshot, long generation) throws IOException {
+    Path target = getPath(SNAPSHOT_PREFIX, generation);
+    renameDurably(snapshot.path(), target);
+    return new SnapshotFile(target, snapshot.term(), snapshot.index(), snapshot.sizeBytes());
+  }
+
+  /** Deletes the files that the snapshot of {@code generation} has superseded. */
+  public void deleteGenerationsBefore(long generation) throws IOException {
+    for (Path file : listFiles(DATA_FILE_PATTERN)) {
+      if (parseGeneration(file) < generation) {
+        Files.deleteIfExists(file);
+      }
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    lockChannel.close();
+  }
+
+  Path getPath(String prefix, long generation) {
+    String digits = Long.toString(generation);
+    return path.resolve(prefix + "0".repeat(10 - digits.length()) + digits);
+  }
+
+  /** Returns the highest generation of the files named {@code prefix}, or 0 if there are none. */
+  long findLastGeneration(String prefix) throws IOException {
+    return listFiles(prefix + "\\d{10}").stream()
+        .mapToLong(DataDirectory::parseGeneration)
+        .max()
+        .orElse(0);
+  }
+
+  /** Initializes an empty directory, or checks that it has this replica's identity and format. */
+  void prepareFiles() throws IOException {
+    Path file = getIdentityPath();
+    if (Files.exists(file)) {
+      checkIdentity(file);
+    } else if (listFiles(DATA_FILE_PATTERN).isEmpty()) {
+      markIncomplete();
+      renameDurably(
+          Files.writeString(getTemporaryPath("identity"), appendChecksum(identity)), file);
+    } else {
+      throw new CorruptDataException(file, "file is missing");
+    }
+    for (Path temporaryFile : listFiles("snapshot-.*\\.tmp")) {
+      Files.delete(temporaryFile);
+    }
+  }
+
+  /** Moves all data into a new subdirectory, which is never deleted, and returns its path. */
+  Path quarantineFiles() throws IOException {
+    markIncomplete();
+    Path quarantine = Files.createTempDirectory(path, QUARANTINE_PREFIX);
+    for (Path file : listFiles("identity|" + DATA_FILE_PATTERN)) {
+      Files.move(file, quarantine.resolve(file.getFileName()));
+    }
+    syncPath(quarantine);
+    syncPath(path);
+    return quarantine;
+  }
+
+  void syncFileNames() throws IOException {
+    syncPath(path);
+  }
+
+  private Path getIdentityPath() {
+    return path.resolve("identity");
+  }
+
+  private void checkIdentity(Path file) throws IOException {
+    String content = new String(Files.readAllBytes(file), UTF_8);
+    String storedIdentity = content.substring(0, Math.max(0, content.lastIndexOf(CHECKSUM_KEY)));
+    if (!content.equals(appendChecksum(storedIdentity))) {
+      throw new CorruptDataException(file, "checksum mismatch");
+    }
+    if (!storedIdentity.equals(identity)) {
+      throw new IOException(
+          "Data directory %s has %s, but this replica requires %s"
+              .formatted(path, storedIdentity.lines().toList(), identity.lines().toList()));
+    }
+  }
+
+  private void markIncomplete() throws IOException {
+    syncPath(Files.write(getIncompleteMarker(), new byte[0]));
+    syncPath(path);
+  }
+
+  private void renameDurably(Path source, Path target) throws IOException {
+    syncPath(source);
+    Files.move(source, target, ATOMIC_MOVE);
+    syncPath(path);
+  }
+
+  private List<Path> listFiles(String namePattern) throws IOException {
+    try (Stream<Path> files = Files.list(path)) {
+      return files.filter(file -> file.getFileName().toString().matches(namePattern)).toList();
+    }
+  }
+
+  private static long parseGeneration(Path file) {
+    String name = file.toString();
+    return Long.parseLong(name.substring(name.lastIndexOf('-') + 1));
+  }
+
+  private static String appendChecksum(String text) {
+    var checksum = new CRC32C();
+    checksum.update(text.getBytes(UTF_8));
+    return text + CHECKSUM_KEY + Long.toHexString(checksum.getValue()) + "\n";
+  }
+
+  private static void createDirectoryDurably(Path directory) throws IOException {
+    Path parent = directory.getParent();
+    if (parent != null && !Files.isDirectory(directory)) {
+      createDirectoryDurably(parent);
+      Files.createDirectories(directory);
+      syncPath(parent);
+    }
+  }
+
+  private static void syncPath(Path fileOrDirectory) throws IOException {
+    try (FileChannel channel = FileChannel.open(fileOrDirectory)) {
+      channel.force(true);
+    }
+  }
+}

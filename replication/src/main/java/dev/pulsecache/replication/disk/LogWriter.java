@@ -1,0 +1,144 @@
+package dev.pulsecache.replication.disk;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Appends records to the log segments, with group commit.
+ *
+ * <p>One thread enqueues records without blocking. Any thread may call {@link #syncRecords}, which
+ * writes everything enqueued as one batch. The first I/O error is permanent, because the kernel may
+ * drop dirty pages after a failed sync.
+ */
+public final class LogWriter implements Closeable {
+  /** Zeros written ahead of the log, so that most syncs change no file system metadata. */
+  private static final int PREALLOCATION_BYTES = 256 << 10;
+
+  private record Append(long generation, List<? extends LogRecord> records) {}
+
+  private final DataDirectory directory;
+  private final Queue<Append> appends = new ConcurrentLinkedQueue<>();
+
+  /** Confined to the thread that enqueues. */
+  private long appendGeneration;
+
+  @GuardedBy("this")
+  private long fileGeneration;
+
+  @GuardedBy("this")
+  private FileChannel file;
+
+  @GuardedBy("this")
+  private long position;
+
+  @GuardedBy("this")
+  private long fileSizeBytes;
+
+  @GuardedBy("this")
+  private @Nullable IOException failure;
+
+  /** Continues the log after {@code state}, and makes that state durable. */
+  public LogWriter(DataDirectory directory, StoredState state) throws IOException {
+    this.directory = directory;
+    appendGeneration = state.lastGeneration();
+    fileGeneration = appendGeneration;
+    position = state.lastSegmentBytes();
+    fileSizeBytes = position;
+    file = openSegment(directory, fileGeneration, position);
+  }
+
+  /** Enqueues {@code records}, which become durable atomically. */
+  public void appendRecords(List<? extends LogRecord> records) {
+    appends.add(new Append(appendGeneration, records));
+  }
+
+  /** Directs later records to a new segment and returns its generation. */
+  public long startGeneration() {
+    return ++appendGeneration;
+  }
+
+  /** Blocks until every record that was enqueued before the call is durable. */
+  public synchronized void syncRecords() throws IOException {
+    if (failure != null) {
+      throw failure;
+    }
+    try {
+      List<LogRecord> batch = new ArrayList<>();
+      for (Append append = appends.poll(); append != null; append = appends.poll()) {
+        if (append.generation() != fileGeneration) {
+          writeBatch(batch);
+          batch.clear();
+          file.close();
+          fileGeneration = append.generation();
+          position = 0;
+          fileSizeBytes = 0;
+          file = openSegment(directory, fileGeneration, 0);
+        }
+        batch.addAll(append.records());
+      }
+      writeBatch(batch);
+    } catch (IOException | RuntimeException | OutOfMemoryError e) {
+      failure =
+          new IOException(
+              "Cannot write %s: %s"
+                  .formatted(
+                      directory.getPath(DataDirectory.LOG_PREFIX, fileGeneration), e.getMessage()),
+              e);
+      throw failure;
+    }
+  }
+
+  @Override
+  public synchronized void close() throws IOException {
+    file.close();
+  }
+
+  @GuardedBy("this")
+  private void writeBatch(List<LogRecord> records) throws IOException {
+    if (records.isEmpty()) {
+      return;
+    }
+    ByteBuf buffer = ByteBufAllocator.DEFAULT.directBuffer();
+    try {
+      SegmentFormat.encodeBatch(records, position, buffer);
+      long endPosition = position + buffer.readableBytes();
+      if (endPosition > fileSizeBytes) {
+        buffer.writeZero(PREALLOCATION_BYTES);
+        fileSizeBytes = endPosition + PREALLOCATION_BYTES;
+      }
+      while (buffer.isReadable()) {
+        buffer.readBytes(file, position + buffer.readerIndex(), buffer.readableBytes());
+      }
+      file.force(false);
+      position = endPosition;
+    } finally {
+      buffer.release();
+    }
+  }
+
+  private static FileChannel openSegment(DataDirectory directory, long generation, long sizeBytes)
+      throws IOException {
+    FileChannel segment =
+        FileChannel.open(directory.getPath(DataDirectory.LOG_PREFIX, generation), CREATE, WRITE);
+    try {
+      segment.truncate(sizeBytes).force(true);
+      directory.syncFileNames();
+      return segment;
+    } catch (IOException e) {
+      segment.close();
+      throw e;
+    }
+  }
+}

@@ -1,0 +1,105 @@
+package dev.pulsecache.replication.disk;
+
+import static dev.pulsecache.replication.disk.DataDirectory.LOG_PREFIX;
+import static dev.pulsecache.replication.disk.DataDirectory.SNAPSHOT_PREFIX;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What a data directory holds when a replica starts.
+ *
+ * @param entries the consecutive entries that follow {@code snapshot}
+ * @param lastSegmentBytes the valid length of the segment of {@code lastGeneration}
+ */
+public record StoredState(
+    LogRecord.Vote vote,
+    @Nullable SnapshotFile snapshot,
+    List<LogRecord.Entry> entries,
+    long lastGeneration,
+    long lastSegmentBytes) {
+  private static final Logger logger = LoggerFactory.getLogger(StoredState.class);
+  private static final StoredState EMPTY =
+      new StoredState(new LogRecord.Vote(0, ""), null, List.of(), 0, 0);
+
+  /** Reads and verifies {@code directory}. Corrupt data is moved aside and gives an empty state. */
+  public static StoredState loadFrom(DataDirectory directory) throws IOException {
+    try {
+      directory.prepareFiles();
+      return readFiles(directory);
+    } catch (CorruptDataException e) {
+      Path quarantine = directory.quarantineFiles();
+      logger.error(
+          "{}. Moved the data to {}; this replica will copy its state from its peers",
+          e.getMessage(),
+          quarantine);
+      directory.prepareFiles();
+      return EMPTY;
+    }
+  }
+
+  private static StoredState readFiles(DataDirectory directory) throws IOException {
+    long firstGeneration = directory.findLastGeneration(SNAPSHOT_PREFIX);
+    long lastGeneration = Math.max(firstGeneration, directory.findLastGeneration(LOG_PREFIX));
+    SnapshotFile snapshot =
+        firstGeneration == 0
+            ? null
+            : SnapshotFile.verifySnapshot(directory.getPath(SNAPSHOT_PREFIX, firstGeneration));
+    long firstIndex = snapshot == null ? 1 : snapshot.index() + 1;
+    LogRecord.Vote lastVote = EMPTY.vote();
+    List<LogRecord.Entry> entries = new ArrayList<>();
+    int validBytes = 0;
+    for (long generation = firstGeneration; generation <= lastGeneration; generation++) {
+      Path file = directory.getPath(LOG_PREFIX, generation);
+      if (Files.notExists(file)) {
+        if (lastGeneration == 0 && !directory.isComplete()) {
+          return EMPTY;
+        }
+        throw new CorruptDataException(file, "file is missing");
+      }
+      SegmentFormat.Contents contents = SegmentFormat.readSegment(file);
+      validBytes = contents.validBytes();
+      if (contents.torn()) {
+        if (generation < lastGeneration) {
+          throw new CorruptDataException(file, "invalid batch at offset " + validBytes);
+        }
+        saveTornTail(file, validBytes);
+      }
+      for (LogRecord record : contents.records()) {
+        switch (record) {
+          case LogRecord.Vote vote -> lastVote = vote;
+          case LogRecord.Entry entry -> {
+            long offset = entry.index() - firstIndex;
+            if (offset < 0 || offset > entries.size()) {
+              throw new CorruptDataException(
+                  file,
+                  "entry %d follows entry %d"
+                      .formatted(entry.index(), firstIndex + entries.size() - 1));
+            }
+            entries.subList((int) offset, entries.size()).clear();
+            entries.add(entry);
+          }
+        }
+      }
+    }
+    return new StoredState(lastVote, snapshot, entries, lastGeneration, validBytes);
+  }
+
+  private static void saveTornTail(Path file, int offset) throws IOException {
+    Path copy = file.resolveSibling("torn-" + file.getFileName() + "-" + offset);
+    try (InputStream input = Files.newInputStream(file)) {
+      input.skipNBytes(offset);
+      Files.copy(input, copy, REPLACE_EXISTING);
+    }
+    logger.warn(
+        "{} ends with an incomplete batch at offset {}; moved it to {}", file, offset, copy);
+  }
+}

@@ -1,0 +1,5 @@
+/** Internal: the files of one replica. docs/replication.md specifies their format. */
+@NullMarked
+package dev.pulsecache.replication.disk;
+
+import org.jspecify.annotations.NullMarked;

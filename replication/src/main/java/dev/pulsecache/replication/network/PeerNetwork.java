@@ -1,0 +1,227 @@
+package dev.pulsecache.replication.network;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
+
+import dev.pulsecache.replication.Member;
+import dev.pulsecache.replication.ReplicaSettings;
+import dev.pulsecache.transport.ChannelFactory;
+import dev.pulsecache.transport.IoLoop;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.handler.codec.DecoderException;
+import io.netty.util.concurrent.ImmediateEventExecutor;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps one connection to each peer; the member with the lower id connects.
+ *
+ * <p>Messages are delivered only from a peer's newest connection, so nothing from a process arrives
+ * after a message from its successor. A peer must report the address that is configured for its id,
+ * which excludes a replica that has been replaced. Confined to the event loop, except {@link
+ * #listen}.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Netty reports these failures through the channel.
+public final class PeerNetwork {
+  private static final Logger logger = LoggerFactory.getLogger(PeerNetwork.class);
+  private static final String PROTOCOL = "pulse-replication/1";
+  private static final int MAX_INBOUND_CONNECTION_COUNT = 64;
+
+  /** Receives the events of a {@link PeerNetwork} on its event loop. */
+  public interface Listener {
+    /** Precedes the messages of each connection. Messages sent earlier may have been lost. */
+    void onConnected(String peerId);
+
+    void onDisconnected(String peerId);
+
+    /** {@code message} is valid during the call. An exception closes the connection. */
+    void onMessage(String peerId, ByteBuf message);
+  }
+
+  private final String groupId;
+  private final String localId;
+  private final IoLoop loop;
+  private final ChannelFactory channelFactory;
+  private final Listener listener;
+  private final NavigableMap<String, Member> members = new TreeMap<>();
+  private final Map<String, PeerConnection> connections = new HashMap<>();
+  private final Map<String, Channel> outboundChannels = new HashMap<>();
+  private final ChannelGroup channels =
+      new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE, /* stayClosed= */ true);
+  private long failureCount;
+
+  public PeerNetwork(
+      ReplicaSettings settings, IoLoop loop, ChannelFactory channelFactory, Listener listener) {
+    this.groupId = settings.groupId();
+    this.localId = settings.localId();
+    this.loop = loop;
+    this.channelFactory = channelFactory;
+    this.listener = listener;
+    settings.members().forEach(member -> members.put(member.id(), member));
+  }
+
+  /** Binds the local member's address. Blocks, so it must not be called on the event loop. */
+  public void listen() throws IOException {
+    channels.add(
+        channelFactory.listen(
+            loop,
+            getLocalMember().address(),
+            MAX_INBOUND_CONNECTION_COUNT,
+            this::initializeChannel));
+  }
+
+  /** Starts to open the outbound connections that are missing. */
+  public void connectPeers() {
+    for (Member peer : members.tailMap(localId, false).values()) {
+      Channel channel = outboundChannels.get(peer.id());
+      if (channel == null || !channel.isOpen()) {
+        try {
+          outboundChannels.put(peer.id(), connectPeer(peer));
+        } catch (ChannelException e) {
+          reportFailure(e);
+        }
+      }
+    }
+  }
+
+  /** Sets the addresses of the peers, and disconnects from those whose address has changed. */
+  public void updateMembers(List<Member> newMembers) {
+    for (Member member : newMembers) {
+      String id = member.id();
+      if (!id.equals(localId)
+          && !formatMember(member).equals(formatMember(requireNonNull(members.put(id, member))))) {
+        logger.info("{} now expects {}", localId, formatMember(member));
+        Channel channel = outboundChannels.remove(id);
+        if (channel != null) {
+          channel.close();
+        }
+        PeerConnection connection = connections.get(id);
+        if (connection != null) {
+          removeConnection(id, connection);
+          connection.close();
+        }
+      }
+    }
+  }
+
+  /** Sends the message that {@code encoder} writes, or drops it if the peer is not connected. */
+  public void sendMessage(String peerId, Consumer<ByteBuf> encoder) {
+    PeerConnection connection = connections.get(peerId);
+    if (connection != null) {
+      connection.sendFrame(encoder);
+    }
+  }
+
+  /** Returns whether the peer is connected and little output is queued for it. */
+  public boolean isWritable(String peerId) {
+    PeerConnection connection = connections.get(peerId);
+    return connection != null && connection.isWritable();
+  }
+
+  /** Returns the ids and addresses of all members in a canonical form. */
+  public String formatMembers() {
+    return members.values().stream().map(PeerNetwork::formatMember).collect(joining(", "));
+  }
+
+  /** Stops listening and closes every connection. */
+  public void close() {
+    connections.clear();
+    channels.close();
+  }
+
+  String getLocalHandshake() {
+    return formatHandshake(getLocalMember());
+  }
+
+  String identifyPeer(String handshake) {
+    for (Member member : members.values()) {
+      if (!member.id().equals(localId) && formatHandshake(member).equals(handshake)) {
+        return member.id();
+      }
+    }
+    throw new DecoderException(
+        "handshake \"%s\" is not from a %s peer in group %s (%s)"
+            .formatted(
+                handshake.replaceAll("\\p{Cntrl}", "?"), PROTOCOL, groupId, formatMembers()));
+  }
+
+  void addConnection(String peerId, PeerConnection connection) {
+    PeerConnection previous = connections.put(peerId, connection);
+    if (previous != null) {
+      previous.close();
+    }
+    failureCount = 0;
+    listener.onConnected(peerId);
+  }
+
+  void removeConnection(String peerId, PeerConnection connection) {
+    if (connections.remove(peerId, connection)) {
+      logger.info("{} lost its connection to {}", localId, peerId);
+      listener.onDisconnected(peerId);
+    }
+  }
+
+  void deliverMessage(String peerId, PeerConnection connection, ByteBuf message) {
+    if (connection.equals(connections.get(peerId))) {
+      listener.onMessage(peerId, message);
+    }
+  }
+
+  void reportFailure(Throwable cause) {
+    // Connections are retried many times a second, so log only at powers of two.
+    if (Long.bitCount(++failureCount) == 1) {
+      logger.warn("{}: replication connection failed: {}", localId, cause.getMessage());
+    }
+  }
+
+  private Channel connectPeer(Member peer) {
+    ChannelFuture connection =
+        channelFactory.connect(
+            loop,
+            peer.address(),
+            channel -> {
+              channel.attr(ChannelFactory.PEER_ID).set(peer.id());
+              initializeChannel(channel);
+            });
+    connection.addListener(
+        _ -> {
+          if (!connection.isSuccess()) {
+            reportFailure(connection.cause());
+          }
+        });
+    return connection.channel();
+  }
+
+  private void initializeChannel(Channel channel) {
+    PeerConnection.attachTo(channel, this, loop);
+    channels.add(channel);
+  }
+
+  private Member getLocalMember() {
+    return requireNonNull(members.get(localId));
+  }
+
+  private String formatHandshake(Member member) {
+    return PROTOCOL + " " + groupId + " " + formatMember(member);
+  }
+
+  private static String formatMember(Member member) {
+    return member.id()
+        + " at "
+        + member.address().getHostString()
+        + ":"
+        + member.address().getPort();
+  }
+}

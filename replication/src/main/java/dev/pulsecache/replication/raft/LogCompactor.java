@@ -1,0 +1,100 @@
+package dev.pulsecache.replication.raft;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.pulsecache.replication.StateMachine;
+import dev.pulsecache.replication.disk.SnapshotFile;
+import io.microraft.impl.log.RaftLog;
+import io.microraft.model.log.LogEntry;
+import io.microraft.model.log.SnapshotChunk;
+import java.util.List;
+
+/**
+ * Bounds the log by taking snapshots in the background. Confined to the event loop.
+ *
+ * <p>A snapshot is due when the log has grown by the threshold, or by half of the last snapshot's
+ * size if that is more, so the cost per logged byte is constant.
+ *
+ * <p>MicroRaft's own snapshots block, count entries instead of bytes, and cannot be disabled. They
+ * get a placeholder, which only truncates the log in memory and makes a real snapshot due.
+ */
+final class LogCompactor {
+  /** The approximate heap size of an entry without its data. */
+  private static final int ENTRY_OVERHEAD_BYTES = 64;
+
+  private final StateMachine stateMachine;
+  private final RaftStorage storage;
+  private final RaftModels models;
+  private final long thresholdBytes;
+  private long appliedBytes;
+  private boolean saving;
+
+  LogCompactor(
+      StateMachine stateMachine, RaftStorage storage, RaftModels models, long thresholdBytes) {
+    this.stateMachine = stateMachine;
+    this.storage = storage;
+    this.models = models;
+    this.thresholdBytes = thresholdBytes;
+  }
+
+  /** Returns the entry count between placeholders, for which MicroRaft allocates an array. */
+  int getPlaceholderInterval() {
+    return Math.clamp(thresholdBytes / 16, 16, 1 << 22);
+  }
+
+  void countAppliedEntry(byte[] data) {
+    appliedBytes += data.length + ENTRY_OVERHEAD_BYTES;
+  }
+
+  /** Starts a snapshot if one is due. The state machine must be at {@code lastApplied}. */
+  void compactIfDue(RaftLog log, LogPosition lastApplied) {
+    SnapshotFile snapshot = storage.getSnapshot();
+    long snapshotIndex = snapshot == null ? 0 : snapshot.index();
+    long limitBytes = Math.max(thresholdBytes, snapshot == null ? 0 : snapshot.sizeBytes() / 2);
+    boolean due = appliedBytes >= limitBytes || snapshotIndex < log.snapshotIndex();
+    if (saving || !due || lastApplied.index() <= snapshotIndex) {
+      return;
+    }
+    saving = true;
+    appliedBytes = 0;
+    long lastIndex = log.lastLogOrSnapshotIndex();
+    List<LogEntry> laterEntries =
+        lastApplied.index() < lastIndex
+            ? log.getLogEntriesBetween(lastApplied.index() + 1, lastIndex)
+            : List.of();
+    StateMachine.Snapshot view = stateMachine.captureSnapshot();
+    storage.saveSnapshotInBackground(
+        view,
+        lastApplied,
+        laterEntries,
+        () -> {
+          saving = false;
+          view.release();
+          truncateLog(log, requireNonNull(storage.getSnapshot()));
+        });
+  }
+
+  private void truncateLog(RaftLog log, SnapshotFile snapshot) {
+    if (snapshot.index() > log.snapshotIndex()) {
+      log.setSnapshot(
+          models.createSnapshotEntry(snapshot), findTruncationIndex(log, snapshot.index()));
+    } else if (snapshot.index() == log.snapshotIndex()
+        && snapshot.getChunkCount() != log.snapshotEntry().getSnapshotChunkCount()) {
+      // MicroRaft refuses a second snapshot at the index of a placeholder.
+      @SuppressWarnings("unchecked")
+      var chunks = (List<SnapshotChunk>) log.snapshotEntry().getOperation();
+      chunks.clear();
+      chunks.addAll(models.createChunks(snapshot));
+    }
+  }
+
+  /** Retains some entries, so that a follower that is slightly behind needs no snapshot. */
+  private long findTruncationIndex(RaftLog log, long snapshotIndex) {
+    long index = snapshotIndex;
+    long retainedBytes = 0;
+    while (retainedBytes < thresholdBytes / 4 && log.containsLogEntry(index)) {
+      retainedBytes += RaftModels.getData(log.getLogEntry(index--)).length + ENTRY_OVERHEAD_BYTES;
+    }
+    return index;
+  }
+}

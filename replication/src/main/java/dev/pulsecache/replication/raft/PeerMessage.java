@@ -1,0 +1,20 @@
+package dev.pulsecache.replication.raft;
+
+import io.microraft.model.message.RaftMessage;
+
+/** A message between two replicas. */
+sealed interface PeerMessage {
+  /**
+   * A message of MicroRaft.
+   *
+   * @param lastLogIndex the index of the last entry in the sender's log
+   * @param chunk the bytes of the snapshot chunk that {@code message} names; otherwise empty
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Messages are neither copied nor compared.
+  record Raft(long lastLogIndex, byte[] chunk, RaftMessage message) implements PeerMessage {}
+
+  /** Asks for the receiver's status, in a round of {@link Recovery}. */
+  record StatusRequest(long round) implements PeerMessage {}
+
+  record StatusResponse(long round, ReplicaStatus status) implements PeerMessage {}
+}

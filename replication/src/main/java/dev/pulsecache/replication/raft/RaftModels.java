@@ -1,0 +1,105 @@
+package dev.pulsecache.replication.raft;
+
+import dev.pulsecache.replication.ReplicaSettings;
+import dev.pulsecache.replication.disk.LogRecord;
+import dev.pulsecache.replication.disk.SnapshotFile;
+import dev.pulsecache.replication.disk.StoredState;
+import io.microraft.RaftEndpoint;
+import io.microraft.model.RaftModelFactory;
+import io.microraft.model.impl.DefaultRaftModelFactory;
+import io.microraft.model.log.LogEntry;
+import io.microraft.model.log.RaftGroupMembersView;
+import io.microraft.model.log.SnapshotChunk;
+import io.microraft.model.log.SnapshotEntry;
+import io.microraft.persistence.RestoredRaftState;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Builds MicroRaft's model objects for one group. The operation of a log entry is its bytes. */
+final class RaftModels {
+  static final RaftModelFactory FACTORY = new DefaultRaftModelFactory();
+
+  /** MicroRaft keeps a snapshot's chunks in memory, so they carry no bytes; the file has them. */
+  static final Object CHUNK_PLACEHOLDER = "chunk";
+
+  private final String localId;
+  private final RaftGroupMembersView membersView;
+
+  RaftModels(ReplicaSettings settings) {
+    localId = settings.localId();
+    List<RaftEndpoint> endpoints =
+        settings.getMemberIds().stream().<RaftEndpoint>map(Endpoint::new).toList();
+    membersView =
+        FACTORY
+            .createRaftGroupMembersViewBuilder()
+            .setLogIndex(0)
+            .setMembers(endpoints)
+            .setVotingMembers(endpoints)
+            .build();
+  }
+
+  static LogEntry createEntry(int term, long index, byte[] data) {
+    return FACTORY.createLogEntryBuilder().setTerm(term).setIndex(index).setOperation(data).build();
+  }
+
+  static byte[] getData(LogEntry entry) {
+    return (byte[]) entry.getOperation();
+  }
+
+  RaftGroupMembersView getMembersView() {
+    return membersView;
+  }
+
+  SnapshotChunk createChunk(
+      int term, long index, int chunkIndex, int chunkCount, Object operation) {
+    return FACTORY
+        .createSnapshotChunkBuilder()
+        .setTerm(term)
+        .setIndex(index)
+        .setOperation(operation)
+        .setSnapshotChunkIndex(chunkIndex)
+        .setSnapshotChunkCount(chunkCount)
+        .setGroupMembersView(membersView)
+        .build();
+  }
+
+  List<SnapshotChunk> createChunks(SnapshotFile file) {
+    return IntStream.range(0, file.getChunkCount())
+        .mapToObj(
+            chunkIndex ->
+                createChunk(
+                    file.term(), file.index(), chunkIndex, file.getChunkCount(), CHUNK_PLACEHOLDER))
+        .toList();
+  }
+
+  SnapshotEntry createSnapshotEntry(SnapshotFile file) {
+    return FACTORY
+        .createSnapshotEntryBuilder()
+        .setTerm(file.term())
+        .setIndex(file.index())
+        .setSnapshotChunks(createChunks(file))
+        .setGroupMembersView(membersView)
+        .build();
+  }
+
+  RestoredRaftState createRestoredState(StoredState state) {
+    LogRecord.Vote vote = state.vote();
+    SnapshotFile snapshot = state.snapshot();
+    return new RestoredRaftState(
+        FACTORY
+            .createRaftEndpointPersistentStateBuilder()
+            .setLocalEndpoint(new Endpoint(localId))
+            .setVoting(true)
+            .build(),
+        membersView,
+        FACTORY
+            .createRaftTermPersistentStateBuilder()
+            .setTerm(vote.term())
+            .setVotedFor(vote.candidateId().isEmpty() ? null : new Endpoint(vote.candidateId()))
+            .build(),
+        snapshot == null ? null : createSnapshotEntry(snapshot),
+        state.entries().stream()
+            .map(entry -> createEntry(entry.term(), entry.index(), entry.data()))
+            .toList());
+  }
+}

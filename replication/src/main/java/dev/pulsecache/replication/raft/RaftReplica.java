@@ -1,0 +1,343 @@
+package dev.pulsecache.replication.raft;
+
+import dev.pulsecache.replication.Member;
+import dev.pulsecache.replication.NotLeaderException;
+import dev.pulsecache.replication.ReplicaSettings;
+import dev.pulsecache.replication.ReplicatedLog;
+import dev.pulsecache.replication.StateMachine;
+import dev.pulsecache.replication.disk.DataDirectory;
+import dev.pulsecache.replication.disk.StoredState;
+import dev.pulsecache.transport.ChannelFactory;
+import dev.pulsecache.transport.IoLoop;
+import io.microraft.QueryPolicy;
+import io.microraft.RaftConfig;
+import io.microraft.RaftEndpoint;
+import io.microraft.RaftNode;
+import io.microraft.RaftNodeStatus;
+import io.microraft.exception.CannotReplicateException;
+import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.state.FollowerState;
+import io.microraft.impl.state.LeaderState;
+import io.microraft.impl.statemachine.NoOp;
+import io.microraft.report.RaftNodeReport;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Composes a MicroRaft node with its storage, transport and state machine. */
+// Callbacks complete the returned futures, and futures are compared by identity.
+@SuppressWarnings({"FutureReturnValueIgnored", "UndefinedEquals"})
+public final class RaftReplica implements ReplicatedLog {
+  private static final Logger logger = LoggerFactory.getLogger(RaftReplica.class);
+  private static final int MAX_UNCOMMITTED_ENTRY_COUNT = 8192;
+  private static final int RESPONSIVE_TICKS = 4;
+
+  private final ReplicaSettings settings;
+  private final IoLoop loop;
+  private final DataDirectory directory;
+  private final TaskRunner runner;
+  private final RaftScheduler scheduler;
+  private final RaftStorage storage;
+  private final LogCompactor compactor;
+  private final StateMachineDriver driver;
+  private final RaftTransport transport;
+  private final RaftNodeImpl node;
+  private final Set<CompletableFuture<?>> pendingResults = new HashSet<>();
+  private final CompletableFuture<Void> termination = new CompletableFuture<>();
+  private boolean syncing;
+  private long commitIndexAtTick;
+
+  private RaftReplica(
+      ReplicaSettings settings,
+      IoLoop loop,
+      ChannelFactory channelFactory,
+      StateMachine stateMachine,
+      DataDirectory directory)
+      throws IOException {
+    this.settings = settings;
+    this.loop = loop;
+    this.directory = directory;
+    StoredState state = StoredState.loadFrom(directory);
+    var models = new RaftModels(settings);
+    runner = new TaskRunner(loop, this::handleFailure);
+    scheduler = new RaftScheduler(loop, runner, settings.leaderTimeout(), this::syncLeaderLog);
+    storage = new RaftStorage(directory, state, runner);
+    compactor = new LogCompactor(stateMachine, storage, models, settings.snapshotThresholdBytes());
+    driver = new StateMachineDriver(stateMachine, this::getNode, runner, storage, compactor);
+    transport =
+        new RaftTransport(
+            settings, loop, channelFactory, directory, this::getNode, runner, scheduler, storage);
+    RaftConfig config =
+        RaftConfig.newBuilder()
+            .setLeaderHeartbeatPeriodSecs(1)
+            .setLeaderHeartbeatTimeoutSecs(RaftScheduler.LEADER_TIMEOUT_TICKS)
+            .setLeaderElectionTimeoutMillis(
+                TimeUnit.SECONDS.toMillis(RaftScheduler.ELECTION_TIMEOUT_TICKS))
+            .setCommitCountToTakeSnapshot(compactor.getPlaceholderInterval())
+            // This also sizes MicroRaft's ring buffer, which would overwrite restored entries.
+            .setMaxPendingLogEntryCount(MAX_UNCOMMITTED_ENTRY_COUNT + state.entries().size())
+            .setTransferSnapshotsFromFollowersEnabled(false)
+            .build();
+    node =
+        (RaftNodeImpl)
+            RaftNode.newBuilder()
+                .setGroupId(settings.groupId())
+                .setRestoredState(models.createRestoredState(state))
+                .setConfig(config)
+                .setExecutor(scheduler)
+                .setClock(scheduler.getClock())
+                .setStore(storage)
+                .setStateMachine(driver)
+                .setTransport(transport)
+                .setRaftNodeReportListener(this::handleReport)
+                .build();
+  }
+
+  /** Implements {@link ReplicatedLog#open}. */
+  public static ReplicatedLog open(
+      ReplicaSettings settings,
+      IoLoop loop,
+      ChannelFactory channelFactory,
+      StateMachine stateMachine)
+      throws IOException {
+    var directory =
+        new DataDirectory(
+            settings.dataDirectory(),
+            settings.groupId(),
+            settings.localId(),
+            settings.getMemberIds());
+    try {
+      var replica = new RaftReplica(settings, loop, channelFactory, stateMachine, directory);
+      replica.start();
+      return replica;
+    } catch (IOException | RuntimeException e) {
+      directory.close();
+      throw e;
+    }
+  }
+
+  @Override
+  public CompletableFuture<Void> proposeEntry(byte[] data) {
+    if (data.length == 0 || data.length > MAX_ENTRY_BYTES) {
+      throw new IllegalArgumentException(
+          "data.length %d must be between 1 and %d".formatted(data.length, MAX_ENTRY_BYTES));
+    }
+    return callAsLeader(() -> node.replicate(data), () -> null, this::handleProposalFailure);
+  }
+
+  @Override
+  public CompletableFuture<Long> checkLeadership() {
+    return callAsLeader(
+        () ->
+            node.query(NoOp.INSTANCE, QueryPolicy.LINEARIZABLE, Optional.empty(), Optional.empty()),
+        () -> (long) node.state().term(),
+        _ -> createNotLeaderException());
+  }
+
+  @Override
+  public void stepDown(long term) {
+    loop.executeBeforeFlush(
+        () ->
+            runner.runTask(
+                () -> {
+                  if (node.state().leaderState() != null && node.state().term() == term) {
+                    node.toFollower(node.state().term());
+                  }
+                }));
+  }
+
+  @Override
+  public CompletableFuture<Void> transferLeadership(String memberId) {
+    return callAsLeader(
+        () -> node.transferLeadership(new Endpoint(memberId)), () -> null, cause -> cause);
+  }
+
+  @Override
+  public List<String> getReadyFollowerIds() {
+    LeaderState leader = node.state().leaderState();
+    return driver.getLeadershipTerm() == 0 || leader == null
+        ? List.of()
+        : settings.getPeerIds().stream()
+            .filter(id -> isFollowerReady(leader, new Endpoint(id)))
+            .toList();
+  }
+
+  @Override
+  public void updateMembers(List<Member> members) {
+    List<Member> copy = List.copyOf(members);
+    List<String> ids = copy.stream().map(Member::id).sorted().toList();
+    if (!ids.equals(settings.getMemberIds())) {
+      throw new IllegalArgumentException(
+          "The replica ids of %s cannot change from %s to %s"
+              .formatted(settings.groupId(), settings.getMemberIds(), ids));
+    }
+    loop.execute(() -> transport.getNetwork().updateMembers(copy));
+  }
+
+  @Override
+  public @Nullable String getLeaderId() {
+    RaftEndpoint leader = node.getLeaderEndpoint();
+    return leader == null || termination.isDone() ? null : Endpoint.getIdOf(leader);
+  }
+
+  @Override
+  public boolean isReady() {
+    return transport.getGate().isRecovered()
+        && getLeaderId() != null
+        && driver.getLastApplied().term() == node.getTerm().getTerm();
+  }
+
+  @Override
+  public CompletableFuture<Void> getTermination() {
+    return termination;
+  }
+
+  @Override
+  public void close() {
+    try {
+      CompletableFuture.runAsync(this::stop, loop).join();
+    } catch (RejectedExecutionException e) {
+      logger.debug("The event loop of {} has already stopped", settings.localId(), e);
+    }
+    try (directory;
+        storage) {
+      runner.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } finally {
+      termination.complete(null);
+    }
+  }
+
+  private RaftNodeImpl getNode() {
+    return node;
+  }
+
+  private void start() throws IOException {
+    try {
+      transport.getNetwork().listen();
+    } catch (IOException e) {
+      close();
+      throw e;
+    }
+    loop.execute(() -> scheduler.runTicks(this::handleTick));
+  }
+
+  private void stop() {
+    runner.stopTasks();
+    driver.reportLostLeadership();
+    transport.getNetwork().close();
+    var cause = new IllegalStateException("Replica " + settings.localId() + " has stopped");
+    List.copyOf(pendingResults).forEach(result -> result.completeExceptionally(cause));
+  }
+
+  private void handleFailure(Throwable cause) {
+    logger.error("{} stops after a failure", settings.localId(), cause);
+    stop();
+    termination.completeExceptionally(cause);
+  }
+
+  private void handleTick() throws IOException {
+    commitIndexAtTick = node.state().commitIndex();
+    transport.getNetwork().connectPeers();
+    transport.getGate().handleTick();
+    compactor.compactIfDue(node.state().log(), driver.getLastApplied());
+  }
+
+  /** MicroRaft calls this as part of each change of its role or status. */
+  private void handleReport(RaftNodeReport report) {
+    if (report.getStatus() == RaftNodeStatus.TERMINATED) {
+      runner.reportFailure(new IllegalStateException("The Raft node has terminated: " + report));
+    }
+    if (node.getLeaderEndpoint() != null) {
+      scheduler.resetElectionTimeout();
+    }
+    driver.reportLostLeadership();
+  }
+
+  /** Defers {@code call}, because the caller may be inside one of MicroRaft's callbacks. */
+  private <T> CompletableFuture<T> callAsLeader(
+      Supplier<CompletableFuture<?>> call,
+      Supplier<@Nullable T> value,
+      UnaryOperator<Throwable> failureMapper) {
+    var result = new CompletableFuture<T>();
+    loop.executeBeforeFlush(
+        () -> {
+          if (driver.getLeadershipTerm() == 0) {
+            result.completeExceptionally(createNotLeaderException());
+            return;
+          }
+          pendingResults.add(result);
+          call.get()
+              .whenComplete(
+                  (_, cause) -> {
+                    // MicroRaft completes futures before it reports the change of role.
+                    driver.reportLostLeadership();
+                    if (cause == null) {
+                      result.complete(value.get());
+                    } else {
+                      result.completeExceptionally(failureMapper.apply(cause));
+                    }
+                    pendingResults.remove(result);
+                  });
+        });
+    return result;
+  }
+
+  private Throwable handleProposalFailure(Throwable cause) {
+    if (cause instanceof CannotReplicateException) {
+      return createNotLeaderException();
+    }
+    if (driver.getLeadershipTerm() != 0) {
+      // Only an internal error fails a logged proposal while the leadership lasts.
+      runner.reportFailure(cause);
+    }
+    return cause;
+  }
+
+  /** Syncs the leader's log in parallel with the followers', and then counts it in the quorum. */
+  private void syncLeaderLog() {
+    LeaderState leader = node.state().leaderState();
+    if (syncing || leader == null) {
+      return;
+    }
+    leader.flushTaskSubmitted(false);
+    long lastIndex = node.state().log().lastLogOrSnapshotIndex();
+    if (lastIndex > leader.flushedLogIndex()) {
+      syncing = true;
+      storage.syncInBackground(
+          () -> {
+            syncing = false;
+            if (leader.equals(node.state().leaderState())) {
+              leader.flushedLogIndex(lastIndex);
+              node.tryAdvanceCommitIndex();
+            }
+            syncLeaderLog();
+          });
+    }
+  }
+
+  private boolean isFollowerReady(LeaderState leader, Endpoint endpoint) {
+    FollowerState follower = leader.getFollowerState(endpoint);
+    long silentTicks =
+        scheduler.getTickCount() - TimeUnit.MILLISECONDS.toSeconds(follower.responseTimestamp());
+    return transport.isReachable(endpoint)
+        && silentTicks <= RESPONSIVE_TICKS
+        && follower.matchIndex() >= Math.max(1, commitIndexAtTick);
+  }
+
+  private NotLeaderException createNotLeaderException() {
+    return new NotLeaderException("Replica " + settings.localId() + " cannot act as leader now");
+  }
+}

@@ -1,0 +1,213 @@
+package dev.pulsecache.replication.raft;
+
+import dev.pulsecache.replication.StateMachine;
+import dev.pulsecache.replication.disk.DataDirectory;
+import dev.pulsecache.replication.disk.LogRecord;
+import dev.pulsecache.replication.disk.LogWriter;
+import dev.pulsecache.replication.disk.SnapshotFile;
+import dev.pulsecache.replication.disk.StoredState;
+import io.microraft.RaftEndpoint;
+import io.microraft.model.log.LogEntry;
+import io.microraft.model.log.RaftGroupMembersView;
+import io.microraft.model.log.SnapshotChunk;
+import io.microraft.model.persistence.RaftEndpointPersistentState;
+import io.microraft.model.persistence.RaftTermPersistentState;
+import io.microraft.persistence.RaftStore;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * MicroRaft's durable state, in a {@link DataDirectory}. Confined to the event loop.
+ *
+ * <p>The methods of {@link RaftStore} block. They sync only on a replica that is not leading, whose
+ * loop has nothing else to serve, which saves two thread hand-offs per entry.
+ */
+final class RaftStorage implements RaftStore, Closeable {
+  /**
+   * Followers can commit without the leader's disk. Above this backlog, the leader waits for it.
+   */
+  private static final long MAX_BACKLOG_BYTES = 64 << 20;
+
+  private final DataDirectory directory;
+  private final TaskRunner runner;
+  private final LogWriter writer;
+  private final Path downloadPath;
+  private LogRecord.Vote vote;
+  private @Nullable SnapshotFile snapshot;
+  private int downloadedChunkCount;
+  private long backlogBytes;
+
+  RaftStorage(DataDirectory directory, StoredState state, TaskRunner runner) throws IOException {
+    this.directory = directory;
+    this.runner = runner;
+    writer = new LogWriter(directory, state);
+    downloadPath = directory.getTemporaryPath("snapshot-download");
+    vote = state.vote();
+    snapshot = state.snapshot();
+  }
+
+  /** Returns the newest durable snapshot. */
+  @Nullable SnapshotFile getSnapshot() {
+    return snapshot;
+  }
+
+  /** Runs {@code continuation} once the entries that were appended before the call are durable. */
+  void syncInBackground(TaskRunner.Task continuation) {
+    backlogBytes = 0;
+    runner.runInBackground(
+        () -> {
+          writer.syncRecords();
+          return continuation;
+        });
+  }
+
+  /**
+   * Writes {@code view} as the snapshot at {@code position}, and then runs {@code continuation}.
+   *
+   * @param laterEntries the entries that follow {@code position} in the log
+   */
+  void saveSnapshotInBackground(
+      StateMachine.Snapshot view,
+      LogPosition position,
+      List<LogEntry> laterEntries,
+      TaskRunner.Task continuation) {
+    long generation = startGeneration(laterEntries);
+    runner.runInBackground(
+        () -> {
+          SnapshotFile temporaryFile =
+              SnapshotFile.writeSnapshot(
+                  directory.getTemporaryPath("snapshot-local"),
+                  position.term(),
+                  position.index(),
+                  view);
+          SnapshotFile file = publishSnapshot(temporaryFile, generation);
+          return () -> {
+            adoptSnapshot(file, generation);
+            continuation.run();
+          };
+        });
+  }
+
+  @Override
+  public void persistAndFlushTerm(RaftTermPersistentState state) throws IOException {
+    RaftEndpoint candidate = state.getVotedFor();
+    vote =
+        new LogRecord.Vote(state.getTerm(), candidate == null ? "" : Endpoint.getIdOf(candidate));
+    writer.appendRecords(List.of(vote));
+    flush();
+  }
+
+  @Override
+  public void persistLogEntries(List<LogEntry> entries) throws IOException {
+    writer.appendRecords(convertEntries(entries));
+    for (LogEntry entry : entries) {
+      backlogBytes += RaftModels.getData(entry).length;
+    }
+    if (backlogBytes > MAX_BACKLOG_BYTES) {
+      flush();
+    }
+  }
+
+  @Override
+  public void persistSnapshotChunk(SnapshotChunk chunk) throws IOException {
+    if (chunk.getOperation() instanceof ChunkData data) {
+      runOrStop(() -> downloadChunk(chunk, data.takeBytes()));
+    }
+  }
+
+  @Override
+  public void deleteSnapshotChunks(long logIndex, int chunkCount) {
+    downloadedChunkCount = 0;
+  }
+
+  @Override
+  public void flush() throws IOException {
+    backlogBytes = 0;
+    runOrStop(writer::syncRecords);
+  }
+
+  /** Does nothing: the entry or snapshot that caused the truncation supersedes the entries. */
+  @Override
+  public void truncateLogEntriesFrom(long index) {}
+
+  /** Does nothing: segments are deleted when a snapshot is durable. */
+  @Override
+  public void truncateLogEntriesUntil(long index) {}
+
+  /** Does nothing: the directory's identity has the local id, which never changes. */
+  @Override
+  public void persistAndFlushLocalEndpoint(RaftEndpointPersistentState state) {}
+
+  /** Does nothing: the directory's identity has the member ids, which never change. */
+  @Override
+  public void persistAndFlushInitialGroupMembers(RaftGroupMembersView members) {}
+
+  @Override
+  public void close() throws IOException {
+    writer.close();
+  }
+
+  private void downloadChunk(SnapshotChunk chunk, byte[] bytes) throws IOException {
+    if (downloadedChunkCount == 0) {
+      Files.deleteIfExists(downloadPath);
+    }
+    SnapshotFile.writeChunk(downloadPath, chunk.getSnapshotChunkIndex(), bytes);
+    if (++downloadedChunkCount == chunk.getSnapshotChunkCount()) {
+      downloadedChunkCount = 0;
+      SnapshotFile temporaryFile = SnapshotFile.verifySnapshot(downloadPath);
+      long generation = startGeneration(List.of());
+      adoptSnapshot(publishSnapshot(temporaryFile, generation), generation);
+    }
+  }
+
+  /** Starts a segment that repeats everything that the next snapshot does not contain. */
+  private long startGeneration(List<LogEntry> laterEntries) {
+    long generation = writer.startGeneration();
+    List<LogRecord> records = convertEntries(laterEntries);
+    records.add(vote);
+    writer.appendRecords(records);
+    return generation;
+  }
+
+  /** Thread-safe. The generation's segment must be durable before its snapshot takes effect. */
+  private SnapshotFile publishSnapshot(SnapshotFile temporaryFile, long generation)
+      throws IOException {
+    writer.syncRecords();
+    return directory.publishSnapshot(temporaryFile, generation);
+  }
+
+  private void adoptSnapshot(SnapshotFile file, long generation) {
+    if (snapshot == null || snapshot.index() <= file.index()) {
+      snapshot = file;
+    }
+    runner.runInBackground(
+        () -> {
+          directory.deleteGenerationsBefore(generation);
+          return () -> {};
+        });
+  }
+
+  /** Stops the replica with the cause of a disk error, which MicroRaft would only log. */
+  private void runOrStop(TaskRunner.Task task) throws IOException {
+    try {
+      task.run();
+    } catch (IOException e) {
+      runner.reportFailure(e);
+      throw e;
+    }
+  }
+
+  private static List<LogRecord> convertEntries(List<LogEntry> entries) {
+    List<LogRecord> records = new ArrayList<>(entries.size());
+    for (LogEntry entry : entries) {
+      records.add(
+          new LogRecord.Entry(entry.getTerm(), entry.getIndex(), RaftModels.getData(entry)));
+    }
+    return records;
+  }
+}

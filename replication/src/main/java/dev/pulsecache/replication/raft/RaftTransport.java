@@ -1,0 +1,229 @@
+package dev.pulsecache.replication.raft;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.pulsecache.replication.ReplicaSettings;
+import dev.pulsecache.replication.disk.DataDirectory;
+import dev.pulsecache.replication.disk.SnapshotFile;
+import dev.pulsecache.replication.network.PeerNetwork;
+import dev.pulsecache.transport.ChannelFactory;
+import dev.pulsecache.transport.IoLoop;
+import io.microraft.RaftEndpoint;
+import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.state.FollowerState;
+import io.microraft.impl.state.LeaderState;
+import io.microraft.model.log.SnapshotChunk;
+import io.microraft.model.message.AppendEntriesFailureResponse;
+import io.microraft.model.message.AppendEntriesRequest;
+import io.microraft.model.message.InstallSnapshotRequest;
+import io.microraft.model.message.InstallSnapshotResponse;
+import io.microraft.model.message.RaftMessage;
+import io.microraft.transport.Transport;
+import io.netty.buffer.ByteBuf;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries messages between MicroRaft and the {@link PeerNetwork}, through the {@link RecoveryGate}.
+ * Confined to the event loop.
+ */
+final class RaftTransport implements Transport, PeerNetwork.Listener {
+  private static final byte[] NO_CHUNK = {};
+
+  /** What this replica, as leader, last sent to a peer. */
+  private static final class SendState {
+    long appendTick;
+    long chunkSequenceNumber;
+    int chunkTerm;
+  }
+
+  private final Supplier<RaftNodeImpl> node;
+  private final TaskRunner runner;
+  private final RaftScheduler scheduler;
+  private final RaftStorage storage;
+  private final MessageCodec codec;
+  private final PeerNetwork network;
+  private final RecoveryGate gate;
+  private final Map<String, SendState> sendStates = new HashMap<>();
+
+  RaftTransport(
+      ReplicaSettings settings,
+      IoLoop loop,
+      ChannelFactory channelFactory,
+      DataDirectory directory,
+      Supplier<RaftNodeImpl> node,
+      TaskRunner runner,
+      RaftScheduler scheduler,
+      RaftStorage storage)
+      throws IOException {
+    this.node = node;
+    this.runner = runner;
+    this.scheduler = scheduler;
+    this.storage = storage;
+    codec = new MessageCodec(settings.groupId(), new RaftModels(settings));
+    network = new PeerNetwork(settings, loop, channelFactory, this);
+    gate = new RecoveryGate(settings, node, directory, this::sendMessage, network::formatMembers);
+    settings.getPeerIds().forEach(id -> sendStates.put(id, new SendState()));
+  }
+
+  PeerNetwork getNetwork() {
+    return network;
+  }
+
+  RecoveryGate getGate() {
+    return gate;
+  }
+
+  @Override
+  public void send(RaftEndpoint target, RaftMessage message) {
+    if (runner.isStopped() || !gate.isAllowed(message)) {
+      return;
+    }
+    String peerId = Endpoint.getIdOf(target);
+    switch (message) {
+      case AppendEntriesRequest request -> sendAppendRequest(peerId, request);
+      case InstallSnapshotRequest request ->
+          runner.runTask(() -> sendSnapshotRequest(peerId, request));
+      default -> sendRaftMessage(peerId, message, NO_CHUNK);
+    }
+  }
+
+  @Override
+  public boolean isReachable(RaftEndpoint endpoint) {
+    return network.isWritable(Endpoint.getIdOf(endpoint));
+  }
+
+  @Override
+  public void onConnected(String peerId) {
+    runner.runTask(
+        () -> {
+          FollowerState follower = findFollower(new Endpoint(peerId));
+          if (follower != null) {
+            // The peer may have restarted without the entries that it acknowledged.
+            follower.matchIndex(0);
+            follower.nextIndex(getLastLogIndex() + 1);
+            follower.resetRequestBackoff();
+          }
+          gate.requestStatuses();
+        });
+  }
+
+  @Override
+  public void onDisconnected(String peerId) {
+    // A crashed leader's sockets close at once. If it is alive, the pre-vote fails harmlessly.
+    if (new Endpoint(peerId).equals(node.get().getLeaderEndpoint())) {
+      scheduler.expireLeaderTimeout();
+    }
+  }
+
+  @Override
+  public void onMessage(String peerId, ByteBuf input) {
+    PeerMessage message = codec.decodeMessage(peerId, input);
+    runner.runTask(
+        () -> {
+          switch (message) {
+            case PeerMessage.Raft raft -> handleRaftMessage(raft.message(), raft.lastLogIndex());
+            case PeerMessage.StatusRequest request -> gate.handleStatusRequest(peerId, request);
+            case PeerMessage.StatusResponse response -> gate.handleStatusResponse(peerId, response);
+          }
+        });
+  }
+
+  private void handleRaftMessage(RaftMessage message, long senderLastIndex) throws IOException {
+    if (!gate.isAllowed(message)) {
+      return;
+    }
+    RaftNodeImpl raft = node.get();
+    FollowerState follower =
+        message.getTerm() == raft.state().term() ? findFollower(message.getSender()) : null;
+    if (follower != null && message instanceof InstallSnapshotResponse response) {
+      handleChunkRequest(follower, response);
+    } else if (follower != null
+        && message instanceof AppendEntriesFailureResponse
+        && senderLastIndex + 1 < follower.nextIndex()) {
+      // MicroRaft would search for the end of the follower's log one round trip per entry.
+      follower.nextIndex(senderLastIndex + 1);
+      follower.resetRequestBackoff();
+      raft.sendAppendEntriesRequest(message.getSender());
+    } else {
+      raft.handle(message);
+    }
+    if (!runner.isStopped()) {
+      gate.checkProgress();
+    }
+  }
+
+  /**
+   * Replaces MicroRaft's handler, which ignores a response that arrives after a retransmission and
+   * so never finishes a transfer whose round trip exceeds two ticks.
+   */
+  private void handleChunkRequest(FollowerState follower, InstallSnapshotResponse response) {
+    RaftNodeImpl raft = node.get();
+    SendState sent = getSendState(Endpoint.getIdOf(response.getSender()));
+    long sequenceNumber = response.getFlowControlSequenceNumber();
+    follower.responseReceived(sequenceNumber, raft.getClock().millis());
+    if (sent.chunkTerm != response.getTerm() || sequenceNumber >= sent.chunkSequenceNumber) {
+      follower.resetRequestBackoff();
+      raft.sendSnapshotChunk(
+          response.getSender(),
+          response.getSnapshotIndex(),
+          response.getRequestedSnapshotChunkIndex());
+    }
+    raft.tryAckQuery(response.getQuerySequenceNumber(), response.getSender());
+  }
+
+  private void sendAppendRequest(String peerId, AppendEntriesRequest request) {
+    SendState sent = getSendState(peerId);
+    // MicroRaft announces every commit with an empty request, which needs no response. Followers
+    // serve no reads, so they can learn of it from the next entry or heartbeat.
+    boolean redundant =
+        request.getFlowControlSequenceNumber() == 0 && sent.appendTick == scheduler.getTickCount();
+    if (!redundant && network.isWritable(peerId)) {
+      sent.appendTick = scheduler.getTickCount();
+      sendRaftMessage(peerId, request, NO_CHUNK);
+    }
+  }
+
+  private void sendSnapshotRequest(String peerId, InstallSnapshotRequest request)
+      throws IOException {
+    SnapshotFile snapshot = storage.getSnapshot();
+    if (snapshot == null
+        || snapshot.index() != request.getSnapshotIndex()
+        || !network.isWritable(peerId)) {
+      return; // MicroRaft retries, and LogCompactor replaces a placeholder by a file.
+    }
+    SnapshotChunk chunk = request.getSnapshotChunk();
+    if (chunk == null) {
+      sendRaftMessage(peerId, request, NO_CHUNK);
+    } else {
+      SendState sent = getSendState(peerId);
+      sent.chunkTerm = request.getTerm();
+      sent.chunkSequenceNumber = request.getFlowControlSequenceNumber();
+      sendRaftMessage(peerId, request, snapshot.readChunk(chunk.getSnapshotChunkIndex()));
+    }
+  }
+
+  private void sendRaftMessage(String peerId, RaftMessage message, byte[] chunk) {
+    sendMessage(peerId, new PeerMessage.Raft(getLastLogIndex(), chunk, message));
+  }
+
+  private void sendMessage(String peerId, PeerMessage message) {
+    network.sendMessage(peerId, output -> MessageCodec.encodeMessage(message, output));
+  }
+
+  private SendState getSendState(String peerId) {
+    return requireNonNull(sendStates.get(peerId));
+  }
+
+  private long getLastLogIndex() {
+    return node.get().state().log().lastLogOrSnapshotIndex();
+  }
+
+  private @Nullable FollowerState findFollower(RaftEndpoint peer) {
+    LeaderState leader = node.get().state().leaderState();
+    return leader == null ? null : leader.getFollowerState(peer);
+  }
+}

@@ -1,0 +1,99 @@
+package dev.pulsecache.replication.raft;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bounds what a replica may have voted for and acknowledged before it started. It does no I/O.
+ *
+ * <p>A restored copy of a disk looks like a current one, so no start trusts the disk. The replica
+ * collects the status of <em>every</em> peer in rounds, and sends no Raft message meanwhile.
+ *
+ * <ol>
+ *   <li>After the first round, every peer has discarded the previous process's connection and
+ *       acknowledgements. Any entry that they helped to commit is therefore committed by now, and
+ *       is in a peer's log.
+ *   <li>Any later round yields a {@link Bound}. A candidate stores its term before it asks for
+ *       votes, so the highest term is at least that of every forgotten vote. A log that is not
+ *       before the most advanced log contains every committed entry.
+ * </ol>
+ *
+ * <p>The replica then follows leaders, but votes only in later terms and as if it had that log.
+ * Rounds go on until it has caught up, because an uncommitted part of that log may disappear.
+ * Recovering peers answer too, so a first start and a restart of all replicas are not special.
+ */
+final class Recovery {
+  /** Upper bounds of the terms and the committed entries that the replica may have forgotten. */
+  record Bound(int term, LogPosition lastEntry) {}
+
+  private final List<String> peerIds;
+  private final Map<String, ReplicaStatus> responses = new HashMap<>();
+  private long round = 1;
+  private @Nullable Bound bound;
+  private boolean majorityLost;
+
+  Recovery(List<String> peerIds) {
+    this.peerIds = peerIds;
+  }
+
+  long getRound() {
+    return round;
+  }
+
+  /** Returns the peers that have not answered in the current round. */
+  List<String> getPendingPeerIds() {
+    return peerIds.stream().filter(id -> !responses.containsKey(id)).toList();
+  }
+
+  /** Returns null while the replica must not take part in Raft. */
+  @Nullable Bound getBound() {
+    return bound;
+  }
+
+  /** Returns whether the last round found that a majority has lost the data that it had. */
+  boolean isMajorityLost() {
+    return majorityLost;
+  }
+
+  /** Returns whether a log that ends at {@code lastEntry} is known to lack no committed entry. */
+  boolean isElectable(LogPosition lastEntry) {
+    return bound != null && !lastEntry.isBefore(bound.lastEntry());
+  }
+
+  void addResponse(String peerId, long responseRound, ReplicaStatus status) {
+    if (responseRound == round) {
+      responses.put(peerId, status);
+    }
+  }
+
+  /** Evaluates the current round, which every peer has answered, and starts the next. */
+  void finishRound(ReplicaStatus localStatus) {
+    List<ReplicaStatus> statuses = new ArrayList<>(responses.values());
+    statuses.add(localStatus);
+    responses.clear();
+    if (round++ == 1) {
+      return;
+    }
+    boolean hadData =
+        statuses.stream()
+            .anyMatch(status -> status.quarantined() || status.lastEntry().index() > 0);
+    majorityLost =
+        hadData && statuses.stream().filter(ReplicaStatus::complete).count() <= statuses.size() / 2;
+    if (majorityLost) {
+      return;
+    }
+    int term = 0;
+    LogPosition lastEntry = localStatus.lastEntry();
+    for (ReplicaStatus status : statuses) {
+      term = Math.max(term, status.term());
+      lastEntry = lastEntry.isBefore(status.lastEntry()) ? status.lastEntry() : lastEntry;
+    }
+    // Every round's bound is valid. Keeping the lowest lets a replica reach it under load.
+    if (bound == null || lastEntry.isBefore(bound.lastEntry())) {
+      bound = new Bound(term, lastEntry);
+    }
+  }
+}

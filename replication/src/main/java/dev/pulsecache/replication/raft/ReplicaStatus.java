@@ -1,0 +1,11 @@
+package dev.pulsecache.replication.raft;
+
+/**
+ * What a replica reports to a peer that has restarted.
+ *
+ * @param complete false from a start with an empty or corrupt disk until the replica has caught up
+ * @param quarantined whether the replica has ever found its data corrupt
+ * @param members the ids and addresses of the group, as the replica is configured
+ */
+record ReplicaStatus(
+    int term, LogPosition lastEntry, boolean complete, boolean quarantined, String members) {}

@@ -1,0 +1,117 @@
+package dev.pulsecache.replication.raft;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.pulsecache.replication.StateMachine;
+import dev.pulsecache.replication.disk.SnapshotFile;
+import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.state.RaftState;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Delivers entries, snapshots and leadership changes to a {@link StateMachine}. MicroRaft would go
+ * on after an exception from it; this class stops the replica. Confined to the event loop.
+ */
+final class StateMachineDriver implements io.microraft.statemachine.StateMachine {
+  private static final Logger logger = LoggerFactory.getLogger(StateMachineDriver.class);
+
+  private final StateMachine stateMachine;
+  private final Supplier<RaftNodeImpl> node;
+  private final TaskRunner runner;
+  private final RaftStorage storage;
+  private final LogCompactor compactor;
+  private volatile LogPosition lastApplied = new LogPosition(0, 0);
+  private int leadershipTerm;
+
+  StateMachineDriver(
+      StateMachine stateMachine,
+      Supplier<RaftNodeImpl> node,
+      TaskRunner runner,
+      RaftStorage storage,
+      LogCompactor compactor) {
+    this.stateMachine = stateMachine;
+    this.node = node;
+    this.runner = runner;
+    this.storage = storage;
+    this.compactor = compactor;
+  }
+
+  /** Thread-safe. */
+  LogPosition getLastApplied() {
+    return lastApplied;
+  }
+
+  /** Returns the term in which the state machine was told that it leads, or 0 if it does not. */
+  int getLeadershipTerm() {
+    return leadershipTerm;
+  }
+
+  /** Tells the state machine if its leadership has ended. */
+  void reportLostLeadership() {
+    if (leadershipTerm != 0 && (runner.isStopped() || !isLeaderIn(leadershipTerm))) {
+      int term = leadershipTerm;
+      leadershipTerm = 0;
+      logger.info("{} stopped leading in term {}", node.get().getLocalEndpoint().getId(), term);
+      try {
+        stateMachine.onLeadershipStopped(term);
+      } catch (Throwable e) {
+        runner.reportFailure(e);
+      }
+    }
+  }
+
+  @Override
+  public Object runOperation(long index, Object operation) {
+    runner.runTask(() -> applyEntry(index, (byte[]) operation));
+    return operation;
+  }
+
+  @Override
+  public void takeSnapshot(long index, Consumer<Object> chunkConsumer) {
+    chunkConsumer.accept(RaftModels.CHUNK_PLACEHOLDER);
+  }
+
+  @Override
+  public void installSnapshot(long index, List<Object> chunks) {
+    runner.runTask(
+        () -> {
+          SnapshotFile snapshot = requireNonNull(storage.getSnapshot());
+          if (snapshot.index() != index) {
+            throw new IllegalStateException(
+                snapshot + " does not have the expected index " + index);
+          }
+          snapshot.restoreInto(stateMachine);
+          lastApplied = new LogPosition(snapshot.term(), index);
+          logger.info("Restored {} at log index {}", snapshot.path(), index);
+        });
+  }
+
+  /** Returns the first entry of a term, which is the only kind of entry that is empty. */
+  @Override
+  public Object getNewTermOperation() {
+    return new byte[0];
+  }
+
+  private void applyEntry(long index, byte[] data) {
+    int term = node.get().state().log().getLogEntry(index).getTerm();
+    lastApplied = new LogPosition(term, index);
+    compactor.countAppliedEntry(data);
+    if (data.length > 0) {
+      stateMachine.applyEntry(term, index, data);
+    } else if (isLeaderIn(term)) {
+      leadershipTerm = term;
+      logger.info("{} leads in term {}", node.get().getLocalEndpoint().getId(), term);
+      stateMachine.onLeadershipStarted(term);
+    }
+    compactor.compactIfDue(node.get().state().log(), lastApplied);
+  }
+
+  private boolean isLeaderIn(int term) {
+    RaftState state = node.get().state();
+    return state.leaderState() != null && state.term() == term;
+  }
+}

@@ -1,0 +1,210 @@
+package dev.pulsecache.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.pulsecache.transport.ChannelFactory;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.util.ReferenceCountUtil;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
+import org.awaitility.core.ConditionFactory;
+
+/** The replicas of one shard in this process, with real sockets and files. */
+final class TestGroup implements AutoCloseable {
+  static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+  private final Path directory;
+  private final Map<String, Member> members = new ConcurrentSkipListMap<>();
+  private final Map<String, TestReplica> replicas = new ConcurrentSkipListMap<>();
+  private final Set<String> isolatedIds = ConcurrentHashMap.newKeySet();
+
+  long snapshotThresholdBytes = ReplicaSettings.DEFAULT_SNAPSHOT_THRESHOLD_BYTES;
+  Duration leaderTimeout = ReplicaSettings.DEFAULT_LEADER_TIMEOUT;
+
+  TestGroup(Path directory, String... ids) throws IOException {
+    this.directory = directory;
+    for (String id : ids) {
+      assignAddress(id);
+    }
+  }
+
+  static ConditionFactory createWait() {
+    return await().atMost(TIMEOUT).pollInterval(Duration.ofMillis(5)).pollInSameThread();
+  }
+
+  static void waitUntil(Callable<Boolean> condition) {
+    createWait().until(condition);
+  }
+
+  /** Uses a loopback address on which no outbound connection can take the port between runs. */
+  void assignAddress(String id) throws IOException {
+    InetAddress host =
+        InetAddress.ofLiteral("127.0.7." + ThreadLocalRandom.current().nextInt(1, 255));
+    try (var socket = new ServerSocket(0, 1, host)) {
+      members.put(id, new Member(id, new InetSocketAddress(host, socket.getLocalPort())));
+    }
+  }
+
+  List<Member> getMembers() {
+    return List.copyOf(members.values());
+  }
+
+  List<String> getIdsExcept(String excludedId) {
+    return members.keySet().stream().filter(id -> !id.equals(excludedId)).toList();
+  }
+
+  Path getDataDirectory(String id) {
+    return directory.resolve(id);
+  }
+
+  TestReplica getReplica(String id) {
+    return replicas.get(id);
+  }
+
+  List<TestReplica> getReplicas() {
+    return List.copyOf(replicas.values());
+  }
+
+  ReplicaSettings getSettings(String id) {
+    return new ReplicaSettings(
+        "shard", id, getMembers(), getDataDirectory(id), leaderTimeout, snapshotThresholdBytes);
+  }
+
+  TestReplica startReplica(String id) throws IOException {
+    return startReplica(id, new RecordingStateMachine());
+  }
+
+  TestReplica startReplica(String id, RecordingStateMachine stateMachine) throws IOException {
+    var channelFactory =
+        new ChannelFactory(
+            null, false, channel -> channel.pipeline().addLast(new PartitionHandler(id)));
+    var replica = new TestReplica(getSettings(id), channelFactory, stateMachine);
+    replicas.put(id, replica);
+    return replica;
+  }
+
+  /** Starts the replicas that are not running, and waits until all are ready. */
+  void startAll() throws IOException {
+    for (String id : members.keySet()) {
+      if (!replicas.containsKey(id)) {
+        startReplica(id);
+      }
+    }
+    waitUntil(() -> getReplicas().stream().allMatch(replica -> replica.log.isReady()));
+  }
+
+  /** Stops a replica, and throws the failure that had stopped it, if any. */
+  void stopReplica(String id) {
+    TestReplica replica = replicas.remove(id);
+    replica.close();
+    replica.log.getTermination().join();
+  }
+
+  void stopAll() {
+    getReplicas().forEach(TestReplica::close);
+    replicas.keySet().forEach(this::stopReplica);
+  }
+
+  void isolateReplica(String id) {
+    isolatedIds.add(id);
+  }
+
+  void healPartition() {
+    isolatedIds.clear();
+  }
+
+  void eraseDisk(String id) throws IOException {
+    Files.move(getDataDirectory(id), Files.createTempDirectory(directory, "erased").resolve(id));
+  }
+
+  Path backUpDisk(String id) throws IOException {
+    Path backup = Files.createTempDirectory(directory, "backup");
+    copyFiles(getDataDirectory(id), backup);
+    return backup;
+  }
+
+  void restoreDisk(String id, Path backup) throws IOException {
+    Files.createDirectories(getDataDirectory(id));
+    eraseDisk(id);
+    copyFiles(backup, Files.createDirectory(getDataDirectory(id)));
+  }
+
+  TestReplica waitForLeader() {
+    return createWait()
+        .until(
+            () ->
+                getReplicas().stream()
+                    .filter(replica -> replica.isLeader() && !isolatedIds.contains(replica.id))
+                    .findAny(),
+            Optional::isPresent)
+        .orElseThrow();
+  }
+
+  /** Commits each value at least once, retrying after a change of leader. */
+  void writeValues(String... values) {
+    for (String value : values) {
+      waitUntil(
+          () -> waitForLeader().proposeValue(value).handle((_, cause) -> cause == null).join());
+    }
+  }
+
+  /** Waits until every running replica has applied {@code values} in order, and nothing else. */
+  void waitForValues(String... values) {
+    for (TestReplica replica : getReplicas()) {
+      createWait()
+          .untilAsserted(
+              () ->
+                  assertThat(replica.stateMachine.getValues().stream().distinct())
+                      .as(replica.id)
+                      .containsExactly(values));
+    }
+  }
+
+  @Override
+  public void close() {
+    stopAll();
+  }
+
+  private static void copyFiles(Path source, Path target) throws IOException {
+    try (Stream<Path> files = Files.list(source)) {
+      for (Path file : files.toList()) {
+        Files.copy(file, target.resolve(file.getFileName()));
+      }
+    }
+  }
+
+  private final class PartitionHandler extends ChannelInboundHandlerAdapter {
+    private final String localId;
+
+    PartitionHandler(String localId) {
+      this.localId = localId;
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+      String peerId = context.channel().attr(ChannelFactory.PEER_ID).get();
+      if (isolatedIds.contains(localId) || (peerId != null && isolatedIds.contains(peerId))) {
+        ReferenceCountUtil.release(message);
+        var _ = context.close();
+      } else {
+        context.fireChannelRead(message);
+      }
+    }
+  }
+}
