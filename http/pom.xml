@@ -10,6 +10,11 @@
   <artifactId>pulse-http</artifactId>
   <description>HTTP gateway and admin server</description>
 
+  <properties>
+    <!-- Jazzer logs every class that it instruments. -->
+    <maven.test.redirectTestOutputToFile>true</maven.test.redirectTestOutputToFile>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.pulsecache</groupId>

@@ -10,6 +10,11 @@
   <artifactId>pulse-transport</artifactId>
   <description>Netty links, frame codec and TLS</description>
 
+  <properties>
+    <!-- Jazzer logs every class that it instruments. -->
+    <maven.test.redirectTestOutputToFile>true</maven.test.redirectTestOutputToFile>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.pulsecache</groupId>

@@ -33,8 +33,7 @@ public record RequestTarget(String path, Map<String, List<String>> parameters) {
       Map<String, List<String>> parameters = new LinkedHashMap<>();
       int parameterCount = 0;
       for (var parameter : decoder.parameters().entrySet()) {
-        List<String> values = parameter.getValue();
-        values.replaceAll(RequestTarget::decodeUtf8);
+        List<String> values = parameter.getValue().stream().map(RequestTarget::decodeUtf8).toList();
         parameters.put(decodeUtf8(parameter.getKey()), values);
         parameterCount += values.size();
       }
