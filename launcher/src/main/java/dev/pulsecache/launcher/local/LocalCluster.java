@@ -6,6 +6,7 @@ import dev.pulsecache.config.InstanceConfig;
 import dev.pulsecache.config.InvalidInputException;
 import dev.pulsecache.config.ProcessConfig;
 import dev.pulsecache.config.ServiceConfig;
+import dev.pulsecache.http.AdminClient;
 import dev.pulsecache.launcher.ProcessReport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -37,7 +38,7 @@ public final class LocalCluster implements AutoCloseable {
   private final StateDirectory state;
   private final LaunchOptions options;
   private final Lifetime lifetime;
-  private final AdminClient adminClient = new AdminClient();
+  private final AdminClient adminClient;
   private final ProcessController controller;
   private volatile ClusterConfig config;
   private boolean closed;
@@ -47,6 +48,7 @@ public final class LocalCluster implements AutoCloseable {
     this.lifetime = lifetime;
     this.options = state.readLaunchOptions();
     this.config = ClusterFile.read(state.getClusterFile()).getConfig();
+    this.adminClient = new AdminClient(config, ProcessController.PROBE_TIMEOUT);
     this.controller =
         new ProcessController(state, options, adminClient, lifetime != Lifetime.DETACHED);
   }
@@ -132,6 +134,7 @@ public final class LocalCluster implements AutoCloseable {
     return state.getLogFile(checkId(id));
   }
 
+  /** Returns a client whose requests time out after one second. */
   public AdminClient getAdminClient() {
     return adminClient;
   }

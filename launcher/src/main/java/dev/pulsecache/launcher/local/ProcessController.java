@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.config.ProcessConfig;
+import dev.pulsecache.http.AdminClient;
 import dev.pulsecache.launcher.ProcessReport;
+import dev.pulsecache.launcher.ProcessRunner;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
@@ -17,12 +19,13 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.function.Predicate;
 
 /** Starts, probes and stops the processes of one state directory. Thread-safe. */
 final class ProcessController {
-  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
+  static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration PROBE_INTERVAL = Duration.ofMillis(100);
   private static final Duration READY_TIMEOUT = Duration.ofMinutes(3);
   private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(30);
@@ -91,9 +94,10 @@ final class ProcessController {
   /** Returns empty unless this very process answers within {@link #PROBE_TIMEOUT}. */
   Optional<ProcessReport> fetchReport(ProcessConfig process) throws InterruptedException {
     try {
-      String body = adminClient.sendRequest(process, "GET", ProcessReport.PATH, PROBE_TIMEOUT);
-      return ProcessReport.parse(body).filter(report -> report.id().equals(process.id()));
-    } catch (IOException e) {
+      var response =
+          adminClient.getJson(process.adminAddress(), ProcessReport.PATH, ProcessReport.class);
+      return Optional.of(response.get()).filter(report -> report.id().equals(process.id()));
+    } catch (ExecutionException e) {
       return Optional.empty();
     }
   }
@@ -132,7 +136,7 @@ final class ProcessController {
             .redirectErrorStream(true)
             .redirectOutput(Redirect.appendTo(state.getLogFile(process.id()).toFile()));
     if (owned) {
-      builder.environment().put(ProcessReport.OWNED_VARIABLE, "true");
+      builder.environment().put(ProcessRunner.HALT_ON_EOF_VARIABLE, "true");
     } else {
       builder.redirectInput(new File("/dev/null"));
     }

@@ -1,0 +1,77 @@
+package dev.pulsecache.launcher;
+
+import dev.pulsecache.config.ClusterConfig;
+import dev.pulsecache.config.ClusterFile;
+import dev.pulsecache.config.InvalidInputException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.time.Duration;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Polls a cluster file for changes. Polling follows the symbolic-link swaps of a Kubernetes volume,
+ * and uses none of the 128 inotify instances that a Linux user has by default.
+ */
+final class ClusterFileWatcher {
+  static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+  private static final Logger logger = LoggerFactory.getLogger(ClusterFileWatcher.class);
+
+  private final Path file;
+  private ClusterConfig config;
+  private String loadedVersion;
+  private String polledVersion;
+
+  ClusterFileWatcher(Path file) {
+    this.file = file;
+    this.polledVersion = readVersion(file);
+    this.loadedVersion = polledVersion;
+    this.config = ClusterFile.readResolved(file).getConfig();
+  }
+
+  ClusterConfig getConfig() {
+    return config;
+  }
+
+  /**
+   * Returns whether {@link #getConfig} changed. A version is loaded once two polls have seen it, so
+   * that an editor can finish writing. An invalid version is logged and ignored.
+   */
+  boolean pollChange() {
+    String previousVersion = polledVersion;
+    polledVersion = readVersion(file);
+    if (polledVersion.equals(loadedVersion) || !polledVersion.equals(previousVersion)) {
+      return false;
+    }
+    loadedVersion = polledVersion;
+    try {
+      ClusterConfig changed = ClusterFile.readResolved(file).getConfig();
+      checkUnchanged("name", config.name(), changed.name());
+      checkUnchanged("the shard count", config.store().shardCount(), changed.store().shardCount());
+      config = changed;
+      logger.info("Reloaded {}", file);
+      return true;
+    } catch (InvalidInputException e) {
+      logger.error("Keeping the previous configuration:\n{}", e.getMessage());
+      return false;
+    }
+  }
+
+  private void checkUnchanged(String field, Object current, Object changed) {
+    if (!current.equals(changed)) {
+      throw new InvalidInputException(
+          "%s: %s cannot change from %s to %s".formatted(file, field, current, changed));
+    }
+  }
+
+  private static String readVersion(Path file) {
+    try {
+      var attributes = Files.readAttributes(file, BasicFileAttributes.class);
+      return attributes.fileKey() + " " + attributes.lastModifiedTime() + " " + attributes.size();
+    } catch (IOException e) {
+      return "unreadable";
+    }
+  }
+}

@@ -1,0 +1,114 @@
+package dev.pulsecache.launcher;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.pulsecache.config.ClusterConfig;
+import dev.pulsecache.config.InvalidInputException;
+import dev.pulsecache.config.ProcessConfig;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandleProxies;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeoutException;
+import java.util.function.BiFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs a {@link PulseProcess} as the whole JVM: arguments, reloads, signals and exit status. */
+public final class ProcessRunner {
+  /** If this environment variable is set, the process halts when its standard input is closed. */
+  public static final String HALT_ON_EOF_VARIABLE = "PULSE_HALT_ON_EOF";
+
+  private static final Logger logger = LoggerFactory.getLogger(ProcessRunner.class);
+  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(25);
+
+  private ProcessRunner() {}
+
+  /**
+   * Serves until SIGTERM or SIGINT, drains, and exits the JVM: with status 0, with 1 after a
+   * failure, or with 2 for invalid input.
+   *
+   * @param arguments {@code --config FILE --id ID}
+   */
+  public static void runMain(
+      String[] arguments, BiFunction<ClusterConfig, ProcessConfig, ProcessOptions> optionsFactory) {
+    int exitStatus = 1;
+    try {
+      runProcess(arguments, optionsFactory);
+      exitStatus = 0;
+    } catch (InvalidInputException e) {
+      System.err.println(e.getMessage());
+      exitStatus = 2;
+    } catch (IOException e) {
+      logger.error("Cannot start: {}", e.toString());
+    } catch (TimeoutException e) {
+      logger.error("The drain did not finish within {} s", DRAIN_TIMEOUT.toSeconds());
+    } catch (Throwable e) {
+      logger.error("The process failed", e);
+    }
+    System.exit(exitStatus);
+  }
+
+  private static void runProcess(
+      String[] arguments, BiFunction<ClusterConfig, ProcessConfig, ProcessOptions> optionsFactory)
+      throws Exception {
+    if (arguments.length != 4 || !arguments[0].equals("--config") || !arguments[2].equals("--id")) {
+      throw new InvalidInputException("expected the arguments --config FILE --id ID");
+    }
+    if (System.getenv(HALT_ON_EOF_VARIABLE) != null) {
+      Thread.ofPlatform().name("pulse-stdin").daemon().start(ProcessRunner::haltOnEof);
+    }
+    var stopRequest = new CountDownLatch(1);
+    installSignalHandlers(stopRequest);
+    var watcher = new ClusterFileWatcher(Path.of(arguments[1]));
+    ClusterConfig config = watcher.getConfig();
+    ProcessConfig processConfig = config.getProcess(arguments[3]);
+    ProcessOptions options = optionsFactory.apply(config, processConfig);
+    try (PulseProcess process = PulseProcess.start(config, processConfig, options)) {
+      logger.info("Started {} on {}", processConfig.id(), processConfig.getAddresses());
+      while (!stopRequest.await(ClusterFileWatcher.POLL_INTERVAL.toMillis(), MILLISECONDS)) {
+        process.checkNotFailed();
+        if (watcher.pollChange()) {
+          process.updateConfig(watcher.getConfig());
+        }
+      }
+      logger.info("Draining {}", processConfig.id());
+      process.drain().get(DRAIN_TIMEOUT.toMillis(), MILLISECONDS);
+    }
+  }
+
+  /** The launcher holds the other end of the pipe, which the kernel closes however it exits. */
+  private static void haltOnEof() {
+    try {
+      System.in.transferTo(OutputStream.nullOutputStream());
+    } catch (IOException e) {
+      logger.error("Cannot read standard input", e);
+    }
+    Runtime.getRuntime().halt(1);
+  }
+
+  /**
+   * A shutdown hook would drain concurrently with the application's own hooks, and exit with status
+   * 143. Reflection avoids javac's warning about {@code sun.misc}, which cannot be suppressed.
+   */
+  private static void installSignalHandlers(CountDownLatch stopRequest)
+      throws ReflectiveOperationException {
+    Class<?> signalType = Class.forName("sun.misc.Signal");
+    Class<?> handlerType = Class.forName("sun.misc.SignalHandler");
+    MethodHandle countDown =
+        MethodHandles.lookup().bind(stopRequest, "countDown", MethodType.methodType(void.class));
+    Object handler =
+        MethodHandleProxies.asInterfaceInstance(
+            handlerType, MethodHandles.dropArguments(countDown, 0, signalType));
+    for (String name : List.of("TERM", "INT")) {
+      Object signal = signalType.getConstructor(String.class).newInstance(name);
+      signalType.getMethod("handle", signalType, handlerType).invoke(null, signal, handler);
+    }
+  }
+}

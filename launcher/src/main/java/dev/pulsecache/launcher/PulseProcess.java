@@ -1,0 +1,126 @@
+package dev.pulsecache.launcher;
+
+import dev.pulsecache.config.Address;
+import dev.pulsecache.config.ClusterConfig;
+import dev.pulsecache.config.InstanceConfig;
+import dev.pulsecache.config.ProcessConfig;
+import dev.pulsecache.config.ReplicaConfig;
+import dev.pulsecache.http.AdminServer;
+import dev.pulsecache.runtime.ApplicationRegistry;
+import dev.pulsecache.runtime.NodeOptions;
+import dev.pulsecache.runtime.ServiceNode;
+import dev.pulsecache.transport.ChannelFactory;
+import dev.pulsecache.transport.IoLoop;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One process of a cluster: an event loop, a service instance or store replica on that loop, and an
+ * admin server. Thread-safe.
+ */
+public final class PulseProcess implements AutoCloseable {
+  private final IoLoop loop;
+  private final ProcessRole role;
+  private final PrometheusMeterRegistry meterRegistry =
+      new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+  private final AdminServer adminServer;
+  private volatile boolean serving;
+
+  private PulseProcess(
+      IoLoop loop, ProcessRole role, ChannelFactory channelFactory, Address adminAddress)
+      throws IOException {
+    this.loop = loop;
+    this.role = role;
+    role.bindTo(meterRegistry);
+    this.adminServer =
+        new AdminServer(
+            channelFactory, adminAddress.toSocketAddress(), meterRegistry, this::isReady);
+  }
+
+  /** Loads the application and binds the addresses of {@code processConfig}. */
+  public static PulseProcess start(
+      ClusterConfig config, ProcessConfig processConfig, ProcessOptions options)
+      throws IOException {
+    ApplicationRegistry application = ApplicationLoader.loadApplication(config.application());
+    ChannelFactory channelFactory = ChannelFactory.create(config, options.channelCustomizer());
+    NodeOptions nodeOptions =
+        NodeOptions.DEFAULT
+            .withClock(options.clock())
+            .withChannelFactory(channelFactory)
+            .withUntrackedCache(options.untrackedCache());
+    Deque<Runnable> rollbackActions = new ArrayDeque<>();
+    try {
+      var loop = new IoLoop("pulse-main");
+      rollbackActions.push(loop::close);
+      ProcessRole role =
+          switch (processConfig) {
+            case InstanceConfig instance ->
+                ServiceRole.start(loop, config, instance, application, nodeOptions);
+            case ReplicaConfig _ ->
+                throw new UnsupportedOperationException("store replicas are not implemented yet");
+          };
+      rollbackActions.push(role::close);
+      var process = new PulseProcess(loop, role, channelFactory, processConfig.adminAddress());
+      rollbackActions.push(process.adminServer::close);
+      options.startListener().accept(process);
+      long pid = ProcessHandle.current().pid();
+      process.adminServer.addQuery(
+          ProcessReport.PATH,
+          _ -> new ProcessReport(processConfig.id(), pid, process.isReady(), role.isLeader()));
+      process.serving = true;
+      return process;
+    } catch (IOException | RuntimeException e) {
+      rollbackActions.forEach(Runnable::run);
+      throw e;
+    }
+  }
+
+  public IoLoop getLoop() {
+    return loop;
+  }
+
+  public AdminServer getAdminServer() {
+    return adminServer;
+  }
+
+  public MeterRegistry getMeterRegistry() {
+    return meterRegistry;
+  }
+
+  /** Returns empty in a store replica. */
+  public Optional<ServiceNode> findServiceNode() {
+    return role instanceof ServiceRole service ? Optional.of(service.node()) : Optional.empty();
+  }
+
+  public boolean isReady() {
+    return serving && role.isReady();
+  }
+
+  /** Applies a changed cluster file. */
+  public void updateConfig(ClusterConfig config) {
+    role.updateConfig(config);
+  }
+
+  /** Stops reporting ready. Completes when {@link #close} would fail no request. */
+  public CompletableFuture<?> drain() {
+    serving = false;
+    return role.drain();
+  }
+
+  void checkNotFailed() {
+    role.checkNotFailed();
+  }
+
+  @Override
+  public void close() {
+    adminServer.close();
+    role.close();
+    loop.close();
+  }
+}

@@ -1,0 +1,72 @@
+package dev.pulsecache.launcher;
+
+import dev.pulsecache.config.Address;
+import dev.pulsecache.config.ClusterConfig;
+import dev.pulsecache.config.InstanceConfig;
+import dev.pulsecache.config.InvalidInputException;
+import dev.pulsecache.http.HttpGateway;
+import dev.pulsecache.runtime.ApplicationRegistry;
+import dev.pulsecache.runtime.NodeOptions;
+import dev.pulsecache.runtime.ServiceNode;
+import dev.pulsecache.transport.IoLoop;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** A service node and, for an entry service, its HTTP gateway. */
+record ServiceRole(ServiceNode node, @Nullable HttpGateway gateway) implements ProcessRole {
+  static ServiceRole start(
+      IoLoop loop,
+      ClusterConfig config,
+      InstanceConfig instance,
+      ApplicationRegistry application,
+      NodeOptions options)
+      throws IOException {
+    if (application.getRegistrations(instance.service()).isEmpty()) {
+      throw new InvalidInputException(
+          "services.%s: application.class registers no endpoint named %<s.*"
+              .formatted(instance.service()));
+    }
+    ServiceNode node = ServiceNode.start(loop, config, instance, application, options);
+    Address http = instance.httpAddress();
+    try {
+      return new ServiceRole(
+          node,
+          http == null
+              ? null
+              : new HttpGateway(loop, options.channelFactory(), http.toSocketAddress(), node));
+    } catch (IOException | RuntimeException e) {
+      node.close();
+      throw e;
+    }
+  }
+
+  @Override
+  public void bindTo(MeterRegistry registry) {
+    node.bindTo(registry);
+  }
+
+  @Override
+  public boolean isReady() {
+    return node.isReady();
+  }
+
+  @Override
+  public void updateConfig(ClusterConfig config) {
+    node.updateConfig(config);
+  }
+
+  @Override
+  public CompletableFuture<?> drain() {
+    return gateway == null ? node.drain() : gateway.drain().thenCompose(_ -> node.drain());
+  }
+
+  @Override
+  public void close() {
+    if (gateway != null) {
+      gateway.close();
+    }
+    node.close();
+  }
+}
