@@ -5,11 +5,14 @@ import java.lang.reflect.Type;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.net.URI;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Currency;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -17,25 +20,28 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
-import tools.jackson.core.JsonParser;
 import tools.jackson.databind.BeanDescription;
 import tools.jackson.databind.DeserializationConfig;
-import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JavaType;
+import tools.jackson.databind.KeyDeserializer;
 import tools.jackson.databind.SerializationConfig;
 import tools.jackson.databind.SerializationContext;
 import tools.jackson.databind.SerializationFeature;
 import tools.jackson.databind.ValueDeserializer;
 import tools.jackson.databind.ValueSerializer;
-import tools.jackson.databind.deser.ValueDeserializerModifier;
-import tools.jackson.databind.deser.std.DelegatingDeserializer;
+import tools.jackson.databind.deser.std.StdConvertingDeserializer;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.jsontype.TypeDeserializer;
+import tools.jackson.databind.module.SimpleDeserializers;
 import tools.jackson.databind.module.SimpleModule;
 import tools.jackson.databind.ser.ValueSerializerModifier;
 import tools.jackson.databind.type.CollectionType;
 import tools.jackson.databind.type.MapType;
+import tools.jackson.databind.type.TypeFactory;
+import tools.jackson.databind.util.StdConverter;
 
 /**
  * The Jackson configuration that makes JSON fit for caching: equal values encode to equal bytes,
@@ -73,7 +79,7 @@ final class CanonicalJson {
   static JsonMapper createMapper() {
     SimpleModule module = new SimpleModule("pulse-canonical-json");
     module.setSerializerModifier(new SetSorter());
-    module.setDeserializerModifier(new CollectionWrapper());
+    module.setDeserializers(new UnmodifiableDeserializers());
     return JsonMapper.builder()
         .enable(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS)
         .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
@@ -81,7 +87,7 @@ final class CanonicalJson {
         .build();
   }
 
-  /** Returns whether no part of a decoded {@code type} can be modified. Unknown types cannot. */
+  /** Returns whether no part of a decoded {@code type} can be modified. False if unknown. */
   static boolean isDeeplyImmutable(Class<?> type) {
     return isDeeplyImmutable(type, new HashSet<>());
   }
@@ -129,48 +135,49 @@ final class CanonicalJson {
     }
   }
 
-  private static final class CollectionWrapper extends ValueDeserializerModifier {
+  /** Decodes a declared collection interface in document order, then wraps it. */
+  private static final class UnmodifiableDeserializers extends SimpleDeserializers {
     @Override
-    public ValueDeserializer<?> modifyCollectionDeserializer(
-        DeserializationConfig config,
+    public @Nullable ValueDeserializer<?> findCollectionDeserializer(
         CollectionType type,
-        BeanDescription.Supplier description,
-        ValueDeserializer<?> deserializer) {
-      return wrapDeserializer(type, deserializer);
-    }
-
-    @Override
-    public ValueDeserializer<?> modifyMapDeserializer(
         DeserializationConfig config,
-        MapType type,
         BeanDescription.Supplier description,
-        ValueDeserializer<?> deserializer) {
-      return wrapDeserializer(type, deserializer);
+        TypeDeserializer elementTypeDeserializer,
+        ValueDeserializer<?> elementDeserializer) {
+      return createDeserializer(
+          type, config, type.hasRawClass(Set.class) ? LinkedHashSet.class : ArrayList.class);
     }
 
-    private static ValueDeserializer<?> wrapDeserializer(
-        JavaType type, ValueDeserializer<?> deserializer) {
+    @Override
+    public @Nullable ValueDeserializer<?> findMapDeserializer(
+        MapType type,
+        DeserializationConfig config,
+        BeanDescription.Supplier description,
+        KeyDeserializer keyDeserializer,
+        TypeDeserializer valueTypeDeserializer,
+        ValueDeserializer<?> valueDeserializer) {
+      return createDeserializer(type, config, LinkedHashMap.class);
+    }
+
+    private static @Nullable ValueDeserializer<?> createDeserializer(
+        JavaType type, DeserializationConfig config, Class<?> implementation) {
       UnaryOperator<Object> view = UNMODIFIABLE_VIEWS.get(type.getRawClass());
-      return view == null ? deserializer : new UnmodifiableDeserializer(deserializer, view);
-    }
-  }
+      if (view == null) {
+        return null;
+      }
+      JavaType mutableType = config.getTypeFactory().constructSpecializedType(type, implementation);
+      return new StdConvertingDeserializer<>(
+          new StdConverter<Object, Object>() {
+            @Override
+            public Object convert(Object collection) {
+              return view.apply(collection);
+            }
 
-  private static final class UnmodifiableDeserializer extends DelegatingDeserializer {
-    private final UnaryOperator<Object> view;
-
-    UnmodifiableDeserializer(ValueDeserializer<?> delegate, UnaryOperator<Object> view) {
-      super(delegate);
-      this.view = view;
-    }
-
-    @Override
-    protected ValueDeserializer<?> newDelegatingInstance(ValueDeserializer<?> delegate) {
-      return new UnmodifiableDeserializer(delegate, view);
-    }
-
-    @Override
-    public Object deserialize(JsonParser parser, DeserializationContext context) {
-      return view.apply(super.deserialize(parser, context));
+            @Override
+            public JavaType getInputType(TypeFactory factory) {
+              return mutableType;
+            }
+          });
     }
   }
 }

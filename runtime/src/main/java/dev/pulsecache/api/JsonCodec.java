@@ -38,16 +38,24 @@ final class JsonCodec<T> implements Codec<T> {
 
   @Override
   public byte[] encode(T value) {
-    return writer.writeValueAsBytes(value);
+    return writer.writeValueAsBytes(checkNull(value));
   }
 
   @Override
   public T decode(byte[] bytes) {
     try {
-      return reader.readValue(bytes);
+      return checkNull(reader.readValue(bytes));
     } catch (JacksonException e) {
       throw describeError(e);
     }
+  }
+
+  private T checkNull(T value) {
+    if (value == null && !reader.getValueType().hasRawClass(Void.class)) {
+      throw new IllegalArgumentException(
+          "expected a " + reader.getValueType().getRawClass().getSimpleName() + ", found null");
+    }
+    return value;
   }
 
   @Override

@@ -1,0 +1,120 @@
+package dev.pulsecache.runtime;
+
+import static dev.pulsecache.runtime.TestEndpoints.FRONT;
+import static dev.pulsecache.runtime.TestEndpoints.FRONT_WRITE;
+import static dev.pulsecache.runtime.TestEndpoints.LEAF_WRITE;
+import static dev.pulsecache.runtime.TestEndpoints.MIDDLE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pulsecache.api.Handler;
+import dev.pulsecache.api.ReadEndpoint;
+import dev.pulsecache.api.RejectedException;
+import dev.pulsecache.api.WriteContext;
+import dev.pulsecache.protocol.Outcome;
+import dev.pulsecache.protocol.Status;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class WriteOutcomeTest {
+  @AutoClose private final TestCluster cluster = new TestCluster();
+  private final AtomicInteger writtenSum = new AtomicInteger();
+
+  /** The service {@code middle} is listed but down. The leaf rejects negative values. */
+  private void startCluster(Handler<WriteContext, Integer, Integer> front) {
+    cluster.addWrite(FRONT_WRITE, front);
+    cluster.addWrite(
+        LEAF_WRITE,
+        (_, value) -> {
+          if (value < 0) {
+            throw new RejectedException("negative value");
+          }
+          return writtenSum.addAndGet(value);
+        });
+    cluster.addInstances("middle-0");
+    cluster.start("front-0", "leaf-0");
+  }
+
+  @Test
+  void failureBeforeAnyWriteHasNoEffect() {
+    startCluster((context, value) -> context.call(MIDDLE, value) + context.call(LEAF_WRITE, value));
+
+    assertThat(cluster.getStatus(FRONT_WRITE, 1)).isEqualTo(Status.UNAVAILABLE);
+    assertThat(writtenSum).hasValue(0);
+  }
+
+  @Test
+  void failureAfterWriteIsPartial() {
+    startCluster((context, value) -> context.call(LEAF_WRITE, value) + context.call(MIDDLE, value));
+
+    assertThat(cluster.getStatus(FRONT_WRITE, 1)).isEqualTo(Status.OUTCOME_UNKNOWN);
+  }
+
+  @Test
+  void failureAfterUseOfOutsideSystemIsPartial() {
+    startCluster(
+        (context, value) -> {
+          context.markUncacheable();
+          return context.call(MIDDLE, value);
+        });
+
+    assertThat(cluster.getStatus(FRONT_WRITE, 1)).isEqualTo(Status.OUTCOME_UNKNOWN);
+  }
+
+  @Test
+  void responseWaitsForUnjoinedWriteAndReportsItsFailure() {
+    startCluster(
+        (context, value) -> {
+          var _ = context.callAsync(LEAF_WRITE, value);
+          return 0;
+        });
+
+    assertThat(cluster.getStatus(FRONT_WRITE, 3)).isEqualTo(Status.OK);
+    assertThat(writtenSum).hasValue(3);
+    assertThat(cluster.getStatus(FRONT_WRITE, -1)).isEqualTo(Status.REJECTED);
+  }
+
+  @Test
+  void resendsWriteThatNeverLeft() {
+    cluster.addInstances("leaf-1", "leaf-2");
+    startCluster(
+        (context, count) ->
+            context.callAll(LEAF_WRITE, IntStream.rangeClosed(1, count).boxed().toList()).size());
+
+    assertThat(cluster.call(FRONT_WRITE, 20)).isEqualTo(20);
+    assertThat(writtenSum).hasValue(210);
+  }
+
+  @Test
+  void doesNotResendWriteThatMayHaveRun() {
+    startCluster((context, value) -> context.call(LEAF_WRITE, value));
+    cluster.start("leaf-1");
+    cluster.call(FRONT_WRITE, 1);
+    Runnable resume =
+        cluster.pause(cluster.getRunCount("leaf-0", LEAF_WRITE) == 1 ? "leaf-0" : "leaf-1");
+
+    Outcome outcome = cluster.invoke(FRONT_WRITE, 1, Duration.ofSeconds(1)).join();
+
+    assertThat(outcome.status()).isEqualTo(Status.OUTCOME_UNKNOWN);
+    assertThat(writtenSum).hasValue(1);
+    resume.run();
+  }
+
+  @Test
+  void readHandlerCannotWrite() {
+    var disguisedWrite = ReadEndpoint.of(LEAF_WRITE.getName(), Integer.class, Integer.class);
+    cluster.addRead(
+        FRONT,
+        (context, value) ->
+            value == 1
+                ? ((WriteContext) context).call(LEAF_WRITE, value)
+                : context.call(disguisedWrite, value));
+    startCluster((_, value) -> value);
+
+    assertThat(cluster.getStatus(FRONT, 1)).isEqualTo(Status.FAILED);
+    assertThat(cluster.getStatus(FRONT, 2)).isEqualTo(Status.FAILED);
+    assertThat(writtenSum).hasValue(0);
+  }
+}

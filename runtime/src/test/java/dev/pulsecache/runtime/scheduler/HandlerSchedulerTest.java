@@ -1,0 +1,70 @@
+package dev.pulsecache.runtime.scheduler;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pulsecache.transport.IoLoop;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+class HandlerSchedulerTest {
+  @AutoClose private final IoLoop loop = new IoLoop("test-loop");
+  private final HandlerScheduler scheduler = new HandlerScheduler(loop);
+  private final SliceProfile profile = new SliceProfile();
+
+  @BeforeEach
+  void renewBudgetInEachIteration() {
+    loop.addIterationHook(scheduler::finishIteration);
+  }
+
+  /** Runs {@code body} as a handler and returns whether the loop carried its last slice. */
+  private boolean endsOnLoop(Runnable body) {
+    var description = new CompletableFuture<String>();
+    Runnable task =
+        () -> {
+          body.run();
+          description.complete(Thread.currentThread().toString());
+        };
+    loop.execute(() -> new HandlerThread(scheduler, profile, "handler", task).start());
+    return description.join().endsWith("@test-loop");
+  }
+
+  private void runUntilInline() {
+    while (!endsOnLoop(() -> {})) {
+      Thread.onSpinWait();
+    }
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void movesHandlerToLoopOnlyAfterShortSlices() {
+    assertThat(endsOnLoop(() -> {})).isFalse();
+
+    runUntilInline();
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  @SuppressWarnings("ThreadPriorityCheck") // A yield is the simplest wake-up that is not ours.
+  void resumesOnWorkerAfterForeignWakeUp() {
+    runUntilInline();
+
+    assertThat(endsOnLoop(Thread::yield)).isFalse();
+  }
+
+  @Test
+  void longOrStallingSlicesKeepHandlerOffLoop() {
+    IntStream.range(0, 200).forEach(_ -> profile.recordSlice(10_000));
+    assertThat(profile.isShort(0)).isTrue();
+
+    profile.recordInlineSlice(0, 1_000_000_000);
+    assertThat(profile.isShort(2_000_000_000)).isFalse();
+    assertThat(profile.isShort(Long.MAX_VALUE)).isTrue();
+
+    IntStream.range(0, 20).forEach(_ -> profile.recordSlice(5_000_000));
+    assertThat(profile.isShort(Long.MAX_VALUE)).isFalse();
+  }
+}
