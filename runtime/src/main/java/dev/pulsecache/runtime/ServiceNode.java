@@ -191,6 +191,7 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
 
   private void sendGoAway() {
     goAwayNs = clock.getMonotonicNs();
+    transport.stopListening();
     inboundLinks.sendGoAway();
   }
 
