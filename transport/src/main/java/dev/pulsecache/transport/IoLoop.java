@@ -148,7 +148,7 @@ public final class IoLoop implements Executor, AutoCloseable {
       super(
           null,
           threadFactory,
-          EpollIoHandler.newFactory(),
+          executor -> new NonEmptyMaskIoHandler(EpollIoHandler.newFactory().newHandler(executor)),
           Integer.MAX_VALUE,
           RejectedExecutionHandlers.reject(),
           TASK_QUANTUM_MS);

@@ -1,0 +1,101 @@
+package dev.pulsecache.http;
+
+import dev.pulsecache.api.Codec;
+import dev.pulsecache.api.NotFoundException;
+import dev.pulsecache.api.ReadEndpoint;
+import dev.pulsecache.api.Registry;
+import dev.pulsecache.api.ServiceException;
+import dev.pulsecache.api.WriteEndpoint;
+import dev.pulsecache.config.Address;
+import dev.pulsecache.config.ClusterConfig;
+import dev.pulsecache.config.ClusterFile;
+import dev.pulsecache.config.InstanceConfig;
+import dev.pulsecache.runtime.ApplicationRegistry;
+import dev.pulsecache.runtime.NodeOptions;
+import dev.pulsecache.runtime.ServiceNode;
+import dev.pulsecache.transport.ChannelCustomizer;
+import dev.pulsecache.transport.ChannelFactory;
+import dev.pulsecache.transport.IoLoop;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
+import java.util.Map;
+
+/** One service instance with a gateway and an admin server on ephemeral loopback ports. */
+final class GatewayProcess implements AutoCloseable {
+  private static final Address ANY_PORT = Address.ofLoopback(0);
+
+  record Item(String name, int count) {}
+
+  final IoLoop loop = new IoLoop("shop-0");
+  final PrometheusMeterRegistry meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+  final ClusterConfig config;
+  final ServiceNode node;
+  final HttpGateway gateway;
+  final AdminServer admin;
+
+  GatewayProcess(String extraYaml) throws IOException {
+    config =
+        ClusterFile.parse("name: test\nservices: {shop: {instances: 1}}\n" + extraYaml).getConfig();
+    var factory = ChannelFactory.create(config, ChannelCustomizer.NONE);
+    node =
+        ServiceNode.start(
+            loop,
+            config,
+            new InstanceConfig("shop-0", "shop", ANY_PORT, ANY_PORT, ANY_PORT),
+            ApplicationRegistry.load(GatewayProcess::registerEndpoints, Map.of()),
+            NodeOptions.DEFAULT.withChannelFactory(factory));
+    gateway = new HttpGateway(loop, factory, ANY_PORT.toSocketAddress(), node);
+    admin = new AdminServer(factory, ANY_PORT.toSocketAddress(), meters, node::isReady);
+  }
+
+  /** Prints the gateway's port, and serves until standard input ends. */
+  public static void main(String[] arguments) throws IOException {
+    try (var process = new GatewayProcess("request_timeout: 60s")) {
+      System.out.println(process.gateway.getAddress().getPort());
+      System.in.readAllBytes();
+    }
+  }
+
+  Address getAdminAddress() {
+    return Address.ofLoopback(admin.getAddress().getPort());
+  }
+
+  private static void registerEndpoints(Registry registry) {
+    registry.addRead(ReadEndpoint.of("shop.echo", Item.class, Item.class), (_, item) -> item);
+    registry.addRead(
+        ReadEndpoint.of("shop.zeros", Codec.json(Integer.class), Codec.bytes()),
+        (_, length) -> new byte[length]);
+    registry.addRead(
+        ReadEndpoint.of("shop.find", String.class, Item.class),
+        (_, name) -> {
+          throw new NotFoundException("no item " + name);
+        });
+    registry.addRead(
+        ReadEndpoint.of("shop.now", Void.class, Long.class),
+        (context, _) -> {
+          context.markUncacheable();
+          return System.nanoTime();
+        });
+    registry.addWrite(WriteEndpoint.of("shop.add", Item.class, Item.class), (_, item) -> item);
+    registry.addWrite(
+        WriteEndpoint.of("shop.fail", ServiceException.Kind.class, Item.class),
+        (_, kind) -> {
+          throw new ServiceException(kind, "requested failure");
+        });
+    registry.addWrite(
+        WriteEndpoint.of("shop.sleep", Long.class, Long.class),
+        (_, durationMs) -> {
+          Thread.sleep(durationMs);
+          return durationMs;
+        });
+  }
+
+  @Override
+  public void close() {
+    admin.close();
+    gateway.close();
+    node.close();
+    loop.close();
+  }
+}

@@ -1,0 +1,104 @@
+package dev.pulsecache.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import dev.pulsecache.config.TlsConfig;
+import dev.pulsecache.transport.DevelopmentCertificates;
+import dev.pulsecache.transport.TlsCredentials;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import javax.net.ssl.SSLContext;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(120)
+class HttpsTest {
+  @TempDir private static Path directory;
+  private static TlsConfig files;
+  private static SSLContext memberContext;
+  private static SSLContext anonymousContext;
+
+  @BeforeAll
+  static void createCertificates() throws Exception {
+    files = DevelopmentCertificates.createFiles(directory, "test", List.of("127.0.0.1"));
+    memberContext = new TlsCredentials("test", files).createJdkClientContext();
+    var builder =
+        SslContextBuilder.forClient()
+            .sslProvider(SslProvider.JDK)
+            .trustManager(files.trustedCertificatesFile().toFile());
+    anonymousContext = ((JdkSslContext) builder.build()).context();
+  }
+
+  @Test
+  void adminRoutesRequireACertificateButProbesDoNot() throws Exception {
+    try (GatewayProcess process = startProcess("");
+        var client = new AdminClient(process.config, Duration.ofSeconds(60))) {
+      process.admin.addQuery("/state", _ -> 7);
+      String url = "https://" + process.getAdminAddress();
+      assertThat(client.getJson(process.getAdminAddress(), "/state", Integer.class).join())
+          .isEqualTo(7);
+      assertThat(fetchResponse(anonymousContext, url + "/state").statusCode()).isEqualTo(403);
+      assertThat(fetchResponse(anonymousContext, url + "/readyz").statusCode()).isEqualTo(200);
+    }
+  }
+
+  @Test
+  void gatewayRequiresACertificateByDefault() throws Exception {
+    try (GatewayProcess process = startProcess("")) {
+      assertGatewayServes(process, memberContext);
+      assertThatIOException().isThrownBy(() -> assertGatewayServes(process, anonymousContext));
+    }
+  }
+
+  @Test
+  void gatewayServesAnyClientIfConfigured() throws Exception {
+    for (String mode : List.of("server", "plaintext")) {
+      try (GatewayProcess process = startProcess(", gateway: " + mode)) {
+        assertGatewayServes(process, anonymousContext);
+      }
+    }
+  }
+
+  private static GatewayProcess startProcess(String extraTlsFields) throws IOException {
+    return new GatewayProcess(
+        """
+        request_timeout: 60s
+        security: {tls: {certificate: %s, private_key: %s, trusted_certificates: %s%s}}
+        """
+            .formatted(
+                files.certificateFile(),
+                files.privateKeyFile(),
+                files.trustedCertificatesFile(),
+                extraTlsFields));
+  }
+
+  private static void assertGatewayServes(GatewayProcess process, SSLContext context)
+      throws Exception {
+    String url =
+        "%s://127.0.0.1:%d/shop/zeros?value=1000000"
+            .formatted(
+                process.config.security().getGatewayScheme(),
+                process.gateway.getAddress().getPort());
+    assertThat(fetchResponse(context, url).body()).hasSize(1_000_000);
+  }
+
+  private static HttpResponse<byte[]> fetchResponse(SSLContext context, String url)
+      throws Exception {
+    try (var client = HttpClient.newBuilder().sslContext(context).build()) {
+      return client.send(
+          HttpRequest.newBuilder(URI.create(url)).build(), HttpResponse.BodyHandlers.ofByteArray());
+    }
+  }
+}

@@ -1,0 +1,81 @@
+package dev.pulsecache.http;
+
+import static dev.pulsecache.http.server.RawHttpClient.fetchResponse;
+import static dev.pulsecache.http.server.RawHttpClient.formatRequest;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pulsecache.config.Address;
+import dev.pulsecache.http.server.RawHttpClient;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Offers a process with 64 MiB of heap and of direct memory several times that amount. */
+@Timeout(180)
+class MemoryCapTest {
+  @TempDir private Path directory;
+  private final List<RawHttpClient> clients = new ArrayList<>();
+  private Process process;
+  private InetSocketAddress address;
+
+  @BeforeEach
+  void startProcess() throws IOException {
+    List<String> command = new ArrayList<>();
+    command.add(ProcessHandle.current().info().command().orElseThrow());
+    command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
+    command.addAll(List.of("-Xmx64m", "-XX:+UseSerialGC", "-XX:+ExitOnOutOfMemoryError"));
+    command.addAll(
+        List.of("-cp", System.getProperty("java.class.path"), GatewayProcess.class.getName()));
+    process = new ProcessBuilder(command).redirectError(directory.resolve("log").toFile()).start();
+    address =
+        Address.ofLoopback(Integer.parseInt(process.inputReader().readLine())).toSocketAddress();
+  }
+
+  @AfterEach
+  void stopProcess() throws Exception {
+    for (RawHttpClient client : clients) {
+      client.close();
+    }
+    process.destroyForcibly().waitFor();
+  }
+
+  @Test
+  void survivesIncompleteRequests() throws Exception {
+    openConnections(
+        60, formatRequest("POST /shop/add", "Content-Length: 4000001") + " ".repeat(4_000_000));
+    openConnections(
+        300, "GET /" + "a".repeat(16_000) + " HTTP/1.1\r\nCookie: " + "a".repeat(16_000));
+    assertStillServing();
+  }
+
+  @Test
+  void survivesClientsThatDoNotRead() throws Exception {
+    String request = formatRequest("GET /shop/zeros?value=500000");
+    assertThat(fetchResponse(address, request).body()).hasSize(500_000);
+    openConnections(40, request.repeat(500));
+    for (RawHttpClient client : clients) {
+      assertThat(client.readResponse().body()).hasSize(500_000);
+    }
+    assertStillServing();
+  }
+
+  private void openConnections(int count, String text) throws IOException {
+    for (int i = 0; i < count; i++) {
+      clients.add(new RawHttpClient(address));
+      clients.getLast().sendText(text);
+    }
+  }
+
+  private void assertStillServing() throws IOException {
+    assertThat(fetchResponse(address, formatRequest("GET /shop/zeros?value=3")).body()).hasSize(3);
+    assertThat(directory.resolve("log")).content().doesNotContain("MemoryError");
+  }
+}
