@@ -3,6 +3,8 @@ package dev.pulsecache.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.pulsecache.config.ClusterConfig;
+import dev.pulsecache.config.ClusterFile;
 import dev.pulsecache.transport.ChannelFactory;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -26,8 +28,11 @@ import java.util.stream.Stream;
 import org.awaitility.core.ConditionFactory;
 
 /** The replicas of one shard in this process, with real sockets and files. */
-final class TestGroup implements AutoCloseable {
-  static final Duration TIMEOUT = Duration.ofSeconds(60);
+public final class TestGroup implements AutoCloseable {
+  public static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+  private static final ClusterConfig CLUSTER =
+      ClusterFile.parse("services: {unused: {instances: 1}}").getConfig();
 
   private final Path directory;
   private final Map<String, Member> members = new ConcurrentSkipListMap<>();
@@ -37,7 +42,7 @@ final class TestGroup implements AutoCloseable {
   long snapshotThresholdBytes = ReplicaSettings.DEFAULT_SNAPSHOT_THRESHOLD_BYTES;
   Duration leaderTimeout = ReplicaSettings.DEFAULT_LEADER_TIMEOUT;
 
-  TestGroup(Path directory, String... ids) throws IOException {
+  public TestGroup(Path directory, String... ids) throws IOException {
     this.directory = directory;
     for (String id : ids) {
       assignAddress(id);
@@ -48,7 +53,7 @@ final class TestGroup implements AutoCloseable {
     return await().atMost(TIMEOUT).pollInterval(Duration.ofMillis(5)).pollInSameThread();
   }
 
-  static void waitUntil(Callable<Boolean> condition) {
+  public static void waitUntil(Callable<Boolean> condition) {
     createWait().until(condition);
   }
 
@@ -81,19 +86,19 @@ final class TestGroup implements AutoCloseable {
     return List.copyOf(replicas.values());
   }
 
-  ReplicaSettings getSettings(String id) {
+  public ReplicaSettings getSettings(String id) {
     return new ReplicaSettings(
         "shard", id, getMembers(), getDataDirectory(id), leaderTimeout, snapshotThresholdBytes);
   }
 
-  TestReplica startReplica(String id) throws IOException {
+  public TestReplica startReplica(String id) throws IOException {
     return startReplica(id, new RecordingStateMachine());
   }
 
   TestReplica startReplica(String id, RecordingStateMachine stateMachine) throws IOException {
     var channelFactory =
-        new ChannelFactory(
-            null, false, channel -> channel.pipeline().addLast(new PartitionHandler(id)));
+        ChannelFactory.create(
+            CLUSTER, channel -> channel.pipeline().addLast(new PartitionHandler(id)));
     var replica = new TestReplica(getSettings(id), channelFactory, stateMachine);
     replicas.put(id, replica);
     return replica;
@@ -110,7 +115,7 @@ final class TestGroup implements AutoCloseable {
   }
 
   /** Stops a replica, and throws the failure that had stopped it, if any. */
-  void stopReplica(String id) {
+  public void stopReplica(String id) {
     TestReplica replica = replicas.remove(id);
     replica.close();
     replica.log.getTermination().join();
@@ -129,7 +134,7 @@ final class TestGroup implements AutoCloseable {
     isolatedIds.clear();
   }
 
-  void eraseDisk(String id) throws IOException {
+  public void eraseDisk(String id) throws IOException {
     Files.move(getDataDirectory(id), Files.createTempDirectory(directory, "erased").resolve(id));
   }
 

@@ -10,7 +10,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
 /** One run of a replica, on its own event loop. */
-final class TestReplica implements AutoCloseable {
+public final class TestReplica implements AutoCloseable {
   final String id;
   final RecordingStateMachine stateMachine;
   final ReplicatedLog log;
