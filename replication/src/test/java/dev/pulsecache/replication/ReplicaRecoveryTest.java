@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.net.URISyntaxException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -83,6 +84,16 @@ class ReplicaRecoveryTest extends GroupTestBase {
     Files.delete(group.getDataDirectory("a").resolve("incomplete"));
 
     group.waitForValues("kept");
+  }
+
+  @Test
+  void opensADirectoryOfFormatVersion1() throws IOException, URISyntaxException {
+    try (var singleton = new TestGroup(directory, "only")) {
+      singleton.restoreDisk("only", Path.of(getClass().getResource("/format-1").toURI()));
+      singleton.startAll();
+      singleton.waitForValues("one", "two", "three", "four", "five", "six");
+      assertThat(singleton.getReplica("only").stateMachine.getRestoreCount()).isOne();
+    }
   }
 
   private void corruptLog(String id) throws IOException {

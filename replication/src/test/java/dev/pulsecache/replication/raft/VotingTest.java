@@ -1,0 +1,137 @@
+package dev.pulsecache.replication.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pulsecache.replication.ReplicaSettings;
+import dev.pulsecache.replication.TestGroup;
+import dev.pulsecache.replication.network.PeerNetwork;
+import dev.pulsecache.transport.ChannelFactory;
+import dev.pulsecache.transport.IoLoop;
+import io.microraft.model.message.VoteRequest;
+import io.microraft.model.message.VoteResponse;
+import io.netty.buffer.ByteBuf;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The votes of the real replica b, between two scripted peers. */
+class VotingTest {
+  private static final long RETRY_INTERVAL_NS = 10_000_000;
+
+  private final IoLoop loop = new IoLoop("peers");
+  private TestGroup group;
+  private ScriptedPeer peerA;
+  private ScriptedPeer peerC;
+
+  @BeforeEach
+  void startPeers(@TempDir Path directory) throws IOException {
+    group = new TestGroup(directory, "a", "b", "c");
+    peerA = new ScriptedPeer(group.getSettings("a"));
+    peerC = new ScriptedPeer(group.getSettings("c"));
+  }
+
+  @AfterEach
+  void stopPeers() {
+    group.close();
+    loop.close();
+  }
+
+  @Test
+  void doesNotVoteTwiceInATermAfterLosingItsDisk() throws IOException {
+    group.startReplica("b");
+    assertThat(peerA.requestVote(4)).succeedsWithin(TestGroup.TIMEOUT);
+    assertThat(peerA.requestVote(5)).succeedsWithin(TestGroup.TIMEOUT).isEqualTo(true);
+
+    group.stopReplica("b");
+    group.eraseDisk("b");
+    group.startReplica("b");
+
+    assertThat(peerC.requestVote(5)).succeedsWithin(TestGroup.TIMEOUT).isEqualTo(false);
+    assertThat(peerC.requestVote(6)).succeedsWithin(TestGroup.TIMEOUT).isEqualTo(true);
+  }
+
+  @Test
+  void votesOnlyForTheMostAdvancedLogUntilItHasCaughtUp() throws IOException {
+    peerA.lastEntry = new LogPosition(5, 10);
+    peerC.lastEntry = new LogPosition(5, 9);
+    group.startReplica("b");
+
+    // A response shows that b has collected the statuses. It never votes in their highest term.
+    assertThat(peerA.requestVote(6)).succeedsWithin(TestGroup.TIMEOUT);
+
+    assertThat(peerA.requestVote(7)).succeedsWithin(TestGroup.TIMEOUT).isEqualTo(true);
+    CompletableFuture<Boolean> vote = peerC.requestVote(8);
+    assertThat(vote).failsWithin(Duration.ofMillis(500));
+
+    // Entry 10 was never synced, and disappears when its holder restarts.
+    peerA.lastEntry = new LogPosition(5, 9);
+    assertThat(vote).succeedsWithin(TestGroup.TIMEOUT).isEqualTo(true);
+  }
+
+  private final class ScriptedPeer implements PeerNetwork.Listener {
+    private final ReplicaSettings settings;
+    private final PeerNetwork network;
+    private final Map<Integer, CompletableFuture<Boolean>> votes = new ConcurrentHashMap<>();
+    private volatile int term;
+    private volatile LogPosition lastEntry = new LogPosition(0, 0);
+
+    ScriptedPeer(ReplicaSettings settings) throws IOException {
+      this.settings = settings;
+      network = new PeerNetwork(settings, loop, ChannelFactory.LOOPBACK, this);
+      network.listen();
+      loop.scheduleWithFixedDelay(this::sendRequests, RETRY_INTERVAL_NS);
+    }
+
+    CompletableFuture<Boolean> requestVote(int newTerm) {
+      var vote = new CompletableFuture<Boolean>();
+      votes.put(newTerm, vote);
+      term = newTerm;
+      return vote;
+    }
+
+    @Override
+    public void onConnected(String peerId) {}
+
+    @Override
+    public void onDisconnected(String peerId) {}
+
+    @Override
+    public void onMessage(String peerId, ByteBuf input) {
+      PeerMessage message =
+          new MessageCodec(settings.groupId(), new RaftModels(settings))
+              .decodeMessage(peerId, input);
+      if (message instanceof PeerMessage.StatusRequest(long round)) {
+        sendMessage(
+            new PeerMessage.StatusResponse(
+                round, new ReplicaStatus(term, lastEntry, true, false, network.formatMembers())));
+      } else if (message instanceof PeerMessage.Raft(_, _, VoteResponse response)) {
+        votes.get(response.getTerm()).complete(response.isGranted());
+      }
+    }
+
+    private void sendRequests() {
+      network.connectPeers();
+      if (term > 0 && !votes.get(term).isDone()) {
+        VoteRequest request =
+            RaftModels.FACTORY
+                .createVoteRequestBuilder()
+                .setTerm(term)
+                .setLastLogTerm(lastEntry.term())
+                .setLastLogIndex(lastEntry.index())
+                .build();
+        sendMessage(new PeerMessage.Raft(lastEntry.index(), new byte[0], request));
+      }
+    }
+
+    private void sendMessage(PeerMessage message) {
+      network.sendMessage("b", output -> MessageCodec.encodeMessage(message, output));
+    }
+  }
+}
