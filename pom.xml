@@ -23,6 +23,7 @@
     <module>checker</module>
     <module>bench</module>
     <module>cli</module>
+    <module>microbenchmarks</module>
   </modules>
 
   <properties>
