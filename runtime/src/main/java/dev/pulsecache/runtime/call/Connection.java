@@ -14,14 +14,15 @@ import java.util.concurrent.TimeUnit;
 /**
  * One link to a peer and the requests outstanding on it. Event loop only.
  *
- * <p>A slow handler and a paused process look alike to a caller, so a link whose requests get no
- * response is pinged, and is stalled if the ping gets none either. Only responses count: across a
- * one-way partition, leases still arrive.
+ * <p>A slow handler and a paused process look alike to a caller, so a link with an old request is
+ * pinged. It is stalled from when a ping is overdue until one is answered in time. Other frames
+ * prove nothing: a delayed peer still responds, and leases still cross a one-way partition.
  */
 final class Connection implements LinkListener {
   private static final long PING_DELAY_NS = 100_000_000;
   private static final long STALL_TIMEOUT_NS = 300_000_000;
   private static final long CLOSE_TIMEOUT_NS = 5_000_000_000L;
+  private static final long NO_PING = -1;
 
   final Peer peer;
   final DownstreamLink protocolLink;
@@ -31,12 +32,15 @@ final class Connection implements LinkListener {
   private final Long2ObjectOpenHashMap<Exchange> exchangesByRequestId =
       new Long2ObjectOpenHashMap<>();
   private long lastRequestId = LinkSignals.GO_AWAY.requestId();
-  private boolean hasResponseSinceTick = true;
-  private boolean isPingOutstanding;
 
-  /** When the outstanding ping was sent, or else the last tick at which the peer was not silent. */
-  private long silenceStartNs;
+  /** The newest request at {@link #lastCheckNs}. If it outlasts the ping delay, a ping follows. */
+  private long watchedRequestId;
 
+  private long lastCheckNs;
+  private boolean hasProgressSinceCheck = true;
+  private long pingRequestId = NO_PING;
+  private long pingSentNs;
+  private boolean isPingOverdue;
   private boolean isStalled;
   private boolean isGoingAway;
 
@@ -48,6 +52,7 @@ final class Connection implements LinkListener {
         caller.transport.connect(
             InetSocketAddress.createUnresolved(address.host(), address.port()), peer.getId(), this);
     this.protocolLink = caller.manager.openDownstreamLink(link, peer.toString());
+    this.lastCheckNs = caller.clock.getMonotonicNs();
     caller.connections.add(this);
   }
 
@@ -74,11 +79,11 @@ final class Connection implements LinkListener {
   }
 
   void sendPing() {
-    isPingOutstanding = true;
-    silenceStartNs = caller.clock.getMonotonicNs();
+    pingRequestId = ++lastRequestId;
+    pingSentNs = caller.clock.getMonotonicNs();
     link.send(
         new Frame.Request(
-            ++lastRequestId, RequestKind.READ_UNCACHED, LinkSignals.PING, CLOSE_TIMEOUT_NS, null));
+            pingRequestId, RequestKind.READ_UNCACHED, LinkSignals.PING, CLOSE_TIMEOUT_NS, null));
   }
 
   @Override
@@ -87,9 +92,11 @@ final class Connection implements LinkListener {
       protocolLink.receive(frame);
       return;
     }
-    hasResponseSinceTick = true;
-    isPingOutstanding = false;
-    if (response.requestId() == LinkSignals.GO_AWAY.requestId()) {
+    hasProgressSinceCheck = true;
+    if (response.requestId() == pingRequestId) {
+      pingRequestId = NO_PING;
+      isPingOverdue &= caller.clock.getMonotonicNs() - pingSentNs >= STALL_TIMEOUT_NS;
+    } else if (response.requestId() == LinkSignals.GO_AWAY.requestId()) {
       isGoingAway = true;
       peer.detachConnection(this);
     }
@@ -116,16 +123,20 @@ final class Connection implements LinkListener {
   }
 
   void tick(long nowNs) {
-    if (!isPingOutstanding) {
-      if (hasResponseSinceTick || exchangesByRequestId.isEmpty()) {
-        silenceStartNs = nowNs;
-      } else if (nowNs - silenceStartNs >= PING_DELAY_NS) {
+    if (nowNs - lastCheckNs >= PING_DELAY_NS) {
+      boolean hasOldRequest =
+          exchangesByRequestId.containsKey(watchedRequestId)
+              || (!hasProgressSinceCheck && !exchangesByRequestId.isEmpty());
+      if (pingRequestId == NO_PING && (hasOldRequest || isPingOverdue)) {
         sendPing();
       }
+      lastCheckNs = nowNs;
+      watchedRequestId = lastRequestId;
+      hasProgressSinceCheck = exchangesByRequestId.isEmpty();
     }
-    hasResponseSinceTick = false;
-    long pingAgeNs = isPingOutstanding ? nowNs - silenceStartNs : 0;
-    isStalled = pingAgeNs >= STALL_TIMEOUT_NS || protocolLink.isLate();
+    long pingAgeNs = pingRequestId == NO_PING ? 0 : nowNs - pingSentNs;
+    isPingOverdue |= pingAgeNs >= STALL_TIMEOUT_NS;
+    isStalled = isPingOverdue || protocolLink.isLate();
     if (pingAgeNs >= CLOSE_TIMEOUT_NS) {
       link.close("no response for " + TimeUnit.NANOSECONDS.toMillis(pingAgeNs) + " ms");
     } else if (isStalled) {
