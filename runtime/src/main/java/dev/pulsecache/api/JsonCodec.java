@@ -24,12 +24,14 @@ final class JsonCodec<T> implements Codec<T> {
   private final ObjectReader reader;
   private final ObjectWriter writer;
   private final boolean immutable;
+  private final @Nullable FlatRecordEncoder flatEncoder;
   private final Map<String, RecordComponent> components = new LinkedHashMap<>();
 
   JsonCodec(Class<T> type) {
     reader = MAPPER.readerFor(type);
     writer = MAPPER.writerFor(type);
     immutable = CanonicalJson.isDeeplyImmutable(type);
+    flatEncoder = FlatRecordEncoder.tryCreate(type);
     if (type.isRecord()) {
       Arrays.stream(type.getRecordComponents())
           .forEach(component -> components.put(component.getName(), component));
@@ -38,7 +40,8 @@ final class JsonCodec<T> implements Codec<T> {
 
   @Override
   public byte[] encode(T value) {
-    return writer.writeValueAsBytes(checkNull(value));
+    byte[] json = flatEncoder == null || value == null ? null : flatEncoder.tryEncode(value);
+    return json != null ? json : writer.writeValueAsBytes(checkNull(value));
   }
 
   @Override

@@ -27,6 +27,8 @@ class JsonCodecTest {
       Optional<Integer> limit,
       @Nullable String cursor) {}
 
+  record Flat(long store, String name, int count) {}
+
   record Tree(List<Tree> children) {}
 
   record MutableList(ArrayList<String> names) {}
@@ -78,6 +80,18 @@ class JsonCodecTest {
                 List.class,
                 Object.class))
         .noneMatch(type -> Codec.json(type).isImmutable());
+  }
+
+  @Test
+  void flatRecordEncodesAsJacksonDoes() {
+    var mapper = CanonicalJson.createMapper();
+    Codec<Flat> codec = Codec.json(Flat.class);
+    assertThat(FlatRecordEncoder.tryCreate(Flat.class)).isNotNull();
+
+    for (int code = -1; code < 300; code++) {
+      var flat = new Flat(Long.MIN_VALUE >> code, code < 0 ? null : "a" + (char) code, code);
+      assertThat(codec.encode(flat)).isEqualTo(mapper.writeValueAsBytes(flat));
+    }
   }
 
   @Test
