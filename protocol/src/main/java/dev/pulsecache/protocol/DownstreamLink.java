@@ -184,7 +184,8 @@ public final class DownstreamLink extends ProtocolLink {
       sendClockSample();
       flushReplies();
     }
-    closeIfSilent(nowNs);
+    // A grantor with a longer lease renews less often.
+    closeIfSilent(nowNs, Math.max(manager.settings.getSilenceTimeoutNs(), grantorLeaseDurationNs));
   }
 
   private void sendClockSample() {

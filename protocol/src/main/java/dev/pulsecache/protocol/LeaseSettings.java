@@ -18,4 +18,9 @@ public record LeaseSettings(
   long getRenewalTimeoutNs() {
     return leaseIntervalNs + leaseIntervalNs / 5;
   }
+
+  /** Returns the time without a control frame after which a leased link is closed (R9). */
+  long getSilenceTimeoutNs() {
+    return clockIntervalNs + linkTimeoutNs;
+  }
 }

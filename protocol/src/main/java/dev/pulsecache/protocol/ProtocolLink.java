@@ -65,10 +65,10 @@ public abstract sealed class ProtocolLink permits UpstreamLink, DownstreamLink {
     close("invalid or misdirected " + frame.getClass().getSimpleName() + " frame");
   }
 
-  /** R9: closes a leased link on which no control frame has arrived in time. */
-  final void closeIfSilent(long nowNs) {
+  /** R9: closes a leased link on which no control frame has arrived for {@code timeoutNs}. */
+  final void closeIfSilent(long nowNs, long timeoutNs) {
     long silenceNs = nowNs - lastReceivedNs;
-    if (silenceNs > manager.settings.clockIntervalNs() + manager.settings.linkTimeoutNs()) {
+    if (silenceNs > timeoutNs) {
       close("no control frame for " + silenceNs / 1_000_000 + " ms");
     }
   }

@@ -110,7 +110,7 @@ public final class UpstreamLink extends ProtocolLink {
 
   void tick(long nowNs) {
     if (hasClockSample && !isClosed) {
-      closeIfSilent(nowNs);
+      closeIfSilent(nowNs, manager.settings.getSilenceTimeoutNs());
     }
   }
 
