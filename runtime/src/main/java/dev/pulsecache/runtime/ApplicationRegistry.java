@@ -43,7 +43,8 @@ public final class ApplicationRegistry implements Registry {
 
   @Override
   public <Q, R> void addRead(ReadEndpoint<Q, R> endpoint, Handler<ReadContext, Q, R> handler) {
-    addUnique(registrations, "endpoint", endpoint.getName(), new Registration<>(endpoint, handler));
+    addUnique(
+        registrations, "endpoint", endpoint.getName(), new Registration<>(endpoint, handler, true));
   }
 
   @Override

@@ -74,7 +74,7 @@ final class Call<R> implements CallFuture<R>, Runnable, DeadlineList.Operation {
 
   @Override
   public long getDeadlineNs() {
-    return scope.deadlineNs;
+    return scope.policy.deadlineNs();
   }
 
   @Override

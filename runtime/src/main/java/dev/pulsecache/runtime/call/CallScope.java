@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.pulsecache.api.CallFuture;
+import dev.pulsecache.api.ServiceException;
 import dev.pulsecache.protocol.CachedResponse;
 import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Expiry;
@@ -29,12 +30,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CallScope {
   final Caller caller;
-  final long deadlineNs;
-  final @Nullable String traceContext;
+  final CallPolicy policy;
 
   private final HandlerThread handlerThread;
-  private final RequestKind readKind;
-  private final boolean allowsWrites;
 
   @GuardedBy("this")
   private final ReadSet readSet;
@@ -50,25 +48,10 @@ public final class CallScope {
 
   private volatile boolean isClosed;
 
-  /**
-   * Opens a scope.
-   *
-   * @param readKind {@link RequestKind#READ} to use this instance's cache, or the kind with which
-   *     to send every read
-   */
-  public CallScope(
-      Caller caller,
-      HandlerThread handlerThread,
-      RequestKind readKind,
-      boolean allowsWrites,
-      long deadlineNs,
-      @Nullable String traceContext) {
+  public CallScope(Caller caller, HandlerThread handlerThread, CallPolicy policy) {
     this.caller = caller;
     this.handlerThread = handlerThread;
-    this.readKind = readKind;
-    this.allowsWrites = allowsWrites;
-    this.deadlineNs = deadlineNs;
-    this.traceContext = traceContext;
+    this.policy = policy;
     this.readSet = caller.manager.newReadSet();
   }
 
@@ -82,7 +65,10 @@ public final class CallScope {
   /** Returns the cached response as a completed future and records the dependency, or null. */
   public <R> @Nullable CallFuture<R> findHit(
       Callee callee, CallKey key, ResponseDecoder<R> decoder) {
-    if (readKind != RequestKind.READ) {
+    if (policy.rerun() != null) {
+      return answerFromProbe(callee, policy.rerun().findAnswer(key), decoder);
+    }
+    if (policy.readKind() != RequestKind.READ) {
       return null;
     }
     if (caller.untrackedCache != null) {
@@ -111,6 +97,16 @@ public final class CallScope {
         : decodeOnJoin(callee, entry, decoder, entry::setAttachment);
   }
 
+  private <R> CallFuture<R> answerFromProbe(
+      Callee callee, @Nullable Outcome answer, ResponseDecoder<R> decoder) {
+    if (answer == null) {
+      markUnsaved(UnsavedReason.ERROR);
+      throw new ServiceException(
+          ServiceException.Kind.UNAVAILABLE, "a re-run cannot call " + callee.name);
+    }
+    return () -> Call.decode(callee, answer, decoder);
+  }
+
   private static <R> CallFuture<R> decodeOnJoin(
       Callee callee, Outcome hit, ResponseDecoder<R> decoder, Consumer<DecodedValue> attacher) {
     return () -> {
@@ -125,12 +121,12 @@ public final class CallScope {
   /** Starts a read for which {@link #findHit} returned null. */
   public <R> CallFuture<R> sendRead(
       Callee callee, CallKey key, long routingHash, ResponseDecoder<R> decoder) {
-    return submit(new Call<>(this, callee, key, routingHash, readKind, decoder));
+    return submit(new Call<>(this, callee, key, routingHash, policy.readKind(), decoder));
   }
 
   public <R> CallFuture<R> startWrite(
       Callee callee, CallKey key, long routingHash, ResponseDecoder<R> decoder) {
-    if (!allowsWrites) {
+    if (!policy.allowsWrites()) {
       throw new IllegalStateException("a read handler cannot call " + callee.name);
     }
     return submit(new Call<>(this, callee, key, routingHash, RequestKind.WRITE, decoder));
@@ -245,6 +241,9 @@ public final class CallScope {
   public synchronized void expireAt(long epochMs) {
     checkOpen();
     readSet.expireAt(Expiry.at(epochMs, caller.clock));
+    if (policy.rerun() != null) {
+      readSet.markUnsaved(UnsavedReason.ERROR); // A surviving result cannot gain an expiry.
+    }
   }
 
   /** Throws {@link IllegalStateException} if the handler has returned. */

@@ -31,7 +31,7 @@ final class Exchange implements DeadlineList.Operation {
   Exchange(Call<?> call, long deadlineNs, Consumer<Outcome> onDone) {
     this.key = call.key;
     this.kind = call.kind;
-    this.traceContext = call.scope.traceContext;
+    this.traceContext = call.scope.policy.traceContext();
     this.caller = call.scope.caller;
     this.route = call.callee.router.createRoute(call.routingHash, kind == RequestKind.WRITE);
     this.deadlineNs = deadlineNs;

@@ -1,5 +1,7 @@
 package dev.pulsecache.runtime.handler;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pulsecache.protocol.CacheManager;
 import dev.pulsecache.protocol.CallKey;
@@ -9,9 +11,11 @@ import dev.pulsecache.protocol.Frame;
 import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.ReadSet;
 import dev.pulsecache.protocol.RequestKind;
+import dev.pulsecache.protocol.Rerun;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.protocol.UpstreamLink;
+import dev.pulsecache.runtime.call.CallPolicy;
 import dev.pulsecache.runtime.call.Caller;
 import dev.pulsecache.runtime.call.DeadlineList;
 import dev.pulsecache.runtime.call.Failures;
@@ -53,6 +57,7 @@ public final class Dispatcher {
     this.coalescer = new Coalescer<>(clock, new CoalescerDriver());
     this.admission =
         new AdmissionController(services.scheduler(), endpoints.values(), clock.getMonotonicNs());
+    manager.setRerunExecutor(this::startRerun);
   }
 
   /** Starts serving an endpoint. Thread-safe. */
@@ -201,9 +206,38 @@ public final class Dispatcher {
               ? RequestKind.READ
               : RequestKind.READ_UNSAVED;
     }
+    var policy =
+        new CallPolicy(
+            readKind, request.endpoint.isWrite(), deadlineNs, request.frame.traceContext(), null);
+    startHandler(request.endpoint, request.frame.key(), policy, listener);
+  }
+
+  private void startHandler(
+      HostedEndpoint endpoint, CallKey key, CallPolicy policy, HandlerRun.Listener listener) {
     runningHandlerCount++;
-    request.endpoint.handlerRunCount++;
-    new HandlerRun(services, request, readKind, deadlineNs, listener).start();
+    endpoint.handlerRunCount++;
+    new HandlerRun(services, endpoint, key, policy, listener).start();
+  }
+
+  /** R14: runs a handler against the value that its only dependency is about to take. */
+  private void startRerun(Rerun rerun) {
+    HostedEndpoint endpoint = requireNonNull(endpoints.get(rerun.getKey().getEndpoint()));
+    if (!endpoint.registration.isRerunnable() || admission.shouldShed()) {
+      rerun.fail();
+      return;
+    }
+    startHandler(
+        endpoint,
+        rerun.getKey(),
+        new CallPolicy(RequestKind.READ_UNCACHED, false, Long.MIN_VALUE, null, rerun),
+        (status, body, readSet) -> {
+          runningHandlerCount--;
+          if (status.isCacheable() && readSet.getUnsavedReason() == null) {
+            rerun.complete(status, body);
+          } else {
+            rerun.fail();
+          }
+        });
   }
 
   public void tick(long nowNs) {

@@ -6,8 +6,8 @@ import static java.util.Objects.requireNonNull;
 import dev.pulsecache.api.ServiceException;
 import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.ReadSet;
-import dev.pulsecache.protocol.RequestKind;
 import dev.pulsecache.protocol.Status;
+import dev.pulsecache.runtime.call.CallPolicy;
 import dev.pulsecache.runtime.call.CallScope;
 import dev.pulsecache.runtime.call.Failures;
 import dev.pulsecache.runtime.scheduler.HandlerThread;
@@ -41,24 +41,17 @@ final class HandlerRun implements Runnable {
 
   HandlerRun(
       HandlerServices services,
-      IncomingRequest request,
-      RequestKind readKind,
-      long deadlineNs,
+      HostedEndpoint endpoint,
+      CallKey key,
+      CallPolicy policy,
       Listener listener) {
     this.loop = services.loop();
-    this.endpoint = request.endpoint;
-    this.key = request.frame.key();
+    this.endpoint = endpoint;
+    this.key = key;
     this.listener = listener;
     this.thread =
         new HandlerThread(services.scheduler(), endpoint.sliceProfile, endpoint.getName(), this);
-    this.scope =
-        new CallScope(
-            services.caller(),
-            thread,
-            readKind,
-            endpoint.isWrite(),
-            deadlineNs,
-            request.frame.traceContext());
+    this.scope = new CallScope(services.caller(), thread, policy);
     this.context = new HandlerContext(services, scope);
   }
 

@@ -6,9 +6,19 @@ import dev.pulsecache.api.Handler;
 import java.util.List;
 import java.util.Map;
 
-/** An endpoint and its handler. The context refuses writes if the endpoint is a read. */
+/**
+ * An endpoint and its handler. The context refuses writes if the endpoint is a read.
+ *
+ * @param isRerunnable whether the handler runs in this process and gets every value from its
+ *     context, so that early cutoff may run it against a value that is not committed yet
+ */
 public record Registration<Q, R>(
-    Endpoint<Q, R> endpoint, Handler<? super HandlerContext, Q, R> handler) {
+    Endpoint<Q, R> endpoint, Handler<? super HandlerContext, Q, R> handler, boolean isRerunnable) {
+  /** Creates the registration of an integration's handler, which is never re-run. */
+  public Registration(Endpoint<Q, R> endpoint, Handler<? super HandlerContext, Q, R> handler) {
+    this(endpoint, handler, false);
+  }
+
   byte[] encodeParameters(Map<String, List<String>> parameters) {
     Codec<Q> codec = endpoint.getRequestCodec();
     return codec.encode(codec.decodeParameters(parameters));

@@ -1,0 +1,19 @@
+package dev.pulsecache.runtime.call;
+
+import dev.pulsecache.protocol.RequestKind;
+import dev.pulsecache.protocol.Rerun;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How one handler run makes its calls.
+ *
+ * @param readKind {@link RequestKind#READ} to use this instance's cache, or the kind with which to
+ *     send every read
+ * @param rerun if not null, the only source of answers: no call is sent or looked up (R14)
+ */
+public record CallPolicy(
+    RequestKind readKind,
+    boolean allowsWrites,
+    long deadlineNs,
+    @Nullable String traceContext,
+    @Nullable Rerun rerun) {}
