@@ -90,7 +90,8 @@ public final class HistoryChecker {
   private static CheckReport checkBlocks(
       Workload workload, List<HistoryBlock> blocks, WorkerPool workers) {
     var violations = new ViolationLog();
-    Model model = new ModelLoader(workload, violations, workers).loadModel(blocks);
+    var memo = new ResultMemo(blocks.stream().mapToLong(block -> block.block().sizeBytes()).sum());
+    Model model = new ModelLoader(workload, memo, violations, workers).loadModel(blocks);
     var checker = new HistoryChecker(model, violations);
     workers.processAll(blocks, checker::checkReplies);
     model.getTimelines().values().forEach(RowTimeline::applyObservations);

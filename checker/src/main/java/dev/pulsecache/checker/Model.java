@@ -16,10 +16,11 @@ final class Model {
   private final Workload workload;
   private final Map<RowKey, RowTimeline> timelines = new ConcurrentHashMap<>();
   private final List<RowTimeline> timelinesById = new ArrayList<>();
-  private final ResultMemo memo = new ResultMemo();
+  private final ResultMemo memo;
   private final List<List<HandlerPlan>> plans;
 
-  Model(Workload workload) {
+  Model(Workload workload, ResultMemo memo) {
+    this.memo = memo;
     this.workload = workload;
     plans =
         Arrays.stream(HandlerPlan.Goal.values())

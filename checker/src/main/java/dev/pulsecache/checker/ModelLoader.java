@@ -19,11 +19,11 @@ final class ModelLoader {
   private final Model model;
   private final Queue<FailedWrite> failedWrites = new ConcurrentLinkedQueue<>();
 
-  ModelLoader(Workload workload, ViolationLog violations, WorkerPool workers) {
+  ModelLoader(Workload workload, ResultMemo memo, ViolationLog violations, WorkerPool workers) {
     this.workload = workload;
     this.violations = violations;
     this.workers = workers;
-    model = new Model(workload);
+    model = new Model(workload, memo);
   }
 
   Model loadModel(List<HistoryBlock> blocks) {

@@ -151,6 +151,9 @@ final class RowTimeline {
    * window}.
    */
   int skipOverwrittenVersions(int first, Window window) {
+    if (window.startNs() == window.latestStartNs()) {
+      return first;
+    }
     for (int number = findLastVersion(window.latestStartNs()); number > first; number--) {
       Window writer = getVersion(number).writer;
       if (writer != null

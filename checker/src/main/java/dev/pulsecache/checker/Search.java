@@ -128,12 +128,9 @@ abstract class Search {
       model
           .getMemo()
           .addEntry(
+              call.invocation,
               new ResultMemo.Entry(
-                  call.invocation,
-                  outcome.value(),
-                  outcome.progress().runCount(),
-                  stableAfterNs,
-                  stableBeforeNs));
+                  outcome.value(), outcome.progress().runCount(), stableAfterNs, stableBeforeNs));
     }
     narrowStableInterval(callerAfterNs, callerBeforeNs);
     return outcomes;

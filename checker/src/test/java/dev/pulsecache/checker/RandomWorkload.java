@@ -24,7 +24,7 @@ final class RandomWorkload {
       List<String> lists = new ArrayList<>(List.of("[item]"));
       List<String> steps = new ArrayList<>();
       for (int remaining = random.nextInt(1, 4); remaining > 0; remaining--) {
-        steps.add(generateStep(index, List.copyOf(lists), lists));
+        steps.add(generateStep(index, List.copyOf(lists), lists, false));
       }
       String result =
           choose("%s + %s", "%2$s + %1$s", "[%s, %s]", "[hash(%s, %s)]", "[hash(%s) %% 3] + %s")
@@ -56,14 +56,16 @@ final class RandomWorkload {
         .formatted(endpoints, mix);
   }
 
-  private String generateStep(int endpointIndex, List<String> visible, List<String> declared) {
+  private String generateStep(
+      int endpointIndex, List<String> visible, List<String> declared, boolean isParentSkippable) {
     String condition =
         random.nextInt(5) == 0 ? ", when: \"hash(%s) %% 3\"".formatted(choose(visible)) : "";
+    boolean isSkippable = isParentSkippable || !condition.isEmpty();
     if (random.nextInt(6) == 0) {
       return "{parallel: [%s, %s]%s}"
           .formatted(
-              generateStep(endpointIndex, visible, declared),
-              generateStep(endpointIndex, visible, declared),
+              generateStep(endpointIndex, visible, declared, isSkippable),
+              generateStep(endpointIndex, visible, declared, isSkippable),
               condition);
     }
     boolean hasLoop = random.nextInt(6) == 0;
@@ -96,7 +98,7 @@ final class RandomWorkload {
       action = "put: %s, value: \"%s\"".formatted(row, value);
     }
     String name = "result" + variableCount++;
-    declared.add(hasLoop || (isCall && condition.isEmpty()) ? name : "[" + name + "]");
+    declared.add(hasLoop || (isCall && !isSkippable) ? name : "[" + name + "]");
     return "{%s%s%s, as: %s}".formatted(action, loop, condition, name);
   }
 
