@@ -19,6 +19,7 @@ import dev.pulsecache.runtime.handler.InboundLinks;
 import dev.pulsecache.runtime.handler.Registration;
 import dev.pulsecache.runtime.routing.Membership;
 import dev.pulsecache.runtime.scheduler.HandlerScheduler;
+import dev.pulsecache.runtime.store.StoreClient;
 import dev.pulsecache.transport.IoLoop;
 import dev.pulsecache.transport.LinkSettings;
 import dev.pulsecache.transport.Transport;
@@ -48,6 +49,7 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
   private final IoLoop loop;
   private final Clock clock;
   private final Membership membership;
+  private final StoreClient storeClient;
   private final InboundLinks inboundLinks;
   private final IoLoop.Timer tickTimer;
   private final List<IoLoop.Timer> metricTimers = new CopyOnWriteArrayList<>();
@@ -69,15 +71,9 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
     this.scheduler = new HandlerScheduler(loop);
     this.caller = new Caller(transport, manager, clock, options.untrackedCache());
     this.membership = new Membership(loop, caller, instanceId, options.nameResolver(), config);
+    this.storeClient = new StoreClient(caller, clock, config.store());
     var services =
-        new HandlerServices(
-            loop,
-            scheduler,
-            caller,
-            membership,
-            _ -> {
-              throw new IllegalStateException("the cluster has no store");
-            });
+        new HandlerServices(loop, scheduler, caller, membership, storeClient::createStore);
     this.dispatcher = new Dispatcher(services, manager, clock, config.cachingEnabled());
     this.inboundLinks = new InboundLinks(manager, dispatcher);
     this.tickTimer = loop.scheduleWithFixedDelay(this::tick, Manager.TICK_INTERVAL_NS);
@@ -157,6 +153,7 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
   public void updateConfig(ClusterConfig newConfig) {
     config = newConfig;
     membership.updateConfig(newConfig);
+    loop.execute(() -> storeClient.updateConfig(newConfig.store()));
     loop.execute(() -> dispatcher.setCachingEnabled(config.cachingEnabled()));
   }
 

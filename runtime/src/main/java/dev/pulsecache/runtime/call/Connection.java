@@ -74,7 +74,8 @@ final class Connection implements LinkListener {
     }
     exchangesByRequestId.put(++lastRequestId, exchange);
     link.send(
-        new Frame.Request(lastRequestId, kind, exchange.key, timeoutNs, exchange.traceContext));
+        new Frame.Request(
+            lastRequestId, kind, exchange.prepareAttempt(), timeoutNs, exchange.traceContext));
     return true;
   }
 

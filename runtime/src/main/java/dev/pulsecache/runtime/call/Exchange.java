@@ -59,6 +59,10 @@ final class Exchange implements DeadlineList.Operation {
     }
   }
 
+  CallKey prepareAttempt() {
+    return route.prepareAttempt(key, isInDoubt);
+  }
+
   void handleResponse(Connection source, Frame.Response response) {
     if (isDone) {
       source.protocolLink.discard(response);
@@ -123,6 +127,7 @@ final class Exchange implements DeadlineList.Operation {
   public void complete(Outcome outcome) {
     if (!isDone) {
       isDone = true;
+      route.handleCompletion();
       boolean isFailedWrite = kind == RequestKind.WRITE && !Failures.isAnswer(outcome.status());
       onDone.accept(isFailedWrite ? classifyFailedWrite(outcome) : outcome);
     }

@@ -1,12 +1,13 @@
 package dev.pulsecache.runtime.call;
 
+import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Status;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The routing and retry policy of one call. Called on the event loop. Every attempt sends the same
- * bytes, and none starts after the deadline. A write that fails after any attempt of unknown
- * outcome ends as {@link Status#OUTCOME_UNKNOWN}.
+ * The routing and retry policy of one call. Called on the event loop. No attempt starts after the
+ * deadline. A write that fails after any attempt of unknown outcome ends as {@link
+ * Status#OUTCOME_UNKNOWN}.
  */
 public interface Route {
   long NO_RETRY = -1;
@@ -32,4 +33,16 @@ public interface Route {
    * ping or its lease is late. The earlier attempt stays outstanding, and the first answer wins.
    */
   boolean shouldRetryStalled(Peer peer);
+
+  /**
+   * Returns the call to send in the next attempt.
+   *
+   * @param isEarlierAttemptInDoubt whether an earlier attempt may have been executed
+   */
+  default CallKey prepareAttempt(CallKey key, boolean isEarlierAttemptInDoubt) {
+    return key;
+  }
+
+  /** Called once, when the call has its outcome. */
+  default void handleCompletion() {}
 }

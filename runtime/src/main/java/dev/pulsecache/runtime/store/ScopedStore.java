@@ -1,0 +1,142 @@
+package dev.pulsecache.runtime.store;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.pulsecache.api.Batch;
+import dev.pulsecache.api.CallFuture;
+import dev.pulsecache.api.Codec;
+import dev.pulsecache.api.Key;
+import dev.pulsecache.api.Row;
+import dev.pulsecache.api.StoreWriter;
+import dev.pulsecache.api.Table;
+import dev.pulsecache.api.UpdateFunction;
+import dev.pulsecache.runtime.call.CallScope;
+import dev.pulsecache.runtime.call.ResponseDecoder;
+import dev.pulsecache.runtime.store.StoreClient.ShardTarget;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/** Translates one handler run's store operations into calls of its scope. Thread-safe. */
+final class ScopedStore implements StoreWriter {
+  /** A shard's router needs no hash: every call goes to the leader. */
+  private static final long NO_ROUTING_HASH = 0;
+
+  private final StoreClient client;
+  private final CallScope scope;
+
+  ScopedStore(StoreClient client, CallScope scope) {
+    this.client = client;
+    this.scope = scope;
+  }
+
+  @Override
+  public <V> CallFuture<Optional<V>> getAsync(Key<V> key) {
+    ShardTarget target = client.getTarget(key);
+    return scope.startRead(
+        target.get(),
+        target.shard().createGetCall(key.toBytes()),
+        NO_ROUTING_HASH,
+        new ValueDecoder<>(key.getTable().getCodec()));
+  }
+
+  @Override
+  public <V> List<Optional<V>> getAll(Collection<Key<V>> keys) {
+    return scope.joinAll(keys.stream().map(this::getAsync).toList());
+  }
+
+  @Override
+  public <V> CallFuture<List<Row<V>>> scanAsync(Key<V> prefix) {
+    List<CallFuture<List<KeyValue>>> shardScans = new ArrayList<>();
+    for (ShardTarget target : client.getScanTargets(prefix)) {
+      shardScans.add(
+          scope.startRead(
+              target.scan(),
+              target.shard().createScanCall(prefix.toBytes()),
+              NO_ROUTING_HASH,
+              KeyValue::decodeList));
+    }
+    return () ->
+        scope.joinAll(shardScans).stream()
+            .flatMap(List::stream)
+            .sorted(Comparator.comparing(KeyValue::key, Arrays::compareUnsigned))
+            .map(row -> decodeRow(prefix.getTable(), row))
+            .toList();
+  }
+
+  private static <V> Row<V> decodeRow(Table<V> table, KeyValue row) {
+    return new Row<>(
+        Key.decode(table, row.key()), table.getCodec().decode(requireNonNull(row.value())));
+  }
+
+  @Override
+  public <V, A, R> CallFuture<R> updateAsync(
+      Key<V> key, UpdateFunction<V, A, R> function, A argument) {
+    var operand = new KeyValue(key.toBytes(), function.argumentCodec().encode(argument));
+    return startWrite(
+        key,
+        List.of(new WriteOperation.Apply(operand, function.name())),
+        function.resultCodec()::decode);
+  }
+
+  @Override
+  public CallFuture<Boolean> commitAsync(Batch batch) {
+    List<Batch.Operation> operations = batch.getOperations();
+    if (operations.isEmpty()) {
+      return () -> true;
+    }
+    return startWrite(
+        operations.getFirst().key(),
+        operations.stream().map(ScopedStore::encodeOperation).toList(),
+        new CommitDecoder());
+  }
+
+  private <R> CallFuture<R> startWrite(
+      Key<?> key, List<WriteOperation> operations, ResponseDecoder<R> decoder) {
+    ShardTarget target = client.getTarget(key);
+    return scope.startWrite(
+        target.write(), target.shard().createWriteCall(operations), NO_ROUTING_HASH, decoder);
+  }
+
+  private static WriteOperation encodeOperation(Batch.Operation operation) {
+    byte[] key = operation.key().toBytes();
+    return switch (operation) {
+      case Batch.Expect expect -> new WriteOperation.Expect(new KeyValue(key, expect.value()));
+      case Batch.Put put -> new WriteOperation.Put(new KeyValue(key, put.value()));
+      case Batch.Apply apply ->
+          new WriteOperation.Apply(new KeyValue(key, apply.argument()), apply.functionName());
+    };
+  }
+
+  private record ValueDecoder<V>(Codec<V> codec) implements ResponseDecoder<Optional<V>> {
+    @Override
+    public Optional<V> decode(byte[] body) {
+      return Optional.of(codec.decode(body));
+    }
+
+    @Override
+    public Optional<V> decodeNotFound(byte[] body) {
+      return Optional.empty();
+    }
+
+    @Override
+    public boolean isImmutable() {
+      return codec.isImmutable();
+    }
+  }
+
+  private record CommitDecoder() implements ResponseDecoder<Boolean> {
+    @Override
+    public Boolean decode(byte[] body) {
+      return true;
+    }
+
+    @Override
+    public Boolean decodeNotFound(byte[] body) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,62 @@
+package dev.pulsecache.runtime.store;
+
+import dev.pulsecache.api.Key;
+import dev.pulsecache.protocol.CallKey;
+import java.util.List;
+
+/**
+ * The endpoints of one shard. Their names include the shard's index and the shard count, so one
+ * prefix is a distinct call per shard, and a replica refuses a client with another shard count.
+ */
+public final class Shard {
+  private final int index;
+  private final int shardCount;
+  private final String valueEndpoint;
+  private final String scanEndpoint;
+  private final String writeEndpoint;
+
+  public Shard(int index, int shardCount) {
+    this.index = index;
+    this.shardCount = shardCount;
+    String service = "$store-" + index + "-of-" + shardCount;
+    this.valueEndpoint = service + ".get";
+    this.scanEndpoint = service + ".scan";
+    this.writeEndpoint = service + ".write";
+  }
+
+  /** Returns the index of the shard that holds {@code key}. Part of the data format. */
+  public static int computeIndex(Key<?> key, int shardCount) {
+    return Math.floorMod(key.getPartitionHash(), shardCount);
+  }
+
+  public String getValueEndpoint() {
+    return valueEndpoint;
+  }
+
+  public String getScanEndpoint() {
+    return scanEndpoint;
+  }
+
+  public String getWriteEndpoint() {
+    return writeEndpoint;
+  }
+
+  public CallKey createGetCall(byte[] key) {
+    StoreLimits.checkKey(key);
+    return new CallKey(valueEndpoint, key);
+  }
+
+  public CallKey createScanCall(byte[] prefix) {
+    StoreLimits.checkKey(prefix);
+    return new CallKey(scanEndpoint, prefix);
+  }
+
+  public CallKey createWriteCall(List<WriteOperation> operations) {
+    return new CallKey(writeEndpoint, WriteRequest.encodeOperations(operations));
+  }
+
+  @Override
+  public String toString() {
+    return "shard " + index + " of " + shardCount;
+  }
+}

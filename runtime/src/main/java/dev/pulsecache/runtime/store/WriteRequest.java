@@ -1,0 +1,54 @@
+package dev.pulsecache.runtime.store;
+
+import io.netty.buffer.Unpooled;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * The argument of a call to a shard's write endpoint: operations that apply in order, atomically.
+ *
+ * <p>The response is {@code OK} with the result of the last update function if the write applied,
+ * and {@code NOT_FOUND} if an expectation did not hold.
+ */
+public record WriteRequest(WriteId id, List<WriteOperation> operations) {
+  public WriteRequest {
+    checkOperationCount(operations);
+  }
+
+  public static WriteRequest decode(byte[] message) {
+    return FieldCodec.decodeMessage(
+        message,
+        input -> {
+          List<WriteOperation> operations = FieldCodec.readList(input, WriteOperation::readFrom);
+          return new WriteRequest(WriteId.readFrom(input), operations);
+        });
+  }
+
+  /** Encodes all but the id, which is assigned later, on the event loop. */
+  static byte[] encodeOperations(List<WriteOperation> operations) {
+    checkOperationCount(operations);
+    byte[] message =
+        FieldCodec.encodeMessage(
+            output -> FieldCodec.writeList(output, operations, WriteOperation::writeTo));
+    StoreLimits.checkSize(
+        "write length in bytes",
+        (long) message.length + WriteId.ENCODED_BYTES,
+        StoreLimits.MAX_WRITE_BYTES);
+    return message;
+  }
+
+  static byte[] appendId(byte[] encodedOperations, WriteId id) {
+    byte[] message =
+        Arrays.copyOf(encodedOperations, encodedOperations.length + WriteId.ENCODED_BYTES);
+    id.writeTo(Unpooled.wrappedBuffer(message).writerIndex(encodedOperations.length));
+    return message;
+  }
+
+  private static void checkOperationCount(List<WriteOperation> operations) {
+    if (operations.isEmpty()) {
+      throw new IllegalArgumentException("write has no operations");
+    }
+    StoreLimits.checkSize(
+        "batch operation count", operations.size(), StoreLimits.MAX_BATCH_OPERATIONS);
+  }
+}

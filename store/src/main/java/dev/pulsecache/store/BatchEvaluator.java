@@ -1,0 +1,136 @@
+package dev.pulsecache.store;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.pulsecache.api.RejectedException;
+import dev.pulsecache.api.Update;
+import dev.pulsecache.api.UpdateFunction;
+import dev.pulsecache.protocol.Status;
+import dev.pulsecache.runtime.ApplicationRegistry;
+import dev.pulsecache.runtime.store.ClientSession;
+import dev.pulsecache.runtime.store.KeyValue;
+import dev.pulsecache.runtime.store.StoreLimits;
+import dev.pulsecache.runtime.store.WriteId;
+import dev.pulsecache.runtime.store.WriteOperation;
+import dev.pulsecache.runtime.store.WriteRequest;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Computes the replies and the net effect of one batch of writes, without changing the state. No
+ * other batch may touch the same keys until this one's outcome is known. A retry has the keys of
+ * its original, so the original is either in this batch or already in the session table.
+ */
+final class BatchEvaluator {
+  private static final Logger logger = LoggerFactory.getLogger(BatchEvaluator.class);
+  private static final byte[] NO_BYTES = new byte[0];
+  private static final WriteReply EXPECTATION_FAILED = new WriteReply(Status.NOT_FOUND, NO_BYTES);
+
+  private final ShardState state;
+  private final ApplicationRegistry registry;
+  private final Map<RowKey, KeyValue> batchRows = new HashMap<>();
+  private final Map<WriteId, WriteReply> replies = new LinkedHashMap<>();
+  private long evaluatedBytes;
+
+  BatchEvaluator(ShardState state, ApplicationRegistry registry) {
+    this.state = state;
+    this.registry = registry;
+  }
+
+  /** Returns the reply to send once the batch is committed. */
+  WriteReply evaluateWrite(WriteRequest request) {
+    WriteId id = request.id();
+    WriteReply reply = replies.getOrDefault(id, state.sessions.findReply(id));
+    if (reply != null) {
+      return reply;
+    }
+    if (state.sessions.isExpired(id)) {
+      return WriteReply.createError(
+          Status.UNAVAILABLE, ClientSession.EXPIRED_MESSAGE + state.sessions.getGeneration());
+    }
+    try {
+      reply = applyOperations(request.operations());
+    } catch (RejectedException e) {
+      reply = WriteReply.createError(Status.REJECTED, String.valueOf(e.getMessage()));
+    } catch (Exception | AssertionError | LinkageError | StackOverflowError e) {
+      logger.warn("An update or initial value function failed", e);
+      reply = WriteReply.createError(Status.FAILED, e.toString());
+    }
+    // A failure is recorded too, or else a delayed duplicate could succeed after it.
+    replies.put(id, reply);
+    evaluatedBytes += Command.MAX_OVERHEAD_BYTES + reply.body().length;
+    return reply;
+  }
+
+  private WriteReply applyOperations(List<WriteOperation> operations) {
+    Map<RowKey, KeyValue> writeRows = new HashMap<>();
+    long writeBytes = 0;
+    byte[] result = NO_BYTES;
+    for (WriteOperation operation : operations) {
+      KeyValue row = operation.operand();
+      var key = new RowKey(row.key());
+      if (operation instanceof WriteOperation.Expect) {
+        if (!Arrays.equals(row.value(), readValue(key, writeRows))) {
+          return EXPECTATION_FAILED;
+        }
+        continue;
+      }
+      if (operation instanceof WriteOperation.Apply apply) {
+        Update<byte[], byte[]> update =
+            getFunction(apply.functionName())
+                .applyEncoded(readValue(key, writeRows), requireNonNull(row.value(), "argument"));
+        row = new KeyValue(row.key(), update.value());
+        result = update.result();
+        StoreLimits.checkSize("result length in bytes", result.length, StoreLimits.MAX_VALUE_BYTES);
+      }
+      writeRows.put(key, row);
+      writeBytes += row.getEncodedBytes();
+      StoreLimits.checkSize("written length in bytes", writeBytes, StoreLimits.MAX_WRITE_BYTES);
+    }
+    batchRows.putAll(writeRows);
+    evaluatedBytes += writeBytes;
+    return new WriteReply(Status.OK, result);
+  }
+
+  private UpdateFunction<?, ?, ?> getFunction(String name) {
+    UpdateFunction<?, ?, ?> function = registry.findUpdateFunction(name);
+    if (function == null) {
+      throw new IllegalArgumentException(
+          "update function " + name + " is not registered; see Registry.addUpdateFunction");
+    }
+    return function;
+  }
+
+  private byte @Nullable [] readValue(RowKey key, Map<RowKey, KeyValue> writeRows) {
+    KeyValue written = writeRows.getOrDefault(key, batchRows.get(key));
+    byte[] value = written != null ? written.value() : state.rows.getValue(key.bytes());
+    return value != null ? value : registry.findInitialValue(key.bytes());
+  }
+
+  /** Returns the total size of the rows and replies produced so far. */
+  long getEvaluatedBytes() {
+    return evaluatedBytes;
+  }
+
+  /** Returns the final value of each row that differs from the applied state. */
+  List<KeyValue> getChangedRows() {
+    return batchRows.values().stream()
+        .filter(row -> !Arrays.equals(row.value(), state.rows.getValue(row.key())))
+        .toList();
+  }
+
+  /** Returns the commands that commit the batch, given the result of {@link #getChangedRows}. */
+  List<Command> createCommands(List<KeyValue> changedRows) {
+    List<Command> commands = new ArrayList<>(changedRows.size() + replies.size());
+    changedRows.forEach(row -> commands.add(new Command.SetRow(row)));
+    replies.forEach((id, reply) -> commands.add(new Command.RecordReply(id, reply)));
+    return commands;
+  }
+}

@@ -1,0 +1,84 @@
+package dev.pulsecache.store;
+
+import dev.pulsecache.protocol.Frame;
+import dev.pulsecache.protocol.Status;
+import dev.pulsecache.protocol.UnsavedReason;
+import dev.pulsecache.protocol.UpstreamLink;
+import dev.pulsecache.runtime.store.Shard;
+import dev.pulsecache.transport.Link;
+import dev.pulsecache.transport.LinkListener;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A link from a service instance. It redirects requests until the replica leads; from then on it
+ * belongs to that one term, and closes with it (R10).
+ */
+final class ClientLink implements LinkListener {
+  private final Replica replica;
+  private final Shard shard;
+  private final Link link;
+  private @Nullable Attachment attachment;
+
+  /** A holder sends no second sample before its first lease, so a follower keeps the first. */
+  private Frame.@Nullable ClockSample clockSample;
+
+  private record Attachment(LeaderTerm term, UpstreamLink protocolLink) {}
+
+  ClientLink(Replica replica, Shard shard, Link link) {
+    this.replica = replica;
+    this.shard = shard;
+    this.link = link;
+  }
+
+  void attachToTerm(LeaderTerm term) {
+    if (attachment == null) {
+      attachment = new Attachment(term, term.manager.openUpstreamLink(link, link.getPeerId()));
+      if (clockSample != null) {
+        // Like a sample that was delayed in the network, it can only shorten a lease.
+        attachment.protocolLink.receive(clockSample);
+      }
+    }
+  }
+
+  @Override
+  public void onFrame(Frame frame) {
+    if (frame instanceof Frame.Request request) {
+      handleRequest(request);
+    } else if (attachment != null) {
+      attachment.protocolLink.receive(frame);
+    } else if (frame instanceof Frame.ClockSample sample) {
+      clockSample = sample;
+    }
+  }
+
+  private void handleRequest(Frame.Request request) {
+    long requestId = request.requestId();
+    String endpoint = request.key().getEndpoint();
+    boolean isGet = endpoint.equals(shard.getValueEndpoint());
+    boolean isScan = endpoint.equals(shard.getScanEndpoint());
+    if (!isGet && !isScan && !endpoint.equals(shard.getWriteEndpoint())) {
+      String message = "this replica serves " + shard + "; check store.shards in the cluster file";
+      sendReply(requestId, WriteReply.createError(Status.UNKNOWN_ENDPOINT, message));
+    } else if (attachment == null) {
+      sendReply(requestId, WriteReply.createError(Status.NOT_LEADER, replica.getLeaderHint()));
+    } else if (isGet || isScan) {
+      attachment.term.handleRead(attachment.protocolLink, request, isScan);
+    } else {
+      attachment.term.handleWrite(request, reply -> sendReply(requestId, reply));
+    }
+  }
+
+  private void sendReply(long requestId, WriteReply reply) {
+    UnsavedReason reason =
+        reply.status().isCacheable() ? UnsavedReason.NOT_REQUESTED : UnsavedReason.ERROR;
+    link.send(new Frame.UnsavedResponse(requestId, reply.status(), reply.body(), reason));
+  }
+
+  @Override
+  public void onClosed(String reason) {
+    replica.removeLink(this);
+    if (attachment != null) {
+      attachment.protocolLink.onClosed();
+    }
+  }
+}

@@ -1,0 +1,102 @@
+package dev.pulsecache.store;
+
+import dev.pulsecache.protocol.Frame;
+import dev.pulsecache.protocol.OriginManager;
+import dev.pulsecache.protocol.Status;
+import dev.pulsecache.protocol.UpstreamLink;
+import dev.pulsecache.runtime.store.WriteRequest;
+import java.util.function.Consumer;
+
+/** What a replica holds only while it leads, and discards as a whole when the term ends (R10). */
+final class LeaderTerm {
+  private static final WriteReply NOT_LEADER = WriteReply.createError(Status.NOT_LEADER, "");
+
+  /** In the order of their transitions. */
+  private enum State {
+    SERVING,
+    /** A handover is revoking every grant. Requests are still served. */
+    REVOKING,
+    /** The handover is committed. Accepted writes finish, and new ones are refused. */
+    FINISHING_WRITES,
+    TRANSFERRING
+  }
+
+  final OriginManager manager;
+
+  private final StoreContext context;
+  private final ShardState shardState;
+  private final TermLog log;
+  private final WritePipeline pipeline;
+  private State state = State.SERVING;
+
+  LeaderTerm(StoreContext context, ShardState shardState, TermLog log) {
+    this.context = context;
+    this.shardState = shardState;
+    this.log = log;
+    this.manager =
+        new OriginManager(
+            context.clock(),
+            context.config().lease(),
+            context.config().memory(),
+            log,
+            shardState.getSuccessorWaitNs());
+    this.pipeline = new WritePipeline(context, shardState, manager, log);
+  }
+
+  void handleRead(UpstreamLink link, Frame.Request request, boolean isScan) {
+    byte[] key = request.key().getArgument();
+    RowRead source =
+        isScan
+            ? RowRead.createScan(key, shardState.rows)
+            : RowRead.createGet(key, () -> shardState.rows.getValue(key), context.registry());
+    context.metrics().recordRead();
+    manager.read(link, request, key, isScan, source);
+  }
+
+  void handleWrite(Frame.Request request, Consumer<WriteReply> responder) {
+    if (state == State.FINISHING_WRITES || state == State.TRANSFERRING) {
+      responder.accept(NOT_LEADER);
+      return;
+    }
+    WriteRequest write;
+    try {
+      write = WriteRequest.decode(request.key().getArgument());
+    } catch (IllegalArgumentException e) {
+      responder.accept(
+          WriteReply.createError(Status.INVALID_REQUEST, String.valueOf(e.getMessage())));
+      return;
+    }
+    long deadlineNs = context.clock().getMonotonicNs() + request.timeoutNs();
+    pipeline.submitWrite(new PendingWrite(write, deadlineNs, responder));
+  }
+
+  /** Runs once per loop iteration, so writes that arrive together share a batch and an entry. */
+  boolean runPendingWork() {
+    pipeline.startBatches();
+    boolean hasMoreWork = manager.runPendingWork();
+    pipeline.proposeBatches();
+    if (state == State.FINISHING_WRITES && pipeline.getPendingBytes() == 0) {
+      state = State.TRANSFERRING;
+      log.transferLeadership();
+    }
+    return hasMoreWork;
+  }
+
+  /** Ends the term in a way that spares the successor its wait. Idempotent. */
+  void beginHandover() {
+    if (state == State.SERVING) {
+      state = State.REVOKING;
+      manager.beginHandover(() -> state = State.FINISHING_WRITES);
+    }
+  }
+
+  long getPendingWriteBytes() {
+    return pipeline.getPendingBytes();
+  }
+
+  void close() {
+    log.close();
+    pipeline.refuseUnproposedWrites(NOT_LEADER);
+    manager.close();
+  }
+}

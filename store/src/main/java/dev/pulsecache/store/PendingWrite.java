@@ -1,0 +1,32 @@
+package dev.pulsecache.store;
+
+import dev.pulsecache.runtime.store.WriteRequest;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** One attempt of a write, from its arrival at the leader until its reply. */
+final class PendingWrite {
+  private static final int OPERATION_OVERHEAD_BYTES = 400;
+
+  final WriteRequest request;
+  final List<RowKey> keys;
+  final long sizeBytes;
+  final long deadlineNs;
+  final Consumer<WriteReply> responder;
+
+  PendingWrite(WriteRequest request, long deadlineNs, Consumer<WriteReply> responder) {
+    this.request = request;
+    this.keys =
+        request.operations().stream()
+            .map(operation -> new RowKey(operation.operand().key()))
+            .distinct()
+            .toList();
+    this.sizeBytes =
+        request.operations().stream()
+            .mapToLong(
+                operation -> OPERATION_OVERHEAD_BYTES + operation.operand().getEncodedBytes())
+            .sum();
+    this.deadlineNs = deadlineNs;
+    this.responder = responder;
+  }
+}

@@ -1,0 +1,142 @@
+package dev.pulsecache.store;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.pulsecache.protocol.ManagerStats;
+import dev.pulsecache.replication.ReplicatedLog;
+import dev.pulsecache.replication.StateMachine;
+import dev.pulsecache.transport.Link;
+import dev.pulsecache.transport.LinkListener;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.HashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Connects the log, the shard's state and the client links, as follower or as leader. */
+final class Replica implements StateMachine {
+  private final StoreContext context;
+  private final Set<ClientLink> links = new HashSet<>();
+  private volatile ShardState state = new ShardState();
+  private volatile @Nullable LeaderTerm leaderTerm;
+  private @Nullable ReplicatedLog log;
+  private @Nullable Long electedTerm;
+  private @Nullable Runnable onDrained;
+
+  Replica(StoreContext context) {
+    this.context = context;
+  }
+
+  /** Supplies the log, which may have called this state machine while it was being opened. */
+  void attachLog(ReplicatedLog openedLog) {
+    log = openedLog;
+    startLeadingIfElected();
+  }
+
+  @Override
+  public void onLeadershipStarted(long term) {
+    electedTerm = term;
+    startLeadingIfElected();
+  }
+
+  private void startLeadingIfElected() {
+    if (log != null && electedTerm != null) {
+      var term = new LeaderTerm(context, state, new TermLog(log, electedTerm));
+      leaderTerm = term;
+      links.forEach(link -> link.attachToTerm(term));
+      continueDrain();
+    }
+  }
+
+  @Override
+  public void onLeadershipStopped(long term) {
+    LeaderTerm endedTerm = leaderTerm;
+    leaderTerm = null;
+    electedTerm = null;
+    if (endedTerm != null) {
+      endedTerm.close();
+    }
+    continueDrain();
+  }
+
+  /** Hands over this and every later term. {@code listener} runs whenever none is left. */
+  void beginDrain(Runnable listener) {
+    onDrained = listener;
+    continueDrain();
+  }
+
+  private void continueDrain() {
+    if (onDrained != null) {
+      if (leaderTerm == null) {
+        onDrained.run();
+      } else {
+        leaderTerm.beginHandover();
+      }
+    }
+  }
+
+  @Override
+  public void applyEntry(long term, long index, byte[] data) {
+    state.applyEntry(term, LogEntry.decode(data));
+  }
+
+  @Override
+  public Snapshot captureSnapshot() {
+    return state.captureSnapshot();
+  }
+
+  @Override
+  public void restoreSnapshot(InputStream input) throws IOException {
+    state = new ShardState(); // The heap need not hold both the old and the new rows.
+    state = ShardState.readSnapshot(input);
+  }
+
+  LinkListener acceptLink(Link link) {
+    var clientLink = new ClientLink(this, context.shard(), link);
+    links.add(clientLink);
+    if (leaderTerm != null) {
+      clientLink.attachToTerm(leaderTerm);
+    }
+    return clientLink;
+  }
+
+  void removeLink(ClientLink link) {
+    links.remove(link);
+  }
+
+  void tick() {
+    if (leaderTerm != null) {
+      leaderTerm.manager.tick();
+    }
+  }
+
+  /** Returns whether work remains for the next loop iteration. */
+  boolean runPendingWork() {
+    return leaderTerm != null && leaderTerm.runPendingWork();
+  }
+
+  /** Returns the id of the last known leader, or an empty string. */
+  String getLeaderHint() {
+    return log == null ? "" : requireNonNullElse(log.getLeaderId(), "");
+  }
+
+  @Nullable ManagerStats getManagerStats() {
+    return leaderTerm == null ? null : leaderTerm.manager.getStats();
+  }
+
+  /** Thread-safe. */
+  boolean isLeader() {
+    return leaderTerm != null;
+  }
+
+  /** Any thread may call it for metrics. */
+  long getPendingWriteBytes() {
+    LeaderTerm term = leaderTerm;
+    return term == null ? 0 : term.getPendingWriteBytes();
+  }
+
+  /** Any thread may call it for metrics. */
+  ShardState getState() {
+    return state;
+  }
+}

@@ -1,0 +1,15 @@
+package dev.pulsecache.store;
+
+import dev.pulsecache.config.ClusterConfig;
+import dev.pulsecache.protocol.Clock;
+import dev.pulsecache.runtime.ApplicationRegistry;
+import dev.pulsecache.runtime.store.Shard;
+
+/** The parts of a replica that outlive its terms. {@code config} is the one it started with. */
+record StoreContext(
+    ClusterConfig config,
+    Shard shard,
+    ApplicationRegistry registry,
+    Clock clock,
+    WriteOrder writeOrder,
+    StoreMetrics metrics) {}

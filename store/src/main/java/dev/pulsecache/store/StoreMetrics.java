@@ -1,0 +1,66 @@
+package dev.pulsecache.store;
+
+import dev.pulsecache.runtime.Meters;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import io.micrometer.core.instrument.binder.MeterBinder;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/** The request meters of a replica. The event loop writes them; any thread may read them. */
+final class StoreMetrics implements MeterBinder {
+  private volatile @Nullable Timer barrierTimer;
+  private volatile @Nullable Timer commitTimer;
+  private long readCount;
+  private long writeCount;
+  private long unchangedWriteCount;
+  private long refusedWriteCount;
+
+  void recordRead() {
+    readCount++;
+  }
+
+  void recordRefusedWrite() {
+    refusedWriteCount++;
+  }
+
+  void recordBatch(int batchWriteCount, boolean hasChanges) {
+    writeCount += batchWriteCount;
+    unchangedWriteCount += hasChanges ? 0 : batchWriteCount;
+  }
+
+  void recordBarrier(long durationNs) {
+    recordDuration(barrierTimer, durationNs);
+  }
+
+  void recordCommit(long durationNs) {
+    recordDuration(commitTimer, durationNs);
+  }
+
+  @Override
+  public void bindTo(MeterRegistry registry) {
+    var meters = new Meters(registry);
+    meters.addCounter("store.reads", () -> readCount);
+    meters.addCounter("store.writes", () -> writeCount);
+    meters.addCounter("store.unchanged.writes", () -> unchangedWriteCount);
+    meters.addCounter("store.refused.writes", () -> refusedWriteCount);
+    barrierTimer = createTimer(registry, "pulse.store.barrier");
+    commitTimer = createTimer(registry, "pulse.store.commit");
+  }
+
+  private static Timer createTimer(MeterRegistry registry, String name) {
+    Duration[] bucketLimits =
+        LongStream.of(1, 2, 5, 10, 25, 50, 100, 500, 1000, 2500)
+            .mapToObj(Duration::ofMillis)
+            .toArray(Duration[]::new);
+    return Timer.builder(name).serviceLevelObjectives(bucketLimits).register(registry);
+  }
+
+  private static void recordDuration(@Nullable Timer timer, long durationNs) {
+    if (timer != null) {
+      timer.record(durationNs, TimeUnit.NANOSECONDS);
+    }
+  }
+}

@@ -1,0 +1,179 @@
+package dev.pulsecache.store;
+
+import dev.pulsecache.config.Address;
+import dev.pulsecache.config.ClusterConfig;
+import dev.pulsecache.config.InvalidInputException;
+import dev.pulsecache.config.ReplicaConfig;
+import dev.pulsecache.protocol.Manager;
+import dev.pulsecache.protocol.ManagerStats;
+import dev.pulsecache.replication.Member;
+import dev.pulsecache.replication.ReplicaSettings;
+import dev.pulsecache.replication.ReplicatedLog;
+import dev.pulsecache.runtime.ApplicationRegistry;
+import dev.pulsecache.runtime.ManagerMetrics;
+import dev.pulsecache.runtime.Meters;
+import dev.pulsecache.runtime.NodeOptions;
+import dev.pulsecache.runtime.store.KeyValue;
+import dev.pulsecache.runtime.store.Shard;
+import dev.pulsecache.transport.IoLoop;
+import dev.pulsecache.transport.LinkSettings;
+import dev.pulsecache.transport.Transport;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.binder.MeterBinder;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One replica of a store shard, on one event loop. Thread-safe. */
+public final class StoreNode implements MeterBinder, AutoCloseable {
+  private final IoLoop loop;
+  private final StoreContext context;
+  private final int shardIndex;
+  private final Replica replica;
+  private final ReplicatedLog log;
+  private final Transport transport;
+  private final IoLoop.Timer tickTimer;
+  private final CompletableFuture<@Nullable Void> drained = new CompletableFuture<>();
+  private volatile boolean isStopping;
+
+  private StoreNode(IoLoop loop, StoreContext context, ReplicaConfig local, NodeOptions options)
+      throws IOException {
+    ClusterConfig config = context.config();
+    this.loop = loop;
+    this.context = context;
+    this.shardIndex = local.shardIndex();
+    this.replica = new Replica(context);
+    // The data directory records the group id, so it refuses another cluster or shard count.
+    String groupId = context.shard() + " of cluster " + config.name();
+    var settings =
+        new ReplicaSettings(groupId, local.id(), getMembers(config), local.dataDirectory());
+    this.log = ReplicatedLog.open(settings, loop, options.channelFactory(), replica);
+    this.transport =
+        new Transport(
+            loop, options.channelFactory(), config.name(), local.id(), LinkSettings.DEFAULT);
+    this.tickTimer = loop.scheduleWithFixedDelay(replica::tick, Manager.TICK_INTERVAL_NS);
+    loop.addIterationHook(this::finishIteration);
+    loop.execute(() -> replica.attachLog(log));
+  }
+
+  /**
+   * Opens the data directory of {@code local} and serves on its addresses. Blocks, so it must not
+   * be called on {@code loop}. The caller closes the loop after the node.
+   *
+   * @param registry supplies update functions and initial values
+   * @throws IOException also if the directory was created with another shard count
+   */
+  public static StoreNode start(
+      IoLoop loop,
+      ClusterConfig config,
+      ReplicaConfig local,
+      ApplicationRegistry registry,
+      NodeOptions options,
+      WriteOrder writeOrder)
+      throws IOException {
+    var shard = new Shard(local.shardIndex(), config.store().shardCount());
+    var context =
+        new StoreContext(config, shard, registry, options.clock(), writeOrder, new StoreMetrics());
+    var node = new StoreNode(loop, context, local, options);
+    try {
+      node.transport.listen(local.linkAddress().toSocketAddress(), node.replica::acceptLink);
+      return node;
+    } catch (IOException | RuntimeException e) {
+      node.close();
+      throw e;
+    }
+  }
+
+  private void finishIteration() {
+    if (replica.runPendingWork()) {
+      loop.execute(() -> {});
+    }
+  }
+
+  private List<Member> getMembers(ClusterConfig config) {
+    return config.store().shards().get(shardIndex).replicas().stream()
+        .map(StoreNode::createMember)
+        .toList();
+  }
+
+  private static Member createMember(ReplicaConfig replica) {
+    Address address = replica.raftAddress();
+    return new Member(
+        replica.id(), InetSocketAddress.createUnresolved(address.host(), address.port()));
+  }
+
+  /**
+   * Applies the replica addresses of a changed cluster file.
+   *
+   * @throws InvalidInputException if the shard count differs
+   */
+  public void updateConfig(ClusterConfig config) {
+    int shardCount = context.config().store().shardCount();
+    if (config.store().shards().size() != shardCount) {
+      throw new InvalidInputException(
+          "store.shards: the shard count cannot change from %d to %d"
+              .formatted(shardCount, config.store().shards().size()));
+    }
+    log.updateMembers(getMembers(config));
+  }
+
+  /** Returns whether the replica has caught up, knows a leader and is not stopping. */
+  public boolean isReady() {
+    return !isStopping && log.isReady();
+  }
+
+  public boolean isLeader() {
+    return replica.isLeader();
+  }
+
+  /** Returns this replica's applied rows above {@code afterKey}, in key order. Not linearizable. */
+  public CompletableFuture<List<KeyValue>> listRows(byte[] afterKey, int maxCount) {
+    return loop.submit(() -> replica.getState().rows.listRows(afterKey, maxCount));
+  }
+
+  /** Returns the statistics of the current term's origin manager, or null on a follower. */
+  public CompletableFuture<@Nullable ManagerStats> getStats() {
+    return CompletableFuture.<@Nullable ManagerStats>supplyAsync(replica::getManagerStats, loop);
+  }
+
+  /**
+   * Prepares a stop that makes no write wait for a lease: a leader revokes its grants and transfers
+   * leadership. The future completes when the replica does not lead. Idempotent.
+   */
+  public CompletableFuture<@Nullable Void> drain() {
+    isStopping = true;
+    loop.execute(() -> replica.beginDrain(() -> drained.complete(null)));
+    return drained;
+  }
+
+  /** Returns a future that fails if the replica stops itself; the process should then exit. */
+  public CompletableFuture<Void> getTermination() {
+    return log.getTermination();
+  }
+
+  /** Registers the {@code pulse_*} meters. */
+  @Override
+  public void bindTo(MeterRegistry registry) {
+    context.metrics().bindTo(registry);
+    new ManagerMetrics(this::getStats, context.config().memory(), transport.getStatistics())
+        .bindTo(registry);
+    var meters = new Meters(registry);
+    meters.addGauge("store.leader", () -> isLeader() ? 1 : 0);
+    meters.addGauge("store.rows", () -> replica.getState().rows.getRowCount());
+    meters.addGauge("store.data.bytes", () -> replica.getState().rows.getDataBytes());
+    meters.addGauge("store.session.bytes", () -> replica.getState().sessions.getUsedBytes());
+    meters.addGauge("store.pending.write.bytes", replica::getPendingWriteBytes);
+  }
+
+  /** Closes every link and the log. Blocks, so it must not be called on the event loop. */
+  @Override
+  public void close() {
+    isStopping = true;
+    tickTimer.cancel();
+    transport.close();
+    log.close();
+    drained.complete(null);
+  }
+}

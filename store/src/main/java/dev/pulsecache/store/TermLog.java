@@ -1,0 +1,79 @@
+package dev.pulsecache.store;
+
+import dev.pulsecache.protocol.OriginLog;
+import dev.pulsecache.replication.ReplicatedLog;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The replicated log as the leader of one term uses it. A proposal either succeeds or ends the
+ * term, so no caller has to handle an unknown outcome (R4). No callback runs after {@link #close}.
+ */
+final class TermLog implements OriginLog {
+  private static final Logger logger = LoggerFactory.getLogger(TermLog.class);
+
+  private final ReplicatedLog log;
+  private final long term;
+  private boolean isClosed;
+
+  TermLog(ReplicatedLog log, long term) {
+    this.log = log;
+    this.term = term;
+  }
+
+  void commitCommands(List<Command> commands, Runnable onApplied) {
+    var _ =
+        log.proposeEntry(new LogEntry(term, commands).encode())
+            .thenRun(() -> runUnlessClosed(onApplied))
+            .whenComplete(
+                (_, failure) -> {
+                  if (failure != null && !isClosed) {
+                    logger.warn("Stepping down in term {}: a proposal failed", term, failure);
+                    stepDown();
+                  }
+                });
+  }
+
+  @Override
+  public void commitSuccessorWait(long waitNs, Runnable onApplied) {
+    commitCommands(List.of(new Command.SetSuccessorWait(waitNs)), onApplied);
+  }
+
+  @Override
+  public void checkLeadership(Runnable onConfirmed) {
+    var _ =
+        log.checkLeadership()
+            .thenAccept(
+                confirmedTerm -> {
+                  if (confirmedTerm == term) {
+                    runUnlessClosed(onConfirmed);
+                  }
+                });
+  }
+
+  /** Ends the term: transfers leadership to a follower that has caught up, or else steps down. */
+  void transferLeadership() {
+    List<String> followerIds = log.getReadyFollowerIds();
+    CompletableFuture<?> transfer =
+        followerIds.isEmpty()
+            ? CompletableFuture.completedFuture(term)
+            : log.transferLeadership(followerIds.getFirst());
+    var _ = transfer.whenComplete((_, _) -> stepDown());
+  }
+
+  void stepDown() {
+    log.stepDown(term);
+  }
+
+  void close() {
+    isClosed = true;
+  }
+
+  private void runUnlessClosed(Runnable callback) {
+    if (!isClosed) {
+      callback.run();
+    }
+  }
+}

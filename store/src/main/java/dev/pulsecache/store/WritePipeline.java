@@ -1,0 +1,171 @@
+package dev.pulsecache.store;
+
+import dev.pulsecache.protocol.OriginManager;
+import dev.pulsecache.protocol.Status;
+import dev.pulsecache.runtime.store.KeyValue;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes the writes of one term from arrival to reply (R4).
+ *
+ * <ol>
+ *   <li>The writes queued on a key form a batch, which locks its keys and is evaluated.
+ *   <li>The batch passes one barrier for the rows that it changes, if any.
+ *   <li>Every batch that is ready goes into the next log entry. One entry is outstanding at a time,
+ *       so entries grow with the load.
+ *   <li>When the entry is applied, its batches reply and unlock, and the next batches start.
+ * </ol>
+ */
+final class WritePipeline {
+  /** A batch or an entry accepts no more once it has this size. */
+  private static final int TARGET_BYTES = 2 << 20;
+
+  /** Bounds the time for which one batch's update functions occupy the event loop. */
+  private static final int MAX_BATCH_WRITE_COUNT = 4096;
+
+  private static final WriteReply QUEUE_FULL =
+      WriteReply.createError(Status.OVERLOADED, "the shard's write queue is full");
+  private static final WriteReply DEADLINE_PASSED =
+      WriteReply.createError(Status.UNAVAILABLE, "the deadline passed in the shard's write queue");
+
+  private final StoreContext context;
+  private final ShardState state;
+  private final OriginManager manager;
+  private final TermLog log;
+  private final WriteQueues queues = new WriteQueues();
+  private final Set<WriteBatch> unproposedBatches = new HashSet<>();
+  private final Queue<WriteBatch> readyBatches = new ArrayDeque<>();
+  private boolean isEntryOutstanding;
+
+  private static final class WriteBatch {
+    final WriteQueues.LockSet locks;
+    final long startNs;
+    final List<PendingWrite> writes = new ArrayList<>(1);
+    final List<WriteReply> replies = new ArrayList<>(1);
+    List<Command> commands = List.of();
+    WriteOrder.@Nullable Guard guard;
+
+    WriteBatch(WriteQueues.LockSet locks, long startNs) {
+      this.locks = locks;
+      this.startNs = startNs;
+    }
+  }
+
+  WritePipeline(StoreContext context, ShardState state, OriginManager manager, TermLog log) {
+    this.context = context;
+    this.state = state;
+    this.manager = manager;
+    this.log = log;
+  }
+
+  void submitWrite(PendingWrite write) {
+    if (!queues.offerWrite(write)) {
+      context.metrics().recordRefusedWrite();
+      write.responder.accept(QUEUE_FULL);
+    }
+  }
+
+  /** Evaluates every batch that can lock its keys, and begins its barrier. */
+  void startBatches() {
+    for (var locks = queues.openBatch(); locks != null; locks = queues.openBatch()) {
+      startBatch(new WriteBatch(locks, context.clock().getMonotonicNs()));
+    }
+  }
+
+  private void startBatch(WriteBatch batch) {
+    var evaluator = new BatchEvaluator(state, context.registry());
+    while (batch.writes.size() < MAX_BATCH_WRITE_COUNT
+        && evaluator.getEvaluatedBytes() < TARGET_BYTES) {
+      PendingWrite write = batch.locks.pollWrite();
+      if (write == null) {
+        break;
+      }
+      batch.writes.add(write);
+      batch.replies.add(
+          write.deadlineNs - batch.startNs > 0
+              ? evaluator.evaluateWrite(write.request)
+              : DEADLINE_PASSED);
+    }
+    List<KeyValue> changedRows = evaluator.getChangedRows();
+    batch.commands = evaluator.createCommands(changedRows);
+    unproposedBatches.add(batch);
+    if (changedRows.isEmpty()) {
+      readyBatches.add(batch);
+    } else {
+      beginBarrier(batch, changedRows);
+    }
+  }
+
+  private void beginBarrier(WriteBatch batch, List<KeyValue> changedRows) {
+    Runnable onReady =
+        () -> {
+          context.metrics().recordBarrier(context.clock().getMonotonicNs() - batch.startNs);
+          readyBatches.add(batch);
+        };
+    List<byte[]> keys = changedRows.stream().map(KeyValue::key).toList();
+    batch.guard = context.writeOrder().beginWrite(manager, keys, _ -> null, onReady);
+  }
+
+  /** Proposes the batches that have passed their barriers, as one entry. */
+  void proposeBatches() {
+    if (isEntryOutstanding || readyBatches.isEmpty()) {
+      return;
+    }
+    List<WriteBatch> batches = new ArrayList<>();
+    List<Command> commands = new ArrayList<>();
+    for (long entryBytes = 0; entryBytes < TARGET_BYTES && !readyBatches.isEmpty(); ) {
+      WriteBatch batch = readyBatches.remove();
+      unproposedBatches.remove(batch);
+      batches.add(batch);
+      if (batch.guard != null) {
+        batch.guard.markProposed();
+      }
+      for (Command command : batch.commands) {
+        commands.add(command);
+        entryBytes += command.getMaxEncodedBytes();
+      }
+    }
+    isEntryOutstanding = true;
+    long proposedNs = context.clock().getMonotonicNs();
+    log.commitCommands(commands, () -> finishBatches(batches, proposedNs));
+  }
+
+  private void finishBatches(List<WriteBatch> batches, long proposedNs) {
+    isEntryOutstanding = false;
+    context.metrics().recordCommit(context.clock().getMonotonicNs() - proposedNs);
+    for (WriteBatch batch : batches) {
+      context.metrics().recordBatch(batch.writes.size(), batch.guard != null);
+      for (int index = 0; index < batch.writes.size(); index++) {
+        batch.writes.get(index).responder.accept(batch.replies.get(index));
+      }
+      batch.locks.unlockKeys();
+    }
+    // Before the lift, so that a key with queued writes issues no grant that it must revoke at
+    // once.
+    startBatches();
+    for (WriteBatch batch : batches) {
+      if (batch.guard != null) {
+        batch.guard.lift();
+      }
+    }
+  }
+
+  /** Returns the size of the writes that have no reply yet. */
+  long getPendingBytes() {
+    return queues.getTotalBytes();
+  }
+
+  /** At the end of the term, tells each write that was never proposed that it had no effect. */
+  void refuseUnproposedWrites(WriteReply refusal) {
+    queues.getQueuedWrites().forEach(write -> write.responder.accept(refusal));
+    for (WriteBatch batch : unproposedBatches) {
+      batch.writes.forEach(write -> write.responder.accept(refusal));
+    }
+  }
+}

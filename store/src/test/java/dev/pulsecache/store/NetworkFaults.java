@@ -1,0 +1,70 @@
+package dev.pulsecache.store;
+
+import dev.pulsecache.transport.ChannelCustomizer;
+import dev.pulsecache.transport.ChannelFactory;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiPredicate;
+
+/** Silently delays the bytes that processes receive, as TCP does across a partition. */
+public final class NetworkFaults {
+  private volatile BiPredicate<String, String> isBlocked = (_, _) -> false;
+
+  /** Blocks the traffic for which {@code filter} accepts the sender's and the receiver's id. */
+  public void blockTraffic(BiPredicate<String, String> filter) {
+    isBlocked = filter;
+  }
+
+  public void isolateProcess(String id) {
+    blockTraffic((sender, receiver) -> sender.equals(id) || receiver.equals(id));
+  }
+
+  /** Delivers everything that was blocked. */
+  public void unblockTraffic() {
+    blockTraffic((_, _) -> false);
+  }
+
+  ChannelCustomizer createCustomizer(String receiverId) {
+    return channel -> channel.pipeline().addLast(new InboundQueue(receiverId));
+  }
+
+  private final class InboundQueue extends ChannelInboundHandlerAdapter {
+    private final String receiverId;
+    private final Queue<Runnable> events = new ArrayDeque<>();
+
+    InboundQueue(String receiverId) {
+      this.receiverId = receiverId;
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+      enqueueEvent(context, () -> context.fireChannelRead(message));
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+      enqueueEvent(context, context::fireChannelReadComplete);
+    }
+
+    private void enqueueEvent(ChannelHandlerContext context, Runnable event) {
+      events.add(event);
+      if (events.size() == 1) {
+        deliverEvents(context);
+      }
+    }
+
+    private void deliverEvents(ChannelHandlerContext context) {
+      String senderId = String.valueOf(context.channel().attr(ChannelFactory.PEER_ID).get());
+      if (isBlocked.test(senderId, receiverId)) {
+        var _ = context.executor().schedule(() -> deliverEvents(context), 5, TimeUnit.MILLISECONDS);
+        return;
+      }
+      while (!events.isEmpty()) {
+        events.remove().run();
+      }
+    }
+  }
+}

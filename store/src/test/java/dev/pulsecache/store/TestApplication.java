@@ -1,0 +1,67 @@
+package dev.pulsecache.store;
+
+import dev.pulsecache.api.Application;
+import dev.pulsecache.api.Codec;
+import dev.pulsecache.api.ReadEndpoint;
+import dev.pulsecache.api.Registry;
+import dev.pulsecache.api.RejectedException;
+import dev.pulsecache.api.Table;
+import dev.pulsecache.api.Update;
+import dev.pulsecache.api.UpdateFunction;
+import dev.pulsecache.api.WriteEndpoint;
+import java.nio.file.Path;
+import java.util.Map;
+
+/** The service {@code app}, with instances {@link #READER} and {@link #WRITER}. */
+final class TestApplication implements Application {
+  static final String READER = "app-0";
+  static final String WRITER = "app-1";
+
+  static final Table<Long> COUNTERS = Table.of("counters", Long.class);
+  static final Table<Long> ACCOUNTS = Table.of("accounts", Long.class).withPartitionParts(1);
+  static final Table<Long> SQUARES = Table.of("squares", Long.class);
+  static final Table<byte[]> BLOBS = Table.of("blobs", Codec.bytes());
+
+  /** Returns the sum, which must not be negative or overflow. */
+  static final UpdateFunction<Long, Long, Long> ADD =
+      UpdateFunction.of(
+          "add",
+          COUNTERS,
+          Long.class,
+          Long.class,
+          (current, delta) -> {
+            long sum = Math.addExact(current.orElse(0L), delta);
+            if (sum < 0) {
+              throw new RejectedException("insufficient balance");
+            }
+            return new Update<>(sum, sum);
+          });
+
+  static final ReadEndpoint<String, Long> GET =
+      ReadEndpoint.of("app.get", String.class, Long.class);
+  static final ReadEndpoint<String, Integer> COUNT_ROWS =
+      ReadEndpoint.of("app.count_rows", String.class, Integer.class);
+  static final WriteEndpoint<String, Long> INCREMENT =
+      WriteEndpoint.of("app.increment", String.class, Long.class);
+
+  /** A lease that does not lapse on a loaded machine, and that no test can wait out. */
+  static final Map<String, ?> LONG_LEASE =
+      Map.of("lease", Map.of("duration", "600s", "link_timeout", "200s"));
+
+  static StoreCluster startCluster(Path directory, int shardCount, Map<String, ?> settings) {
+    return new StoreCluster(
+        directory, shardCount, Map.of("app", 2), settings, new TestApplication());
+  }
+
+  @Override
+  public void register(Registry registry) {
+    registry.addUpdateFunction(ADD);
+    registry.addInitialValues(SQUARES, key -> key.getLong(0) * key.getLong(0));
+    registry.addRead(
+        GET, (context, name) -> context.getStore().get(COUNTERS.getKey(name)).orElse(0L));
+    registry.addRead(
+        COUNT_ROWS, (context, name) -> context.getStore().scan(COUNTERS.getKey(name)).size());
+    registry.addWrite(
+        INCREMENT, (context, name) -> context.getStore().update(COUNTERS.getKey(name), ADD, 1L));
+  }
+}
