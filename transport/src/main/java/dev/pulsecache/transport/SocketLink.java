@@ -9,8 +9,8 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.ByteToMessageDecoder;
-import io.netty.handler.codec.DecoderException;
 import java.io.IOException;
+import java.security.GeneralSecurityException;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -157,14 +157,14 @@ final class SocketLink extends ByteToMessageDecoder implements Link {
   }
 
   void closeOnFailure(Throwable failure) {
-    Throwable cause =
-        failure instanceof DecoderException && failure.getCause() != null
-            ? failure.getCause()
-            : failure;
+    Throwable cause = failure;
+    while (cause.getCause() != null) {
+      cause = cause.getCause();
+    }
     String reason = cause.getMessage() == null ? cause.toString() : cause.getMessage();
     if (open) {
       switch (cause) {
-        case WireFormatException _, SSLException _ ->
+        case WireFormatException _, SSLException _, GeneralSecurityException _ ->
             logger.warn("Closing the link with {}: {}", peerId, reason);
         case IOException _ -> {} // Refused and reset connections are routine; the listener is told.
         default -> logger.error("Closing the link with {}", peerId, cause);

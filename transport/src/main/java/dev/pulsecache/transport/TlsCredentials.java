@@ -2,12 +2,17 @@ package dev.pulsecache.transport;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pulsecache.config.InvalidInputException;
 import dev.pulsecache.config.TlsConfig;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.io.InputStream;
@@ -54,6 +59,7 @@ public final class TlsCredentials {
     } catch (GeneralSecurityException | IOException e) {
       throw createFileError("certificate", config.certificateFile(), e);
     }
+    checkPrivateKey();
   }
 
   /** Returns the URI subject alternative name that marks a member of {@code clusterName}. */
@@ -81,6 +87,36 @@ public final class TlsCredentials {
 
   TlsConfig getConfig() {
     return config;
+  }
+
+  /** Runs a handshake in memory, which fails if the key does not belong to the certificate. */
+  private void checkPrivateKey() {
+    SslHandler serverHandler =
+        createServerContext(ClientAuth.REQUIRE).newHandler(ByteBufAllocator.DEFAULT);
+    var server = new EmbeddedChannel(serverHandler);
+    var client = new EmbeddedChannel(createClientContext().newHandler(ByteBufAllocator.DEFAULT));
+    try {
+      while (transferOutput(client, server)) {
+        transferOutput(server, client);
+      }
+    } catch (RuntimeException e) {
+      throw createFileError(
+          "private_key",
+          config.privateKeyFile(),
+          new SSLException("unusable with the certificate: " + e.getMessage()));
+    } finally {
+      client.releaseOutbound();
+      server.releaseOutbound();
+    }
+  }
+
+  @CanIgnoreReturnValue
+  private static boolean transferOutput(EmbeddedChannel source, EmbeddedChannel destination) {
+    boolean hasOutput = !source.outboundMessages().isEmpty();
+    while (source.readOutbound() instanceof ByteBuf bytes) {
+      destination.writeInbound(bytes);
+    }
+    return hasOutput;
   }
 
   private SslContextBuilder createClientBuilder() {

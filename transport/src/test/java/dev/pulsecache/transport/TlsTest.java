@@ -107,6 +107,8 @@ class TlsTest {
         "security.tls.certificate",
         "pulse-cache://cluster/shop");
     assertRefused(member.certificateFile(), member.certificateFile(), "security.tls.private_key");
+    assertRefused(
+        member.certificateFile(), otherCluster.privateKeyFile(), "unusable with the certificate");
   }
 
   @Test
