@@ -10,11 +10,21 @@
   <artifactId>pulse-workload</artifactId>
   <description>Workload file model and expression language</description>
 
+  <properties>
+    <!-- Jazzer logs every class that it instruments. -->
+    <maven.test.redirectTestOutputToFile>true</maven.test.redirectTestOutputToFile>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.pulsecache</groupId>
       <artifactId>pulse-config</artifactId>
       <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.code-intelligence</groupId>
+      <artifactId>jazzer-junit</artifactId>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

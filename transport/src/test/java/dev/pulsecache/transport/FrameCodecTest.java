@@ -120,8 +120,8 @@ class FrameCodecTest {
   }
 
   /** Any input is either rejected with {@link WireFormatException} or survives a round trip. */
-  @FuzzTest(maxDuration = "2m")
   @MethodSource("createSeeds")
+  @FuzzTest(maxDuration = "2m")
   void fuzzLinkInput(byte[] input) {
     List<Frame> frames;
     try {

@@ -31,8 +31,8 @@ class RequestTargetTest {
   }
 
   /** Any target is either refused with a problem, or its parameters survive a round trip. */
-  @FuzzTest(maxDuration = "2m")
   @ValueSource(strings = {"", "*", "/a/b?x=%5B1%5D&x=+&y", "http://h?=&&%", "/é?#"})
+  @FuzzTest(maxDuration = "2m")
   void fuzzTarget(@NotNull String target) {
     Map<String, List<String>> parameters;
     try {
