@@ -1,0 +1,50 @@
+# Storing the dependency graph
+
+Two targets shape the manager's memory: 50 million edges at 24 bytes each, all bookkeeping included, and
+60,000 dependents per level revoked within 20 ms.
+
+## Edges
+
+| Layout | Bytes per edge | Verdict |
+|---|--:|---|
+| A hash set of results per entry, and an array of entries per result | about 40 (estimated) | Over budget, and 50 million nodes for the collector to trace. Not built. |
+| A growable `int[]` of dependents per entry, with lazy deletion | 8 to 16 (estimated) | Smallest, but dead edges stay until a compaction, so the budget is inexact, and a hot entry's array is copied as it grows. Not built. |
+| Five `int` fields in paged arrays: doubly linked by entry, singly linked by result | 20 | Constant-time removal and exact accounting. Chosen. |
+
+When an entry revokes a result, the edge leaves the entry's list, and its `next` field is reused for a list of
+the entries that wait for that result. Freeing a result then visits only those, and not its other 199 edges.
+Popping from the head also makes a sliced fan-out restartable without a cursor that deletions could invalidate.
+
+## Acknowledge first, free later
+
+A dead record is only marked. Unlinking its other edges and removing it from the hash indexes happens in later,
+smaller slices. One thread driving an origin, a service and a gateway in memory, with nine edges per result, on a
+shared 32-core machine:
+
+| Dependents | Until the acknowledgement | Reclamation afterwards |
+|--:|--:|--:|
+| 60,000, first time (cold JIT) | 172 ms | 167 ms |
+| 60,000, next four times | 16 to 43 ms | 68 to 79 ms |
+| 600,000, after the first time | 307 to 335 ms | 970 to 996 ms |
+
+Deferring takes about three quarters of the work off the write. The cost per dependent doubles at 600,000, which
+suggests cache misses. Two guesses did not help beyond the noise: transparent huge pages (268 to 353 ms at
+600,000) and release stores in place of volatile stores for the validity stamp (258 to 301 ms, against 281 to
+631 ms in the same series). The volatile store stays, because it is easier to reason about.
+
+## No index of grants by link or by timeout
+
+Timeouts and closed links need to find their grants, but only after a fault. Linking each grant into a per-link
+list would add 8 bytes and two cache misses to every acknowledgement. A grant stores its timeout, a small map
+counts grants per distinct timeout, and a sliced scan of the whole table runs only when one has passed.
+
+## Eviction
+
+A grantor never sees the hits at its holders. To it, a popular report looks like a scanned one: two requests and
+then silence. Any policy that ranks by local hits evicts both. The one signal that it gets is that the popular
+result is requested again soon after its eviction, which is what the ghost queue of S3-FIFO records. Each popular
+result is evicted once and then stays in the main queue. `MemoryBudgetTest` shows no popular miss in the second
+half of a scan of 20,000 results through room for about 1,400.
+
+Caffeine was not used here. Its admission is randomized and its maintenance is asynchronous, which a deterministic
+simulator cannot drive, and an evicted result must stay tracked until its holders have answered.
