@@ -21,6 +21,7 @@ import dev.pulsecache.protocol.ManagerStats;
 import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.runtime.call.UntrackedCache;
+import dev.pulsecache.runtime.handler.HandlerContext;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
 import java.time.Instant;
@@ -297,6 +298,20 @@ class CachingTest {
         .containsExactly(1, 1, 2, 3);
     assertThat(entries).hasSize(3);
     assertThat(cluster.getNode("leaf-0").getStats().join().resultCount()).isZero();
+  }
+
+  @Test
+  void propagatesTraceContext() {
+    var traceContext = new CompletableFuture<String>();
+    startChain(
+        (context, key) -> {
+          traceContext.complete(((HandlerContext) context).getScope().getTraceContext());
+          return key;
+        });
+
+    cluster.call(FRONT, 1);
+
+    assertThat(traceContext).isCompletedWithValue(TestCluster.TRACE_CONTEXT);
   }
 
   @Test

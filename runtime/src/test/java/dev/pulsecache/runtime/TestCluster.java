@@ -46,6 +46,7 @@ import org.awaitility.Awaitility;
  */
 final class TestCluster implements AutoCloseable {
   static final Duration TIMEOUT = Duration.ofSeconds(60);
+  static final String TRACE_CONTEXT = "00-0af7651916cd43dd8448eb211c80319c-b7ad6b7169203331-01";
 
   private record Instance(ServiceNode node, IoLoop loop) {}
 
@@ -183,7 +184,7 @@ final class TestCluster implements AutoCloseable {
       return CompletableFuture.completedFuture(hit);
     }
     var outcome = new CompletableFuture<Outcome>();
-    node.invoke(hosted, key, timeout.toNanos(), null, outcome::complete);
+    node.invoke(hosted, key, timeout.toNanos(), TRACE_CONTEXT, outcome::complete);
     return outcome;
   }
 

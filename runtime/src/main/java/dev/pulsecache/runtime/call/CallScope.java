@@ -55,6 +55,11 @@ public final class CallScope {
     this.readSet = caller.manager.newReadSet();
   }
 
+  /** Returns the request's W3C trace context, for an integration to pass on. */
+  public @Nullable String getTraceContext() {
+    return policy.traceContext();
+  }
+
   /** Starts a read: looks it up in the cache, and sends it on a miss. */
   public <R> CallFuture<R> startRead(
       Callee callee, CallKey key, long routingHash, ResponseDecoder<R> decoder) {
