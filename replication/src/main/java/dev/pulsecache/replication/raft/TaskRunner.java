@@ -58,6 +58,10 @@ final class TaskRunner implements AutoCloseable {
         });
   }
 
+  void runAfterFlush(Task task) {
+    loop.execute(() -> runTask(task));
+  }
+
   void reportFailure(Throwable cause) {
     if (!stopped) {
       stopped = true;
