@@ -24,21 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LogWriter implements Closeable {
   /** Zeros written ahead of the log, so that most syncs change no file system metadata. */
-  private static final int PREALLOCATION_BYTES =
-      Integer.getInteger("experiment.preallocationBytes", 256 << 10);
-
-  private static final boolean DIRECT_IO = Boolean.getBoolean("experiment.directIo");
-  private static final int BLOCK_BYTES = 4096;
-
-  @GuardedBy("this")
-  private @Nullable FileChannel directFile;
-
-  @GuardedBy("this")
-  private long directGeneration = -1;
-
-  private final java.nio.ByteBuffer blocks =
-      java.nio.ByteBuffer.allocateDirect(DIRECT_IO ? 8 << 20 : 2 * BLOCK_BYTES)
-          .alignedSlice(BLOCK_BYTES);
+  private static final int PREALLOCATION_BYTES = 256 << 10;
 
   private record Append(long generation, List<? extends LogRecord> records) {}
 
@@ -128,30 +114,6 @@ public final class LogWriter implements Closeable {
     try {
       SegmentFormat.encodeBatch(records, position, buffer);
       long endPosition = position + buffer.readableBytes();
-      if (DIRECT_IO) { // Sufficient for the benchmark only: new segments and batches below 7 MiB.
-        if (directFile == null || directGeneration != fileGeneration) {
-          directGeneration = fileGeneration;
-          directFile =
-              FileChannel.open(
-                  directory.getPath(DataDirectory.LOG_PREFIX, fileGeneration),
-                  WRITE,
-                  java.nio.file.StandardOpenOption.DSYNC,
-                  com.sun.nio.file.ExtendedOpenOption.DIRECT);
-        }
-        int tailBytes = (int) (position % BLOCK_BYTES);
-        buffer.writeZero((int) (-endPosition & (BLOCK_BYTES - 1)));
-        if (endPosition > fileSizeBytes) {
-          buffer.writeZero(PREALLOCATION_BYTES);
-          fileSizeBytes = position + buffer.readableBytes();
-        }
-        blocks.clear().position(tailBytes).put(buffer.nioBuffer()).flip();
-        directFile.write(blocks, position - tailBytes);
-        int newTailBytes = (int) (endPosition % BLOCK_BYTES);
-        blocks.put(
-            0, blocks, (int) (tailBytes + endPosition - position - newTailBytes), newTailBytes);
-        position = endPosition;
-        return;
-      }
       if (endPosition > fileSizeBytes) {
         buffer.writeZero(PREALLOCATION_BYTES);
         fileSizeBytes = endPosition + PREALLOCATION_BYTES;

@@ -41,7 +41,6 @@ import org.slf4j.LoggerFactory;
 public final class RaftReplica implements ReplicatedLog {
   private static final Logger logger = LoggerFactory.getLogger(RaftReplica.class);
   private static final int MAX_UNCOMMITTED_ENTRY_COUNT = 8192;
-  private static final long LEADER_SYNC_DELAY_NS = Long.getLong("experiment.leaderSyncDelayNs", 0);
   private static final int RESPONSIVE_TICKS = 4;
 
   private final ReplicaSettings settings;
@@ -57,7 +56,6 @@ public final class RaftReplica implements ReplicatedLog {
   private final Set<CompletableFuture<?>> pendingResults = new HashSet<>();
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
   private boolean syncing;
-  private boolean syncScheduled;
   private long commitIndexAtTick;
 
   private RaftReplica(
@@ -73,7 +71,7 @@ public final class RaftReplica implements ReplicatedLog {
     StoredState state = StoredState.loadFrom(directory);
     var models = new RaftModels(settings);
     runner = new TaskRunner(loop, this::handleFailure);
-    scheduler = new RaftScheduler(loop, runner, settings.leaderTimeout(), this::requestLeaderSync);
+    scheduler = new RaftScheduler(loop, runner, settings.leaderTimeout(), this::syncLeaderLog);
     storage = new RaftStorage(directory, state, runner);
     compactor = new LogCompactor(stateMachine, storage, models, settings.snapshotThresholdBytes());
     driver = new StateMachineDriver(stateMachine, this::getNode, runner, storage, compactor);
@@ -308,20 +306,6 @@ public final class RaftReplica implements ReplicatedLog {
     return cause;
   }
 
-  private void requestLeaderSync() {
-    if (LEADER_SYNC_DELAY_NS == 0) {
-      syncLeaderLog();
-    } else if (!syncScheduled) {
-      syncScheduled = true;
-      loop.schedule(
-          () -> {
-            syncScheduled = false;
-            runner.runTask(this::syncLeaderLog);
-          },
-          LEADER_SYNC_DELAY_NS);
-    }
-  }
-
   /** Syncs the leader's log in parallel with the followers', and then counts it in the quorum. */
   private void syncLeaderLog() {
     LeaderState leader = node.state().leaderState();
@@ -339,7 +323,7 @@ public final class RaftReplica implements ReplicatedLog {
               leader.flushedLogIndex(lastIndex);
               node.tryAdvanceCommitIndex();
             }
-            requestLeaderSync();
+            syncLeaderLog();
           });
     }
   }

@@ -59,14 +59,6 @@ final class RaftStorage implements RaftStore, Closeable {
   /** Runs {@code continuation} once the entries that were appended before the call are durable. */
   void syncInBackground(TaskRunner.Task continuation) {
     backlogBytes = 0;
-    if (Boolean.getBoolean("experiment.inlineLeaderSync")) {
-      runner.runAfterFlush(
-          () -> {
-            flush();
-            continuation.run();
-          });
-      return;
-    }
     runner.runInBackground(
         () -> {
           writer.syncRecords();

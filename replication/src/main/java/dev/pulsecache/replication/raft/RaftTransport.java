@@ -31,7 +31,6 @@ import org.jspecify.annotations.Nullable;
  * Confined to the event loop.
  */
 final class RaftTransport implements Transport, PeerNetwork.Listener {
-  private static final boolean ANNOUNCE_COMMITS = Boolean.getBoolean("experiment.announceCommits");
   private static final byte[] NO_CHUNK = {};
 
   /** What this replica, as leader, last sent to a peer. */
@@ -182,7 +181,7 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
     // serve no reads, so they can learn of it from the next entry or heartbeat.
     boolean redundant =
         request.getFlowControlSequenceNumber() == 0 && sent.appendTick == scheduler.getTickCount();
-    if ((ANNOUNCE_COMMITS || !redundant) && network.isWritable(peerId)) {
+    if (!redundant && network.isWritable(peerId)) {
       sent.appendTick = scheduler.getTickCount();
       sendRaftMessage(peerId, request, NO_CHUNK);
     }

@@ -58,10 +58,6 @@ final class TaskRunner implements AutoCloseable {
         });
   }
 
-  void runAfterFlush(Task task) {
-    loop.execute(() -> runTask(task));
-  }
-
   void reportFailure(Throwable cause) {
     if (!stopped) {
       stopped = true;
