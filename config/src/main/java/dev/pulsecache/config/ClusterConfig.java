@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +42,15 @@ public record ClusterConfig(
     store.shards().forEach(shard -> processes.addAll(shard.replicas()));
     services.values().forEach(service -> processes.addAll(service.instances()));
     return processes;
+  }
+
+  /** Returns the HTTP addresses of the listed instances of entry services. */
+  public List<Address> getHttpAddresses() {
+    return services.values().stream()
+        .filter(ServiceConfig::entry)
+        .flatMap(service -> service.instances().stream())
+        .map(instance -> Objects.requireNonNull(instance.httpAddress()))
+        .toList();
   }
 
   /**

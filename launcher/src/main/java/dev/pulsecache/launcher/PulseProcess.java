@@ -9,6 +9,7 @@ import dev.pulsecache.http.AdminServer;
 import dev.pulsecache.runtime.ApplicationRegistry;
 import dev.pulsecache.runtime.NodeOptions;
 import dev.pulsecache.runtime.ServiceNode;
+import dev.pulsecache.store.StoreNode;
 import dev.pulsecache.transport.ChannelFactory;
 import dev.pulsecache.transport.IoLoop;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -62,8 +63,10 @@ public final class PulseProcess implements AutoCloseable {
           switch (processConfig) {
             case InstanceConfig instance ->
                 ServiceRole.start(loop, config, instance, application, nodeOptions);
-            case ReplicaConfig _ ->
-                throw new UnsupportedOperationException("store replicas are not implemented yet");
+            case ReplicaConfig replica ->
+                new ReplicaRole(
+                    StoreNode.start(
+                        loop, config, replica, application, nodeOptions, options.writeOrder()));
           };
       rollbackActions.push(role::close);
       var process = new PulseProcess(loop, role, channelFactory, processConfig.adminAddress());
@@ -96,6 +99,11 @@ public final class PulseProcess implements AutoCloseable {
   /** Returns empty in a store replica. */
   public Optional<ServiceNode> findServiceNode() {
     return role instanceof ServiceRole service ? Optional.of(service.node()) : Optional.empty();
+  }
+
+  /** Returns empty in a service instance. */
+  public Optional<StoreNode> findStoreNode() {
+    return role instanceof ReplicaRole replica ? Optional.of(replica.node()) : Optional.empty();
   }
 
   public boolean isReady() {

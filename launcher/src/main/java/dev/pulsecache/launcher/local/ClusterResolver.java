@@ -83,6 +83,11 @@ final class ClusterResolver {
           "store.shards is %d, but the data in %s is hashed over %d; choose another state directory"
               .formatted(config.store().shardCount(), state.root(), shardCount));
     }
+    if (shardCount != 0 && !previous.name().equals(config.name())) {
+      throw new InvalidInputException(
+          "name is %s, but the data in %s belongs to %s; choose another state directory"
+              .formatted(config.name(), state.root(), previous.name()));
+    }
     previous.getProcesses().forEach(process -> previousProcesses.put(process.id(), process));
   }
 
