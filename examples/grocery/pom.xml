@@ -18,4 +18,17 @@
       <version>${project.version}</version>
     </dependency>
   </dependencies>
+
+  <build>
+    <resources>
+      <!-- `pulse demo` reads the cluster file from the jar. -->
+      <resource>
+        <directory>.</directory>
+        <targetPath>dev/pulsecache/grocery</targetPath>
+        <includes>
+          <include>cluster.yaml</include>
+        </includes>
+      </resource>
+    </resources>
+  </build>
 </project>

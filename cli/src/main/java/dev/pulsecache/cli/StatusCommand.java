@@ -1,0 +1,74 @@
+package dev.pulsecache.cli;
+
+import dev.pulsecache.config.InstanceConfig;
+import dev.pulsecache.config.ReplicaConfig;
+import dev.pulsecache.config.SecurityConfig;
+import dev.pulsecache.launcher.local.LocalCluster;
+import dev.pulsecache.launcher.local.ProcessStatus;
+import java.io.IOException;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
+
+@Command(name = "status", description = "Lists the processes and their health.")
+final class StatusCommand extends ClusterCommand {
+  @Option(names = "--json", description = "Prints JSON instead of a table.")
+  private boolean json;
+
+  @Override
+  void execute(LocalCluster cluster) throws IOException, InterruptedException {
+    SecurityConfig security = cluster.getConfig().security();
+    List<ObjectNode> rows =
+        cluster.getStatus().stream().map(status -> describeProcess(status, security)).toList();
+    if (json) {
+      ObjectNode document = JsonNodeFactory.instance.objectNode();
+      document.putArray("instances").addAll(rows);
+      System.out.println(document.toPrettyString());
+    } else {
+      printTable(rows);
+    }
+  }
+
+  private static ObjectNode describeProcess(ProcessStatus status, SecurityConfig security) {
+    ObjectNode row = JsonNodeFactory.instance.objectNode().put("id", status.process().id());
+    switch (status.process()) {
+      case InstanceConfig instance -> {
+        row.put("kind", "service").put("service", instance.service());
+        if (instance.httpAddress() != null) {
+          row.put("http_url", security.getGatewayScheme() + "://" + instance.httpAddress());
+        }
+      }
+      case ReplicaConfig replica ->
+          row.put("kind", "store")
+              .put("shard", replica.shardIndex())
+              .put("leader", status.leader())
+              .put("data_directory", replica.dataDirectory().toString());
+    }
+    row.putNull("pid");
+    status.pid().ifPresent(pid -> row.put("pid", pid));
+    return row.put("ready", status.ready())
+        .put("admin_url", security.getAdminScheme() + "://" + status.process().adminAddress());
+  }
+
+  private static void printTable(List<ObjectNode> rows) {
+    int idWidth = rows.stream().mapToInt(row -> row.path("id").asString().length()).max().orElse(2);
+    String format = "%-" + idWidth + "s  %7s  %-13s  %-22s  %s";
+    System.out.println(format.formatted("ID", "PID", "STATE", "ADMIN", "HTTP"));
+    for (ObjectNode row : rows) {
+      String state = row.hasNonNull("pid") ? "not ready" : "stopped";
+      if (row.path("ready").asBoolean()) {
+        state = row.path("leader").asBoolean(false) ? "ready, leader" : "ready";
+      }
+      String line =
+          format.formatted(
+              row.path("id").asString(),
+              row.hasNonNull("pid") ? row.path("pid") : "-",
+              state,
+              row.path("admin_url").asString(),
+              row.path("http_url").asString(""));
+      System.out.println(line.stripTrailing());
+    }
+  }
+}

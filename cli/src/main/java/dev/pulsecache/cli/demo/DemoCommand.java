@@ -1,0 +1,142 @@
+package dev.pulsecache.cli.demo;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.pulsecache.config.ClusterConfig;
+import dev.pulsecache.config.ClusterFile;
+import dev.pulsecache.config.InvalidInputException;
+import dev.pulsecache.grocery.GroceryApplication;
+import dev.pulsecache.http.AdminClient;
+import dev.pulsecache.launcher.local.LaunchOptions;
+import dev.pulsecache.launcher.local.LocalCluster;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "demo",
+    description =
+        "Runs shoppers and price changes against the grocery example, without and with the cache, and checks every read.")
+public final class DemoCommand implements Callable<Integer> {
+  private static final int MAX_WARMUP_S = 5;
+
+  @Option(
+      names = "--duration",
+      paramLabel = "S",
+      description = "Measured seconds per run. Default: ${DEFAULT-VALUE}")
+  private int durationS = 10;
+
+  @Option(
+      names = "--state-dir",
+      paramLabel = "DIR",
+      description = "A new directory that keeps the logs and data. Default: a temporary one")
+  private @Nullable Path stateDirectory;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (durationS < 1) {
+      throw new InvalidInputException("--duration: expected at least 1 (found " + durationS + ")");
+    }
+    if (stateDirectory != null && Files.exists(stateDirectory.resolve("uncached"))) {
+      throw new InvalidInputException(
+          "--state-dir: " + stateDirectory + " has an earlier demo's data");
+    }
+    System.out.println(
+        "Call graph: gateway -> cart_view -> basket_pricing -> promotions -> stock -> store_db -> store");
+    DemoReport uncached = runCluster(false);
+    DemoReport cached = runCluster(true);
+    DemoReport.printComparison(uncached, cached);
+    return uncached.isSuccessful() && cached.isSuccessful() ? ExitCode.OK : ExitCode.SOFTWARE;
+  }
+
+  private DemoReport runCluster(boolean cachingEnabled) throws IOException, InterruptedException {
+    System.out.printf(
+        "%nStarting the cluster %s the cache...%n", cachingEnabled ? "with" : "without");
+    ClusterFile file = readClusterFile().withField("caching", cachingEnabled);
+    Path directory =
+        stateDirectory == null
+            ? null
+            : stateDirectory.resolve(cachingEnabled ? "cached" : "uncached");
+    try (LocalCluster cluster = LocalCluster.startOwned(directory, file, LaunchOptions.DEFAULT);
+        var client = new GatewayClient(cluster.getConfig().getHttpAddresses())) {
+      System.out.printf(
+          "%d processes, %d shoppers%n",
+          cluster.getConfig().getProcesses().size(), Traffic.SHOPPER_COUNT);
+      return runTraffic(cluster.getConfig(), client);
+    }
+  }
+
+  private DemoReport runTraffic(ClusterConfig config, GatewayClient client)
+      throws IOException, InterruptedException {
+    var traffic = new Traffic(client);
+    Histogram readLatencyNs;
+    double initialHandlerRunCount;
+    try (traffic) {
+      traffic.start();
+      showProgress("warm-up", Math.min(durationS, MAX_WARMUP_S), client, traffic);
+      initialHandlerRunCount = fetchHandlerRunCount(config);
+      client.readLatencyNs.reset();
+      client.writeLatencyNs.reset();
+      readLatencyNs = showProgress("measure", durationS, client, traffic);
+    }
+    readLatencyNs.add(client.readLatencyNs.getIntervalHistogram());
+    return new DemoReport(
+        readLatencyNs,
+        client.writeLatencyNs.getIntervalHistogram(),
+        fetchHandlerRunCount(config) - initialHandlerRunCount,
+        traffic.checkedReadCount.sum(),
+        traffic.staleReadCount.sum(),
+        traffic.errorCount.sum());
+  }
+
+  /** Prints one line per second, and returns the read latencies of the whole phase. */
+  private static Histogram showProgress(
+      String phase, int phaseDurationS, GatewayClient client, Traffic traffic)
+      throws InterruptedException {
+    var phaseLatencyNs = new Histogram(3);
+    for (int second = 1; second <= phaseDurationS; second++) {
+      Thread.sleep(Duration.ofSeconds(1));
+      Histogram latencyNs = client.readLatencyNs.getIntervalHistogram();
+      phaseLatencyNs.add(latencyNs);
+      System.out.printf(
+          "  %s %3d s %5d reads/s  median %9s %4d price changes %3d orders  %d stale%n",
+          phase,
+          second,
+          latencyNs.getTotalCount(),
+          DemoReport.formatLatency(latencyNs, 50),
+          traffic.priceChangeCount.sum(),
+          traffic.orderCount.sum(),
+          traffic.staleReadCount.sum());
+    }
+    return phaseLatencyNs;
+  }
+
+  private static double fetchHandlerRunCount(ClusterConfig config) {
+    try (var client = new AdminClient(config, Duration.ofSeconds(30))) {
+      return config.getProcesses().stream()
+          .map(process -> client.getText(process.adminAddress(), "/metrics"))
+          .toList()
+          .stream()
+          .flatMap(metrics -> metrics.join().lines())
+          .filter(line -> line.startsWith("pulse_handler_runs_total"))
+          .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
+          .sum();
+    }
+  }
+
+  private static ClusterFile readClusterFile() throws IOException {
+    try (InputStream input =
+        Objects.requireNonNull(GroceryApplication.class.getResourceAsStream("cluster.yaml"))) {
+      return ClusterFile.parse(new String(input.readAllBytes(), UTF_8));
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** {@code pulse demo}: checked traffic against the grocery example, with and without the cache. */
+package dev.pulsecache.cli.demo;

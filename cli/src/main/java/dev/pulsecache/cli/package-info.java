@@ -1,0 +1,2 @@
+/** The {@code pulse} command. */
+package dev.pulsecache.cli;
