@@ -14,6 +14,7 @@ import java.lang.invoke.MethodHandle;
 public final class SystemClock implements Clock {
   public static final SystemClock INSTANCE = new SystemClock();
 
+  private static final int CLOCK_THREAD_CPUTIME_ID = 3;
   private static final int CLOCK_BOOTTIME = 7;
 
   // A critical downcall skips the thread state transition and may write to a heap array.
@@ -30,16 +31,27 @@ public final class SystemClock implements Clock {
   /** Allocates nothing on an event loop, and one 32-byte array on any other thread. */
   @Override
   public long getMonotonicNs() {
+    return readClockNs(CLOCK_BOOTTIME);
+  }
+
+  /**
+   * Returns the CPU time of the calling thread, or of a virtual thread's carrier. A system call.
+   */
+  public long getThreadCpuNs() {
+    return readClockNs(CLOCK_THREAD_CPUTIME_ID);
+  }
+
+  private static long readClockNs(int clockId) {
     long[] timespec =
         Thread.currentThread() instanceof IoLoop.LoopThread thread ? thread.timespec : new long[2];
     int returnCode;
     try {
-      returnCode = (int) CLOCK_GETTIME.invokeExact(CLOCK_BOOTTIME, MemorySegment.ofArray(timespec));
+      returnCode = (int) CLOCK_GETTIME.invokeExact(clockId, MemorySegment.ofArray(timespec));
     } catch (Throwable e) {
-      throw new IllegalStateException("clock_gettime(CLOCK_BOOTTIME) failed", e);
+      throw new IllegalStateException("clock_gettime(" + clockId + ") failed", e);
     }
     if (returnCode != 0) {
-      throw new IllegalStateException("clock_gettime(CLOCK_BOOTTIME) returned " + returnCode);
+      throw new IllegalStateException("clock_gettime(" + clockId + ") returned " + returnCode);
     }
     return timespec[0] * 1_000_000_000L + timespec[1];
   }
