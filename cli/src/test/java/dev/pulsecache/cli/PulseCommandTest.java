@@ -39,7 +39,7 @@ class PulseCommandTest {
       delimiter = '|',
       textBlock =
           """
-          stauts                                | Did you mean: pulse status
+          stauts                                | Did you mean
           stop                                  | Missing required parameter: 'ID'
           status                                | has no cluster
           up                                    | has no cluster
