@@ -1,0 +1,34 @@
+package dev.pulsecache.launcher;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pulsecache.config.ClusterConfig;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ClusterFileWatcherTest {
+  private static final String NO_STORE = "store: {shards: 0}\n";
+
+  @ParameterizedTest
+  @ValueSource(strings = {"caching: [", "name: renamed", "services: {stock: {instances: 2}}"})
+  void ignoresInvalidVersionAndLoadsTheNext(String invalidText, @TempDir Path directory)
+      throws IOException {
+    Path file = Files.writeString(directory.resolve("cluster.yaml"), NO_STORE);
+    var watcher = new ClusterFileWatcher(file);
+    ClusterConfig original = watcher.getConfig();
+
+    Files.writeString(file, NO_STORE + invalidText);
+    assertThat(List.of(watcher.pollChange(), watcher.pollChange())).containsOnly(false);
+    assertThat(watcher.getConfig()).isSameAs(original);
+
+    Files.writeString(file, NO_STORE + "caching: false");
+    assertThat(List.of(watcher.pollChange(), watcher.pollChange(), watcher.pollChange()))
+        .containsExactly(false, true, false);
+    assertThat(watcher.getConfig().cachingEnabled()).isFalse();
+  }
+}

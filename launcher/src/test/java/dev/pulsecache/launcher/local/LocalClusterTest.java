@@ -1,0 +1,134 @@
+package dev.pulsecache.launcher.local;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import dev.pulsecache.api.Application;
+import dev.pulsecache.api.ReadEndpoint;
+import dev.pulsecache.api.Registry;
+import dev.pulsecache.config.Address;
+import dev.pulsecache.config.ClusterFile;
+import dev.pulsecache.config.InvalidInputException;
+import dev.pulsecache.http.AdminClient;
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+public class LocalClusterTest {
+  private static final String CLUSTER_TEXT =
+      """
+      application: {class: "%s"}
+      services: {gateway: {entry: true, http_port: %d}, worker: {}}
+      store: {shards: 0}
+      request_timeout: 20s
+      """;
+
+  @TempDir Path directory;
+
+  /** The gateway returns the pid of the worker to which it routes the request. */
+  public static final class PidApplication implements Application {
+    record Request(int key) {}
+
+    @Override
+    public void register(Registry registry) {
+      var getPid = ReadEndpoint.of("worker.get_pid", Request.class, Long.class);
+      registry.addRead(
+          getPid,
+          (context, _) -> {
+            context.markUncacheable();
+            return ProcessHandle.current().pid();
+          });
+      registry.addRead(
+          ReadEndpoint.of("gateway.get_pid", Request.class, Long.class),
+          (context, request) -> context.call(getPid, request));
+    }
+  }
+
+  @Test
+  void routesToAddedInstanceAndStopsRemovedInstance() throws Exception {
+    try (LocalCluster cluster = startCluster(directory, 0)) {
+      cluster.resizeService("worker", 2);
+      long addedPid = cluster.getPid("worker-1").orElseThrow();
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> fetchWorkerPids(cluster).contains(addedPid));
+
+      cluster.resizeService("worker", 1);
+
+      assertThat(OsProcess.find(addedPid)).isEmpty();
+      assertThat(fetchWorkerPids(cluster)).containsOnly(cluster.getPid("worker-0").orElseThrow());
+    }
+  }
+
+  @Test
+  void reportsPausedProcessAndRemovesTemporaryCluster() throws Exception {
+    LocalCluster cluster = startCluster(null, 0);
+    ProcessStatus paused;
+    try (cluster) {
+      cluster.pauseProcess("worker-0");
+      paused = cluster.getStatus().getLast();
+    }
+
+    assertThat(paused.ready()).isFalse();
+    assertThat(OsProcess.find(paused.pid().orElseThrow())).isEmpty();
+    assertThat(cluster.getStateDirectory()).doesNotExist();
+  }
+
+  @Test
+  void replacesOccupiedPortUnlessTheFileRequiresIt() throws Exception {
+    Address original;
+    try (LocalCluster cluster = startCluster(directory, 0)) {
+      original = cluster.getConfig().getHttpAddresses().getFirst();
+    }
+
+    try (var occupant = new ServerSocket()) {
+      occupant.bind(original.toSocketAddress());
+      assertThatThrownBy(() -> startCluster(directory, original.port()))
+          .isInstanceOf(LaunchException.class)
+          .hasMessageContaining("Cannot listen on " + original);
+      try (LocalCluster cluster = startCluster(directory, 0)) {
+        assertThat(cluster.getConfig().getHttpAddresses()).hasSize(1).doesNotContain(original);
+      }
+    }
+  }
+
+  @Test
+  void ignoresProcessThatReusedARecordedPid() throws IOException {
+    StateDirectory state = StateDirectory.create(directory);
+    long pid = ProcessHandle.current().pid();
+    state.recordProcess("current", OsProcess.find(pid).orElseThrow());
+    state.recordProcess("exited", new OsProcess(pid, "earlier-boot/1"));
+
+    assertThat(state.listRunningIds()).containsExactly("current");
+  }
+
+  @Test
+  void refusesToOverwriteTheUsersClusterFile() throws IOException {
+    Path file = Files.writeString(directory.resolve("cluster.yaml"), "name: mine");
+
+    assertThatThrownBy(() -> startCluster(directory, 0)).isInstanceOf(InvalidInputException.class);
+    assertThat(file).hasContent("name: mine");
+  }
+
+  private static LocalCluster startCluster(Path stateDirectory, int httpPort) throws Exception {
+    var file = ClusterFile.parse(CLUSTER_TEXT.formatted(PidApplication.class.getName(), httpPort));
+    return LocalCluster.startOwned(stateDirectory, file, LaunchOptions.DEFAULT);
+  }
+
+  private static List<Long> fetchWorkerPids(LocalCluster cluster) {
+    Address gateway = cluster.getConfig().getHttpAddresses().getFirst();
+    try (var client = new AdminClient(cluster.getConfig(), Duration.ofMinutes(1))) {
+      return IntStream.range(0, 32)
+          .mapToObj(
+              key -> client.getJson(gateway, "/gateway/get_pid?key=" + key, Long.class).join())
+          .toList();
+    }
+  }
+}
