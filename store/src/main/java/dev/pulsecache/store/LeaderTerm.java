@@ -28,6 +28,7 @@ final class LeaderTerm {
   private final TermLog log;
   private final WritePipeline pipeline;
   private State state = State.SERVING;
+  private String preferredSuccessorId = "";
 
   LeaderTerm(StoreContext context, ShardState shardState, TermLog log) {
     this.context = context;
@@ -77,14 +78,15 @@ final class LeaderTerm {
     pipeline.proposeBatches();
     if (state == State.FINISHING_WRITES && pipeline.getPendingBytes() == 0) {
       state = State.TRANSFERRING;
-      log.transferLeadership();
+      log.transferLeadership(preferredSuccessorId);
     }
     return hasMoreWork;
   }
 
   /** Ends the term in a way that spares the successor its wait. Idempotent. */
-  void beginHandover() {
+  void beginHandover(String preferredId) {
     if (state == State.SERVING) {
+      preferredSuccessorId = preferredId;
       state = State.REVOKING;
       manager.beginHandover(() -> state = State.FINISHING_WRITES);
     }

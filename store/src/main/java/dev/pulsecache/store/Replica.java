@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** Connects the log, the shard's state and the client links, as follower or as leader. */
 final class Replica implements StateMachine {
   private final StoreContext context;
+  private final LeaderPreference preference;
   private final Set<ClientLink> links = new HashSet<>();
   private volatile ShardState state = new ShardState();
   private volatile @Nullable LeaderTerm leaderTerm;
@@ -23,8 +24,9 @@ final class Replica implements StateMachine {
   private @Nullable Long electedTerm;
   private @Nullable Runnable onDrained;
 
-  Replica(StoreContext context) {
+  Replica(StoreContext context, LeaderPreference preference) {
     this.context = context;
+    this.preference = preference;
   }
 
   /** Supplies the log, which may have called this state machine while it was being opened. */
@@ -70,7 +72,7 @@ final class Replica implements StateMachine {
       if (leaderTerm == null) {
         onDrained.run();
       } else {
-        leaderTerm.beginHandover();
+        leaderTerm.beginHandover(preference.getPreferredId());
       }
     }
   }
@@ -105,8 +107,14 @@ final class Replica implements StateMachine {
   }
 
   void tick() {
+    boolean isHandoverDue =
+        log != null
+            && preference.pollHandover(log.getReadyFollowerIds(), context.clock().getMonotonicNs());
     if (leaderTerm != null) {
       leaderTerm.manager.tick();
+      if (isHandoverDue) {
+        leaderTerm.beginHandover(preference.getPreferredId());
+      }
     }
   }
 

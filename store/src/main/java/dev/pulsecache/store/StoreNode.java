@@ -44,7 +44,11 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
     this.loop = loop;
     this.context = context;
     this.shardIndex = local.shardIndex();
-    this.replica = new Replica(context);
+    this.replica =
+        new Replica(
+            context,
+            new LeaderPreference(
+                config.store().shards().get(shardIndex), local, options.clock().getMonotonicNs()));
     // The data directory records the group id, so it refuses another cluster or shard count.
     String groupId = context.shard() + " of cluster " + config.name();
     var settings =

@@ -54,12 +54,13 @@ final class TermLog implements OriginLog {
   }
 
   /** Ends the term: transfers leadership to a follower that has caught up, or else steps down. */
-  void transferLeadership() {
+  void transferLeadership(String preferredId) {
     List<String> followerIds = log.getReadyFollowerIds();
     CompletableFuture<?> transfer =
         followerIds.isEmpty()
             ? CompletableFuture.completedFuture(term)
-            : log.transferLeadership(followerIds.getFirst());
+            : log.transferLeadership(
+                followerIds.contains(preferredId) ? preferredId : followerIds.getFirst());
     var _ = transfer.whenComplete((_, _) -> stepDown());
   }
 

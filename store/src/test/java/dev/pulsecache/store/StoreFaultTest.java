@@ -1,0 +1,171 @@
+package dev.pulsecache.store;
+
+import static dev.pulsecache.store.StoreCluster.TIMEOUT;
+import static dev.pulsecache.store.StoreCluster.waitUntil;
+import static dev.pulsecache.store.TestApplication.BLOBS;
+import static dev.pulsecache.store.TestApplication.GET;
+import static dev.pulsecache.store.TestApplication.INCREMENT;
+import static dev.pulsecache.store.TestApplication.READER;
+import static dev.pulsecache.store.TestApplication.WRITER;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.pulsecache.protocol.Outcome;
+import dev.pulsecache.protocol.Status;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class StoreFaultTest {
+  private static final List<String> REPLICA_IDS = List.of("store-0-0", "store-0-1", "store-0-2");
+
+  @TempDir private Path directory;
+  @AutoClose private StoreCluster cluster;
+
+  @Test
+  void appliesEachWriteOnceAndReadsFreshAcrossFailovers() throws Exception {
+    cluster = TestApplication.startCluster(directory, 1, Map.of());
+    Queue<Long> sums = new ConcurrentLinkedQueue<>();
+    var isStopped = new AtomicBoolean();
+    Runnable client =
+        () -> {
+          while (!isStopped.get()) {
+            long sum = cluster.call(WRITER, INCREMENT, "key");
+            sums.add(sum);
+            assertThat(cluster.call(READER, GET, "key")).isGreaterThanOrEqualTo(sum);
+          }
+        };
+    List<Future<?>> clients = new ArrayList<>();
+    Runnable awaitProgress =
+        () -> {
+          int expectedCount = sums.size() + 100;
+          waitUntil(
+              () -> sums.size() >= expectedCount || clients.stream().anyMatch(Future::isDone));
+        };
+    try (var executor = Executors.newCachedThreadPool();
+        AutoCloseable _ = () -> isStopped.set(true)) {
+      for (int index = 0; index < 8; index++) {
+        clients.add(executor.submit(client));
+      }
+      awaitProgress.run();
+      String crashedId = cluster.awaitLeaderId(0);
+      cluster.stopProcess(crashedId);
+      awaitProgress.run();
+      cluster.startProcess(crashedId);
+      waitUntil(cluster.getReplica(crashedId)::isReady);
+      cluster.getNetwork().isolateProcess(cluster.awaitLeaderId(0));
+      awaitProgress.run();
+      cluster.getNetwork().unblockTraffic();
+      awaitProgress.run();
+    }
+    for (Future<?> future : clients) {
+      future.get();
+    }
+    assertThat(sums.stream().sorted())
+        .isEqualTo(LongStream.rangeClosed(1, sums.size()).boxed().toList());
+    assertThat(cluster.call(READER, GET, "key")).isEqualTo(sums.size());
+  }
+
+  @Test
+  void successorReturnsTheStoredReply() {
+    cluster = TestApplication.startCluster(directory, 1, Map.of("caching", false));
+    cluster.call(WRITER, INCREMENT, "key");
+    String leaderId = cluster.awaitLeaderId(0);
+    cluster
+        .getNetwork()
+        .blockTraffic((sender, receiver) -> sender.equals(leaderId) && receiver.equals(WRITER));
+    CompletableFuture<Outcome> write = cluster.invoke(WRITER, INCREMENT, "key", TIMEOUT);
+    waitUntil(() -> cluster.call(READER, GET, "key") == 2);
+    assertThat(cluster.getReplica(leaderId).getStats().join().resultCount()).isZero();
+    cluster.stopProcess(leaderId);
+
+    assertThat(write.join().body()).asString().isEqualTo("2");
+    assertThat(cluster.call(READER, GET, "key")).isEqualTo(2);
+  }
+
+  @Test
+  void distinguishesUnknownOutcomeFromRefusal() {
+    cluster = TestApplication.startCluster(directory, 1, Map.of());
+    Duration timeout = Duration.ofSeconds(1);
+    cluster.call(WRITER, INCREMENT, "key");
+    cluster.getNetwork().blockTraffic((_, receiver) -> receiver.equals(WRITER));
+    assertThat(cluster.invoke(WRITER, INCREMENT, "key", timeout).join().status())
+        .isEqualTo(Status.OUTCOME_UNKNOWN);
+
+    REPLICA_IDS.forEach(cluster::stopProcess);
+    // On a loaded machine, the request's own deadline may pass first, which is also unknown.
+    waitUntil(
+        () ->
+            cluster.invoke(READER, INCREMENT, "key", timeout).join().status()
+                == Status.UNAVAILABLE);
+  }
+
+  @Test
+  void stuckBarrierDelaysOnlyItsOwnKey() {
+    cluster = TestApplication.startCluster(directory, 1, TestApplication.LONG_LEASE);
+    cluster.callUntilCached(READER, GET, "held");
+    cluster.getNetwork().isolateProcess(READER);
+    CompletableFuture<Outcome> stuckWrite = cluster.invoke(WRITER, INCREMENT, "held", TIMEOUT);
+
+    for (int count = 1; count <= 20; count++) {
+      assertThat(cluster.call(WRITER, INCREMENT, "other")).isEqualTo(count);
+    }
+    assertThat(cluster.call(WRITER, GET, "held")).isZero();
+    assertThat(stuckWrite).isNotDone();
+
+    cluster.getNetwork().unblockTraffic();
+    assertThat(stuckWrite.join().status()).isEqualTo(Status.OK);
+    assertThat(cluster.call(READER, GET, "held")).isOne();
+  }
+
+  @Test
+  void drainSparesTheSuccessorItsWait() {
+    cluster = TestApplication.startCluster(directory, 1, TestApplication.LONG_LEASE);
+    cluster.callUntilCached(READER, GET, "key");
+    String leaderId = cluster.awaitLeaderId(0);
+
+    assertThat(cluster.getReplica(leaderId).drain()).succeedsWithin(TIMEOUT);
+    cluster.stopProcess(leaderId);
+
+    assertThat(cluster.call(WRITER, INCREMENT, "key")).isOne();
+    assertThat(cluster.call(READER, GET, "key")).isOne();
+  }
+
+  @Test
+  void restoresSnapshotAndLogAfterAllReplicasStop() {
+    cluster = TestApplication.startCluster(directory, 1, Map.of());
+    for (int index = 0; index < 20; index++) {
+      var key = BLOBS.getKey(index);
+      cluster.evaluate(
+          WRITER, context -> context.getStore().putAsync(key, new byte[1 << 20]).join());
+      cluster.call(WRITER, INCREMENT, "key");
+    }
+    REPLICA_IDS.forEach(cluster::stopProcess);
+    REPLICA_IDS.forEach(cluster::startProcess);
+
+    assertThat(cluster.call(READER, GET, "key")).isEqualTo(20);
+    byte[] blob =
+        cluster.evaluate(READER, context -> context.getStore().get(BLOBS.getKey(0)).orElseThrow());
+    assertThat(blob).hasSize(1 << 20);
+  }
+
+  @Test
+  void refusesChangedShardCount() {
+    cluster = TestApplication.startCluster(directory, 1, Map.of());
+    cluster.close();
+    assertThatThrownBy(() -> TestApplication.startCluster(directory, 2, Map.of()))
+        .hasMessageContainingAll("shard 0 of 1", "shard 0 of 2");
+  }
+}
