@@ -16,6 +16,7 @@
     <module>runtime</module>
     <module>replication</module>
     <module>store</module>
+    <module>postgres</module>
     <module>http</module>
     <module>launcher</module>
     <module>examples/grocery</module>
@@ -83,6 +84,16 @@
         <groupId>org.hdrhistogram</groupId>
         <artifactId>HdrHistogram</artifactId>
         <version>2.2.2</version>
+      </dependency>
+      <dependency>
+        <groupId>org.postgresql</groupId>
+        <artifactId>postgresql</artifactId>
+        <version>42.7.15</version>
+      </dependency>
+      <dependency>
+        <groupId>com.zaxxer</groupId>
+        <artifactId>HikariCP</artifactId>
+        <version>7.1.0</version>
       </dependency>
       <dependency>
         <groupId>info.picocli</groupId>

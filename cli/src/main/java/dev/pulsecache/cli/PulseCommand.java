@@ -30,6 +30,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       StopCommand.class,
       DownCommand.class,
       RunCommand.class,
+      PostgresCommand.class,
       ValidateCommand.class,
       CommandLine.HelpCommand.class,
     })

@@ -103,6 +103,12 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
     }
   }
 
+  /** Starts a node that only makes calls, and listens on no address. */
+  public static ServiceNode startClient(
+      IoLoop loop, ClusterConfig config, String clientId, NodeOptions options) {
+    return new ServiceNode(loop, config, clientId, options);
+  }
+
   /** Starts serving another endpoint. With {@link dev.pulsecache.api.Codec#bytes} it is untyped. */
   @CanIgnoreReturnValue
   public HostedEndpoint addEndpoint(Registration<?, ?> registration) {
@@ -143,6 +149,10 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
     } else {
       loop.execute(() -> dispatcher.handleLocalRequest(endpoint, request, responder));
     }
+  }
+
+  public StoreClient getStoreClient() {
+    return storeClient;
   }
 
   public ClusterConfig getConfig() {

@@ -90,6 +90,7 @@ final class BatchEvaluator {
         result = update.result();
         StoreLimits.checkSize("result length in bytes", result.length, StoreLimits.MAX_VALUE_BYTES);
       }
+      var _ = ExternalBlocks.getBlockedKeys(row); // Rejects a malformed block.
       writeRows.put(key, row);
       writeBytes += row.getEncodedBytes();
       StoreLimits.checkSize("written length in bytes", writeBytes, StoreLimits.MAX_WRITE_BYTES);

@@ -22,6 +22,7 @@ final class LeaderTerm {
   }
 
   final OriginManager manager;
+  final ExternalBlocks blocks;
 
   private final StoreContext context;
   private final ShardState shardState;
@@ -41,7 +42,8 @@ final class LeaderTerm {
             context.config().memory(),
             log,
             shardState.getSuccessorWaitNs());
-    this.pipeline = new WritePipeline(context, shardState, manager, log);
+    this.blocks = new ExternalBlocks(manager, shardState.rows);
+    this.pipeline = new WritePipeline(context, shardState, manager, log, blocks);
   }
 
   void handleRead(UpstreamLink link, Frame.Request request, boolean isScan) {

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Connects the log, the shard's state and the client links, as follower or as leader. */
@@ -137,10 +138,10 @@ final class Replica implements StateMachine {
     return leaderTerm != null;
   }
 
-  /** Any thread may call it for metrics. */
-  long getPendingWriteBytes() {
+  /** Returns 0 on a follower. Any thread may call it. */
+  long readLeaderGauge(ToLongFunction<LeaderTerm> gauge) {
     LeaderTerm term = leaderTerm;
-    return term == null ? 0 : term.getPendingWriteBytes();
+    return term == null ? 0 : gauge.applyAsLong(term);
   }
 
   /** Any thread may call it for metrics. */

@@ -168,7 +168,12 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
     meters.addGauge("store.rows", () -> replica.getState().rows.getRowCount());
     meters.addGauge("store.data.bytes", () -> replica.getState().rows.getDataBytes());
     meters.addGauge("store.session.bytes", () -> replica.getState().sessions.getUsedBytes());
-    meters.addGauge("store.pending.write.bytes", replica::getPendingWriteBytes);
+    meters.addGauge(
+        "store.pending.write.bytes",
+        () -> replica.readLeaderGauge(LeaderTerm::getPendingWriteBytes));
+    meters.addGauge(
+        "store.external.blocks",
+        () -> replica.readLeaderGauge(term -> term.blocks.getBlockCount()));
   }
 
   /** Closes every link and the log. Blocks, so it must not be called on the event loop. */

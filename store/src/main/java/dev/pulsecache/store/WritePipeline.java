@@ -38,6 +38,7 @@ final class WritePipeline {
   private final ShardState state;
   private final OriginManager manager;
   private final TermLog log;
+  private final ExternalBlocks blocks;
   private final WriteQueues queues = new WriteQueues();
   private final Set<WriteBatch> unproposedBatches = new HashSet<>();
   private final Queue<WriteBatch> readyBatches = new ArrayDeque<>();
@@ -48,6 +49,7 @@ final class WritePipeline {
     final long startNs;
     final List<PendingWrite> writes = new ArrayList<>(1);
     final List<WriteReply> replies = new ArrayList<>(1);
+    List<KeyValue> changedRows = List.of();
     List<Command> commands = List.of();
     WriteOrder.@Nullable Guard guard;
 
@@ -57,7 +59,13 @@ final class WritePipeline {
     }
   }
 
-  WritePipeline(StoreContext context, ShardState state, OriginManager manager, TermLog log) {
+  WritePipeline(
+      StoreContext context,
+      ShardState state,
+      OriginManager manager,
+      TermLog log,
+      ExternalBlocks blocks) {
+    this.blocks = blocks;
     this.context = context;
     this.state = state;
     this.manager = manager;
@@ -92,23 +100,25 @@ final class WritePipeline {
               ? evaluator.evaluateWrite(write.request)
               : DEADLINE_PASSED);
     }
-    List<KeyValue> changedRows = evaluator.getChangedRows();
-    batch.commands = evaluator.createCommands(changedRows);
+    batch.changedRows = evaluator.getChangedRows();
+    batch.commands = evaluator.createCommands(batch.changedRows);
     unproposedBatches.add(batch);
-    if (changedRows.isEmpty()) {
+    if (batch.changedRows.isEmpty()) {
       readyBatches.add(batch);
     } else {
-      beginBarrier(batch, changedRows);
+      beginBarrier(batch);
     }
   }
 
-  private void beginBarrier(WriteBatch batch, List<KeyValue> changedRows) {
+  private void beginBarrier(WriteBatch batch) {
     Runnable onReady =
         () -> {
           context.metrics().recordBarrier(context.clock().getMonotonicNs() - batch.startNs);
           readyBatches.add(batch);
         };
-    List<byte[]> keys = changedRows.stream().map(KeyValue::key).toList();
+    List<byte[]> keys = new ArrayList<>(batch.changedRows.size());
+    batch.changedRows.forEach(row -> keys.add(row.key()));
+    batch.changedRows.forEach(row -> keys.addAll(ExternalBlocks.getBlockedKeys(row)));
     batch.guard = context.writeOrder().beginWrite(manager, keys, _ -> null, onReady);
   }
 
@@ -144,6 +154,7 @@ final class WritePipeline {
       for (int index = 0; index < batch.writes.size(); index++) {
         batch.writes.get(index).responder.accept(batch.replies.get(index));
       }
+      batch.changedRows.forEach(blocks::handleAppliedRow);
       batch.locks.unlockKeys();
     }
     // Before the lift, so that a key with queued writes issues no grant that it must revoke at

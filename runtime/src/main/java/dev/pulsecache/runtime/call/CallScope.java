@@ -32,7 +32,8 @@ public final class CallScope {
   final Caller caller;
   final CallPolicy policy;
 
-  private final HandlerThread handlerThread;
+  /** Null for calls that belong to no handler. */
+  private final @Nullable HandlerThread handlerThread;
 
   @GuardedBy("this")
   private final ReadSet readSet;
@@ -48,7 +49,7 @@ public final class CallScope {
 
   private volatile boolean isClosed;
 
-  public CallScope(Caller caller, HandlerThread handlerThread, CallPolicy policy) {
+  public CallScope(Caller caller, @Nullable HandlerThread handlerThread, CallPolicy policy) {
     this.caller = caller;
     this.handlerThread = handlerThread;
     this.policy = policy;
@@ -171,7 +172,9 @@ public final class CallScope {
   /** Waits uninterruptibly, since the event loop completes every call by its deadline. */
   void awaitAll(List<? extends CallFuture<?>> futures) {
     boolean wasInterrupted =
-        handlerThread.isCurrentThread() ? parkUntilDone(futures) : waitUntilDone(futures);
+        (handlerThread != null && handlerThread.isCurrentThread())
+            ? parkUntilDone(futures)
+            : waitUntilDone(futures);
     if (wasInterrupted) {
       Thread.currentThread().interrupt();
     }
@@ -234,8 +237,13 @@ public final class CallScope {
       }
     }
     if (shouldResume) {
-      handlerThread.resume();
+      requireNonNull(handlerThread).resume();
     }
+  }
+
+  /** Returns whether reads use the cache. If not, the result is never saved. */
+  public boolean usesCache() {
+    return policy.readKind() == RequestKind.READ;
   }
 
   public synchronized void markUnsaved(UnsavedReason reason) {

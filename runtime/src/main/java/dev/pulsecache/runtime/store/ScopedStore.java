@@ -25,7 +25,8 @@ final class ScopedStore implements StoreWriter {
   /** A shard's router needs no hash: every call goes to the leader. */
   private static final long NO_ROUTING_HASH = 0;
 
-  private final StoreClient client;
+  final StoreClient client;
+
   private final CallScope scope;
 
   ScopedStore(StoreClient client, CallScope scope) {

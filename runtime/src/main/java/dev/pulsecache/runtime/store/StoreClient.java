@@ -1,10 +1,13 @@
 package dev.pulsecache.runtime.store;
 
 import dev.pulsecache.api.Key;
+import dev.pulsecache.api.ReadContext;
 import dev.pulsecache.api.StoreWriter;
 import dev.pulsecache.config.ShardConfig;
 import dev.pulsecache.config.StoreConfig;
 import dev.pulsecache.protocol.Clock;
+import dev.pulsecache.protocol.RequestKind;
+import dev.pulsecache.runtime.call.CallPolicy;
 import dev.pulsecache.runtime.call.CallScope;
 import dev.pulsecache.runtime.call.Callee;
 import dev.pulsecache.runtime.call.Caller;
@@ -17,12 +20,16 @@ import org.slf4j.LoggerFactory;
 public final class StoreClient {
   private static final Logger logger = LoggerFactory.getLogger(StoreClient.class);
 
+  private final Caller caller;
+  private final Clock clock;
   private final List<ShardTarget> targets = new ArrayList<>();
 
   /** The callees of one shard. */
   record ShardTarget(Shard shard, ShardRouter router, Callee get, Callee scan, Callee write) {}
 
   public StoreClient(Caller caller, Clock clock, StoreConfig config) {
+    this.caller = caller;
+    this.clock = clock;
     for (ShardConfig shardConfig : config.shards()) {
       var shard = new Shard(shardConfig.index(), config.shardCount());
       var router = new ShardRouter(caller, clock, shardConfig.replicas());
@@ -42,6 +49,19 @@ public final class StoreClient {
       throw new IllegalStateException("the cluster has no store; set store.shards");
     }
     return new ScopedStore(this, scope);
+  }
+
+  /** Returns the client of the instance that runs the handler of {@code context}. */
+  public static StoreClient fromContext(ReadContext context) {
+    return ((ScopedStore) context.getStore()).client;
+  }
+
+  /** Returns an uncached store for work outside a handler. Its calls share one deadline. */
+  public StoreWriter createDetachedStore(long timeoutNs) {
+    var policy =
+        new CallPolicy(
+            RequestKind.READ_UNCACHED, true, clock.getMonotonicNs() + timeoutNs, null, null);
+    return createStore(new CallScope(caller, null, policy));
   }
 
   /** Applies the replica addresses of a changed cluster file. Event loop only. */

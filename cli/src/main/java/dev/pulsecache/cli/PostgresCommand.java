@@ -1,0 +1,173 @@
+package dev.pulsecache.cli;
+
+import dev.pulsecache.api.ServiceException;
+import dev.pulsecache.config.ClusterConfig;
+import dev.pulsecache.config.ClusterFile;
+import dev.pulsecache.config.InvalidInputException;
+import dev.pulsecache.launcher.local.LocalCluster;
+import dev.pulsecache.postgres.PostgresSchema;
+import dev.pulsecache.postgres.PostgresTracker;
+import dev.pulsecache.runtime.NodeOptions;
+import dev.pulsecache.runtime.ServiceNode;
+import dev.pulsecache.transport.ChannelCustomizer;
+import dev.pulsecache.transport.ChannelFactory;
+import dev.pulsecache.transport.IoLoop;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.StringJoiner;
+import javax.sql.DataSource;
+import org.jspecify.annotations.Nullable;
+import org.postgresql.ds.PGSimpleDataSource;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "postgres", description = "Tracks PostgreSQL tables, and changes them safely.")
+final class PostgresCommand {
+  static final class DatabaseOption {
+    @Option(
+        names = "--url",
+        paramLabel = "URL",
+        defaultValue = "${env:PULSE_POSTGRES_URL:-}",
+        description =
+            "jdbc:postgresql://HOST:PORT/DATABASE?user=NAME (default: PULSE_POSTGRES_URL). The"
+                + " password may be in ~/.pgpass.")
+    String url = "";
+
+    DataSource createDataSource() {
+      var dataSource = new PGSimpleDataSource();
+      try {
+        dataSource.setUrl(url);
+      } catch (IllegalArgumentException e) {
+        // The driver's message repeats the URL, which may hold a password.
+        throw new InvalidInputException(
+            "--url: expected jdbc:postgresql://HOST:PORT/DATABASE?user=NAME");
+      }
+      return dataSource;
+    }
+  }
+
+  @Command(
+      name = "track",
+      description =
+          "Installs the triggers of a table. From then on, the database refuses every change to it"
+              + " that skips the write barrier.")
+  void trackTable(
+      @Mixin DatabaseOption database,
+      @Parameters(index = "0", paramLabel = "TABLE", description = "The table, as SQL spells it.")
+          String table,
+      @Parameters(
+              index = "1..*",
+              arity = "0..*",
+              paramLabel = "COLUMN",
+              description = "The columns by which reads select rows.")
+          @Nullable List<String> columns)
+      throws IOException {
+    try (Connection connection = database.createDataSource().getConnection()) {
+      PostgresSchema.trackTable(connection, table, columns == null ? List.of() : columns);
+    } catch (SQLException e) {
+      throw new IOException(e.getMessage(), e);
+    }
+    System.out.println("Tracking " + table + ".");
+  }
+
+  @Command(
+      name = "exec",
+      description = "Runs SQL as one transaction that passes the write barrier before it commits.")
+  void executeSql(
+      @Mixin DatabaseOption database,
+      @Mixin StateDirectoryOption stateDirectory,
+      @Option(
+              names = "--config",
+              paramLabel = "FILE",
+              description = "The cluster file, instead of --state-dir.")
+          @Nullable Path configFile,
+      @Option(names = "--file", paramLabel = "FILE", description = "Reads the SQL from a file.")
+          @Nullable Path sqlFile,
+      @Parameters(
+              arity = "0..1",
+              paramLabel = "SQL",
+              description = "Statements without BEGIN or COMMIT.")
+          @Nullable String sqlText)
+      throws IOException {
+    String sql = readSql(sqlFile, sqlText);
+    DataSource dataSource = database.createDataSource();
+    ClusterConfig config = readConfig(configFile, stateDirectory.path);
+    NodeOptions options =
+        NodeOptions.DEFAULT.withChannelFactory(
+            ChannelFactory.create(config, ChannelCustomizer.NONE));
+    try (var loop = new IoLoop("pulse-main");
+        var node = ServiceNode.startClient(loop, config, "postgres-exec", options);
+        var tracker = new PostgresTracker(dataSource)) {
+      long rowCount = tracker.runTransaction(node, connection -> runStatements(connection, sql));
+      System.out.println("Committed. Changed rows: " + rowCount);
+    } catch (SQLException e) {
+      throw new IOException(e.getMessage(), e);
+    } catch (ServiceException e) {
+      throw new IOException("Rolled back, because the write barrier failed: " + e.getMessage(), e);
+    }
+  }
+
+  private static String readSql(@Nullable Path sqlFile, @Nullable String sqlText)
+      throws IOException {
+    if (sqlFile != null && sqlText == null) {
+      return Files.readString(sqlFile).replaceFirst("^\\uFEFF", "");
+    }
+    if (sqlFile == null && sqlText != null) {
+      return sqlText;
+    }
+    throw new InvalidInputException("expected either SQL or --file");
+  }
+
+  private static ClusterConfig readConfig(@Nullable Path configFile, Path stateDirectory)
+      throws IOException {
+    ClusterConfig config;
+    if (configFile != null) {
+      config = ClusterFile.read(configFile).getConfig();
+    } else {
+      try (LocalCluster cluster = LocalCluster.open(stateDirectory)) {
+        config = cluster.getConfig();
+      }
+    }
+    if (config.store().shards().isEmpty()) {
+      throw new InvalidInputException(
+          "store.shards lists no replica; for a cluster that pulse up started, use --state-dir");
+    }
+    return config;
+  }
+
+  /** Prints the rows of each query, and returns the sum of the update counts. */
+  private static long runStatements(Connection connection, String sql) throws SQLException {
+    long rowCount = 0;
+    try (Statement statement = connection.createStatement()) {
+      statement.setEscapeProcessing(false);
+      for (boolean hasRows = statement.execute(sql);
+          hasRows || statement.getLargeUpdateCount() >= 0;
+          hasRows = statement.getMoreResults()) {
+        if (hasRows) {
+          printRows(statement.getResultSet());
+        } else {
+          rowCount += statement.getLargeUpdateCount();
+        }
+      }
+    }
+    return rowCount;
+  }
+
+  private static void printRows(ResultSet rows) throws SQLException {
+    while (rows.next()) {
+      var line = new StringJoiner("\t");
+      for (int column = 1; column <= rows.getMetaData().getColumnCount(); column++) {
+        line.add(rows.getString(column));
+      }
+      System.out.println(line);
+    }
+  }
+}

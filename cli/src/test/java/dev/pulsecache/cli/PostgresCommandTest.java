@@ -1,0 +1,38 @@
+package dev.pulsecache.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.pulsecache.postgres.PostgresServer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class PostgresCommandTest {
+  @Test
+  void execCommitsWhatTheDatabaseOtherwiseRefuses(@TempDir Path directory) throws Exception {
+    var cli = new PulseCli(directory);
+    Files.writeString(directory.resolve("cluster.yaml"), "store: {shards: 1}");
+    Files.writeString(
+        directory.resolve("job.sql"), "\uFEFFINSERT INTO prices VALUES (7);\r\nTABLE prices;\r\n");
+    try (var server = PostgresServer.start();
+        var connection = server.openConnection();
+        var statement = connection.createStatement();
+        AutoCloseable _ = () -> cli.runCommand("down")) {
+      statement.execute("CREATE TABLE prices (id int)");
+      cli.getOutput("postgres", "track", "--url", server.getUrl(), "prices", "id");
+      assertThatThrownBy(() -> statement.execute("INSERT INTO prices VALUES (1)"))
+          .hasMessageContaining("pulse postgres exec");
+
+      cli.getOutput("up", "--config", "cluster.yaml");
+      assertThat(cli.getOutput("postgres", "exec", "--url", server.getUrl(), "--file", "job.sql"))
+          .isEqualTo("7\nCommitted. Changed rows: 1\n");
+      var failure = cli.runCommand("postgres", "exec", "--url", server.getUrl(), "TABLE absent");
+      assertThat(failure.exitStatus()).isOne();
+      assertThat(failure.errorOutput())
+          .contains("\"absent\" does not exist")
+          .doesNotContain("\tat ");
+    }
+  }
+}

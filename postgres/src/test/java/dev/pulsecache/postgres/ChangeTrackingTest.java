@@ -1,0 +1,249 @@
+package dev.pulsecache.postgres;
+
+import static dev.pulsecache.postgres.TestSql.executeSql;
+import static dev.pulsecache.store.StoreCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.pulsecache.protocol.UnsavedReason;
+import dev.pulsecache.store.StoreCluster;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Which statements invalidate which results, and which ones the database refuses. */
+final class ChangeTrackingTest extends TrackerTestBase {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          5    | UPDATE prices SET cents = 5 WHERE id = 1
+          none | UPDATE prices SET id = 9 WHERE id = 1
+          none | DELETE FROM prices
+          none | TRUNCATE prices
+          5    | INSERT INTO prices VALUES (1) ON CONFLICT (id) DO UPDATE SET cents = 5
+          5    | INSERT INTO prices SELECT generate_series(3, 5000); UPDATE prices SET cents = 5
+          5    | SET CONSTRAINTS ALL IMMEDIATE; UPDATE prices SET cents = 5
+          5    | SET TRANSACTION ISOLATION LEVEL SERIALIZABLE; UPDATE prices SET cents = 5
+          5    | SAVEPOINT s; DELETE FROM prices; ROLLBACK TO s; UPDATE prices SET cents = 5
+          5    | UPDATE prices SET cents = 5; SAVEPOINT s; DELETE FROM prices; ROLLBACK TO s
+          none | CREATE PROCEDURE p() SET jit = off LANGUAGE sql AS 'DELETE FROM prices'; CALL p()
+          5    | ALTER TABLE prices ALTER cents TYPE int8 USING 5
+          """)
+  void changeInvalidatesRowAndTable(String expected, String sql) {
+    var tableQuery = new Query(createPriceQuery(1).sql(), "public.PRICES", "", "");
+    cacheQuery(createPriceQuery(1));
+    cacheQuery(tableQuery);
+    commitSql(sql);
+    assertThat(readPrice(1)).isEqualTo(expected);
+    assertThat(runQuery(tableQuery)).isEqualTo(expected);
+  }
+
+  @Test
+  void changeKeepsOtherRowsCached() {
+    // Repeated, because a lease may lapse on a loaded machine.
+    waitUntil(
+        () -> {
+          cacheQuery(createPriceQuery(2));
+          commitSql("UPDATE prices SET cents = cents + 1 WHERE id = 1");
+          return isCached(createPriceQuery(2));
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE prices SET cents = 5",
+        "TRUNCATE prices",
+        "DROP TABLE prices",
+        "ALTER TABLE prices DISABLE TRIGGER ALL",
+        "ALTER TABLE prices RENAME TO old_prices",
+        "SET session_replication_role = replica; DELETE FROM prices",
+        "BEGIN; SET CONSTRAINTS ALL IMMEDIATE; DELETE FROM prices; COMMIT",
+        "BEGIN; SAVEPOINT s; DELETE FROM prices; ROLLBACK TO s; DELETE FROM prices; COMMIT",
+        "BEGIN; DELETE FROM prices; RESET ALL; COMMIT",
+        "BEGIN; DELETE FROM prices; SELECT pulse.confirm_barrier('guess'); COMMIT",
+        "DO 'BEGIN DELETE FROM prices; COMMIT; END'",
+        "DO 'BEGIN DELETE FROM prices;"
+            + " BEGIN SET CONSTRAINTS ALL IMMEDIATE; EXCEPTION WHEN OTHERS THEN NULL; END; END'"
+      })
+  void refusesChangeThatSkipsTheBarrier(String sql) {
+    assertThatThrownBy(() -> executeSql(connection, sql))
+        .hasMessageContainingAll(REFUSAL, "pulse postgres exec");
+    assertThat(readPrice(1)).isEqualTo("100");
+  }
+
+  @Test
+  void refusesChangeAfterTheBarrier() throws SQLException {
+    prepareTransaction("DELETE FROM prices WHERE id = 2");
+    executeSql(connection, "SET CONSTRAINTS ALL IMMEDIATE");
+    assertThatThrownBy(() -> executeSql(connection, "DELETE FROM prices; COMMIT"))
+        .hasMessageContaining(REFUSAL);
+  }
+
+  @Test
+  void refusesChangeHiddenByResetAll() throws SQLException {
+    prepareTransaction("DELETE FROM prices WHERE id = 1; RESET ALL; DELETE FROM prices");
+    assertThatThrownBy(connection::commit).hasMessageContaining(REFUSAL);
+  }
+
+  @Test
+  void refusesChangeByDeferredTrigger() throws SQLException {
+    executeSql(
+        connection,
+        """
+        CREATE FUNCTION delete_all() RETURNS trigger LANGUAGE plpgsql
+          AS 'BEGIN DELETE FROM prices; RETURN NULL; END';
+        CREATE TABLE events (id int);
+        CREATE CONSTRAINT TRIGGER late AFTER INSERT ON events INITIALLY DEFERRED
+          FOR EACH ROW EXECUTE FUNCTION delete_all()
+        """);
+    prepareTransaction("DELETE FROM prices WHERE id = 2; INSERT INTO events VALUES (1)");
+    assertThatThrownBy(connection::commit).hasMessageContaining(REFUSAL);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "bigint, 7, 007",
+    "numeric, 1.50, 1.5",
+    "char(5), 'ab ', ab",
+    "text COLLATE ignore_case, Apple, APPLE",
+    "uuid, a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11, A0EEBC999C0B4EF8BB6D6BB9BD380A11",
+    "timestamptz, 2030-01-01 12:00+00, 2030-01-01T14:00+02:00"
+  })
+  void equalValuesHaveOneKey(String type, String written, String declared) throws SQLException {
+    executeSql(
+        connection,
+        "CREATE COLLATION ignore_case (provider = icu, locale = 'und-u-ks-level2', deterministic = false);"
+            + "CREATE TABLE typed (key %s)".formatted(type));
+    PostgresSchema.trackTable(connection, "typed", List.of("key"));
+    var query =
+        new Query(
+            "SELECT count(*) FROM typed WHERE key = '" + declared + "'", "typed", "key", declared);
+    assertThat(cacheQuery(query)).isEqualTo("0");
+    commitSql("INSERT INTO typed VALUES ('" + written + "')");
+    assertThat(runQuery(query)).isEqualTo("1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DELETE FROM shops",
+        "TRUNCATE shops CASCADE",
+        "TRUNCATE stock_1",
+        "DROP TABLE stock_1",
+        "ALTER TABLE stock DETACH PARTITION stock_1",
+        "DELETE FROM stock_1",
+        "UPDATE stock SET shop = 2"
+      })
+  void tracksCascadesAndPartitions(String sql) throws SQLException {
+    Query query = createPartitionedTable();
+    assertThat(cacheQuery(query)).isEqualTo("1");
+    assertThatThrownBy(() -> executeSql(connection, sql)).hasMessageContaining(REFUSAL);
+    commitSql(sql);
+    assertThat(runQuery(query)).isEqualTo("0");
+  }
+
+  @Test
+  void newPartitionStopsCachingUntilItIsTracked() throws SQLException {
+    Query query = createPartitionedTable();
+    executeSql(connection, "CREATE TABLE stock_3 PARTITION OF stock FOR VALUES IN (3)");
+    assertUncacheable(query, "1");
+    PostgresSchema.trackTable(connection, "stock", List.of());
+    assertThat(cacheQuery(query)).isEqualTo("1");
+  }
+
+  private Query createPartitionedTable() throws SQLException {
+    executeSql(
+        connection,
+        """
+        CREATE TABLE shops (id int PRIMARY KEY);
+        CREATE TABLE stock (shop int REFERENCES shops ON DELETE CASCADE) PARTITION BY LIST (shop);
+        CREATE TABLE stock_1 PARTITION OF stock FOR VALUES IN (1);
+        CREATE TABLE stock_2 PARTITION OF stock FOR VALUES IN (2);
+        INSERT INTO shops VALUES (1), (2);
+        INSERT INTO stock VALUES (1)
+        """);
+    PostgresSchema.trackTable(connection, "stock", List.of("shop"));
+    return new Query("SELECT count(*) FROM stock WHERE shop = 1", "stock", "shop", 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "BEGIN ISOLATION LEVEL REPEATABLE READ",
+        "BEGIN ISOLATION LEVEL SERIALIZABLE",
+        "BEGIN; DELETE FROM prices WHERE id = 2"
+      })
+  void doesNotCacheUnprotectedQuery(String setupSql) {
+    assertUncacheable(createPriceQuery(1).withSession(server.getUrl(), setupSql), "100");
+  }
+
+  @Test
+  void disablingTriggerStopsCaching() {
+    cacheQuery(createPriceQuery(1));
+    commitSql("ALTER TABLE prices DISABLE TRIGGER pulse_rows");
+    assertUncacheable(createPriceQuery(1), "100");
+  }
+
+  @Test
+  void untrackingRevokesResults() throws SQLException {
+    cacheQuery(createPriceQuery(1));
+    commitSql("SELECT pulse.untrack_table('prices')");
+    executeSql(connection, "DELETE FROM prices; DROP TABLE prices");
+    assertThat(isCached(createPriceQuery(1))).isFalse();
+  }
+
+  @Test
+  void doesNotCacheQueryOnStandby() throws Exception {
+    try (PostgresServer standby = server.startStandby()) {
+      assertUncacheable(createPriceQuery(1).withSession(standby.getUrl(), ""), "100");
+    }
+  }
+
+  private static void assertUncacheable(Query query, String expected) {
+    assertThat(runQuery(query)).isEqualTo(expected);
+    assertThat(cluster.invoke(READER, QUERY, query, StoreCluster.TIMEOUT).join())
+        .hasFieldOrPropertyWithValue("reason", UnsavedReason.UNTRACKED_INPUT);
+  }
+
+  @Test
+  void needsOnlyTablePrivileges() throws SQLException {
+    executeSql(
+        connection,
+        "CREATE ROLE app; GRANT USAGE ON SCHEMA public TO app; GRANT SELECT, UPDATE ON prices TO app");
+    Query query = createPriceQuery(1).withSession(server.getUrl(), "SET ROLE app; BEGIN READ ONLY");
+    cacheQuery(query);
+    commitSql("SET ROLE app; UPDATE prices SET cents = 5");
+    assertThat(runQuery(query)).isEqualTo("5");
+  }
+
+  @Test
+  void rejectsUntrackedDependencies() {
+    assertThatThrownBy(
+            () -> ReadKeys.queryKeys(connection, List.of(Dependency.onTable("pg_class"))))
+        .hasMessageContaining("table pg_class is not tracked");
+    assertThatThrownBy(
+            () -> ReadKeys.queryKeys(connection, List.of(Dependency.onRows("prices", "cents", 1))))
+        .hasMessageContaining("column cents of table prices is not tracked");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "CREATE VIEW other AS SELECT id FROM prices, expected a logged table",
+    "CREATE UNLOGGED TABLE other (id int), expected a logged table",
+    "CREATE TABLE other () INHERITS (prices), expected a logged table",
+    "CREATE TABLE other (id json), hash function",
+    "CREATE TABLE other (name text), \"id\""
+  })
+  void rejectsUntrackableTables(String sql, String expectedMessage) throws SQLException {
+    executeSql(connection, sql);
+    assertThatThrownBy(() -> PostgresSchema.trackTable(connection, "other", List.of("id")))
+        .hasMessageContaining(expectedMessage);
+  }
+}

@@ -1,0 +1,139 @@
+package dev.pulsecache.postgres;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.File;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Assumptions;
+
+/**
+ * A PostgreSQL server in a temporary directory. PostgreSQL refuses to run as root, so under root it
+ * runs as the {@code postgres} user.
+ */
+public final class PostgresServer implements AutoCloseable {
+  private static final boolean IS_ROOT = System.getProperty("user.name").equals("root");
+
+  /** No outbound connection uses this address, so none takes the port during a restart. */
+  private final String host = "127.0.9." + ThreadLocalRandom.current().nextInt(1, 255);
+
+  private final Path directory = Files.createTempDirectory("pulse-postgres");
+  private final int port;
+
+  private PostgresServer() throws IOException {
+    try (var socket = new ServerSocket(0, 1, InetAddress.ofLiteral(host))) {
+      port = socket.getLocalPort();
+    }
+    if (IS_ROOT) {
+      var users = directory.getFileSystem().getUserPrincipalLookupService();
+      Files.setOwner(directory, users.lookupPrincipalByName("postgres"));
+    }
+  }
+
+  /** Skips the test if PostgreSQL is not installed, except in CI. */
+  public static PostgresServer start() throws IOException {
+    Assumptions.assumeTrue(
+        findProgram("initdb").isPresent() || "true".equals(System.getenv("CI")),
+        "PostgreSQL is not installed");
+    var server = new PostgresServer();
+    server.runProgram(
+        "initdb",
+        "--auth=trust",
+        "--username=postgres",
+        "--encoding=UTF8",
+        "--no-locale",
+        "--no-sync");
+    server.startProcess();
+    return server;
+  }
+
+  /** Starts a streaming replica of this server. */
+  public PostgresServer startStandby() throws IOException {
+    var standby = new PostgresServer();
+    standby.runProgram(
+        "pg_basebackup",
+        "--host=" + host,
+        "--port=" + port,
+        "--username=postgres",
+        "--write-recovery-conf",
+        "--checkpoint=fast",
+        "--no-sync");
+    standby.startProcess();
+    return standby;
+  }
+
+  /** Returns the JDBC URL of the superuser. */
+  public String getUrl() {
+    return "jdbc:postgresql://" + host + ":" + port + "/postgres?user=postgres";
+  }
+
+  public Connection openConnection() throws SQLException {
+    return DriverManager.getConnection(getUrl());
+  }
+
+  /** Stops the server without a checkpoint, and waits for its crash recovery. */
+  public void crashAndRestart() throws IOException {
+    stopProcess();
+    startProcess();
+  }
+
+  private void startProcess() throws IOException {
+    runProgram(
+        "pg_ctl", "start", "--log=server.log", "--options=-h " + host + " -p " + port + " -k ''");
+  }
+
+  private void stopProcess() throws IOException {
+    runProgram("pg_ctl", "stop", "--mode=immediate");
+  }
+
+  private void runProgram(String program, String... arguments) throws IOException {
+    List<String> command =
+        new ArrayList<>(IS_ROOT ? List.of("runuser", "-u", "postgres", "--") : List.of());
+    command.add(findProgram(program).orElse(program));
+    command.add("--pgdata=" + directory.resolve("data"));
+    command.addAll(List.of(arguments));
+    Process process =
+        new ProcessBuilder(command).directory(directory.toFile()).redirectErrorStream(true).start();
+    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+    if (process.onExit().join().exitValue() != 0) {
+      throw new IOException(command + " failed: " + output);
+    }
+  }
+
+  /** Debian keeps the server's programs off the PATH. */
+  private static Optional<String> findProgram(String program) {
+    return Stream.concat(
+            Stream.ofNullable(new File("/usr/lib/postgresql").listFiles())
+                .flatMap(Arrays::stream)
+                .sorted(Comparator.reverseOrder())
+                .map(version -> version + "/bin"),
+            Arrays.stream(System.getenv("PATH").split(":", -1)))
+        .map(parent -> new File(parent, program))
+        .filter(File::canExecute)
+        .map(File::getPath)
+        .findFirst();
+  }
+
+  @Override
+  public void close() throws IOException {
+    stopProcess();
+    try (Stream<Path> paths = Files.walk(directory)) {
+      for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+        Files.delete(path);
+      }
+    }
+  }
+}
