@@ -44,7 +44,7 @@ A grantor never sees the hits at its holders. To it, a popular report looks like
 then silence. Any policy that ranks by local hits evicts both. The one signal that it gets is that the popular
 result is requested again soon after its eviction, which is what the ghost queue of S3-FIFO records. Each popular
 result is evicted once and then stays in the main queue. `MemoryBudgetTest` shows no popular miss in the second
-half of a scan of 20,000 results through room for about 1,400.
+half of a scan of 20,000 results through room for about 1,300.
 
 Caffeine was not used here. Its admission is randomized and its maintenance is asynchronous, which a deterministic
 simulator cannot drive, and an evicted result must stay tracked until its holders have answered.
