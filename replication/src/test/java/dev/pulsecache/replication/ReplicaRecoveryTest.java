@@ -1,6 +1,7 @@
 package dev.pulsecache.replication;
 
 import static dev.pulsecache.replication.TestGroup.createWait;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,7 +9,9 @@ import java.io.IOException;
 import java.net.URISyntaxException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -84,6 +87,29 @@ class ReplicaRecoveryTest extends GroupTestBase {
     Files.delete(group.getDataDirectory("a").resolve("incomplete"));
 
     group.waitForValues("kept");
+  }
+
+  @Test
+  void leaderForgetsWhatARestartedFollowerAcknowledged() throws IOException {
+    group.leaderTimeout = Duration.ofSeconds(6);
+    group.startAll();
+    TestReplica leader = group.waitForLeader();
+    String followerId = group.getIdsExcept(leader.id).getFirst();
+    group.getReplica(group.getIdsExcept(leader.id).getLast()).pause();
+    group.writeValues("value");
+
+    group.stopReplica(followerId);
+    group.eraseDisk(followerId);
+    group.startReplica(followerId);
+
+    Callable<Boolean> isFollowerReady =
+        () ->
+            leader
+                .callLog(log -> completedFuture(log.getReadyFollowerIds()))
+                .join()
+                .contains(followerId);
+    TestGroup.waitUntil(() -> !isFollowerReady.call());
+    createWait().during(Duration.ofSeconds(1)).failFast(isFollowerReady).until(() -> true);
   }
 
   @Test

@@ -69,7 +69,8 @@ public record SnapshotFile(Path path, int term, long index, long sizeBytes) {
 
   /** Writes a chunk that {@link #readChunk} returned on another replica. */
   public static void writeChunk(Path path, int chunkIndex, byte[] chunk) throws IOException {
-    try (var file = new RandomAccessFile(path.toFile(), "rwd")) { file.seek((long) chunkIndex * CHUNK_BYTES);
+    try (var file = new RandomAccessFile(path.toFile(), "rwd")) {
+      file.seek((long) chunkIndex * CHUNK_BYTES);
       file.write(chunk);
     }
   }
