@@ -32,6 +32,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       RunCommand.class,
       PostgresCommand.class,
       ValidateCommand.class,
+      CertificatesCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class PulseCommand {
