@@ -30,22 +30,37 @@ public record RequestTarget(String path, Map<String, List<String>> parameters) {
             MAX_PARAMETER_COUNT + 1,
             /* semicolonIsNormalChar= */ true);
     try {
-      Map<String, List<String>> parameters = new LinkedHashMap<>();
       int parameterCount = 0;
-      for (var parameter : decoder.parameters().entrySet()) {
-        List<String> values = parameter.getValue().stream().map(RequestTarget::decodeUtf8).toList();
-        parameters.put(decodeUtf8(parameter.getKey()), values);
+      for (List<String> values : decoder.parameters().values()) {
         parameterCount += values.size();
       }
       if (parameterCount > MAX_PARAMETER_COUNT) {
         throw new ProblemException(
             400, "The query has more than " + MAX_PARAMETER_COUNT + " parameters");
       }
-      return new RequestTarget(decodeUtf8(decoder.path()), parameters);
+      var bytes = new RequestTarget(decoder.path(), decoder.parameters());
+      return isUnescapedAscii(target) ? bytes : bytes.decodeFields();
     } catch (IllegalArgumentException _) {
       throw new ProblemException(
           400, "The request target has a '%' that is not followed by two hexadecimal digits");
     }
+  }
+
+  private static boolean isUnescapedAscii(String target) {
+    for (int i = 0; i < target.length(); i++) {
+      if (target.charAt(i) == '%' || target.charAt(i) > 0x7F) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private RequestTarget decodeFields() {
+    Map<String, List<String>> decoded = new LinkedHashMap<>();
+    parameters.forEach(
+        (name, values) ->
+            decoded.put(decodeUtf8(name), values.stream().map(RequestTarget::decodeUtf8).toList()));
+    return new RequestTarget(decodeUtf8(path), decoded);
   }
 
   /** Refuses malformed input, because replacing it would give different requests one cache key. */

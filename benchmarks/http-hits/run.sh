@@ -1,0 +1,112 @@
+#!/usr/bin/env bash
+# Compares HTTP cache hits on one core: the Pulse gateway, nginx proxy_cache and Varnish. Both
+# proxies fill their caches from the gateway, so all three serve the same responses.
+# Needs wrk, nginx, varnishd, curl and jq. The variables below may be set in the environment.
+set -euo pipefail
+: "${SERVER_CPU:=0}" "${CLIENT_CPUS:=1-4}" "${CONNECTION_COUNT:=128}"
+: "${ROUND_COUNT:=5}" "${DURATION_S:=5}" "${WARMUP_S:=30}"
+: "${NGINX_PORT:=18701}" "${VARNISH_PORT:=18702}"
+
+source_directory=$(dirname "$(readlink -f "$0")")
+bin=$source_directory/../../bin
+work_directory=$(mktemp -d)
+chmod 755 "$work_directory" # Started as root, nginx and Varnish switch to their own users.
+cd "$work_directory"
+declare -A urls pids
+
+stop_servers() {
+  for pid_file in nginx.pid varnish.pid; do
+    if [[ -f $pid_file ]]; then
+      pid=$(<"$pid_file")
+      kill "$pid" && tail --pid="$pid" -f /dev/null
+    fi
+  done
+  "$bin/pulse" down >/dev/null
+  rm -rf "$work_directory"
+}
+trap stop_servers EXIT
+
+start_pulse() {
+  "$("$bin/find-jdk")/bin/javac" -cp "$("$bin/build-cli")/*" -d classes \
+    "$source_directory/ItemApplication.java"
+  cat >cluster.yaml <<END
+application: {class: ItemApplication, classpath: [classes]}
+services: {shop: {entry: true, instances: 1}}
+store: {shards: 0}
+END
+  taskset -c "$SERVER_CPU" "$bin/pulse" up --config cluster.yaml >/dev/null
+  read -r 'urls[pulse]' 'pids[pulse]' \
+    < <("$bin/pulse" status --json | jq -r '.instances[0] | "\(.http_url) \(.pid)"')
+}
+
+start_nginx() {
+  cat >nginx.conf <<END
+pid nginx.pid;
+worker_processes 1;
+worker_rlimit_nofile 16000;
+events { worker_connections 4096; }
+http {
+  access_log off;
+  keepalive_requests 1000000000;
+  open_file_cache max=11000 inactive=1h;
+  open_file_cache_valid 1h;
+  proxy_cache_path cache keys_zone=items:16m use_temp_path=off;
+  $(printf '%s_temp_path temp; ' client_body proxy fastcgi uwsgi scgi)
+  server {
+    listen 127.0.0.1:$NGINX_PORT;
+    location / {
+      proxy_pass ${urls[pulse]};
+      proxy_cache items;
+      proxy_cache_valid 200 1h;
+      proxy_ignore_headers Cache-Control;
+    }
+  }
+}
+END
+  taskset -c "$SERVER_CPU" nginx -p "$PWD" -c nginx.conf -e stderr
+  urls[nginx]=http://127.0.0.1:$NGINX_PORT
+}
+
+start_varnish() {
+  cat >varnish.vcl <<END
+vcl 4.1;
+backend default { .host = "${urls[pulse]#http://}"; }
+sub vcl_backend_response { set beresp.ttl = 1h; return (deliver); }
+END
+  taskset -c "$SERVER_CPU" varnishd -a "127.0.0.1:$VARNISH_PORT" -f "$PWD/varnish.vcl" \
+    -n "$PWD/varnish" -P "$PWD/varnish.pid" -s malloc,256m -T none
+  urls[varnish]=http://127.0.0.1:$VARNISH_PORT
+}
+
+# Prints the CPU time, in clock ticks, of process $1 and its children.
+get_cpu_ticks() {
+  for pid in "$1" $(pgrep -P "$1"); do sed 's/.*) //' "/proc/$pid/stat"; done |
+    awk '{ ticks += $12 + $13 } END { print ticks }'
+}
+
+# Loads server $1 for $2 seconds and prints the number of responses, all of which must succeed.
+count_responses() {
+  taskset -c "$CLIENT_CPUS" wrk -t4 -c"$CONNECTION_COUNT" -d"$2" \
+    -s "$source_directory/requests.lua" "${urls[$1]}" |
+    awk '/Non-2xx|Socket errors/ { print > "/dev/stderr"; exit 1 } /requests in/ { print $1 }'
+}
+
+for server in pulse nginx varnish; do
+  "start_$server"
+  curl -fsS "${urls[$server]}/shop/get_item?item=[1-10000]" >"$server.bodies"
+  cmp pulse.bodies "$server.bodies"
+done
+pids[nginx]=$(<nginx.pid)
+pids[varnish]=$(<varnish.pid)
+count_responses pulse "$WARMUP_S" >/dev/null
+
+printf '%-5s %-8s %8s %14s\n' round server hits/s hits/CPU-second
+for round in $(seq "$ROUND_COUNT"); do
+  for server in pulse nginx varnish; do
+    start_ticks=$(get_cpu_ticks "${pids[$server]}")
+    hit_count=$(count_responses "$server" "$DURATION_S")
+    cpu_ticks=$(($(get_cpu_ticks "${pids[$server]}") - start_ticks))
+    printf '%-5d %-8s %8d %14d\n' "$round" "$server" $((hit_count / DURATION_S)) \
+      $((hit_count * $(getconf CLK_TCK) / cpu_ticks))
+  done
+done
