@@ -1,5 +1,6 @@
 package dev.pulsecache.cli;
 
+import dev.pulsecache.bench.BenchCommand;
 import dev.pulsecache.cli.demo.DemoCommand;
 import dev.pulsecache.config.InvalidInputException;
 import java.io.IOException;
@@ -31,6 +32,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       DownCommand.class,
       RunCommand.class,
       PostgresCommand.class,
+      BenchCommand.class,
       ValidateCommand.class,
       CertificatesCommand.class,
       CommandLine.HelpCommand.class,

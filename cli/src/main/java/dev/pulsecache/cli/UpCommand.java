@@ -1,16 +1,20 @@
 package dev.pulsecache.cli;
 
+import dev.pulsecache.bench.WorkloadOptions;
 import dev.pulsecache.config.Address;
 import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.config.ClusterFile;
+import dev.pulsecache.config.InvalidInputException;
 import dev.pulsecache.launcher.local.LaunchOptions;
 import dev.pulsecache.launcher.local.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -30,6 +34,16 @@ final class UpCommand implements Callable<Integer> {
       description = "With --config, starts only the processes whose link address has this host.")
   private List<String> hosts = new ArrayList<>();
 
+  @Option(
+      names = "--workload",
+      arity = "1..*",
+      paramLabel = "FILE",
+      description = "A workload file and its overlays, in place of --config.")
+  private List<Path> workloadFiles = new ArrayList<>();
+
+  @ArgGroup(exclusive = false, heading = "With --workload:%n")
+  private @Nullable WorkloadOptions workloadOptions;
+
   @Mixin private StateDirectoryOption stateDirectory;
 
   @Override
@@ -46,6 +60,17 @@ final class UpCommand implements Callable<Integer> {
   }
 
   private LocalCluster startCluster() throws IOException, InterruptedException {
+    if (!workloadFiles.isEmpty()) {
+      if (configFile != null || !hosts.isEmpty()) {
+        throw new InvalidInputException("--workload excludes --config and --host");
+      }
+      return Objects.requireNonNullElseGet(workloadOptions, WorkloadOptions::new)
+          .startDetached(workloadFiles, stateDirectory.path);
+    }
+    if (workloadOptions != null) {
+      throw new InvalidInputException(
+          "--mode, --scale and the other workload options need --workload");
+    }
     if (configFile != null) {
       return LocalCluster.startDetached(
           stateDirectory.path,

@@ -43,9 +43,9 @@ record FaultDecoder(
       duration.require();
     }
     return new Fault(
-        node.get("at_s").asDouble(0, Fields.MAX_TIME_S),
+        node.get("at_s").asDouble(0, Workload.MAX_DURATION_S),
         duration.isPresent()
-            ? OptionalDouble.of(duration.asDouble(0, Fields.MAX_TIME_S))
+            ? OptionalDouble.of(duration.asDouble(0, Workload.MAX_DURATION_S))
             : OptionalDouble.empty(),
         action,
         decodeTarget(node.get("target").require()));

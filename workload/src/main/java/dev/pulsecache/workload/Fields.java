@@ -16,8 +16,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Decodes the kinds of field that several sections of a workload file share. */
 final class Fields {
-  /** One week. */
-  static final int MAX_TIME_S = 604_800;
 
   static final int MAX_PADDED_BYTES = 4 << 20;
 
@@ -69,7 +67,7 @@ final class Fields {
   }
 
   static Duration decodeMilliseconds(YamlNode node, double min) {
-    return Duration.ofNanos(Math.round(node.asDouble(min, MAX_TIME_S * 1e3) * 1e6));
+    return Duration.ofNanos(Math.round(node.asDouble(min, Workload.MAX_DURATION_S * 1e3) * 1e6));
   }
 
   static String decodeVariableName(YamlNode node) {

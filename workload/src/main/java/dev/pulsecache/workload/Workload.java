@@ -30,6 +30,9 @@ public record Workload(
     List<Fault> faults,
     List<Objective> objectives) {
 
+  /** The limit of every time in a workload: one week. */
+  public static final int MAX_DURATION_S = 604_800;
+
   /** The timeout applies per attempt. Writes are never retried. */
   public record Client(Duration timeout, int readRetryCount, Duration retryDelay) {}
 

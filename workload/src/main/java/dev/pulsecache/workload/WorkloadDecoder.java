@@ -31,8 +31,8 @@ final class WorkloadDecoder {
   }
 
   Workload decodeWorkload() {
-    int fileDurationS = root.get("duration_s").asInt(1, Fields.MAX_TIME_S);
-    int fileWarmupS = root.get("warmup_s").orDefault(0).asInt(0, Fields.MAX_TIME_S);
+    int fileDurationS = root.get("duration_s").asInt(1, Workload.MAX_DURATION_S);
+    int fileWarmupS = root.get("warmup_s").orDefault(0).asInt(0, Workload.MAX_DURATION_S);
     if (fileWarmupS >= fileDurationS && root.get("duration_s").isValid()) {
       root.get("warmup_s").reportError("expected less than duration_s, which is " + fileDurationS);
     }
@@ -121,6 +121,9 @@ final class WorkloadDecoder {
   }
 
   private void decodeTable(String name, YamlNode node) {
+    if (!name.matches("[\\w.-]{1,100}")) {
+      node.reportError("expected a name of at most 100 letters, digits, _, . and -");
+    }
     var scope = new Scope(params);
     Fields.resolveReference(node.get("service"), "service", services);
     List<String> keyNames = Fields.declareVariables(node.get("key"), scope);
@@ -162,7 +165,7 @@ final class WorkloadDecoder {
       node.get("stream").reportError("unknown stream");
     }
     List<Integer> window =
-        node.get("window_s").require().asList(bound -> bound.asInt(0, Fields.MAX_TIME_S));
+        node.get("window_s").require().asList(bound -> bound.asInt(0, Workload.MAX_DURATION_S));
     if (window.size() != 2 || window.get(0) >= window.get(1)) {
       node.get("window_s").reportError("expected [start, end] with start < end, found " + window);
       window = List.of(0, 1);

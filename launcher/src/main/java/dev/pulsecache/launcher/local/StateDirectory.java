@@ -4,7 +4,6 @@ import dev.pulsecache.config.yaml.YamlFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -82,11 +81,7 @@ record StateDirectory(Path root) {
   }
 
   void delete() throws IOException {
-    try (Stream<Path> files = Files.walk(root)) {
-      for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
-        Files.delete(file);
-      }
-    }
+    Directories.deleteRecursively(root);
   }
 
   private Path getLaunchFile() {

@@ -1,0 +1,168 @@
+package dev.pulsecache.bench;
+
+import dev.pulsecache.bench.cluster.CpuLayout;
+import dev.pulsecache.bench.cluster.WorkloadDeployment;
+import dev.pulsecache.bench.fault.RandomFaults;
+import dev.pulsecache.bench.process.CacheMode;
+import dev.pulsecache.bench.report.BenchReport;
+import dev.pulsecache.bench.report.TextReport;
+import dev.pulsecache.config.InvalidInputException;
+import dev.pulsecache.workload.Fault;
+import dev.pulsecache.workload.Workload;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code pulse bench}. Progress goes to standard error and the report to standard output. */
+@Command(
+    name = "bench",
+    description =
+        "Starts a cluster, runs a workload over HTTP, checks every reply, reports and stops.",
+    sortOptions = false)
+public final class BenchCommand implements Callable<Integer> {
+  @Parameters(
+      arity = "1..*",
+      paramLabel = "FILE",
+      description = "Workload files. A later file's top-level fields replace an earlier file's.")
+  List<Path> workloadFiles = new ArrayList<>();
+
+  @Mixin WorkloadOptions workloadOptions = new WorkloadOptions();
+
+  @Option(
+      names = "--rate-factor",
+      paramLabel = "X",
+      description = "Multiplies the rates of scaled streams.")
+  double rateFactor = 1;
+
+  @Option(
+      names = "--duration",
+      paramLabel = "S",
+      description = "Length of the run in seconds, including the warm-up.")
+  @Nullable Integer durationS;
+
+  @Option(
+      names = "--warmup",
+      paramLabel = "S",
+      description = "Length of the unscored start in seconds.")
+  @Nullable Integer warmupS;
+
+  @Option(
+      names = "--find-goodput",
+      description = "Searches for the highest rate within the latency and error limits.")
+  boolean findsGoodput;
+
+  @Option(
+      names = "--server-cores",
+      paramLabel = "N",
+      description = "Cores for the servers; the generator gets the rest. Default: three quarters.")
+  @Nullable Integer serverCoreCount;
+
+  @Option(
+      names = "--random-faults",
+      paramLabel = "N",
+      description = "Adds N random faults, spread over the scored period.")
+  int randomFaultCount;
+
+  @Option(
+      names = "--fault-seed",
+      paramLabel = "SEED",
+      description = "Seed of the random faults. Default: the workload's seed.")
+  @Nullable Long faultSeed;
+
+  @Option(
+      names = "--json",
+      paramLabel = "FILE",
+      description = "Also writes the report as JSON, with a per-second timeline.")
+  @Nullable Path jsonFile;
+
+  @Option(
+      names = "--baseline",
+      paramLabel = "FILE",
+      description = "The JSON report of the same run in mode off, for max_cpu_vs_uncached.")
+  @Nullable Path baselineFile;
+
+  @Option(
+      names = "--state-dir",
+      paramLabel = "DIR",
+      description =
+          "A new or empty directory that keeps the logs, data and history. Default: a temporary one.")
+  @Nullable Path stateDirectory;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    WorkloadOptions.checkRange("--rate-factor", rateFactor, 1e-9, 1e6);
+    WorkloadOptions.checkRange("--duration", durationS, 1, Workload.MAX_DURATION_S);
+    WorkloadOptions.checkRange("--random-faults", randomFaultCount, 0, 100_000);
+    WorkloadDeployment deployment =
+        workloadOptions.createDeployment(workloadFiles, rateFactor, durationS, warmupS);
+    Workload workload = deployment.workloadFile().workload();
+    checkOptions(workload);
+    BenchReport baseline = baselineFile == null ? null : readBaseline(baselineFile, workload);
+    CpuLayout cpus = CpuLayout.create(serverCoreCount);
+    List<Fault> randomFaults =
+        new RandomFaults(
+                workload,
+                deployment.shardCount(),
+                Objects.requireNonNullElse(faultSeed, workload.seed()))
+            .drawFaults(randomFaultCount);
+    BenchReport report;
+    try (var directory = new RunDirectory(stateDirectory)) {
+      report =
+          new BenchRun(
+                  deployment,
+                  cpus,
+                  directory,
+                  randomFaults,
+                  findsGoodput,
+                  baseline,
+                  System.err::println)
+              .runBenchmark();
+    }
+    System.out.print(TextReport.formatReport(report));
+    if (jsonFile != null) {
+      report.writeJson(jsonFile);
+    }
+    return report.hasPassed() ? ExitCode.OK : ExitCode.SOFTWARE;
+  }
+
+  private void checkOptions(Workload workload) {
+    WorkloadOptions.checkRange(
+        "--warmup", warmupS, 0, findsGoodput ? Workload.MAX_DURATION_S : workload.durationS() - 1);
+    if (workload.streams().isEmpty()) {
+      throw new InvalidInputException(
+          workloadFiles.getFirst() + ": streams: expected at least one stream");
+    }
+    if (findsGoodput && (randomFaultCount > 0 || !workload.faults().isEmpty())) {
+      throw new InvalidInputException("--find-goodput: expected a run without faults");
+    }
+    if (jsonFile != null) {
+      Path target =
+          Files.exists(jsonFile) ? jsonFile : jsonFile.toAbsolutePath().resolveSibling("");
+      if (Files.isDirectory(jsonFile) || !Files.isWritable(target)) {
+        throw new InvalidInputException("--json: cannot write " + jsonFile);
+      }
+    }
+  }
+
+  private static BenchReport readBaseline(Path file, Workload workload) {
+    BenchReport baseline = BenchReport.readJson(file);
+    List<Object> expected = List.of(workload.name(), CacheMode.OFF.toString(), workload.scale());
+    List<Object> actual = Arrays.asList(baseline.workload(), baseline.mode(), baseline.scale());
+    if (!actual.equals(expected)) {
+      throw new InvalidInputException(
+          "%s: expected workload, mode and scale %s, found %s".formatted(file, expected, actual));
+    }
+    return baseline;
+  }
+}

@@ -1,0 +1,103 @@
+package dev.pulsecache.bench;
+
+import dev.pulsecache.bench.cluster.WorkloadDeployment;
+import dev.pulsecache.bench.process.CacheMode;
+import dev.pulsecache.config.ClusterFile;
+import dev.pulsecache.config.InvalidInputException;
+import dev.pulsecache.launcher.local.LocalCluster;
+import dev.pulsecache.workload.Overrides;
+import dev.pulsecache.workload.Workload;
+import dev.pulsecache.workload.WorkloadFile;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that {@code pulse bench} and {@code pulse up --workload} share. */
+public final class WorkloadOptions {
+  private static final int INSTANCES_PER_SHARD = 32;
+
+  @Option(
+      names = "--mode",
+      paramLabel = "MODE",
+      description = "strict (default), off, or the unsafe comparisons async and ttl.")
+  CacheMode mode = CacheMode.STRICT;
+
+  @Option(
+      names = "--scale",
+      paramLabel = "F",
+      description = "Scales parameters, rates and instances. Default: the file's default_scale.")
+  @Nullable Double scale;
+
+  @Option(
+      names = "--min-instances",
+      paramLabel = "N",
+      description = "Fewest instances of a service at a scale below 1. Default: 2.")
+  int minInstanceCount = Overrides.NONE.minInstanceCount();
+
+  @Option(
+      names = "--shards",
+      paramLabel = "N",
+      description =
+          "Store shards. Default: one per "
+              + INSTANCES_PER_SHARD
+              + " service instances, rounded up.")
+  @Nullable Integer shardCount;
+
+  @Option(
+      names = "--base-config",
+      paramLabel = "FILE",
+      description =
+          "A cluster file with settings that a workload lacks, such as lease and security.")
+  @Nullable Path baseConfigFile;
+
+  @Option(
+      names = "--jvm-option",
+      paramLabel = "OPTION",
+      description = "Passes an option to every server JVM. Repeatable.")
+  List<String> jvmOptions = new ArrayList<>();
+
+  /** Starts the cluster of a workload so that it outlives this process. */
+  public LocalCluster startDetached(List<Path> workloadFiles, Path stateDirectory)
+      throws IOException, InterruptedException {
+    WorkloadDeployment deployment = createDeployment(workloadFiles, 1, null, null);
+    return LocalCluster.startDetached(
+        stateDirectory,
+        deployment.createClusterFile(stateDirectory),
+        deployment.createLaunchOptions(false));
+  }
+
+  WorkloadDeployment createDeployment(
+      List<Path> workloadFiles,
+      double rateFactor,
+      @Nullable Integer durationS,
+      @Nullable Integer warmupS) {
+    checkRange("--scale", scale, 1e-9, 1e6);
+    checkRange("--min-instances", minInstanceCount, 1, 10_000);
+    checkRange("--shards", shardCount, 1, 1024);
+    var file =
+        WorkloadFile.read(
+            workloadFiles, new Overrides(scale, minInstanceCount, rateFactor, durationS, warmupS));
+    int instanceCount =
+        file.workload().services().stream().mapToInt(Workload.Service::instanceCount).sum();
+    return new WorkloadDeployment(
+        file,
+        mode,
+        Objects.requireNonNullElse(shardCount, Math.ceilDiv(instanceCount, INSTANCES_PER_SHARD)),
+        baseConfigFile == null ? ClusterFile.of(Map.of()) : ClusterFile.read(baseConfigFile),
+        List.copyOf(jvmOptions));
+  }
+
+  static void checkRange(String option, @Nullable Number value, Number min, Number max) {
+    if (value != null
+        && !(value.doubleValue() >= min.doubleValue()
+            && value.doubleValue() <= max.doubleValue())) {
+      throw new InvalidInputException(
+          "%s: expected %s to %s, found %s".formatted(option, min, max, value));
+    }
+  }
+}

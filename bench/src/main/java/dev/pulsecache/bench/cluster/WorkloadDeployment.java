@@ -1,0 +1,70 @@
+package dev.pulsecache.bench.cluster;
+
+import dev.pulsecache.bench.process.BenchProcessMain;
+import dev.pulsecache.bench.process.CacheMode;
+import dev.pulsecache.bench.service.WorkloadApplication;
+import dev.pulsecache.config.ClusterFile;
+import dev.pulsecache.launcher.local.LaunchOptions;
+import dev.pulsecache.workload.Workload;
+import dev.pulsecache.workload.WorkloadFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * The cluster that runs a workload.
+ *
+ * @param baseFile supplies the cluster settings that the workload does not determine
+ */
+public record WorkloadDeployment(
+    WorkloadFile workloadFile,
+    CacheMode mode,
+    int shardCount,
+    ClusterFile baseFile,
+    List<String> jvmOptions) {
+  /**
+   * Returns the cluster file. It refers to a copy of the workload in {@code directory}, so that a
+   * restarted process runs the same application even if the original was edited.
+   */
+  public ClusterFile createClusterFile(Path directory) throws IOException {
+    Workload workload = workloadFile.workload();
+    Files.createDirectories(directory);
+    Path copy =
+        directory
+            .toRealPath()
+            .resolve("workload-%08x.yaml".formatted(workloadFile.mergedText().hashCode()));
+    Files.writeString(copy, workloadFile.mergedText());
+    Map<String, Object> services = new LinkedHashMap<>();
+    for (Workload.Service service : workload.services()) {
+      services.put(
+          service.name(), Map.of("instances", service.instanceCount(), "entry", service.isEntry()));
+    }
+    return baseFile
+        .withField("application", WorkloadApplication.createConfigSection(copy, workload.scale()))
+        .withField("services", services)
+        .withField("store", Map.of("shards", shardCount))
+        .withField("caching", mode != CacheMode.OFF)
+        .withField(
+            "memory",
+            Map.of(
+                "results",
+                workload.resultLimitBytes() + "B",
+                "dependencies",
+                workload.dependencyLimitBytes() + "B"))
+        .withField("request_timeout", workload.client().timeout().toMillis() + "ms");
+  }
+
+  public LaunchOptions createLaunchOptions(boolean acceptsFaults) {
+    return LaunchOptions.DEFAULT
+        .withMainClass(BenchProcessMain.class)
+        .withJvmOptions(
+            Stream.concat(
+                    BenchProcessMain.getJvmOptions(mode, acceptsFaults).stream(),
+                    jvmOptions.stream())
+                .toList());
+  }
+}

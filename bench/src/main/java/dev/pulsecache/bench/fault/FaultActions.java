@@ -1,0 +1,229 @@
+package dev.pulsecache.bench.fault;
+
+import dev.pulsecache.bench.cluster.ClusterInspector;
+import dev.pulsecache.bench.load.RunClock;
+import dev.pulsecache.bench.process.BenchRoutes;
+import dev.pulsecache.bench.process.FaultEffect;
+import dev.pulsecache.bench.service.WorkloadSchema;
+import dev.pulsecache.config.InstanceConfig;
+import dev.pulsecache.config.InvalidInputException;
+import dev.pulsecache.config.ProcessConfig;
+import dev.pulsecache.config.ReplicaConfig;
+import dev.pulsecache.config.ShardConfig;
+import dev.pulsecache.launcher.local.ConcurrentTasks;
+import dev.pulsecache.launcher.local.Directories;
+import dev.pulsecache.launcher.local.LocalCluster;
+import dev.pulsecache.workload.Fault;
+import dev.pulsecache.workload.TableSpec;
+import dev.pulsecache.workload.Workload;
+import dev.pulsecache.workload.expression.ListValue;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Collectors;
+
+/** Applies each kind of fault to the processes of a local cluster. Thread-safe. */
+record FaultActions(Workload workload, LocalCluster cluster, ClusterInspector inspector) {
+  /** Reverts a fault. */
+  interface Undo {
+    Undo NOTHING = () -> {};
+
+    void run() throws IOException, InterruptedException;
+  }
+
+  private interface Operation<T> {
+    void run(T target) throws IOException, InterruptedException;
+  }
+
+  /** Throws {@link InvalidInputException} if the target does not exist at this scale. */
+  List<ProcessConfig> resolveTarget(Fault.Target target) throws IOException, InterruptedException {
+    List<ShardConfig> shards = cluster.getConfig().store().shards();
+    return switch (target) {
+      case Fault.Instance(String service, int index) ->
+          List.of(getElement(getInstances(service), index, target));
+      case Fault.AllInstances(List<String> services) ->
+          services.stream()
+              .distinct()
+              .<ProcessConfig>flatMap(service -> getInstances(service).stream())
+              .toList();
+      case Fault.AllCaches _ ->
+          cluster.getConfig().getProcesses().stream()
+              .filter(InstanceConfig.class::isInstance)
+              .toList();
+      case Fault.StoreReplica(int shard, int index) ->
+          List.of(getElement(getElement(shards, shard, target).replicas(), index, target));
+      case Fault.RowLeader(TableSpec table, ListValue key) ->
+          List.of(
+              inspector.findLeader(
+                  new WorkloadSchema(workload).getShardIndex(table, key, shards.size())));
+    };
+  }
+
+  /** Throws {@link InvalidInputException} if the action does not apply to the target. */
+  Undo applyFault(int faultId, Fault fault, List<ProcessConfig> targets)
+      throws IOException, InterruptedException {
+    if (fault.target() instanceof Fault.AllCaches) {
+      if (!(fault.action() instanceof Fault.Crash)) {
+        throw new InvalidInputException("only crash applies to all_caches");
+      }
+      runOnAll(
+          targets,
+          process ->
+              inspector.postAction(process, BenchRoutes.CLEAR_CACHE, Map.of(), Object.class));
+      return Undo.NOTHING;
+    }
+    return switch (fault.action()) {
+      case Fault.Crash _ ->
+          applyToAll(targets, process -> cluster.killProcess(process.id()), this::startProcess);
+      case Fault.DiskLoss _ ->
+          applyToAll(
+              castTargets(targets, ReplicaConfig.class), this::destroyDisk, this::startProcess);
+      case Fault.Pause _ ->
+          applyToAll(targets, process -> cluster.pauseProcess(process.id()), this::resumeProcess);
+      case Fault.Partition(boolean isBidirectional) ->
+          applyEffect(faultId, targets, FaultEffect.ofPartition(isBidirectional));
+      case Fault.Delay(Duration delay, Duration jitter) ->
+          applyEffect(faultId, targets, FaultEffect.ofDelay(delay, jitter));
+      case Fault.ClockStep(long offsetMs) ->
+          applyEffect(faultId, targets, FaultEffect.ofClockStep(offsetMs));
+      case Fault.Resize(double factor) ->
+          applyToAll(
+              groupByService(targets).keySet(),
+              service -> resizeService(service, factor),
+              service -> resizeService(service, 1));
+      case Fault.RollingRestart _ -> {
+        runOnAll(
+            groupByService(targets).values(),
+            instances -> restartInTurn(instances, fault.durationS().orElseThrow()));
+        yield Undo.NOTHING;
+      }
+    };
+  }
+
+  private Undo applyEffect(int faultId, List<ProcessConfig> targets, FaultEffect effect)
+      throws IOException, InterruptedException {
+    String route = BenchRoutes.FAULT + "?id=" + faultId;
+    Map<ProcessConfig, OptionalLong> pids =
+        targets.stream()
+            .collect(Collectors.toMap(process -> process, process -> cluster.getPid(process.id())));
+    return applyToAll(
+        targets,
+        process -> inspector.postAction(process, route, effect, Object.class),
+        process -> {
+          try {
+            inspector.postAction(process, route, FaultEffect.NONE, Object.class);
+          } catch (IOException e) {
+            // Otherwise the effect has ended with its process.
+            if (cluster.getPid(process.id()).equals(pids.get(process))) {
+              throw e;
+            }
+          }
+        });
+  }
+
+  private void startProcess(ProcessConfig process) throws IOException, InterruptedException {
+    if (cluster.getConfig().getProcesses().contains(process)) {
+      cluster.startProcess(process.id());
+    }
+  }
+
+  private void resumeProcess(ProcessConfig process) throws IOException, InterruptedException {
+    if (cluster.getPid(process.id()).isPresent()) {
+      cluster.resumeProcess(process.id());
+    }
+  }
+
+  private void destroyDisk(ReplicaConfig replica) throws IOException, InterruptedException {
+    cluster.killProcess(replica.id());
+    Directories.deleteRecursively(replica.dataDirectory());
+  }
+
+  private void restartInTurn(List<InstanceConfig> instances, double durationS)
+      throws IOException, InterruptedException {
+    var clock = RunClock.startAfter(Duration.ZERO);
+    for (int index = 0; index < instances.size(); index++) {
+      clock.sleepUntil(durationS * index / instances.size());
+      cluster.stopProcess(instances.get(index).id());
+      startProcess(instances.get(index));
+    }
+  }
+
+  private void resizeService(String name, double factor) throws IOException, InterruptedException {
+    for (Workload.Service service : workload.services()) {
+      if (service.name().equals(name)) {
+        BigDecimal count =
+            BigDecimal.valueOf(factor).multiply(BigDecimal.valueOf(service.instanceCount()));
+        cluster.resizeService(name, count.setScale(0, RoundingMode.CEILING).intValue());
+      }
+    }
+  }
+
+  private List<InstanceConfig> getInstances(String service) {
+    return Objects.requireNonNull(cluster.getConfig().services().get(service)).instances();
+  }
+
+  /** If {@code operation} fails for one target, reverts it for all. */
+  private static <T> Undo applyToAll(
+      Collection<T> targets, Operation<T> operation, Operation<T> inverse)
+      throws IOException, InterruptedException {
+    Undo undo = () -> runOnAll(targets, inverse);
+    try {
+      runOnAll(targets, operation);
+    } catch (IOException e) {
+      try {
+        undo.run();
+      } catch (IOException undoFailure) {
+        e.addSuppressed(undoFailure);
+      }
+      throw e;
+    }
+    return undo;
+  }
+
+  /** Runs concurrently and to completion for every target, then throws the first failure. */
+  private static <T> void runOnAll(Collection<T> targets, Operation<T> operation)
+      throws IOException, InterruptedException {
+    Queue<IOException> failures = new ConcurrentLinkedQueue<>();
+    ConcurrentTasks.<T, T>runAll(
+        targets,
+        target -> {
+          try {
+            operation.run(target);
+          } catch (IOException e) {
+            failures.add(e);
+          }
+          return target;
+        });
+    if (!failures.isEmpty()) {
+      throw failures.element();
+    }
+  }
+
+  private static Map<String, List<InstanceConfig>> groupByService(List<ProcessConfig> targets) {
+    return castTargets(targets, InstanceConfig.class).stream()
+        .collect(Collectors.groupingBy(InstanceConfig::service));
+  }
+
+  private static <T> List<T> castTargets(List<ProcessConfig> targets, Class<T> type) {
+    if (!targets.stream().allMatch(type::isInstance)) {
+      throw new InvalidInputException("the action does not apply to " + targets.getFirst().id());
+    }
+    return targets.stream().map(type::cast).toList();
+  }
+
+  private static <T> T getElement(List<T> elements, int index, Fault.Target target) {
+    if (index >= elements.size()) {
+      throw new InvalidInputException(
+          "%s: index %d is not below the count of %d".formatted(target, index, elements.size()));
+    }
+    return elements.get(index);
+  }
+}

@@ -1,0 +1,80 @@
+package dev.pulsecache.bench.load;
+
+import dev.pulsecache.checker.history.Event;
+import dev.pulsecache.workload.EndpointSpec;
+import dev.pulsecache.workload.Objective;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+
+/**
+ * The outcomes of all requests, by the second in which they were due and by objective. Thread-safe.
+ */
+public final class LoadStatistics {
+  private final Map<Integer, RequestStatistics> seconds = new ConcurrentHashMap<>();
+  private final List<ObjectiveStatistics> objectives;
+  private final AtomicInteger inFlightCount = new AtomicInteger();
+
+  LoadStatistics(List<Objective> objectives) {
+    this.objectives = objectives.stream().map(ObjectiveStatistics::new).toList();
+  }
+
+  /** Returns a snapshot of the requests that were due in {@code [startS, endS)}. */
+  public RequestStatistics getWindow(int startS, int endS) {
+    var window = new RequestStatistics();
+    IntStream.range(startS, endS)
+        .mapToObj(seconds::get)
+        .filter(Objects::nonNull)
+        .forEach(window::addAll);
+    return window;
+  }
+
+  public List<ObjectiveStatistics> getObjectives() {
+    return objectives;
+  }
+
+  /** The measurement of one request, from its due time across its attempts. */
+  final class Measurement {
+    private final boolean isWrite;
+    private final long dueNs;
+    private final RequestStatistics second;
+    private final List<ObjectiveStatistics> coveringObjectives = new ArrayList<>(1);
+
+    private Measurement(int streamIndex, EndpointSpec endpoint, long dueNs) {
+      int dueS = (int) (dueNs / RunClock.SECOND_NS);
+      int count = inFlightCount.incrementAndGet();
+      this.isWrite = endpoint.isWrite();
+      this.dueNs = dueNs;
+      second = seconds.computeIfAbsent(dueS, _ -> new RequestStatistics());
+      second.recordOffer(count);
+      for (ObjectiveStatistics objective : objectives) {
+        if (objective.coversRequest(streamIndex, endpoint, dueS)) {
+          objective.getRequests().recordOffer(count);
+          coveringObjectives.add(objective);
+        }
+      }
+    }
+
+    void recordSuccess(Event.Reply reply) {
+      long receivedNs = reply.receivedNs();
+      second.recordSendDelay(reply.sentNs() - dueNs);
+      inFlightCount.decrementAndGet();
+      second.recordSuccess(isWrite, receivedNs - dueNs);
+      coveringObjectives.forEach(objective -> objective.recordSuccess(isWrite, dueNs, receivedNs));
+    }
+
+    void recordFailure(Failure failure) {
+      inFlightCount.decrementAndGet();
+      second.recordFailures(failure, 1);
+      coveringObjectives.forEach(objective -> objective.getRequests().recordFailures(failure, 1));
+    }
+  }
+
+  Measurement startMeasurement(int streamIndex, EndpointSpec endpoint, long dueNs) {
+    return new Measurement(streamIndex, endpoint, dueNs);
+  }
+}

@@ -1,0 +1,44 @@
+package dev.pulsecache.bench.load;
+
+import dev.pulsecache.workload.EndpointSpec;
+import dev.pulsecache.workload.Objective;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAccumulator;
+
+/** The outcomes of the requests that one objective covers. Thread-safe. */
+public final class ObjectiveStatistics {
+  private final Objective objective;
+  private final RequestStatistics requests = new RequestStatistics();
+  private final LongAccumulator maxGapNs = new LongAccumulator(Math::max, 0);
+  private final AtomicLong lastSuccessNs;
+
+  ObjectiveStatistics(Objective objective) {
+    this.objective = objective;
+    lastSuccessNs = new AtomicLong(objective.startS() * RunClock.SECOND_NS);
+  }
+
+  public Objective getObjective() {
+    return objective;
+  }
+
+  public RequestStatistics getRequests() {
+    return requests;
+  }
+
+  /** Returns the longest time without a success, in a window that ended at {@code endS}. */
+  public double getMaxGapS(int endS) {
+    return Math.max(maxGapNs.get(), endS * RunClock.SECOND_NS - lastSuccessNs.get()) / 1e9;
+  }
+
+  boolean coversRequest(int streamIndex, EndpointSpec endpoint, int dueS) {
+    return streamIndex == objective.streamIndex()
+        && dueS >= objective.startS()
+        && dueS < objective.endS()
+        && (objective.endpoints().isEmpty() || objective.endpoints().contains(endpoint));
+  }
+
+  void recordSuccess(boolean isWrite, long dueNs, long receivedNs) {
+    requests.recordSuccess(isWrite, receivedNs - dueNs);
+    maxGapNs.accumulate(receivedNs - lastSuccessNs.getAndAccumulate(receivedNs, Math::max));
+  }
+}

@@ -1,0 +1,37 @@
+package dev.pulsecache.bench.process;
+
+import dev.pulsecache.config.ClusterConfig;
+import dev.pulsecache.launcher.ProcessOptions;
+import dev.pulsecache.launcher.ProcessRunner;
+import dev.pulsecache.store.WriteOrder;
+import java.util.List;
+
+/** The main class of a benchmark process. System properties select its mode. */
+public final class BenchProcessMain {
+  private static final String MODE_PROPERTY = "pulse.bench.mode";
+  private static final String FAULTS_PROPERTY = "pulse.bench.faults";
+
+  private BenchProcessMain() {}
+
+  /** Returns the JVM options that select {@code mode} and enable clock and network faults. */
+  public static List<String> getJvmOptions(CacheMode mode, boolean acceptsFaults) {
+    return List.of(
+        "-D" + MODE_PROPERTY + "=" + mode.name(), "-D" + FAULTS_PROPERTY + "=" + acceptsFaults);
+  }
+
+  public static void main(String[] arguments) {
+    ProcessRunner.runMain(arguments, (config, _) -> createOptions(config));
+  }
+
+  private static ProcessOptions createOptions(ClusterConfig config) {
+    var mode = CacheMode.valueOf(System.getProperty(MODE_PROPERTY, CacheMode.STRICT.name()));
+    TtlCache ttlCache = mode == CacheMode.TTL ? new TtlCache(config.memory().resultBytes()) : null;
+    ActiveFaults faults = Boolean.getBoolean(FAULTS_PROPERTY) ? new ActiveFaults() : null;
+    ProcessOptions options =
+        ProcessOptions.DEFAULT
+            .withUntrackedCache(ttlCache)
+            .withWriteOrder(mode == CacheMode.ASYNC ? new AsyncWriteOrder() : WriteOrder.STRICT)
+            .withStartListener(process -> BenchRoutes.addRoutes(process, ttlCache, faults));
+    return faults == null ? options : options.withClock(faults).withChannelCustomizer(faults);
+  }
+}

@@ -1,0 +1,252 @@
+package dev.pulsecache.bench.service;
+
+import dev.pulsecache.api.CallFuture;
+import dev.pulsecache.api.Endpoint;
+import dev.pulsecache.api.ReadContext;
+import dev.pulsecache.api.ReadEndpoint;
+import dev.pulsecache.api.WriteContext;
+import dev.pulsecache.api.WriteEndpoint;
+import dev.pulsecache.checker.history.RowKey;
+import dev.pulsecache.checker.history.Witness;
+import dev.pulsecache.workload.EndpointSpec;
+import dev.pulsecache.workload.Step;
+import dev.pulsecache.workload.expression.Bindings;
+import dev.pulsecache.workload.expression.Expression;
+import dev.pulsecache.workload.expression.ListValue;
+import dev.pulsecache.workload.expression.Value;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
+
+/**
+ * One run of a workload handler, on one thread.
+ *
+ * <p>Starting a step sends every call that it can send at once and returns an {@link Operation}.
+ * Advancing the operation waits for those calls. Only a sequential loop needs more than one round,
+ * so sequential loops inside one parallel step advance together, one element per round.
+ */
+final class Interpreter {
+  private final WorkloadSchema schema;
+  private final EndpointSpec endpoint;
+  private final ReadContext context;
+  private final Bindings bindings;
+
+  /** The draws that no operation has taken yet. */
+  private Witness draws = Witness.EMPTY;
+
+  Interpreter(WorkloadSchema schema, EndpointSpec endpoint, ReadContext context) {
+    this.schema = schema;
+    this.endpoint = endpoint;
+    this.context = context;
+    this.bindings = new Bindings(endpoint.slotCount(), () -> Witness.toRandomValue(drawRandom()));
+  }
+
+  CallResult runHandler(ListValue arguments) throws InterruptedException {
+    if (endpoint.usesRandom()) {
+      context.markUncacheable();
+    }
+    CpuWork.consumeCpu(endpoint.cpuUs() * 1000);
+    bindings.setArguments(arguments);
+    Witness witness = Witness.EMPTY;
+    for (Step step : endpoint.steps()) {
+      Operation operation = startStep(step);
+      while (!operation.isComplete) {
+        operation.advance();
+      }
+      witness = witness.concat(operation.witness);
+    }
+    Value result = endpoint.returns().evaluate(bindings);
+    TimeUnit.MICROSECONDS.sleep(endpoint.waitUs());
+    return new CallResult(result, witness.concat(draws));
+  }
+
+  private Operation startStep(Step step) {
+    if (!step.condition().evaluate(bindings).isTrue()) {
+      skipStep(step);
+      return new Immediate(Value.ZERO);
+    }
+    Step.Loop loop = step.loop();
+    Operation operation =
+        loop == null ? startAction(step.action()) : startLoop(loop, step.action());
+    operation.resultSlot = step.resultSlot();
+    return operation;
+  }
+
+  private void skipStep(Step step) {
+    bindResult(step.resultSlot(), step.getSkippedResult());
+    if (step.action() instanceof Step.Parallel parallel) {
+      parallel.steps().forEach(this::skipStep);
+    }
+  }
+
+  private Operation startLoop(Step.Loop loop, Step.Action action) {
+    ListValue elements = loop.source().evaluate(bindings).asList();
+    return new Group(
+        elements.size(),
+        loop.isParallel(),
+        index -> bindings.set(loop.slot(), elements.get(index)),
+        _ -> startAction(action));
+  }
+
+  private Operation startAction(Step.Action action) {
+    if (action instanceof Step.Call call) {
+      return startCall(call);
+    } else if (action instanceof Step.Get get) {
+      return startGet(get);
+    } else if (action instanceof Step.Put put) {
+      return startPut(put);
+    } else if (action instanceof Step.Parallel(List<Step> steps)) {
+      return new Group(steps.size(), true, _ -> {}, index -> startStep(steps.get(index)));
+    }
+    return new Immediate(((Step.Let) action).value().evaluate(bindings));
+  }
+
+  private Operation startCall(Step.Call call) {
+    ListValue arguments = Expression.evaluateAll(call.arguments(), bindings);
+    Endpoint<ListValue, CallResult> callee = schema.getEndpoint(call.endpoint());
+    return new Remote(
+        callee instanceof ReadEndpoint<ListValue, CallResult> read
+            ? context.callAsync(read, arguments)
+            : ((WriteContext) context)
+                .callAsync((WriteEndpoint<ListValue, CallResult>) callee, arguments));
+  }
+
+  private Operation startGet(Step.Get get) {
+    var row =
+        context
+            .getStore()
+            .getAsync(schema.getKey(get.table(), Expression.evaluateAll(get.key(), bindings)));
+    return new Remote(() -> new CallResult(row.join().orElseThrow().value(), Witness.EMPTY));
+  }
+
+  private Operation startPut(Step.Put put) {
+    ListValue key = Expression.evaluateAll(put.key(), bindings);
+    PutFunction update = schema.getPutFunction(put);
+    var argument = update.createArgument(bindings, update.usesRandom ? drawRandom() : 0);
+    var future =
+        ((WriteContext) context)
+            .getStore()
+            .updateAsync(schema.getKey(put.table(), key), update.function, argument);
+    return new Remote(
+        () -> {
+          PutFunction.Change change = future.join();
+          StoredRow old = change.oldRow();
+          var applied =
+              new Witness.Put(
+                  new RowKey(put.table().index(), key),
+                  old.version(),
+                  old.value(),
+                  change.newValue());
+          return new CallResult(old.value(), new Witness(List.of(applied), List.of()));
+        });
+  }
+
+  private void bindResult(int slot, Value result) {
+    if (slot != Step.NO_SLOT) {
+      bindings.set(slot, result);
+    }
+  }
+
+  private long drawRandom() {
+    long draw = ThreadLocalRandom.current().nextLong();
+    draws = draws.concat(new Witness(List.of(), List.of(draw)));
+    return draw;
+  }
+
+  /** A started step or action. It is created right after its operands have been evaluated. */
+  private abstract class Operation {
+    Witness witness = draws;
+    Value result = Value.ZERO;
+    int resultSlot = Step.NO_SLOT;
+    boolean isComplete;
+
+    Operation() {
+      draws = Witness.EMPTY;
+    }
+
+    /** Waits for the calls in progress, then completes or starts the next ones. */
+    abstract void advance();
+
+    void complete(Value value) {
+      result = value;
+      isComplete = true;
+      bindResult(resultSlot, value);
+    }
+  }
+
+  private final class Immediate extends Operation {
+    Immediate(Value value) {
+      result = value;
+    }
+
+    @Override
+    void advance() {
+      complete(result);
+    }
+  }
+
+  private final class Remote extends Operation {
+    private final CallFuture<CallResult> future;
+
+    Remote(CallFuture<CallResult> future) {
+      this.future = future;
+    }
+
+    @Override
+    void advance() {
+      CallResult response = future.join();
+      witness = witness.concat(response.witness());
+      complete(response.value());
+    }
+  }
+
+  /** A loop or a parallel step. */
+  private final class Group extends Operation {
+    private final Operation[] members;
+    private final IntConsumer variableBinder;
+    private final IntFunction<Operation> starter;
+    private int startedCount;
+
+    /** The members before this index are complete. */
+    private int completeCount;
+
+    Group(
+        int size, boolean isParallel, IntConsumer variableBinder, IntFunction<Operation> starter) {
+      this.members = new Operation[size];
+      this.variableBinder = variableBinder;
+      this.starter = starter;
+      while (startedCount < (isParallel ? size : Math.min(size, 1))) {
+        startNextMember();
+      }
+    }
+
+    @Override
+    void advance() {
+      for (int index = completeCount; index < startedCount; index++) {
+        if (!members[index].isComplete) {
+          variableBinder.accept(index);
+          members[index].advance();
+        }
+        if (index == completeCount && members[index].isComplete) {
+          witness = witness.concat(members[completeCount++].witness);
+        }
+      }
+      if (completeCount == members.length) {
+        var results = new Value[members.length];
+        Arrays.setAll(results, index -> members[index].result);
+        complete(ListValue.of(results));
+      } else if (completeCount == startedCount) {
+        startNextMember();
+      }
+    }
+
+    private void startNextMember() {
+      variableBinder.accept(startedCount);
+      members[startedCount] = starter.apply(startedCount);
+      startedCount++;
+    }
+  }
+}

@@ -1,0 +1,60 @@
+package dev.pulsecache.bench.service;
+
+import dev.pulsecache.api.Application;
+import dev.pulsecache.api.Handler;
+import dev.pulsecache.api.ReadContext;
+import dev.pulsecache.api.ReadEndpoint;
+import dev.pulsecache.api.Registry;
+import dev.pulsecache.api.WriteEndpoint;
+import dev.pulsecache.workload.EndpointSpec;
+import dev.pulsecache.workload.Overrides;
+import dev.pulsecache.workload.TableSpec;
+import dev.pulsecache.workload.Workload;
+import dev.pulsecache.workload.WorkloadFile;
+import dev.pulsecache.workload.expression.ListValue;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+
+/** The application whose services, tables and handlers a workload file describes. */
+public final class WorkloadApplication implements Application {
+  /** The {@code application.settings} of the cluster file. */
+  public record Settings(String workloadFile, double scale) {}
+
+  /** Returns the {@code application} section of a cluster file that runs {@code workloadFile}. */
+  public static Map<String, Object> createConfigSection(Path workloadFile, double scale) {
+    return Map.of(
+        "class", WorkloadApplication.class.getName(),
+        "settings",
+            Map.of("workload_file", workloadFile.toString(), "scale", Double.toString(scale)));
+  }
+
+  @Override
+  public void register(Registry registry) {
+    Settings settings = registry.getSettings(Settings.class);
+    Workload workload =
+        WorkloadFile.read(
+                List.of(Path.of(settings.workloadFile())), Overrides.ofScale(settings.scale()))
+            .workload();
+    var schema = new WorkloadSchema(workload);
+    for (TableSpec table : workload.tables()) {
+      registry.addInitialValues(
+          schema.getTable(table),
+          key -> new StoredRow(0, table.computeInitialValue(WorkloadSchema.decodeKey(key))));
+    }
+    schema.getPutFunctions().forEach(put -> registry.addUpdateFunction(put.function));
+    for (EndpointSpec spec : workload.endpoints()) {
+      switch (schema.getEndpoint(spec)) {
+        case ReadEndpoint<ListValue, CallResult> read ->
+            registry.addRead(read, createHandler(schema, spec));
+        case WriteEndpoint<ListValue, CallResult> write ->
+            registry.addWrite(write, createHandler(schema, spec));
+      }
+    }
+  }
+
+  private static <C extends ReadContext> Handler<C, ListValue, CallResult> createHandler(
+      WorkloadSchema schema, EndpointSpec spec) {
+    return (context, arguments) -> new Interpreter(schema, spec, context).runHandler(arguments);
+  }
+}

@@ -1,0 +1,138 @@
+package dev.pulsecache.bench.service;
+
+import dev.pulsecache.api.Codec;
+import dev.pulsecache.api.Endpoint;
+import dev.pulsecache.api.Key;
+import dev.pulsecache.api.ReadEndpoint;
+import dev.pulsecache.api.Table;
+import dev.pulsecache.api.WriteEndpoint;
+import dev.pulsecache.checker.history.Event;
+import dev.pulsecache.checker.history.RowKey;
+import dev.pulsecache.checker.history.Witness;
+import dev.pulsecache.runtime.store.Shard;
+import dev.pulsecache.workload.EndpointSpec;
+import dev.pulsecache.workload.Step;
+import dev.pulsecache.workload.TableSpec;
+import dev.pulsecache.workload.Workload;
+import dev.pulsecache.workload.expression.IntegerValue;
+import dev.pulsecache.workload.expression.ListValue;
+import dev.pulsecache.workload.expression.Value;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Objects;
+
+/** The API's endpoints, tables and update functions for one workload. Immutable. */
+public final class WorkloadSchema {
+  private final List<Table<StoredRow>> tables;
+  private final List<byte[]> keyPrefixes;
+  private final List<Endpoint<ListValue, CallResult>> endpoints;
+  private final IdentityHashMap<Step.Put, PutFunction> putFunctions = new IdentityHashMap<>();
+
+  public WorkloadSchema(Workload workload) {
+    String entryService = workload.getEntryService().name();
+    tables = workload.tables().stream().map(WorkloadSchema::createTable).toList();
+    keyPrefixes = tables.stream().map(table -> table.getKey().toBytes()).toList();
+    endpoints =
+        workload.endpoints().stream().map(spec -> createEndpoint(spec, entryService)).toList();
+    for (EndpointSpec endpoint : workload.endpoints()) {
+      List<Step> steps = endpoint.steps().stream().flatMap(Step::streamSteps).toList();
+      for (int index = 0; index < steps.size(); index++) {
+        if (steps.get(index).action() instanceof Step.Put put) {
+          String name = endpoint.getName() + "." + index;
+          putFunctions.put(
+              put, new PutFunction(name, put, getTable(put.table()), endpoint.slotCount()));
+        }
+      }
+    }
+  }
+
+  public int getShardIndex(TableSpec table, ListValue key, int shardCount) {
+    return Shard.computeIndex(getKey(table, key), shardCount);
+  }
+
+  /** Decodes a row as the store holds it. */
+  public Event.FinalRow decodeRow(byte[] key, byte[] value) {
+    for (int index = 0; index < tables.size(); index++) {
+      byte[] prefix = keyPrefixes.get(index);
+      if (Arrays.equals(key, 0, Math.min(key.length, prefix.length), prefix, 0, prefix.length)) {
+        StoredRow row = tables.get(index).getCodec().decode(value);
+        return new Event.FinalRow(
+            new RowKey(index, decodeKey(Key.decode(tables.get(index), key))),
+            row.version(),
+            row.value());
+      }
+    }
+    throw new IllegalArgumentException(
+        "key " + Arrays.toString(key) + " is in no table of the workload");
+  }
+
+  Endpoint<ListValue, CallResult> getEndpoint(EndpointSpec spec) {
+    return endpoints.get(spec.index());
+  }
+
+  Table<StoredRow> getTable(TableSpec spec) {
+    return tables.get(spec.index());
+  }
+
+  PutFunction getPutFunction(Step.Put put) {
+    return Objects.requireNonNull(putFunctions.get(put));
+  }
+
+  Collection<PutFunction> getPutFunctions() {
+    return putFunctions.values();
+  }
+
+  /** A part that is a list becomes its JSON text. */
+  Key<StoredRow> getKey(TableSpec table, ListValue key) {
+    var parts = new Object[key.size()];
+    for (int index = 0; index < parts.length; index++) {
+      Value part = key.get(index);
+      parts[index] = part instanceof IntegerValue(long integer) ? integer : part.toString();
+    }
+    return getTable(table).getKey(parts);
+  }
+
+  static ListValue decodeKey(Key<?> key) {
+    List<Object> parts = key.getParts();
+    var values = new Value[parts.size()];
+    Arrays.setAll(
+        values,
+        index ->
+            parts.get(index) instanceof Long integer
+                ? Value.of(integer)
+                : ValueJson.parse((String) parts.get(index)));
+    return ListValue.of(values);
+  }
+
+  private static Table<StoredRow> createTable(TableSpec spec) {
+    return Table.of(
+        spec.name(), new BinaryCodec<>(spec.valueBytes(), StoredRow::writeTo, StoredRow::readFrom));
+  }
+
+  private static Endpoint<ListValue, CallResult> createEndpoint(
+      EndpointSpec spec, String entryService) {
+    var argumentCodec = new ArgumentCodec(spec.argumentNames());
+    Codec<CallResult> resultCodec =
+        spec.service().equals(entryService)
+            ? new JsonResultCodec(spec.responseBytes())
+            : new BinaryCodec<>(
+                spec.responseBytes(),
+                (result, output) -> {
+                  output.writeValue(result.value());
+                  result.witness().writeTo(output);
+                },
+                input -> new CallResult(input.readValue(), Witness.readFrom(input)));
+    return spec.isWrite()
+        ? WriteEndpoint.of(spec.getName(), argumentCodec, resultCodec)
+            .withRoutingKey(WorkloadSchema::getRoutingKey)
+        : ReadEndpoint.of(spec.getName(), argumentCodec, resultCodec)
+            .withRoutingKey(WorkloadSchema::getRoutingKey);
+  }
+
+  private static Object getRoutingKey(ListValue arguments) {
+    Value first = arguments.size() == 0 ? Value.ZERO : arguments.get(0);
+    return first instanceof IntegerValue(long integer) ? integer : first;
+  }
+}

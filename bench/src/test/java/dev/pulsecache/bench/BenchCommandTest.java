@@ -1,0 +1,75 @@
+package dev.pulsecache.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pulsecache.bench.report.BenchReport;
+import dev.pulsecache.bench.report.ObjectiveOutcome;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+
+/** Runs whole benchmarks on real processes. */
+class BenchCommandTest {
+  @TempDir Path directory;
+
+  @Test
+  void strictModeAnswersEveryRequestCorrectly() {
+    BenchReport report = runBenchmark(0);
+
+    assertThat(report.processCount()).isEqualTo(6);
+    assertThat(report.repliesReceived()).isEqualTo(4 * 20 * 3).isEqualTo(report.repliesChecked());
+    assertThat(report.violations()).hasSize(6);
+    assertThat(report.objectives()).extracting(ObjectiveOutcome::value).containsExactly(0.0, null);
+    assertThat(report.timeline()).hasSize(4).anyMatch(second -> second.serverCpuCores() > 0);
+  }
+
+  @Test
+  void ttlModeServesStaleResults() {
+    assertThat(runBenchmark(1, "--mode=ttl").violations().get("freshness")).isPositive();
+  }
+
+  @Test
+  void injectsEveryKindOfFaultWithoutViolation() throws IOException {
+    Path overlay =
+        Files.writeString(
+            directory.resolve("faults.yaml"),
+            """
+        duration_s: 9
+        client: {timeout_ms: 3000, read_retries: 1}
+        faults:
+          - {at_s: 0.1, action: clock_step, offset_ms: -5000, target: {type: all_instances}}
+          - {at_s: 0.2, action: delay, delay_ms: 50, jitter_ms: 20, duration_s: 1, target: {type: instance, service: data}}
+          - {at_s: 0.3, action: partition, direction: inbound, duration_s: 1, target: {type: row_leader, table: counter, key: [0]}}
+          - {at_s: 0.4, action: crash, target: {type: all_caches}}
+          - {at_s: 1, action: pause, duration_s: 1, target: {type: instance, service: gateway, index: 1}}
+          - {at_s: 6, action: crash, duration_s: 1, target: {type: instance, service: gateway}}
+          - {at_s: 6, action: disk_loss, target: {type: store_replica, index: 2}}
+          - {at_s: 6, action: resize, factor: 1.1, target: {type: all_instances, services: [gateway]}}
+          - {at_s: 7, action: rolling_restart, duration_s: 1, target: {type: all_instances, services: [data]}}
+          - {at_s: 8, action: crash, target: {type: instance, service: data, index: 7}}
+          - {at_s: 500, action: crash, target: {type: all_caches}}
+        """);
+
+    BenchReport report = runBenchmark(0, overlay.toString());
+
+    assertThat(report.faults())
+        .hasSize(11)
+        .allMatch(fault -> fault.injected() == (fault.atS() < 8));
+    assertThat(report.repliesChecked()).isEqualTo(report.repliesReceived());
+  }
+
+  private BenchReport runBenchmark(int expectedExitStatus, String... extraArguments) {
+    Path jsonFile = directory.resolve("report.json");
+    List<String> arguments =
+        new ArrayList<>(List.of("src/test/resources/all-steps.yaml", "--json=" + jsonFile));
+    arguments.addAll(List.of(extraArguments));
+    assertThat(new CommandLine(new BenchCommand()).execute(arguments.toArray(String[]::new)))
+        .isEqualTo(expectedExitStatus);
+    return BenchReport.readJson(jsonFile);
+  }
+}
