@@ -35,11 +35,13 @@ final class BatchEvaluator {
 
   private final ShardState state;
   private final ApplicationRegistry registry;
+  private final long maxRowHeapBytes;
   private final Map<RowKey, KeyValue> batchRows = new HashMap<>();
   private final Map<WriteId, WriteReply> replies = new LinkedHashMap<>();
   private long evaluatedBytes;
 
-  BatchEvaluator(ShardState state, ApplicationRegistry registry) {
+  BatchEvaluator(ShardState state, ApplicationRegistry registry, long maxRowHeapBytes) {
+    this.maxRowHeapBytes = maxRowHeapBytes;
     this.state = state;
     this.registry = registry;
   }
@@ -91,6 +93,12 @@ final class BatchEvaluator {
         StoreLimits.checkSize("result length in bytes", result.length, StoreLimits.MAX_VALUE_BYTES);
       }
       var _ = ExternalBlocks.getBlockedKeys(row); // Rejects a malformed block.
+      if (state.rows.getHeapBytes() > maxRowHeapBytes && isGrowth(row)) {
+        return WriteReply.createError(
+            Status.OVERLOADED,
+            "the shard's rows exceed %d bytes; delete rows or raise the replicas' -Xmx"
+                .formatted(maxRowHeapBytes));
+      }
       writeRows.put(key, row);
       writeBytes += row.getEncodedBytes();
       StoreLimits.checkSize("written length in bytes", writeBytes, StoreLimits.MAX_WRITE_BYTES);
@@ -98,6 +106,12 @@ final class BatchEvaluator {
     batchRows.putAll(writeRows);
     evaluatedBytes += writeBytes;
     return new WriteReply(Status.OK, result);
+  }
+
+  private boolean isGrowth(KeyValue row) {
+    byte[] value = row.value();
+    byte[] previous = state.rows.getValue(row.key());
+    return value != null && (previous == null || value.length > previous.length);
   }
 
   private UpdateFunction<?, ?, ?> getFunction(String name) {

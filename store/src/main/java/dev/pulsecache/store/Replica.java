@@ -24,6 +24,7 @@ final class Replica implements StateMachine {
   private @Nullable ReplicatedLog log;
   private @Nullable Long electedTerm;
   private @Nullable Runnable onDrained;
+  private boolean isShardCountConfirmed;
 
   Replica(StoreContext context, LeaderPreference preference) {
     this.context = context;
@@ -36,6 +37,12 @@ final class Replica implements StateMachine {
     startLeadingIfElected();
   }
 
+  /** See {@link ShardCountCheck}. */
+  void confirmShardCount() {
+    isShardCountConfirmed = true;
+    startLeadingIfElected();
+  }
+
   @Override
   public void onLeadershipStarted(long term) {
     electedTerm = term;
@@ -43,7 +50,8 @@ final class Replica implements StateMachine {
   }
 
   private void startLeadingIfElected() {
-    if (log != null && electedTerm != null) {
+    boolean mayServe = isShardCountConfirmed || state.rows.getRowCount() > 0;
+    if (log != null && electedTerm != null && leaderTerm == null && mayServe) {
       var term = new LeaderTerm(context, state, new TermLog(log, electedTerm));
       leaderTerm = term;
       links.forEach(link -> link.attachToTerm(term));

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * Replaying those undo records after the iterated rows gives exactly the state at the capture.
  */
 final class RowTable {
+  private static final long ROW_OVERHEAD_BYTES = 72;
+
   private final ConcurrentNavigableMap<byte[], byte[]> values =
       new ConcurrentSkipListMap<>(Arrays::compareUnsigned);
 
@@ -74,6 +76,11 @@ final class RowTable {
   /** Returns the total length of the keys and values. */
   long getDataBytes() {
     return dataBytes;
+  }
+
+  /** Returns an estimate that includes the skip list and the array headers. */
+  long getHeapBytes() {
+    return dataBytes + ROW_OVERHEAD_BYTES * values.size();
   }
 
   static boolean hasPrefix(byte[] key, byte[] prefix) {

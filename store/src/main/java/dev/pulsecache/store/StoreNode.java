@@ -34,6 +34,7 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
   private final Replica replica;
   private final ReplicatedLog log;
   private final Transport transport;
+  private final ShardCountCheck shardCountCheck;
   private final IoLoop.Timer tickTimer;
   private final CompletableFuture<@Nullable Void> drained = new CompletableFuture<>();
   private volatile boolean isStopping;
@@ -59,7 +60,10 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
             loop, options.channelFactory(), config.name(), local.id(), LinkSettings.DEFAULT);
     this.tickTimer = loop.scheduleWithFixedDelay(replica::tick, Manager.TICK_INTERVAL_NS);
     loop.addIterationHook(this::finishIteration);
+    this.shardCountCheck =
+        new ShardCountCheck(transport, config.store(), replica::confirmShardCount);
     loop.execute(() -> replica.attachLog(log));
+    loop.execute(shardIndex == 0 ? replica::confirmShardCount : shardCountCheck::startQueries);
   }
 
   /**
@@ -181,6 +185,7 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
   public void close() {
     isStopping = true;
     tickTimer.cancel();
+    loop.execute(shardCountCheck::close);
     transport.close();
     log.close();
     drained.complete(null);

@@ -29,6 +29,9 @@ final class WritePipeline {
   /** Bounds the time for which one batch's update functions occupy the event loop. */
   private static final int MAX_BATCH_WRITE_COUNT = 4096;
 
+  /** Leaves room for the log since the last snapshot, the grants and the collector. */
+  private static final long MAX_ROW_HEAP_BYTES = Runtime.getRuntime().maxMemory() / 3;
+
   private static final WriteReply QUEUE_FULL =
       WriteReply.createError(Status.OVERLOADED, "the shard's write queue is full");
   private static final WriteReply DEADLINE_PASSED =
@@ -87,7 +90,7 @@ final class WritePipeline {
   }
 
   private void startBatch(WriteBatch batch) {
-    var evaluator = new BatchEvaluator(state, context.registry());
+    var evaluator = new BatchEvaluator(state, context.registry(), MAX_ROW_HEAP_BYTES);
     while (batch.writes.size() < MAX_BATCH_WRITE_COUNT
         && evaluator.getEvaluatedBytes() < TARGET_BYTES) {
       PendingWrite write = batch.locks.pollWrite();

@@ -33,6 +33,19 @@ final class ShardStateTest {
       ApplicationRegistry.load(new TestApplication(), Map.of());
   private final Random random = new Random(1);
   private ShardState state = new ShardState();
+  private long maxRowHeapBytes = Long.MAX_VALUE;
+
+  @Test
+  void fullShardRefusesOnlyGrowth() {
+    maxRowHeapBytes = 0;
+    for (int sum = 1; sum <= 9; sum++) {
+      assertThat(commitIncrements(new WriteId(createSession(), 0, 0)).status())
+          .isEqualTo(Status.OK);
+    }
+    assertThat(commitIncrements(new WriteId(createSession(), 0, 0)).status())
+        .isEqualTo(Status.OVERLOADED);
+    assertThat(state.rows.getValue(KEY)).asString().isEqualTo("9");
+  }
 
   @Test
   void deduplicatesWithinABatchAndAcrossASnapshot() throws IOException {
@@ -143,7 +156,7 @@ final class ShardStateTest {
   /** Commits one batch and returns its last reply. */
   @CanIgnoreReturnValue
   private WriteReply commitIncrements(WriteId... ids) {
-    var evaluator = new BatchEvaluator(state, registry);
+    var evaluator = new BatchEvaluator(state, registry, maxRowHeapBytes);
     var increment = new WriteOperation.Apply(new KeyValue(KEY, "1".getBytes(UTF_8)), "add");
     WriteReply reply = null;
     for (WriteId id : ids) {

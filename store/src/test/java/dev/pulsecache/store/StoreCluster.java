@@ -29,6 +29,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -63,6 +64,7 @@ public final class StoreCluster implements AutoCloseable {
   private final Map<Long, Consumer<WriteContext>> tasks = new ConcurrentHashMap<>();
   private final AtomicLong taskCount = new AtomicLong();
   private final ApplicationRegistry registry;
+  private final List<?> shards;
   private final ClusterConfig config;
 
   /** Code that runs as a write handler. */
@@ -86,7 +88,7 @@ public final class StoreCluster implements AutoCloseable {
     Map<String, Object> services = new HashMap<>();
     instanceCounts.forEach(
         (name, count) -> services.put(name, Map.of("instances", describeProcesses(name, count))));
-    List<?> shards =
+    shards =
         IntStream.range(0, shardCount).mapToObj(index -> describeShard(directory, index)).toList();
     Map<String, Object> fields = new HashMap<>(settings);
     fields.put("services", services);
@@ -107,6 +109,12 @@ public final class StoreCluster implements AutoCloseable {
 
   private static ConditionFactory createPoller() {
     return Awaitility.await().atMost(TIMEOUT).pollInterval(Duration.ofMillis(5));
+  }
+
+  ClusterConfig createConfigWithAddedShard(Path directory) {
+    List<Object> allShards = new ArrayList<>(shards);
+    allShards.add(describeShard(directory, shards.size()));
+    return ClusterFile.of(Map.of("store", Map.of("shards", allShards))).getConfig();
   }
 
   private Map<String, ?> describeShard(Path directory, int shardIndex) {
@@ -138,6 +146,11 @@ public final class StoreCluster implements AutoCloseable {
   }
 
   public void startProcess(String id) {
+    startProcess(id, config);
+  }
+
+  /** Starts a process with another cluster file. */
+  void startProcess(String id, ClusterConfig config) {
     var loop = new IoLoop(id);
     loops.put(id, loop);
     NodeOptions options =

@@ -24,6 +24,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -159,6 +160,19 @@ final class StoreFaultTest {
     byte[] blob =
         cluster.evaluate(READER, context -> context.getStore().get(BLOBS.getKey(0)).orElseThrow());
     assertThat(blob).hasSize(1 << 20);
+  }
+
+  @Test
+  void addedShardDoesNotServe() {
+    cluster = TestApplication.startCluster(directory, 1, Map.of());
+    var config = cluster.createConfigWithAddedShard(directory);
+    List<String> addedIds = List.of("store-1-0", "store-1-1", "store-1-2");
+    addedIds.forEach(id -> cluster.startProcess(id, config));
+    waitUntil(() -> addedIds.stream().map(cluster::getReplica).allMatch(StoreNode::isReady));
+    Awaitility.await()
+        .during(Duration.ofMillis(500))
+        .atMost(TIMEOUT)
+        .until(() -> addedIds.stream().map(cluster::getReplica).noneMatch(StoreNode::isLeader));
   }
 
   @Test

@@ -1,0 +1,93 @@
+package dev.pulsecache.store;
+
+import dev.pulsecache.config.ReplicaConfig;
+import dev.pulsecache.config.StoreConfig;
+import dev.pulsecache.protocol.Frame;
+import dev.pulsecache.protocol.RequestKind;
+import dev.pulsecache.protocol.Status;
+import dev.pulsecache.runtime.store.Shard;
+import dev.pulsecache.transport.Link;
+import dev.pulsecache.transport.LinkListener;
+import dev.pulsecache.transport.Transport;
+import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Asks shard 0 whether it has the same shard count. A data directory refuses another count, but a
+ * shard that a higher count adds has none, and would report other shards' keys as absent. A shard
+ * without data therefore serves only after this check.
+ */
+final class ShardCountCheck {
+  private static final Logger logger = LoggerFactory.getLogger(ShardCountCheck.class);
+  private static final long RETRY_DELAY_NS = 200_000_000;
+
+  private final Transport transport;
+  private final StoreConfig config;
+  private final Runnable onConfirmed;
+  private final Map<ReplicaConfig, Link> links = new HashMap<>();
+  private boolean isClosed;
+  private boolean hasLoggedMismatch;
+
+  ShardCountCheck(Transport transport, StoreConfig config, Runnable onConfirmed) {
+    this.transport = transport;
+    this.config = config;
+    this.onConfirmed = onConfirmed;
+  }
+
+  void startQueries() {
+    config.shards().getFirst().replicas().forEach(this::queryReplica);
+  }
+
+  private void queryReplica(ReplicaConfig replica) {
+    if (!isClosed) {
+      var address =
+          InetSocketAddress.createUnresolved(
+              replica.linkAddress().host(), replica.linkAddress().port());
+      Link link = transport.connect(address, replica.id(), new Query(replica));
+      links.put(replica, link);
+      var call = new Shard(0, config.shardCount()).createGetCall(new byte[0]);
+      link.send(new Frame.Request(1, RequestKind.READ_UNCACHED, call, RETRY_DELAY_NS, null));
+    }
+  }
+
+  void close() {
+    isClosed = true;
+    links.values().forEach(link -> link.close("the shard count check has ended"));
+  }
+
+  private final class Query implements LinkListener {
+    private final ReplicaConfig replica;
+
+    Query(ReplicaConfig replica) {
+      this.replica = replica;
+    }
+
+    @Override
+    public void onFrame(Frame frame) {
+      if (frame instanceof Frame.Response response
+          && response.status() != Status.UNKNOWN_ENDPOINT) {
+        close();
+        onConfirmed.run();
+        return;
+      }
+      if (!hasLoggedMismatch) {
+        hasLoggedMismatch = true;
+        logger.error(
+            "store.shards lists {} shards, but {} has another count",
+            config.shardCount(),
+            replica.id());
+      }
+      links.values().forEach(link -> link.close("the shard counts differ"));
+    }
+
+    @Override
+    public void onClosed(String reason) {
+      if (!isClosed) {
+        transport.getLoop().schedule(() -> queryReplica(replica), RETRY_DELAY_NS);
+      }
+    }
+  }
+}
