@@ -114,7 +114,11 @@ public final class UpstreamLink extends ProtocolLink {
     }
   }
 
-  /** R13: renews when the wave of one of the link's heights has changed, or when overdue. */
+  /**
+   * R13: renews when the wave of one of the link's heights has changed, or when overdue. It also
+   * renews when that would double the holder's remaining lease, because the waves of a shorter
+   * lease downstream do not show in a minimum with those of a longer one.
+   */
   void renewLeaseIfDue(long nowNs) {
     if (!hasClockSample || isClosed) {
       return;
@@ -122,7 +126,10 @@ public final class UpstreamLink extends ProtocolLink {
     boolean isDue = nowNs - lastLeaseNs >= manager.settings.getRenewalTimeoutNs();
     for (int mask = sentHorizons.heightMask; mask != 0 && !isDue; mask &= mask - 1) {
       int height = Integer.numberOfTrailingZeros(mask);
-      isDue = manager.horizons.waves[height] != sentHorizons.waves[height];
+      long remainingNs = Math.max(sentHorizons.getNs(height), nowNs) - nowNs;
+      isDue =
+          manager.horizons.waves[height] != sentHorizons.waves[height]
+              || manager.horizons.getNs(height) > nowNs + 2 * remainingNs;
     }
     if (isDue) {
       sendLease(nowNs);

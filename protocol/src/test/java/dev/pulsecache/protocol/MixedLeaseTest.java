@@ -2,6 +2,7 @@ package dev.pulsecache.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class MixedLeaseTest {
@@ -20,5 +21,20 @@ class MixedLeaseTest {
 
     assertThat(connection.toGrantor.closeReason).isNull();
     assertThat(connection.downstream.isLate()).isFalse();
+  }
+
+  @Test
+  void shortLeaseDownstreamIsRenewedUpstreamBeforeItLapses() {
+    var chain = new TestChain(TestChain.LARGE);
+    var shortLink = new ScriptedLink(chain.service);
+    shortLink.receiveLeaseOfDuration(400, 400);
+    shortLink.installEntry("other", 1, 0, "value");
+    chain.call("page", List.of("row"), new byte[1]);
+
+    for (int renewal = 0; renewal < 30; renewal++) {
+      chain.advanceMs(100);
+      assertThat(chain.isCachedAtGateway("page")).as("before renewal %d", renewal).isTrue();
+      shortLink.receiveLeaseOfDuration(400, 400);
+    }
   }
 }

@@ -1,0 +1,47 @@
+package dev.pulsecache.protocol;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.stream.LongStream;
+
+/** A downstream link whose grantor is the test. No method runs the manager's pending work. */
+final class ScriptedLink {
+  final TestChain.Pipe output = new TestChain.Pipe();
+  final DownstreamLink link;
+
+  private final Clock clock;
+
+  ScriptedLink(CacheManager holder) {
+    this.clock = holder.clock;
+    this.link = holder.openDownstreamLink(output, "grantor");
+    link.requestLease();
+  }
+
+  /** Receives a lease that ends {@code remainingMs[h]} from now at height h. */
+  void receiveLease(long... remainingMs) {
+    receiveLeaseOfDuration(2000, remainingMs);
+  }
+
+  void receiveLeaseOfDuration(long durationMs, long... remainingMs) {
+    long nowNs = clock.getMonotonicNs();
+    long[] deadlinesNs =
+        LongStream.of(remainingMs).map(ms -> nowNs + MILLISECONDS.toNanos(ms)).toArray();
+    link.receive(
+        new Frame.Lease(
+            MILLISECONDS.toNanos(durationMs),
+            (1 << remainingMs.length) - 1,
+            deadlinesNs,
+            new long[remainingMs.length]));
+  }
+
+  Outcome installEntry(String name, long grantId, int height, String body) {
+    return link.install(
+        TestChain.createKey(name),
+        new Frame.SavedResponse(0, Status.OK, body.getBytes(UTF_8), grantId, height, null));
+  }
+
+  void receiveInvalidation(long... grantIds) {
+    link.receive(new Frame.Invalidate(grantIds));
+  }
+}
