@@ -1,0 +1,118 @@
+package dev.pulsecache.protocol;
+
+import static dev.pulsecache.protocol.TestChain.createKey;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.lang.reflect.Method;
+import java.util.List;
+import org.jetbrains.kotlinx.lincheck.Actor;
+import org.jetbrains.kotlinx.lincheck.execution.ExecutionScenario;
+import org.jetbrains.lincheck.datastructures.ModelCheckingOptions;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Explores the interleavings of a lock-free hit (R8) with the manager's thread, using Lincheck.
+ *
+ * <p>A lookup may miss spuriously, so it is not linearizable. The property is that a hit was
+ * servable at some instant of the lookup. Each test starts with a valid entry and result whose
+ * lease has lapsed, makes them invalid, and then renews the lease. They are never servable, but a
+ * lookup that combined the old validity with the new deadline would return them.
+ */
+class ConcurrentHitTest {
+  private static final int MAX_INTERLEAVINGS = Integer.getInteger("lincheck.interleavings", 150);
+  private static final CallKey ENTRY_KEY = createKey("row");
+  private static final CallKey RESULT_KEY = createKey("result");
+
+  static {
+    // Lincheck otherwise warns about every field of a record or a lambda.
+    System.setProperty("lincheck.logLevel", "ERROR");
+  }
+
+  /** The state of one interleaving. Lincheck calls its methods by reflection. */
+  public static final class LapsedCache {
+    private final ManualClock clock = new ManualClock();
+    private final CacheManager manager =
+        new CacheManager(clock, LeaseSettings.DEFAULT, new MemoryLimits(6, 4096));
+    private final ScriptedLink callee = new ScriptedLink(manager);
+    private final Outcome oldEntry;
+
+    public LapsedCache() {
+      callee.receiveLease(2000);
+      oldEntry = callee.installEntry("row", 1, 0, "old");
+      ReadSet readSet = manager.newReadSet();
+      readSet.add(oldEntry);
+      manager.save(RESULT_KEY, Status.OK, new byte[3], readSet);
+      manager.runPendingWork();
+      clock.nowNs += 3_000_000_000L;
+    }
+
+    public boolean hitsOldEntry() {
+      return oldEntry.equals(manager.findEntry(ENTRY_KEY));
+    }
+
+    public boolean hitsResult() {
+      return manager.findResult(RESULT_KEY) != null;
+    }
+
+    public void invalidateAndRenew() {
+      callee.receiveInvalidation(1);
+      renewLease();
+    }
+
+    public void evictAndRenew() {
+      // Lincheck rejects the VarHandle with which keys of four or more bytes are hashed.
+      callee.installEntry("a", 2, 0, "two");
+      callee.installEntry("b", 3, 0, "new");
+      renewLease();
+    }
+
+    public void renewAndReuseSlot() {
+      invalidateAndRenew();
+      callee.installEntry("row", 2, 0, "new");
+    }
+
+    private void renewLease() {
+      callee.receiveLease(2000);
+      while (manager.runPendingWork(1)) {}
+    }
+  }
+
+  @Test
+  void leaseDoesNotReviveInvalidatedEntry() throws ReflectiveOperationException {
+    assertNeverHits("hitsOldEntry", "invalidateAndRenew");
+  }
+
+  @Test
+  void leaseDoesNotReviveRevokedResult() throws ReflectiveOperationException {
+    assertNeverHits("hitsResult", "invalidateAndRenew");
+  }
+
+  @Test
+  void leaseDoesNotReviveEvictedEntry() throws ReflectiveOperationException {
+    assertNeverHits("hitsOldEntry", "evictAndRenew");
+  }
+
+  @Test
+  void slotReuseDoesNotReviveInvalidatedEntry() throws ReflectiveOperationException {
+    assertNeverHits("hitsOldEntry", "renewAndReuseSlot");
+  }
+
+  private static void assertNeverHits(String lookupName, String updateName)
+      throws ReflectiveOperationException {
+    Method lookup = LapsedCache.class.getMethod(lookupName);
+    Method update = LapsedCache.class.getMethod(updateName);
+    // Both sequential orders miss, so Lincheck reports any hit as not linearizable.
+    var cache = new LapsedCache();
+    assertThat(lookup.invoke(cache)).isEqualTo(false);
+    update.invoke(cache);
+    assertThat(lookup.invoke(cache)).isEqualTo(false);
+
+    List<List<Actor>> threads =
+        List.of(List.of(new Actor(lookup, List.of())), List.of(new Actor(update, List.of())));
+    new ModelCheckingOptions()
+        .iterations(0)
+        .invocationsPerIteration(MAX_INTERLEAVINGS)
+        .addCustomScenario(new ExecutionScenario(List.of(), threads, List.of(), null))
+        .check(LapsedCache.class);
+  }
+}
