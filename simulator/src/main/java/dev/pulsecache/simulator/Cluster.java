@@ -1,0 +1,99 @@
+package dev.pulsecache.simulator;
+
+import dev.pulsecache.simulator.environment.Network;
+import dev.pulsecache.simulator.environment.Scheduler;
+import dev.pulsecache.simulator.environment.SeededRandom;
+import dev.pulsecache.simulator.environment.SimulatedClock;
+import dev.pulsecache.simulator.environment.SimulatedProcess;
+import dev.pulsecache.simulator.model.CallGraph;
+import dev.pulsecache.simulator.model.ServiceCall;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The service instances and store shards of one simulation, and the environment they share. */
+final class Cluster {
+  private static final long MAX_CLOCK_ORIGIN_NS = 1L << 56;
+
+  final Scheduler scheduler;
+  final SeededRandom random;
+  final CallGraph graph;
+  final Coverage coverage = new Coverage();
+  final FreshnessInvariant freshness;
+  final Network network;
+  final List<Shard> shards = new ArrayList<>();
+
+  /** The latest run of each instance, by service index and instance index. */
+  final List<List<ServiceInstance>> services = new ArrayList<>();
+
+  /** Delays follow a change at once; a process keeps the settings with which it started. */
+  Profile profile;
+
+  private int processCount;
+
+  Cluster(Scheduler scheduler, SeededRandom random, CallGraph graph, Profile profile) {
+    this.scheduler = scheduler;
+    this.random = random;
+    this.graph = graph;
+    this.profile = profile;
+    this.freshness = new FreshnessInvariant(scheduler, graph, coverage);
+    this.network = new Network(scheduler, random, this::nextNetworkDelayNs);
+    for (int shardIndex = 0; shardIndex < graph.getShardCount(); shardIndex++) {
+      shards.add(new Shard(this, shardIndex));
+    }
+    for (int serviceIndex = 0; serviceIndex < graph.getServiceCount(); serviceIndex++) {
+      List<ServiceInstance> instances = new ArrayList<>();
+      for (int count = random.nextInt(profile.maxInstanceCount()); count >= 0; count--) {
+        instances.add(new ServiceInstance(this, serviceIndex));
+      }
+      services.add(instances);
+    }
+  }
+
+  private long nextNetworkDelayNs() {
+    return nextDelayNs(profile.maxNetworkDelayNs());
+  }
+
+  /** Returns a delay up to {@code maxNs}, skewed towards zero. */
+  long nextDelayNs(long maxNs) {
+    double share = random.nextDouble();
+    return (long) ((double) maxNs * share * share * share);
+  }
+
+  SimulatedProcess createProcess(String role) {
+    var clock =
+        new SimulatedClock(
+            scheduler,
+            random.nextLong(-MAX_CLOCK_ORIGIN_NS, MAX_CLOCK_ORIGIN_NS),
+            random.nextBoolean() ? 1 : 1 - profile.maxClockDrift());
+    return new SimulatedProcess(role + "/" + processCount++, scheduler, random, clock);
+  }
+
+  /** Replaces {@code instance}, which has been killed, with a new process. */
+  void restartInstance(ServiceInstance instance) {
+    List<ServiceInstance> instances = services.get(instance.serviceIndex);
+    instances.set(instances.indexOf(instance), new ServiceInstance(this, instance.serviceIndex));
+  }
+
+  /** Kills {@code process}. Its peers learn of it within {@code maxDetectionDelayNs}. */
+  void killProcess(SimulatedProcess process, long maxDetectionDelayNs) {
+    process.kill();
+    network.resetConnections(
+        (client, server) -> client.equals(process) || server.equals(process), maxDetectionDelayNs);
+  }
+
+  ServiceInstance getPreferredInstance(ServiceCall call) {
+    List<ServiceInstance> instances = services.get(call.serviceIndex());
+    return instances.get(call.index() % instances.size());
+  }
+
+  List<ServiceInstance> getInstances() {
+    return services.stream().flatMap(List::stream).toList();
+  }
+
+  List<SimulatedProcess> getProcesses() {
+    List<SimulatedProcess> processes = new ArrayList<>();
+    getInstances().forEach(instance -> processes.add(instance.process));
+    shards.forEach(shard -> shard.replicas.forEach(replica -> processes.add(replica.process)));
+    return processes;
+  }
+}

@@ -1,0 +1,73 @@
+package dev.pulsecache.simulator;
+
+import dev.pulsecache.protocol.UnsavedReason;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * Counts the paths that simulations reached, the faults injected and the reasons for not saving.
+ */
+final class Coverage {
+  enum Path {
+    ENTRY_HIT,
+    RESULT_HIT,
+    HIT_AT_HEIGHT_11,
+    COALESCED_READ,
+    SAVED_SCAN,
+    SAVED_ABSENT_KEY,
+    SAVED_WITH_EXPIRY,
+    CAUGHT_ERROR,
+    DISCARDED_SAVED_RESPONSE,
+    /** A commit made a valid response stale, so that only its lapsed lease prevented a hit. */
+    COMMIT_PROTECTED_BY_LEASE,
+    COMMIT,
+    MULTI_KEY_COMMIT,
+    ABORTED_BARRIER,
+    IN_DOUBT_PROPOSAL_COMMITTED,
+    IN_DOUBT_PROPOSAL_LOST,
+    READ_AT_DEPOSED_LEADER,
+    COMPLETED_HANDOVER,
+    COMPLETED_DRAIN,
+    UNFINISHED_SLICE,
+    EVICTION,
+    TIMED_OUT_GRANT,
+    LATE_LINK,
+    RERUN,
+    UNCHANGED_RERUN,
+    RERUN_ABOVE_HEIGHT_1,
+    HIT_AFTER_HEALING
+  }
+
+  private final Map<Enum<?>, long[]> counts = new HashMap<>();
+
+  static List<Enum<?>> getCounters() {
+    return Stream.<Enum<?>[]>of(Path.values(), FaultInjector.Fault.values(), UnsavedReason.values())
+        .flatMap(Stream::of)
+        .filter(counter -> counter != UnsavedReason.UNTRACKED_INPUT) // Set only by integrations.
+        .toList();
+  }
+
+  void increment(Enum<?> counter) {
+    add(counter, 1);
+  }
+
+  void incrementIf(boolean condition, Enum<?> counter) {
+    if (condition) {
+      increment(counter);
+    }
+  }
+
+  void add(Enum<?> counter, long count) {
+    counts.computeIfAbsent(counter, _ -> new long[1])[0] += count;
+  }
+
+  void addAll(Coverage other) {
+    other.counts.forEach((counter, count) -> add(counter, count[0]));
+  }
+
+  long getCount(Enum<?> counter) {
+    return counts.getOrDefault(counter, new long[1])[0];
+  }
+}

@@ -1,0 +1,148 @@
+package dev.pulsecache.simulator;
+
+import static dev.pulsecache.simulator.environment.Scheduler.MILLISECOND_NS;
+import static dev.pulsecache.simulator.environment.Scheduler.SECOND_NS;
+
+import dev.pulsecache.simulator.environment.Network;
+import dev.pulsecache.simulator.environment.SeededRandom;
+import dev.pulsecache.simulator.environment.SimulatedProcess;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Injects random faults of a few kinds. All but wall-clock steps end with the fault period. */
+final class FaultInjector {
+  enum Fault {
+    CRASH,
+    DRAIN,
+    CACHE_CLEAR,
+    HANDLER_STALL,
+    PAUSE,
+    PARTITION,
+    DELAY,
+    RESET,
+    WALL_CLOCK_STEP,
+    LEADER_CRASH,
+    LEADER_FLAPPING,
+    HANDOVER
+  }
+
+  private static final long MAX_FOLLOW_UP_DELAY_NS = 1500 * MILLISECOND_NS;
+
+  private final Cluster cluster;
+  private final SeededRandom random;
+  private final long endNs;
+
+  /** Creates an injector for the period from time zero to {@code endNs}. */
+  FaultInjector(Cluster cluster, long endNs) {
+    this.cluster = cluster;
+    this.random = cluster.random;
+    this.endNs = endNs;
+  }
+
+  void scheduleFaults() {
+    List<Fault> enabledFaults = new ArrayList<>();
+    for (int count = random.nextInt(1, 8); count > 0; count--) {
+      enabledFaults.add(random.nextElement(List.of(Fault.values())));
+    }
+    for (int count = random.nextInt(14); count > 0; count--) {
+      Fault fault = random.nextElement(enabledFaults);
+      long startNs = random.nextLong(endNs - MAX_FOLLOW_UP_DELAY_NS);
+      cluster.scheduler.schedule(startNs, () -> injectFault(fault));
+      // A lease that is too long causes a stale read only if the invalidation is lost as well.
+      if (random.nextBoolean(0.2)) {
+        cluster.scheduler.schedule(
+            startNs + random.nextLong(MAX_FOLLOW_UP_DELAY_NS), () -> injectFault(Fault.PARTITION));
+      }
+    }
+  }
+
+  private void injectFault(Fault fault) {
+    // Half of the faults are near the lease duration or above it.
+    long durationNs =
+        Math.min(
+            endNs - cluster.scheduler.getNowNs(),
+            random.nextBoolean()
+                ? random.nextLogUniform(MILLISECOND_NS, SECOND_NS)
+                : random.nextLong(SECOND_NS, 4 * SECOND_NS));
+    cluster.scheduler.writeTrace(() -> "fault " + fault + " for " + durationNs + " ns");
+    cluster.coverage.increment(fault);
+    ServiceInstance instance = random.nextElement(cluster.getInstances());
+    Shard shard = random.nextElement(cluster.shards);
+    switch (fault) {
+      case CRASH -> crashInstance(instance, durationNs);
+      case DRAIN ->
+          instance.loop.schedule(0, () -> instance.manager.drain(() -> finishDrain(instance)));
+      case CACHE_CLEAR -> clearCache(instance);
+      case HANDLER_STALL -> instance.stallHandlers(durationNs);
+      case PAUSE -> selectProcess().pause(durationNs);
+      case PARTITION -> cluster.network.addPartition(selectRoute(), durationNs);
+      case DELAY -> cluster.network.addDelay(selectRoute(), random.nextLong(SECOND_NS), durationNs);
+      case RESET ->
+          cluster.network.resetConnections(selectRoute(), cluster.nextDelayNs(durationNs));
+      case WALL_CLOCK_STEP ->
+          selectProcess()
+              .getClock()
+              .setWallClockErrorNs(random.nextLong(-10 * SECOND_NS, 10 * SECOND_NS));
+      case LEADER_CRASH -> shard.restartLeader(durationNs);
+      case LEADER_FLAPPING -> {
+        for (int count = random.nextInt(1, 4); count > 0; count--) {
+          long delayNs = cluster.nextDelayNs(durationNs);
+          cluster.scheduler.schedule(delayNs, () -> shard.electLeader(durationNs - delayNs));
+        }
+      }
+      case HANDOVER -> {
+        Leadership leadership = shard.selectReplica().leadership;
+        if (leadership != null) {
+          leadership.beginHandover();
+        }
+      }
+    }
+  }
+
+  private void crashInstance(ServiceInstance instance, long durationNs) {
+    if (instance.process.isAlive()) {
+      cluster.killProcess(instance.process, random.nextBoolean() ? 0 : durationNs);
+      cluster.scheduler.schedule(
+          cluster.nextDelayNs(durationNs), () -> cluster.restartInstance(instance));
+    }
+  }
+
+  private void finishDrain(ServiceInstance instance) {
+    cluster.coverage.increment(Coverage.Path.COMPLETED_DRAIN);
+    instance.process.schedule(MILLISECOND_NS, () -> crashInstance(instance, 0));
+  }
+
+  private void clearCache(ServiceInstance instance) {
+    int divisor = random.nextInt(1, 4);
+    instance.loop.schedule(
+        0, () -> instance.manager.clear(key -> key.hashCode() % divisor == 0, () -> {}));
+  }
+
+  private SimulatedProcess selectProcess() {
+    SimulatedProcess process =
+        random.nextBoolean(0.25)
+            ? random.nextElement(cluster.shards).getLeader().process
+            : random.nextElement(cluster.getInstances()).process;
+    cluster.scheduler.writeTrace(() -> "the fault affects " + process);
+    return process;
+  }
+
+  private Network.Route selectRoute() {
+    if (random.nextBoolean(0.3)) {
+      List<SimulatedProcess> receivers =
+          cluster.getProcesses().stream().filter(_ -> random.nextBoolean(0.7)).toList();
+      cluster.scheduler.writeTrace(() -> "the fault affects " + receivers);
+      return (_, receiver) -> receivers.contains(receiver);
+    }
+    SimulatedProcess target = selectProcess();
+    return switch (random.nextInt(4)) {
+      case 0 -> (sender, _) -> sender.equals(target);
+      case 1 -> (_, receiver) -> receiver.equals(target);
+      case 2 -> (sender, receiver) -> sender.equals(target) || receiver.equals(target);
+      default -> {
+        SimulatedProcess peer = selectProcess();
+        yield (sender, receiver) -> sender.equals(target) && receiver.equals(peer);
+      }
+    };
+  }
+}

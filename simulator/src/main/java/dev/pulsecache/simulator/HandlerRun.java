@@ -1,0 +1,88 @@
+package dev.pulsecache.simulator;
+
+import dev.pulsecache.protocol.Expiry;
+import dev.pulsecache.protocol.Outcome;
+import dev.pulsecache.protocol.ReadSet;
+import dev.pulsecache.protocol.Status;
+import dev.pulsecache.protocol.UnsavedReason;
+import dev.pulsecache.simulator.environment.SimulatedClock;
+import dev.pulsecache.simulator.model.Body;
+import dev.pulsecache.simulator.model.Call;
+import dev.pulsecache.simulator.model.ServiceCall;
+import dev.pulsecache.simulator.model.ServiceCall.Trait;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** One run of the handler that a {@link ServiceCall} describes, up to its save. */
+final class HandlerRun {
+  private static final long EXPIRY_PERIOD_MS = 1500;
+
+  private final ServiceInstance instance;
+  private final ServiceCall call;
+  private final Consumer<Outcome> listener;
+  private final ReadSet readSet;
+  private long sum;
+  private long expiryNs = Body.NO_EXPIRY;
+  private boolean hasFailedInput;
+  private boolean hasFallbackInput;
+  private int pendingInputCount;
+
+  HandlerRun(ServiceInstance instance, ServiceCall call, Consumer<Outcome> listener) {
+    this.instance = instance;
+    this.call = call;
+    this.listener = listener;
+    this.readSet = instance.manager.newReadSet();
+  }
+
+  void start() {
+    if (call.traits().contains(Trait.NONDETERMINISTIC)) {
+      readSet.markUnsaved(UnsavedReason.NONDETERMINISTIC);
+    }
+    if (call.traits().contains(Trait.EXPIRES)) {
+      SimulatedClock clock = instance.process.getClock();
+      long epochMs = (clock.getEpochMs() / EXPIRY_PERIOD_MS + 1) * EXPIRY_PERIOD_MS;
+      readSet.expireAt(Expiry.at(epochMs, clock));
+      expiryNs = clock.getTrueTimeNs(epochMs);
+    }
+    callInputs(call.inputs(), () -> callInputs(call.getConditionalInputs(sum), this::saveOutput));
+  }
+
+  private void callInputs(List<Call> inputs, Runnable nextStep) {
+    if (inputs.isEmpty()) {
+      nextStep.run();
+      return;
+    }
+    pendingInputCount = inputs.size();
+    for (Call input : inputs) {
+      instance.callDownstream(
+          input,
+          outcome -> {
+            consumeInput(outcome);
+            if (--pendingInputCount == 0) {
+              instance.scheduleHandlerStep(nextStep);
+            }
+          });
+    }
+  }
+
+  private void consumeInput(Outcome outcome) {
+    readSet.add(outcome);
+    if (outcome.status().isCacheable()) {
+      Body body = Body.decode(outcome.body());
+      sum += body.value();
+      expiryNs = Math.min(expiryNs, body.expiryNs());
+      hasFallbackInput |= body.value() == Body.FALLBACK;
+    } else {
+      hasFailedInput = true;
+    }
+  }
+
+  private void saveOutput() {
+    boolean isFailed = hasFailedInput && !call.traits().contains(Trait.CATCHES_ERRORS);
+    instance.cluster.coverage.incrementIf(hasFailedInput && !isFailed, Coverage.Path.CAUGHT_ERROR);
+    long value = hasFailedInput || hasFallbackInput ? Body.FALLBACK : call.getOutput(sum);
+    byte[] body = new Body(value, expiryNs).encode(call);
+    listener.accept(
+        instance.manager.save(call.key(), isFailed ? Status.FAILED : Status.OK, body, readSet));
+  }
+}

@@ -1,0 +1,19 @@
+package dev.pulsecache.simulator;
+
+import com.google.errorprone.annotations.FormatMethod;
+
+/** Reports that the protocol broke one of its promises in a simulation. */
+final class InvariantViolation extends AssertionError {
+  enum Kind {
+    FRESHNESS,
+    NONDETERMINISM,
+    MEMORY,
+    LIVENESS,
+    LEAK
+  }
+
+  @FormatMethod
+  InvariantViolation(Kind kind, String format, Object... arguments) {
+    super(kind + ": " + String.format(format, arguments));
+  }
+}

@@ -1,0 +1,173 @@
+package dev.pulsecache.simulator;
+
+import dev.pulsecache.protocol.MemoryLimits;
+import dev.pulsecache.protocol.OriginLog;
+import dev.pulsecache.protocol.OriginManager;
+import dev.pulsecache.protocol.OriginRead;
+import dev.pulsecache.protocol.Status;
+import dev.pulsecache.protocol.WriteBarrier;
+import dev.pulsecache.simulator.Coverage.Path;
+import dev.pulsecache.simulator.environment.OrderedChannel;
+import dev.pulsecache.simulator.environment.SimulatedSocket;
+import dev.pulsecache.simulator.model.Body;
+import dev.pulsecache.simulator.model.RowUpdate;
+import dev.pulsecache.simulator.model.Snapshot;
+import dev.pulsecache.simulator.model.StoreRead;
+import java.util.List;
+import java.util.function.LongSupplier;
+
+/** One term of a store leader: a production {@link OriginManager} on a simulated log. */
+final class Leadership implements OriginLog {
+  private record Answer(StoreRead read, LongSupplier value) implements OriginRead {
+    @Override
+    public byte[] readBody() {
+      return new Body(value.getAsLong(), Body.NO_EXPIRY).encode(read);
+    }
+
+    @Override
+    public Status getStatus() {
+      return !read.isScan() && value.getAsLong() == StoreRead.ABSENT ? Status.NOT_FOUND : Status.OK;
+    }
+  }
+
+  /** An atomic write, from its barrier to its acknowledgement. */
+  private final class Write {
+    private final List<RowUpdate> updates;
+    private final Runnable onAcknowledged;
+    private final WriteBarrier barrier;
+    private boolean isProposed;
+
+    Write(List<RowUpdate> updates, boolean usesEarlyCutoff, Runnable onAcknowledged) {
+      this.updates = updates;
+      this.onAcknowledged = onAcknowledged;
+      cluster.scheduler.writeTrace(() -> loop.process + " begins the write " + updates);
+      pendingWriteCount++;
+      this.barrier =
+          manager.beginWrite(
+              updates.stream().map(update -> update.row().key().getArgument()).toList(),
+              index ->
+                  usesEarlyCutoff
+                      ? new Answer(updates.get(index).row(), updates.get(index)::value)
+                      : null,
+              this::propose);
+    }
+
+    private void propose() {
+      isProposed = true;
+      barrier.markProposed();
+      submitProposal(
+          () -> cluster.freshness.commitUpdates(updates),
+          () -> {
+            liftBarrier();
+            onAcknowledged.run();
+          });
+    }
+
+    void abortUnlessProposed() {
+      if (!isProposed) {
+        cluster.coverage.increment(Path.ABORTED_BARRIER);
+        liftBarrier();
+      }
+    }
+
+    private void liftBarrier() {
+      pendingWriteCount--;
+      barrier.lift();
+    }
+  }
+
+  final ManagerLoop loop;
+
+  private final Cluster cluster;
+  private final Shard shard;
+  private final int term;
+  private final OrderedChannel quorumAnswers;
+  private final OriginManager manager;
+  private Snapshot appliedState;
+  private int pendingWriteCount;
+
+  Leadership(
+      Cluster cluster, StoreReplica replica, int term, Snapshot state, long inheritedWaitNs) {
+    this.cluster = cluster;
+    this.shard = replica.shard;
+    this.term = term;
+    this.appliedState = state;
+    this.quorumAnswers = new OrderedChannel(cluster.scheduler, replica.process);
+    MemoryLimits limits = cluster.profile.generateMemoryLimits(cluster.random);
+    this.manager =
+        new OriginManager(
+            replica.process.getClock(), replica.settings, limits, this, inheritedWaitNs);
+    this.loop = new ManagerLoop(cluster, replica.process, manager, limits);
+    loop.startTicks(replica.settings, () -> {});
+  }
+
+  @Override
+  public void checkLeadership(Runnable onConfirmed) {
+    shard.contactQuorum(term, () -> answerLeader(onConfirmed));
+  }
+
+  @Override
+  public void commitSuccessorWait(long waitNs, Runnable onApplied) {
+    submitProposal(() -> shard.successorWaitNs = waitNs, onApplied);
+  }
+
+  private void submitProposal(Runnable commitAction, Runnable onApplied) {
+    shard.submitProposal(
+        term,
+        commitAction,
+        () -> {
+          Snapshot state = cluster.freshness.getCommittedState();
+          answerLeader(
+              () -> {
+                appliedState = state;
+                onApplied.run();
+              });
+        });
+  }
+
+  private void answerLeader(Runnable action) {
+    quorumAnswers.send(shard.nextQuorumDelayNs(), () -> loop.execute(action));
+  }
+
+  void acceptConnection(SimulatedSocket socket) {
+    loop.acceptLink(
+        socket,
+        (link, request) -> {
+          var read = (StoreRead) cluster.graph.getCall(request.key());
+          cluster.coverage.incrementIf(!shard.isCurrentTerm(term), Path.READ_AT_DEPOSED_LEADER);
+          var answer = new Answer(read, () -> appliedState.getValue(read));
+          manager.read(link, request, read.key().getArgument(), read.isScan(), answer);
+        });
+  }
+
+  /** Starts a write, which is refused unless it passes its barrier within {@code timeoutNs}. */
+  void submitWrite(
+      List<RowUpdate> updates, boolean usesEarlyCutoff, long timeoutNs, Runnable onAcknowledged) {
+    loop.schedule(
+        0,
+        () -> {
+          var write = new Write(updates, usesEarlyCutoff, onAcknowledged);
+          loop.schedule(timeoutNs, write::abortUnlessProposed);
+        });
+  }
+
+  int getPendingWriteCount() {
+    return pendingWriteCount;
+  }
+
+  void beginHandover() {
+    loop.schedule(0, () -> manager.beginHandover(this::transferLeadership));
+  }
+
+  private void transferLeadership() {
+    if (shard.isCurrentTerm(term)) {
+      cluster.coverage.increment(Path.COMPLETED_HANDOVER);
+      shard.electLeader(cluster.profile.maxQuorumDelayNs());
+    }
+  }
+
+  void close() {
+    manager.close();
+    loop.stop();
+  }
+}

@@ -1,0 +1,117 @@
+package dev.pulsecache.simulator;
+
+import dev.pulsecache.protocol.Frame;
+import dev.pulsecache.protocol.LeaseSettings;
+import dev.pulsecache.protocol.Manager;
+import dev.pulsecache.protocol.ManagerStats;
+import dev.pulsecache.protocol.MemoryLimits;
+import dev.pulsecache.protocol.UpstreamLink;
+import dev.pulsecache.simulator.Coverage.Path;
+import dev.pulsecache.simulator.environment.SimulatedProcess;
+import dev.pulsecache.simulator.environment.SimulatedSocket;
+import java.util.function.BiConsumer;
+
+/**
+ * The event loop of one manager. It calls the manager as late and in as small slices as the profile
+ * says, and checks the memory budgets before each slice.
+ */
+final class ManagerLoop {
+  private static final int MIN_TICKS_PER_LEASE = 25;
+
+  final SimulatedProcess process;
+  final Manager manager;
+  final long initialDependencyBytes;
+
+  private final Cluster cluster;
+  private final MemoryLimits limits;
+  private ManagerStats lastStats;
+  private boolean isSliceScheduled;
+  private boolean isStopped;
+
+  ManagerLoop(Cluster cluster, SimulatedProcess process, Manager manager, MemoryLimits limits) {
+    this.cluster = cluster;
+    this.process = process;
+    this.manager = manager;
+    this.limits = limits;
+    this.lastStats = manager.getStats();
+    this.initialDependencyBytes = lastStats.dependencyBytes();
+  }
+
+  /** Calls {@link Manager#tick} and {@code onTick} at irregular intervals until {@link #stop}. */
+  void startTicks(LeaseSettings settings, Runnable onTick) {
+    long maxIntervalNs = settings.leaseDurationNs() / MIN_TICKS_PER_LEASE;
+    schedule(
+        cluster.random.nextLong(maxIntervalNs / 2, maxIntervalNs),
+        () -> {
+          manager.tick();
+          onTick.run();
+          startTicks(settings, onTick);
+        });
+  }
+
+  void stop() {
+    isStopped = true;
+  }
+
+  void schedule(long delayNs, Runnable action) {
+    process.schedule(delayNs, () -> execute(action));
+  }
+
+  /** Runs {@code action}, from an event of this process, and then a slice. */
+  void execute(Runnable action) {
+    if (isStopped) {
+      return;
+    }
+    action.run();
+    if (!isSliceScheduled) {
+      if (cluster.random.nextBoolean(0.8)) {
+        runSlice();
+      } else {
+        scheduleSlice();
+      }
+    }
+  }
+
+  private void scheduleSlice() {
+    isSliceScheduled = true;
+    process.schedule(cluster.nextDelayNs(cluster.profile.maxSliceDelayNs()), this::runSlice);
+  }
+
+  private void runSlice() {
+    isSliceScheduled = false;
+    checkStats();
+    if (manager.runPendingWork(cluster.profile.sliceStepLimit()) && !isStopped) {
+      cluster.coverage.increment(Path.UNFINISHED_SLICE);
+      scheduleSlice();
+    }
+  }
+
+  private void checkStats() {
+    ManagerStats stats = manager.getStats();
+    if (stats.resultBytes() > limits.resultBytes()
+        || stats.dependencyBytes() > limits.dependencyBytes()) {
+      throw new InvariantViolation(
+          InvariantViolation.Kind.MEMORY, "%s exceeds %s: %s", process, limits, stats);
+    }
+    Coverage coverage = cluster.coverage;
+    coverage.incrementIf(stats.evictionCount() > lastStats.evictionCount(), Path.EVICTION);
+    coverage.incrementIf(stats.linkTimeoutCount() > lastStats.linkTimeoutCount(), Path.LATE_LINK);
+    coverage.incrementIf(
+        stats.timedOutGrantCount() > lastStats.timedOutGrantCount(), Path.TIMED_OUT_GRANT);
+    coverage.incrementIf(
+        stats.unchangedResultCount() > lastStats.unchangedResultCount(), Path.UNCHANGED_RERUN);
+    lastStats = stats;
+  }
+
+  /** Opens the grantor's end of a link on {@code socket}. */
+  void acceptLink(SimulatedSocket socket, BiConsumer<UpstreamLink, Frame.Request> onRequest) {
+    UpstreamLink link = manager.openUpstreamLink(socket, socket.getPeerName());
+    socket.setListeners(
+        frame ->
+            execute(
+                frame instanceof Frame.Request request
+                    ? () -> onRequest.accept(link, request)
+                    : () -> link.receive(frame)),
+        () -> execute(link::onClosed));
+  }
+}

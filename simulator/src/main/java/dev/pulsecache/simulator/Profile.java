@@ -1,0 +1,89 @@
+package dev.pulsecache.simulator;
+
+import static dev.pulsecache.simulator.environment.Scheduler.MILLISECOND_NS;
+
+import dev.pulsecache.protocol.LeaseSettings;
+import dev.pulsecache.protocol.MemoryLimits;
+import dev.pulsecache.simulator.environment.SeededRandom;
+import java.util.List;
+
+/**
+ * The conditions of one simulation. Each seed enables a different subset, because one condition can
+ * hide another: with tiny budgets, few results live long enough to become stale.
+ *
+ * @param sliceStepLimit the invalidation steps per slice
+ * @param maxSliceDelayNs the longest time between two slices
+ * @param maxClockDrift every clock runs at one of two rates that differ by exactly this share
+ * @param probeShare the share of writes that use early cutoff
+ * @param randomRoutingShare the share of calls that ignore routing affinity
+ */
+record Profile(
+    int maxInstanceCount,
+    long maxNetworkDelayNs,
+    long maxHandlerDelayNs,
+    long maxQuorumDelayNs,
+    int sliceStepLimit,
+    long maxSliceDelayNs,
+    double maxClockDrift,
+    boolean hasMixedLeases,
+    double tinyBudgetShare,
+    double probeShare,
+    double randomRoutingShare) {
+
+  static final MemoryLimits AMPLE_LIMITS = new MemoryLimits(1 << 20, 1 << 18);
+
+  /** One instance per service, short delays and no adverse condition. */
+  static final Profile HEALTHY =
+      new Profile(1, 200_000, 200_000, 500_000, 4096, 50_000, 0.01, false, 0, 0, 0);
+
+  static Profile generateProfile(SeededRandom random) {
+    boolean hasMixedLeases = random.nextBoolean(0.4);
+    // The shortest lease is used up by a drift of 5% at each of 12 levels.
+    double maxClockDrift = hasMixedLeases || random.nextBoolean() ? 0.01 : 0.05;
+    return new Profile(
+        random.nextInt(1, 4),
+        random.nextLogUniform(100_000, 30 * MILLISECOND_NS),
+        random.nextLogUniform(100_000, 100 * MILLISECOND_NS),
+        random.nextLogUniform(500_000, 300 * MILLISECOND_NS),
+        random.nextElement(List.of(1, 1, 2, 5, 4096)),
+        random.nextLogUniform(50_000, 200 * MILLISECOND_NS),
+        maxClockDrift,
+        hasMixedLeases,
+        random.nextElement(List.of(0.0, 0.0, 0.3, 1.0)),
+        random.nextElement(List.of(0.0, 0.7, 1.0)),
+        random.nextElement(List.of(0.0, 0.1, 1.0)));
+  }
+
+  /** Returns this profile with the delays and the routing of {@link #HEALTHY}. */
+  Profile toHealed() {
+    return new Profile(
+        maxInstanceCount,
+        HEALTHY.maxNetworkDelayNs,
+        HEALTHY.maxHandlerDelayNs,
+        HEALTHY.maxQuorumDelayNs,
+        sliceStepLimit,
+        HEALTHY.maxSliceDelayNs,
+        maxClockDrift,
+        hasMixedLeases,
+        tinyBudgetShare,
+        probeShare,
+        HEALTHY.randomRoutingShare);
+  }
+
+  LeaseSettings generateLeaseSettings(SeededRandom random) {
+    LeaseSettings defaults = LeaseSettings.DEFAULT;
+    long divisor = hasMixedLeases ? random.nextElement(List.of(1, 2, 4)) : 1;
+    return new LeaseSettings(
+        defaults.leaseDurationNs() / divisor,
+        defaults.leaseIntervalNs() / divisor,
+        defaults.linkTimeoutNs() / divisor,
+        defaults.clockIntervalNs() / divisor,
+        maxClockDrift);
+  }
+
+  MemoryLimits generateMemoryLimits(SeededRandom random) {
+    return random.nextBoolean(tinyBudgetShare)
+        ? new MemoryLimits(random.nextLogUniform(64, 1024), random.nextLogUniform(400, 8192))
+        : AMPLE_LIMITS;
+  }
+}

@@ -1,0 +1,188 @@
+package dev.pulsecache.simulator;
+
+import static dev.pulsecache.simulator.InvariantViolation.Kind.LEAK;
+import static dev.pulsecache.simulator.InvariantViolation.Kind.LIVENESS;
+import static dev.pulsecache.simulator.environment.Scheduler.MILLISECOND_NS;
+import static dev.pulsecache.simulator.environment.Scheduler.SECOND_NS;
+import static java.util.Objects.requireNonNull;
+
+import dev.pulsecache.protocol.ManagerStats;
+import dev.pulsecache.simulator.model.Call;
+import dev.pulsecache.simulator.model.RowUpdate;
+import dev.pulsecache.simulator.model.ServiceCall;
+import dev.pulsecache.simulator.model.ServiceCall.Trait;
+import dev.pulsecache.simulator.model.StoreRead;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
+
+/** Heals a cluster, and then checks liveness and the absence of leaks. */
+final class RecoveryCheck {
+  /** One lease for the grants of dead holders, and one for a handover or drain that awaits them. */
+  private static final long RECOVERY_TIME_NS = 4 * SECOND_NS;
+
+  /** Below every lease, so an operation that waits for one fails the check. */
+  private static final long OPERATION_TIMEOUT_NS = 90 * MILLISECOND_NS;
+
+  private static final long RETRY_INTERVAL_NS = 230 * MILLISECOND_NS;
+  private static final int MAX_RETRY_COUNT = 9;
+  private static final int MAX_HEIGHT = 16;
+
+  private final Cluster cluster;
+  private final Profile faultProfile;
+
+  RecoveryCheck(Cluster cluster) {
+    this.cluster = cluster;
+    this.faultProfile = cluster.profile;
+  }
+
+  void run() {
+    cluster.scheduler.writeTrace(() -> "healing");
+    cluster.profile = faultProfile.toHealed();
+    cluster.getProcesses().forEach(process -> process.getClock().setWallClockErrorNs(0));
+    cluster.scheduler.runFor(RECOVERY_TIME_NS);
+    checkBarriersLifted();
+    checkPeersAgree("grants", ManagerStats::grantCount, "entries", ManagerStats::entryCount);
+    checkPeersAgree(
+        "upstream links",
+        ManagerStats::upstreamLinkCount,
+        "downstream links",
+        ManagerStats::downstreamLinkCount);
+    checkHitsResume();
+    checkWriteCompletes(cluster.random.nextElement(cluster.graph.getRows()));
+    checkDrainFreesEverything();
+  }
+
+  private void checkBarriersLifted() {
+    for (Shard shard : cluster.shards) {
+      int pendingWriteCount = getLeadership(shard).getPendingWriteCount();
+      if (pendingWriteCount > 0) {
+        throw new InvariantViolation(
+            LIVENESS, "%s has %d pending writes", shard.getLeader().process, pendingWriteCount);
+      }
+    }
+  }
+
+  private void checkPeersAgree(
+      String grantorName,
+      ToIntFunction<ManagerStats> grantorGauge,
+      String holderName,
+      ToIntFunction<ManagerStats> holderGauge) {
+    for (int retryCount = 0; sumGauge(grantorGauge) != sumGauge(holderGauge); retryCount++) {
+      // A release waits for the next clock sample, so a cascade takes up to a second per level.
+      if (retryCount == MAX_HEIGHT) {
+        throw new InvariantViolation(
+            LEAK,
+            "the idle cluster has %d %s but %d %s",
+            sumGauge(grantorGauge),
+            grantorName,
+            sumGauge(holderGauge),
+            holderName);
+      }
+      cluster.scheduler.runFor(SECOND_NS);
+    }
+  }
+
+  private int sumGauge(ToIntFunction<ManagerStats> gauge) {
+    return getLoops().stream().map(loop -> loop.manager.getStats()).mapToInt(gauge).sum();
+  }
+
+  /** R6 refuses saves over a new link until its next renewal, so this retries the reads. */
+  private void checkHitsResume() {
+    List<ServiceCall> missingCalls = new ArrayList<>(cluster.graph.getServiceCalls());
+    for (int retryCount = 0; ; retryCount++) {
+      if (missingCalls.removeIf(call -> readAndCheckHit(call) || !isHitRequired(call))) {
+        retryCount = 0;
+      }
+      if (missingCalls.isEmpty()) {
+        return;
+      } else if (retryCount == MAX_RETRY_COUNT) {
+        throw new InvariantViolation(
+            LIVENESS,
+            "%s still misses after %d retries",
+            missingCalls.getFirst().key(),
+            retryCount);
+      }
+      cluster.scheduler.runFor(RETRY_INTERVAL_NS);
+    }
+  }
+
+  private boolean readAndCheckHit(ServiceCall call) {
+    ServiceInstance instance = cluster.getPreferredInstance(call);
+    awaitOperation("read", call.key(), onDone -> instance.submitRead(call, _ -> onDone.run()));
+    boolean isHit = instance.manager.findResult(call.key()) != null;
+    cluster.coverage.incrementIf(isHit, Coverage.Path.HIT_AFTER_HEALING);
+    return isHit;
+  }
+
+  private boolean isHitRequired(Call call) {
+    return faultProfile.tinyBudgetShare() == 0 && isAlwaysCacheable(call);
+  }
+
+  private static boolean isAlwaysCacheable(Call call) {
+    return !(call instanceof ServiceCall serviceCall)
+        || (call.height() <= MAX_HEIGHT
+            && !serviceCall.traits().contains(Trait.NONDETERMINISTIC)
+            && !serviceCall.traits().contains(Trait.EXPIRES)
+            && serviceCall.getPossibleInputs().stream().allMatch(RecoveryCheck::isAlwaysCacheable));
+  }
+
+  private void checkWriteCompletes(StoreRead row) {
+    var update = new RowUpdate(row, cluster.freshness.getCommittedState().getValue(row) + 1);
+    boolean usesEarlyCutoff = cluster.random.nextBoolean(faultProfile.probeShare());
+    awaitOperation(
+        "write",
+        update,
+        onDone ->
+            getLeadership(cluster.shards.get(row.getShardIndex()))
+                .submitWrite(
+                    List.of(update), usesEarlyCutoff, TrafficGenerator.NO_TIMEOUT_NS, onDone));
+  }
+
+  private void checkDrainFreesEverything() {
+    for (ServiceInstance instance : cluster.getInstances()) {
+      awaitOperation(
+          "drain",
+          instance.process,
+          onDone -> instance.loop.schedule(0, () -> instance.manager.drain(onDone)));
+    }
+    cluster.scheduler.runFor(OPERATION_TIMEOUT_NS);
+    int grantCount = sumGauge(ManagerStats::grantCount);
+    if (grantCount > 0) {
+      throw new InvariantViolation(LEAK, "%d grants remain after every drain", grantCount);
+    }
+    // A key whose grant did not fit the budget keeps its result until it is written or evicted.
+    cluster.graph.getRows().forEach(this::checkWriteCompletes);
+    cluster.scheduler.runFor(MILLISECOND_NS);
+    for (ManagerLoop loop : getLoops()) {
+      ManagerStats stats = loop.manager.getStats();
+      if (stats.resultBytes() != 0
+          || stats.dependencyBytes() != loop.initialDependencyBytes
+          || stats.revokingResultCount() != 0) {
+        throw new InvariantViolation(LEAK, "%s has %s after every drain", loop.process, stats);
+      }
+    }
+  }
+
+  private void awaitOperation(String name, Object target, Consumer<Runnable> operation) {
+    var isDone = new AtomicBoolean();
+    operation.accept(() -> isDone.set(true));
+    if (!cluster.scheduler.runUntil(isDone::get, OPERATION_TIMEOUT_NS)) {
+      throw new InvariantViolation(
+          LIVENESS, "the %s of %s took more than %d ns", name, target, OPERATION_TIMEOUT_NS);
+    }
+  }
+
+  private List<ManagerLoop> getLoops() {
+    List<ManagerLoop> loops = new ArrayList<>();
+    cluster.getInstances().forEach(instance -> loops.add(instance.loop));
+    cluster.shards.forEach(shard -> loops.add(getLeadership(shard).loop));
+    return loops;
+  }
+
+  private static Leadership getLeadership(Shard shard) {
+    return requireNonNull(shard.getLeader().leadership);
+  }
+}

@@ -1,0 +1,135 @@
+package dev.pulsecache.simulator;
+
+import dev.pulsecache.protocol.CacheManager;
+import dev.pulsecache.protocol.CachedResponse;
+import dev.pulsecache.protocol.LeaseSettings;
+import dev.pulsecache.protocol.MemoryLimits;
+import dev.pulsecache.protocol.Outcome;
+import dev.pulsecache.protocol.Rerun;
+import dev.pulsecache.protocol.Status;
+import dev.pulsecache.simulator.Coverage.Path;
+import dev.pulsecache.simulator.environment.SimulatedProcess;
+import dev.pulsecache.simulator.environment.SimulatedSocket;
+import dev.pulsecache.simulator.model.Body;
+import dev.pulsecache.simulator.model.Call;
+import dev.pulsecache.simulator.model.ServiceCall;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One run of a service instance: a production {@link CacheManager} with simulated handlers. */
+final class ServiceInstance implements Server {
+  final Cluster cluster;
+  final int serviceIndex;
+  final SimulatedProcess process;
+  final CacheManager manager;
+  final ManagerLoop loop;
+
+  private final Client client;
+  private final CheckedCoalescer outgoingReads;
+  private final CheckedCoalescer incomingReads;
+  private long handlersStalledUntilNs;
+
+  ServiceInstance(Cluster cluster, int serviceIndex) {
+    this.cluster = cluster;
+    this.serviceIndex = serviceIndex;
+    this.process = cluster.createProcess("service" + serviceIndex);
+    MemoryLimits limits = cluster.profile.generateMemoryLimits(cluster.random);
+    LeaseSettings settings = cluster.profile.generateLeaseSettings(cluster.random);
+    this.manager = new CacheManager(process.getClock(), settings, limits);
+    this.loop = new ManagerLoop(cluster, process, manager, limits);
+    this.client = new Client(cluster, manager, loop);
+    this.outgoingReads = new CheckedCoalescer(cluster, process, client::sendRequest);
+    this.incomingReads =
+        new CheckedCoalescer(
+            cluster,
+            process,
+            (call, listener) -> new HandlerRun(this, (ServiceCall) call, listener).start());
+    manager.setRerunExecutor(rerun -> scheduleHandlerStep(() -> executeRerun(rerun)));
+    loop.startTicks(
+        settings,
+        () -> {
+          client.expireRequests();
+          outgoingReads.tick();
+          incomingReads.tick();
+        });
+  }
+
+  @Override
+  public SimulatedProcess getProcess() {
+    return process;
+  }
+
+  @Override
+  public void acceptConnection(SimulatedSocket socket) {
+    loop.acceptLink(
+        socket,
+        (link, request) ->
+            serveRead(
+                cluster.graph.getCall(request.key()), outcome -> link.respond(request, outcome)));
+  }
+
+  /** Submits a read from an external client. {@code listener} is not called after a crash. */
+  void submitRead(ServiceCall call, Consumer<Outcome> listener) {
+    loop.schedule(0, () -> serveRead(call, listener));
+  }
+
+  private void serveRead(Call call, Consumer<Outcome> listener) {
+    readThrough(manager.findResult(call.key()), incomingReads, call, listener);
+  }
+
+  void callDownstream(Call call, Consumer<Outcome> listener) {
+    readThrough(manager.findEntry(call.key()), outgoingReads, call, listener);
+  }
+
+  private void readThrough(
+      @Nullable CachedResponse hit,
+      CheckedCoalescer misses,
+      Call call,
+      Consumer<Outcome> listener) {
+    if (hit == null) {
+      misses.submitRead(call, listener);
+      return;
+    }
+    cluster.coverage.increment(misses.equals(incomingReads) ? Path.RESULT_HIT : Path.ENTRY_HIT);
+    cluster.coverage.incrementIf(call.height() == 11, Path.HIT_AT_HEIGHT_11);
+    cluster.freshness.checkAnswer(process, call, hit, cluster.freshness.getVersion());
+    listener.accept(hit);
+  }
+
+  /** Keeps handlers from continuing after their calls, for {@code durationNs}. */
+  void stallHandlers(long durationNs) {
+    handlersStalledUntilNs = cluster.scheduler.getNowNs() + durationNs;
+  }
+
+  void scheduleHandlerStep(Runnable step) {
+    long stallNs = Math.max(0, handlersStalledUntilNs - cluster.scheduler.getNowNs());
+    loop.schedule(stallNs + cluster.nextDelayNs(cluster.profile.maxHandlerDelayNs()), step);
+  }
+
+  private void executeRerun(Rerun rerun) {
+    var call = (ServiceCall) cluster.graph.getCall(rerun.getKey());
+    cluster.coverage.increment(Path.RERUN);
+    cluster.coverage.incrementIf(call.height() > 1, Path.RERUN_ABOVE_HEIGHT_1);
+    long sum = sumAnswers(rerun, call.inputs());
+    sum += sumAnswers(rerun, call.getConditionalInputs(sum));
+    if (call.traits().contains(ServiceCall.Trait.EXPIRES)) {
+      rerun.fail();
+    }
+    // This is ignored after a failure.
+    rerun.complete(Status.OK, new Body(call.getOutput(sum), Body.NO_EXPIRY).encode(call));
+  }
+
+  private static long sumAnswers(Rerun rerun, List<Call> inputs) {
+    long sum = 0;
+    for (Call input : inputs) {
+      Outcome answer = rerun.findAnswer(input.key());
+      if (answer == null || !answer.status().isCacheable()) {
+        rerun.fail();
+      } else {
+        sum += Body.decode(answer.body()).value();
+      }
+    }
+    return sum;
+  }
+}
