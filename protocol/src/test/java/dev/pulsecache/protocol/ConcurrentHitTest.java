@@ -14,12 +14,12 @@ import org.junit.jupiter.api.Test;
  * Explores the interleavings of a lock-free hit (R8) with the manager's thread, using Lincheck.
  *
  * <p>A lookup may miss spuriously, so it is not linearizable. The property is that a hit was
- * servable at some instant of the lookup. Each test starts with a valid entry and result whose
+ * servable at some instant of the lookup. Each scenario starts with a valid entry and result whose
  * lease has lapsed, makes them invalid, and then renews the lease. They are never servable, but a
  * lookup that combined the old validity with the new deadline would return them.
  */
 class ConcurrentHitTest {
-  private static final int MAX_INTERLEAVINGS = Integer.getInteger("lincheck.interleavings", 150);
+  private static final int MAX_INTERLEAVINGS = Integer.getInteger("lincheck.interleavings", 500);
   private static final CallKey ENTRY_KEY = createKey("row");
   private static final CallKey RESULT_KEY = createKey("result");
 
@@ -77,27 +77,20 @@ class ConcurrentHitTest {
     }
   }
 
+  /** One test holds all scenarios, because each check instruments the JDK again. */
   @Test
-  void leaseDoesNotReviveInvalidatedEntry() throws ReflectiveOperationException {
-    assertNeverHits("hitsOldEntry", "invalidateAndRenew");
+  void leaseNeverRevivesInvalidResponse() throws ReflectiveOperationException {
+    new ModelCheckingOptions()
+        .iterations(0)
+        .invocationsPerIteration(MAX_INTERLEAVINGS)
+        .addCustomScenario(createScenario("hitsOldEntry", "invalidateAndRenew"))
+        .addCustomScenario(createScenario("hitsResult", "invalidateAndRenew"))
+        .addCustomScenario(createScenario("hitsOldEntry", "evictAndRenew"))
+        .addCustomScenario(createScenario("hitsOldEntry", "renewAndReuseSlot"))
+        .check(LapsedCache.class);
   }
 
-  @Test
-  void leaseDoesNotReviveRevokedResult() throws ReflectiveOperationException {
-    assertNeverHits("hitsResult", "invalidateAndRenew");
-  }
-
-  @Test
-  void leaseDoesNotReviveEvictedEntry() throws ReflectiveOperationException {
-    assertNeverHits("hitsOldEntry", "evictAndRenew");
-  }
-
-  @Test
-  void slotReuseDoesNotReviveInvalidatedEntry() throws ReflectiveOperationException {
-    assertNeverHits("hitsOldEntry", "renewAndReuseSlot");
-  }
-
-  private static void assertNeverHits(String lookupName, String updateName)
+  private static ExecutionScenario createScenario(String lookupName, String updateName)
       throws ReflectiveOperationException {
     Method lookup = LapsedCache.class.getMethod(lookupName);
     Method update = LapsedCache.class.getMethod(updateName);
@@ -109,10 +102,6 @@ class ConcurrentHitTest {
 
     List<List<Actor>> threads =
         List.of(List.of(new Actor(lookup, List.of())), List.of(new Actor(update, List.of())));
-    new ModelCheckingOptions()
-        .iterations(0)
-        .invocationsPerIteration(MAX_INTERLEAVINGS)
-        .addCustomScenario(new ExecutionScenario(List.of(), threads, List.of(), null))
-        .check(LapsedCache.class);
+    return new ExecutionScenario(List.of(), threads, List.of(), null);
   }
 }

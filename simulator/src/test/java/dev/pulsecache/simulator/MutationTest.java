@@ -63,7 +63,7 @@ class MutationTest {
             + ":"
             + System.getProperty("java.class.path"),
         getClass().getName(),
-        "ConcurrentHitTest#leaseDoesNotReviveInvalidatedEntry");
+        "ConcurrentHitTest#leaseNeverRevivesInvalidResponse");
   }
 
   public static void main(String[] arguments) throws ReflectiveOperationException {
