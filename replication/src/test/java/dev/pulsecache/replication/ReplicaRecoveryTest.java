@@ -99,9 +99,6 @@ class ReplicaRecoveryTest extends GroupTestBase {
     group.writeValues("value");
 
     group.stopReplica(followerId);
-    group.eraseDisk(followerId);
-    group.startReplica(followerId);
-
     Callable<Boolean> isFollowerReady =
         () ->
             leader
@@ -109,6 +106,9 @@ class ReplicaRecoveryTest extends GroupTestBase {
                 .join()
                 .contains(followerId);
     TestGroup.waitUntil(() -> !isFollowerReady.call());
+    group.eraseDisk(followerId);
+    group.startReplica(followerId);
+
     createWait().during(Duration.ofSeconds(1)).failFast(isFollowerReady).until(() -> true);
   }
 
