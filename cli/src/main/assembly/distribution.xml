@@ -16,6 +16,7 @@
       <includes>
         <include>pulse</include>
         <include>find-jdk</include>
+        <include>create-aot-cache</include>
       </includes>
     </fileSet>
     <fileSet>

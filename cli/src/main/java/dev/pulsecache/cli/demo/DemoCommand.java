@@ -120,7 +120,7 @@ public final class DemoCommand implements Callable<Integer> {
     return phaseLatencyNs;
   }
 
-  private static double fetchHandlerRunCount(ClusterConfig config) {
+  static double fetchHandlerRunCount(ClusterConfig config) {
     try (var client = new AdminClient(config, Duration.ofSeconds(30))) {
       return config.getProcesses().stream()
           .map(process -> client.getText(process.adminAddress(), "/metrics"))
@@ -133,7 +133,7 @@ public final class DemoCommand implements Callable<Integer> {
     }
   }
 
-  private static ClusterFile readClusterFile() throws IOException {
+  static ClusterFile readClusterFile() throws IOException {
     try (InputStream input =
         Objects.requireNonNull(GroceryApplication.class.getResourceAsStream("cluster.yaml"))) {
       return ClusterFile.parse(new String(input.readAllBytes(), UTF_8));

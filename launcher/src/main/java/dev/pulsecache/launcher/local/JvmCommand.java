@@ -53,6 +53,10 @@ public final class JvmCommand {
     if (userOptions.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
       command.addAll(COLLECTOR_OPTIONS);
     }
+    String aotCache = System.getProperty("pulse.aotCache", ""); // Set by bin/pulse.
+    if (!aotCache.isEmpty()) {
+      command.add("-XX:AOTCache=" + aotCache);
+    }
     // A replica keeps the JVM's default limit, because no budget bounds the data that it stores.
     if (process instanceof InstanceConfig) {
       command.add("-Xmx" + (getHeapBytes(config.memory()) >> 20) + "m");

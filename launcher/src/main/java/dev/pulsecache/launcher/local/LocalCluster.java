@@ -86,6 +86,11 @@ public final class LocalCluster implements AutoCloseable {
     return new LocalCluster(StateDirectory.create(stateDirectory), Lifetime.DETACHED);
   }
 
+  /** Returns {@code file} with the addresses that a start would use, and starts nothing. */
+  public static ClusterFile resolveCounts(Path stateDirectory, ClusterFile file) throws IOException {
+    return new ClusterResolver(StateDirectory.create(stateDirectory)).resolveCounts(file);
+  }
+
   private static LocalCluster start(
       Path stateDirectory, ClusterFile file, LaunchOptions options, Lifetime lifetime)
       throws IOException, InterruptedException {
