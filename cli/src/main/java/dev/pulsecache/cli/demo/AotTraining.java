@@ -1,15 +1,16 @@
 package dev.pulsecache.cli.demo;
 
+import dev.pulsecache.cli.PulseCommand;
 import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.config.ClusterFile;
-import java.time.Duration;
-import java.io.IOException;
-import dev.pulsecache.launcher.local.LocalCluster;
-import java.nio.file.Path;
 import dev.pulsecache.config.ProcessConfig;
 import dev.pulsecache.launcher.ProcessOptions;
-import dev.pulsecache.cli.PulseCommand;
 import dev.pulsecache.launcher.PulseProcess;
+import dev.pulsecache.launcher.local.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+
 /**
  * The training run for the JVM's ahead-of-time cache, which {@code bin/pulse} creates once per
  * build. It runs the whole demo cluster in one JVM, to load the classes of every kind of process.

@@ -87,7 +87,8 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   /** Returns {@code file} with the addresses that a start would use, and starts nothing. */
-  public static ClusterFile resolveCounts(Path stateDirectory, ClusterFile file) throws IOException {
+  public static ClusterFile resolveCounts(Path stateDirectory, ClusterFile file)
+      throws IOException {
     return new ClusterResolver(StateDirectory.create(stateDirectory)).resolveCounts(file);
   }
 

@@ -22,13 +22,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 public class LocalClusterTest {
-  private static final String CLUSTER_TEXT =
-      """
-      application: {class: "%s"}
-      services: {gateway: {entry: true, http_port: %d}, worker: {}}
-      store: {shards: 0}
-      request_timeout: 20s
-      """;
 
   @TempDir Path directory;
 
@@ -118,7 +111,15 @@ public class LocalClusterTest {
   }
 
   private static LocalCluster startCluster(Path stateDirectory, int httpPort) throws Exception {
-    var file = ClusterFile.parse(CLUSTER_TEXT.formatted(PidApplication.class.getName(), httpPort));
+    var file =
+        ClusterFile.parse(
+            """
+      application: {class: "%s"}
+      services: {gateway: {entry: true, http_port: %d}, worker: {}}
+      store: {shards: 0}
+      request_timeout: 20s
+      """
+                .formatted(PidApplication.class.getName(), httpPort));
     return LocalCluster.startOwned(stateDirectory, file, LaunchOptions.DEFAULT);
   }
 
