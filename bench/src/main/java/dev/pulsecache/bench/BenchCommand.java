@@ -12,7 +12,6 @@ import dev.pulsecache.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -22,7 +21,6 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 
 /** {@code pulse bench}. Progress goes to standard error and the report to standard output. */
 @Command(
@@ -31,31 +29,7 @@ import picocli.CommandLine.Parameters;
         "Starts a cluster, runs a workload over HTTP, checks every reply, reports and stops.",
     sortOptions = false)
 public final class BenchCommand implements Callable<Integer> {
-  @Parameters(
-      arity = "1..*",
-      paramLabel = "FILE",
-      description = "Workload files. A later file's top-level fields replace an earlier file's.")
-  List<Path> workloadFiles = new ArrayList<>();
-
-  @Mixin WorkloadOptions workloadOptions = new WorkloadOptions();
-
-  @Option(
-      names = "--rate-factor",
-      paramLabel = "X",
-      description = "Multiplies the rates of scaled streams.")
-  double rateFactor = 1;
-
-  @Option(
-      names = "--duration",
-      paramLabel = "S",
-      description = "Length of the run in seconds, including the warm-up.")
-  @Nullable Integer durationS;
-
-  @Option(
-      names = "--warmup",
-      paramLabel = "S",
-      description = "Length of the unscored start in seconds.")
-  @Nullable Integer warmupS;
+  @Mixin TrafficOptions trafficOptions = new TrafficOptions();
 
   @Option(
       names = "--find-goodput",
@@ -101,11 +75,8 @@ public final class BenchCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    WorkloadOptions.checkRange("--rate-factor", rateFactor, 1e-9, 1e6);
-    WorkloadOptions.checkRange("--duration", durationS, 1, Workload.MAX_DURATION_S);
     WorkloadOptions.checkRange("--random-faults", randomFaultCount, 0, 100_000);
-    WorkloadDeployment deployment =
-        workloadOptions.createDeployment(workloadFiles, rateFactor, durationS, warmupS);
+    WorkloadDeployment deployment = trafficOptions.createDeployment();
     Workload workload = deployment.workloadFile().workload();
     checkOptions(workload);
     BenchReport baseline = baselineFile == null ? null : readBaseline(baselineFile, workload);
@@ -138,11 +109,10 @@ public final class BenchCommand implements Callable<Integer> {
 
   private void checkOptions(Workload workload) {
     WorkloadOptions.checkRange(
-        "--warmup", warmupS, 0, findsGoodput ? Workload.MAX_DURATION_S : workload.durationS() - 1);
-    if (workload.streams().isEmpty()) {
-      throw new InvalidInputException(
-          workloadFiles.getFirst() + ": streams: expected at least one stream");
-    }
+        "--warmup",
+        trafficOptions.warmupS,
+        0,
+        findsGoodput ? Workload.MAX_DURATION_S : workload.durationS() - 1);
     if (findsGoodput && (randomFaultCount > 0 || !workload.faults().isEmpty())) {
       throw new InvalidInputException("--find-goodput: expected a run without faults");
     }

@@ -8,10 +8,10 @@ import dev.pulsecache.bench.fault.FaultInjector;
 import dev.pulsecache.bench.fault.FaultOutcome;
 import dev.pulsecache.bench.load.LoadGenerator;
 import dev.pulsecache.bench.load.RunClock;
+import dev.pulsecache.bench.load.TrafficShare;
 import dev.pulsecache.bench.report.BenchReport;
 import dev.pulsecache.bench.report.GoodputResult;
 import dev.pulsecache.bench.report.Measurements;
-import dev.pulsecache.bench.report.PeriodReport;
 import dev.pulsecache.bench.report.RunRecord;
 import dev.pulsecache.checker.HistoryChecker;
 import dev.pulsecache.checker.history.Event;
@@ -87,7 +87,8 @@ record BenchRun(
     try (var inspector = new ClusterInspector(cluster::getConfig);
         var sampler = new ClusterSampler(cluster::getConfig, clock, history.createRecorder());
         var generator =
-            new LoadGenerator(workload, cluster::getConfig, history, clock, threadCount);
+            new LoadGenerator(
+                workload, cluster::getConfig, history, clock, threadCount, TrafficShare.ALL);
         var injector = new FaultInjector(workload, cluster, inspector, clock, progressLog)) {
       double roundTripMs = inspector.measureRoundTripMs();
       var measurements = new Measurements(generator.getStatistics(), sampler);
@@ -98,21 +99,8 @@ record BenchRun(
       List<FaultOutcome> faults = injector.finishFaults();
 
       progressLog.accept("reading the final state");
-      PeriodReport lastSeconds =
-          measurements.getPeriod(
-              Math.max(0, endS - 1 - 3 * (int) workload.client().timeout().toSeconds()), endS);
-      if (!lastSeconds.errors().isEmpty()) {
-        // A write that failed at the client may run until its deadline.
-        Thread.sleep(workload.client().timeout());
-      }
-      List<String> failures = new ArrayList<>();
       var finalState = new FinalStateRecorder(workload, history);
-      try {
-        finalState.replayRecentReads(
-            generator, Math.clamp(lastSeconds.maxInFlight() / 2, 32, 2000));
-      } catch (IOException e) {
-        failures.add(String.valueOf(e.getMessage()));
-      }
+      List<String> failures = new ArrayList<>(finalState.replayRecentReads(generator, endS));
       finalState.recordFinalRows(inspector);
       faults.stream()
           .filter(fault -> fault.injected() && fault.error() != null)

@@ -2,6 +2,7 @@ package dev.pulsecache.bench;
 
 import dev.pulsecache.bench.cluster.ClusterInspector;
 import dev.pulsecache.bench.load.LoadGenerator;
+import dev.pulsecache.bench.load.RequestStatistics;
 import dev.pulsecache.bench.service.WorkloadSchema;
 import dev.pulsecache.checker.history.Event;
 import dev.pulsecache.checker.history.HistoryWriter;
@@ -17,7 +18,7 @@ import java.util.Optional;
 import java.util.concurrent.Semaphore;
 
 /** Records what the quiescence and durability checks need, after traffic and faults have ended. */
-final class FinalStateRecorder {
+public final class FinalStateRecorder {
   private static final Duration RETRY_DELAY = Duration.ofMillis(500);
   private static final int MAX_ATTEMPT_COUNT = 30;
 
@@ -25,37 +26,51 @@ final class FinalStateRecorder {
   private final HistoryWriter history;
   private final Recorder recorder;
 
-  FinalStateRecorder(Workload workload, HistoryWriter history) {
+  public FinalStateRecorder(Workload workload, HistoryWriter history) {
     this.workload = workload;
     this.history = history;
     this.recorder = history.createRecorder();
   }
 
   /**
-   * Sends the recent reads again, {@code concurrency} at a time.
-   *
-   * @throws IOException if one of them keeps failing
+   * Sends the recent reads again, after traffic that ended at {@code endS}. Returns the failures.
    */
-  void replayRecentReads(LoadGenerator generator, int concurrency)
-      throws IOException, InterruptedException {
-    var permits = new Semaphore(concurrency);
-    List<Event.Reply> replies =
-        ConcurrentTasks.runAll(
-            history.getRecentReads(),
-            read -> {
-              permits.acquire();
-              Event.Reply reply = sendUntilAnswered(generator, read);
-              permits.release();
-              return reply;
-            });
-    replies.forEach(reply -> recorder.recordEvent(new Event.QuiescentReply(reply)));
+  public List<String> replayRecentReads(LoadGenerator generator, int endS)
+      throws InterruptedException {
+    Duration timeout = workload.client().timeout();
+    RequestStatistics lastSeconds =
+        generator.getStatistics().getWindow(endS - 1 - 3 * (int) timeout.toSeconds(), endS);
+    if (lastSeconds.getErrorShare() > 0) {
+      // A write that failed at the client may run until its deadline.
+      Thread.sleep(timeout);
+    }
+    var permits = new Semaphore(Math.clamp(lastSeconds.getMaxInFlightCount() / 2, 32, 2000));
+    try {
+      List<Event.Reply> replies =
+          ConcurrentTasks.runAll(
+              history.getRecentReads(),
+              read -> {
+                permits.acquire();
+                Event.Reply reply = sendUntilAnswered(generator, read);
+                permits.release();
+                return reply;
+              });
+      replies.forEach(reply -> recorder.recordEvent(new Event.QuiescentReply(reply)));
+      return List.of();
+    } catch (IOException e) {
+      return List.of(String.valueOf(e.getMessage()));
+    }
   }
 
-  void recordFinalRows(ClusterInspector inspector) throws IOException, InterruptedException {
+  public void recordFinalRows(ClusterInspector inspector) throws IOException, InterruptedException {
     var schema = new WorkloadSchema(workload);
     inspector.readRows(
-        row ->
-            recorder.recordEvent(schema.decodeRow(row.key(), Objects.requireNonNull(row.value()))));
+        row -> {
+          Event event = schema.decodeRow(row.key(), Objects.requireNonNull(row.value()));
+          synchronized (recorder) {
+            recorder.recordEvent(event);
+          }
+        });
   }
 
   private static Event.Reply sendUntilAnswered(LoadGenerator generator, Invocation read)

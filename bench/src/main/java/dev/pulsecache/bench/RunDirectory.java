@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Holds the files of a run. A temporary directory is deleted on close, or when the JVM exits. */
-final class RunDirectory implements AutoCloseable {
+public final class RunDirectory implements AutoCloseable {
   final Path path;
   final boolean isTemporary;
 
@@ -20,14 +20,20 @@ final class RunDirectory implements AutoCloseable {
     path =
         requestedPath == null
             ? Files.createTempDirectory("pulse-bench-")
-            : Files.createDirectories(requestedPath);
+            : createEmptyDirectory(requestedPath);
+    Runtime.getRuntime().addShutdownHook(new Thread(this::close));
+  }
+
+  /** Creates {@code path} if needed, and refuses it if it has files. */
+  public static Path createEmptyDirectory(Path path) throws IOException {
+    Files.createDirectories(path);
     try (Stream<Path> files = Files.list(path)) {
       if (files.findAny().isPresent()) {
         throw new InvalidInputException(
             "--state-dir: a run starts from an empty store, but " + path + " is not empty");
       }
     }
-    Runtime.getRuntime().addShutdownHook(new Thread(this::close));
+    return path;
   }
 
   @Override

@@ -92,7 +92,8 @@ public final class WorkloadOptions {
         List.copyOf(jvmOptions));
   }
 
-  static void checkRange(String option, @Nullable Number value, Number min, Number max) {
+  /** Rejects a {@code value} of {@code option} outside {@code [min, max]}. */
+  public static void checkRange(String option, @Nullable Number value, Number min, Number max) {
     if (value != null
         && !(value.doubleValue() >= min.doubleValue()
             && value.doubleValue() <= max.doubleValue())) {

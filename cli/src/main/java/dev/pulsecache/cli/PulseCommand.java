@@ -1,6 +1,7 @@
 package dev.pulsecache.cli;
 
 import dev.pulsecache.bench.BenchCommand;
+import dev.pulsecache.bench.multihost.MultihostCommand;
 import dev.pulsecache.cli.demo.DemoCommand;
 import dev.pulsecache.config.InvalidInputException;
 import java.io.IOException;
@@ -33,6 +34,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       RunCommand.class,
       PostgresCommand.class,
       BenchCommand.class,
+      MultihostCommand.class,
       ValidateCommand.class,
       CertificatesCommand.class,
       CommandLine.HelpCommand.class,

@@ -8,6 +8,7 @@ import dev.pulsecache.config.ReplicaConfig;
 import dev.pulsecache.config.ShardConfig;
 import dev.pulsecache.http.AdminClient;
 import dev.pulsecache.launcher.ProcessReport;
+import dev.pulsecache.launcher.local.ConcurrentTasks;
 import dev.pulsecache.runtime.store.KeyValue;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -69,20 +70,24 @@ public final class ClusterInspector implements AutoCloseable {
         "shard " + shardIndex + " had no leader for " + LEADER_TIMEOUT.toSeconds() + " s");
   }
 
-  /** Passes every row that the shards' leaders store to {@code consumer}. */
+  /**
+   * Passes every row that the shards' leaders store to {@code consumer}, from one thread per shard.
+   */
   public void readRows(Consumer<KeyValue> consumer) throws IOException, InterruptedException {
-    for (ShardConfig shard : configSource.get().store().shards()) {
-      ReplicaConfig leader = findLeader(shard.index());
-      byte[] lastKey = {};
-      while (true) {
-        KeyValue[] page = postAction(leader, BenchRoutes.ROWS, lastKey, KeyValue[].class);
-        if (page.length == 0) {
-          break;
-        }
-        Arrays.stream(page).forEach(consumer);
-        lastKey = page[page.length - 1].key();
-      }
-    }
+    ConcurrentTasks.runAll(
+        configSource.get().store().shards(),
+        (ShardConfig shard) -> {
+          ReplicaConfig leader = findLeader(shard.index());
+          byte[] lastKey = {};
+          while (true) {
+            KeyValue[] page = postAction(leader, BenchRoutes.ROWS, lastKey, KeyValue[].class);
+            if (page.length == 0) {
+              return shard;
+            }
+            Arrays.stream(page).forEach(consumer);
+            lastKey = page[page.length - 1].key();
+          }
+        });
   }
 
   /** Returns the median duration of a TCP handshake with the processes' admin addresses. */

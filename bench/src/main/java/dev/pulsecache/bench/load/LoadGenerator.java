@@ -32,8 +32,9 @@ public final class LoadGenerator implements AutoCloseable {
   private static final int MAX_CONNECTION_COUNT = 50_000;
 
   final Workload workload;
-  final AtomicLong lastUid = new AtomicLong();
 
+  private final TrafficShare share;
+  private final AtomicLong arrivalCount = new AtomicLong();
   private final LoadStatistics statistics;
   private final LoadBalancer balancer;
   private final List<LoadWorker> workers = new ArrayList<>();
@@ -44,7 +45,9 @@ public final class LoadGenerator implements AutoCloseable {
       Supplier<ClusterConfig> configSource,
       HistoryWriter history,
       RunClock clock,
-      int threadCount) {
+      int threadCount,
+      TrafficShare share) {
+    this.share = share;
     this.workload = workload;
     statistics = new LoadStatistics(workload.objectives());
     ChannelFactory channels =
@@ -62,8 +65,19 @@ public final class LoadGenerator implements AutoCloseable {
               balancer,
               workload.client().timeout(),
               connectionCount / threadCount);
-      workers.add(new LoadWorker(this, index, threadCount, client, history.createRecorder()));
+      int workerIndex = share.index() + share.generatorCount() * index;
+      workers.add(
+          new LoadWorker(
+              this,
+              workerIndex,
+              share.generatorCount() * threadCount,
+              client,
+              history.createRecorder()));
     }
+  }
+
+  long allocateUid() {
+    return arrivalCount.incrementAndGet() * share.generatorCount() + share.index();
   }
 
   public LoadStatistics getStatistics() {

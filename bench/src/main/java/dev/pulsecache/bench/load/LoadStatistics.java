@@ -4,6 +4,7 @@ import dev.pulsecache.checker.history.Event;
 import dev.pulsecache.workload.EndpointSpec;
 import dev.pulsecache.workload.Objective;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -19,7 +20,7 @@ public final class LoadStatistics {
   private final List<ObjectiveStatistics> objectives;
   private final AtomicInteger inFlightCount = new AtomicInteger();
 
-  LoadStatistics(List<Objective> objectives) {
+  public LoadStatistics(List<Objective> objectives) {
     this.objectives = objectives.stream().map(ObjectiveStatistics::new).toList();
   }
 
@@ -76,5 +77,27 @@ public final class LoadStatistics {
 
   Measurement startMeasurement(int streamIndex, EndpointSpec endpoint, long dueNs) {
     return new Measurement(streamIndex, endpoint, dueNs);
+  }
+
+  /** The statistics of one generator, in a form that can be encoded as JSON. */
+  public record Snapshot(
+      Map<Integer, RequestStatistics.Snapshot> seconds,
+      List<ObjectiveStatistics.Snapshot> objectives) {}
+
+  public Snapshot createSnapshot() {
+    Map<Integer, RequestStatistics.Snapshot> snapshots = new HashMap<>();
+    seconds.forEach((second, requests) -> snapshots.put(second, requests.createSnapshot()));
+    return new Snapshot(
+        snapshots, objectives.stream().map(ObjectiveStatistics::createSnapshot).toList());
+  }
+
+  /** Adds the statistics of another generator of the same run. */
+  public void addSnapshot(Snapshot snapshot) {
+    snapshot.seconds.forEach(
+        (second, requests) ->
+            seconds.computeIfAbsent(second, _ -> new RequestStatistics()).addSnapshot(requests));
+    for (int index = 0; index < objectives.size(); index++) {
+      objectives.get(index).addSnapshot(snapshot.objectives.get(index));
+    }
   }
 }

@@ -88,8 +88,7 @@ final class LoadWorker {
       }
       StreamSpec.MixEntry entry = stream.mix().drawOption(random);
       Bindings bindings =
-          entry.drawBindings(
-              random, dueS, schedule.getSequence(), generator.lastUid.incrementAndGet());
+          entry.drawBindings(random, dueS, schedule.getSequence(), generator.allocateUid());
       activeCount++;
       startRequest(new Arrival(stream, entry.requests(), bindings), 0, dueNs, null);
     }

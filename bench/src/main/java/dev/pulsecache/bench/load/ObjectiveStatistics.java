@@ -2,6 +2,8 @@ package dev.pulsecache.bench.load;
 
 import dev.pulsecache.workload.EndpointSpec;
 import dev.pulsecache.workload.Objective;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAccumulator;
 
@@ -11,6 +13,7 @@ public final class ObjectiveStatistics {
   private final RequestStatistics requests = new RequestStatistics();
   private final LongAccumulator maxGapNs = new LongAccumulator(Math::max, 0);
   private final AtomicLong lastSuccessNs;
+  private final List<Snapshot> otherGenerators = new CopyOnWriteArrayList<>();
 
   ObjectiveStatistics(Objective objective) {
     this.objective = objective;
@@ -25,9 +28,17 @@ public final class ObjectiveStatistics {
     return requests;
   }
 
-  /** Returns the longest time without a success, in a window that ended at {@code endS}. */
+  /**
+   * Returns the longest time without a success, in a window that ended at {@code endS}. With
+   * several generators it is an upper bound: the shortest of their longest times.
+   */
   public double getMaxGapS(int endS) {
-    return Math.max(maxGapNs.get(), endS * RunClock.SECOND_NS - lastSuccessNs.get()) / 1e9;
+    long endNs = endS * RunClock.SECOND_NS;
+    long gapNs = Math.max(maxGapNs.get(), endNs - lastSuccessNs.get());
+    for (Snapshot other : otherGenerators) {
+      gapNs = Math.min(gapNs, Math.max(other.maxGapNs, endNs - other.lastSuccessNs));
+    }
+    return gapNs / 1e9;
   }
 
   boolean coversRequest(int streamIndex, EndpointSpec endpoint, int dueS) {
@@ -40,5 +51,17 @@ public final class ObjectiveStatistics {
   void recordSuccess(boolean isWrite, long dueNs, long receivedNs) {
     requests.recordSuccess(isWrite, receivedNs - dueNs);
     maxGapNs.accumulate(receivedNs - lastSuccessNs.getAndAccumulate(receivedNs, Math::max));
+  }
+
+  /** The statistics of one generator. */
+  public record Snapshot(RequestStatistics.Snapshot requests, long maxGapNs, long lastSuccessNs) {}
+
+  Snapshot createSnapshot() {
+    return new Snapshot(requests.createSnapshot(), maxGapNs.get(), lastSuccessNs.get());
+  }
+
+  void addSnapshot(Snapshot snapshot) {
+    requests.addSnapshot(snapshot.requests);
+    otherGenerators.add(snapshot);
   }
 }

@@ -1,10 +1,14 @@
 package dev.pulsecache.bench.load;
 
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Base64;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.zip.DataFormatException;
 import org.HdrHistogram.AtomicHistogram;
 import org.HdrHistogram.Histogram;
 
@@ -87,5 +91,44 @@ public final class RequestStatistics {
 
   private static long toMicroseconds(long durationNs) {
     return Math.clamp(durationNs / 1000, 1, MAX_LATENCY_US);
+  }
+
+  /** The statistics of one generator. The histograms are compressed and in Base64. */
+  public record Snapshot(
+      long offeredCount,
+      long maxInFlightCount,
+      Map<Failure, Long> failureCounts,
+      String readLatenciesUs,
+      String writeLatenciesUs,
+      String sendDelaysUs) {}
+
+  Snapshot createSnapshot() {
+    return new Snapshot(
+        getOfferedCount(),
+        getMaxInFlightCount(),
+        getFailureCounts(),
+        encodeHistogram(readLatenciesUs),
+        encodeHistogram(writeLatenciesUs),
+        encodeHistogram(sendDelaysUs));
+  }
+
+  /** Adds the requests of another generator in the same period. */
+  void addSnapshot(Snapshot snapshot) {
+    offeredCount.add(snapshot.offeredCount);
+    maxInFlightCount.accumulate(getMaxInFlightCount() + snapshot.maxInFlightCount);
+    snapshot.failureCounts.forEach(this::recordFailures);
+    try {
+      readLatenciesUs.add(Histogram.fromString(snapshot.readLatenciesUs));
+      writeLatenciesUs.add(Histogram.fromString(snapshot.writeLatenciesUs));
+      sendDelaysUs.add(Histogram.fromString(snapshot.sendDelaysUs));
+    } catch (DataFormatException e) {
+      throw new IllegalArgumentException("a histogram of the snapshot is corrupt", e);
+    }
+  }
+
+  private static String encodeHistogram(Histogram histogram) {
+    var buffer = ByteBuffer.allocate(histogram.getNeededByteBufferCapacity());
+    int size = histogram.encodeIntoCompressedByteBuffer(buffer);
+    return Base64.getEncoder().encodeToString(Arrays.copyOf(buffer.array(), size));
   }
 }

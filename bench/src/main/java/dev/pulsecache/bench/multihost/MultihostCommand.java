@@ -1,0 +1,15 @@
+package dev.pulsecache.bench.multihost;
+
+import picocli.CommandLine.Command;
+
+/** {@code pulse multihost}. */
+@Command(
+    name = "multihost",
+    description = "Runs a benchmark on several hosts, with several load generators.",
+    subcommands = {
+      PlaceCommand.class,
+      LaunchCommand.class,
+      CoordinateCommand.class,
+      GenerateCommand.class
+    })
+public final class MultihostCommand {}

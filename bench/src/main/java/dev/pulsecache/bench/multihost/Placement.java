@@ -1,0 +1,91 @@
+package dev.pulsecache.bench.multihost;
+
+import dev.pulsecache.config.Address;
+import dev.pulsecache.config.ClusterConfig;
+import dev.pulsecache.config.InstanceConfig;
+import dev.pulsecache.config.InvalidInputException;
+import dev.pulsecache.config.ProcessConfig;
+import dev.pulsecache.config.ReplicaConfig;
+import dev.pulsecache.config.ServiceConfig;
+import dev.pulsecache.config.ShardConfig;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Assigns processes to hosts in round-robin order. Each service is then spread evenly, the hosts'
+ * process counts differ by at most one, and the replicas of a shard are on different hosts. Used
+ * once.
+ */
+final class Placement {
+  private final int firstPort;
+  private final Map<String, Integer> portCounts = new HashMap<>();
+  private final List<ProcessConfig> processes = new ArrayList<>();
+
+  Placement(int firstPort) {
+    this.firstPort = firstPort;
+  }
+
+  /** Resolves the counts of {@code config}. A service host that is listed twice gets two shares. */
+  List<ProcessConfig> placeProcesses(
+      ClusterConfig config,
+      List<String> serviceHosts,
+      List<String> storeHosts,
+      Path dataDirectory) {
+    placeReplicas(
+        config.store().shardCount(), storeHosts.stream().distinct().toList(), dataDirectory);
+    // Small services are mostly idle. Sorting by size gives each host a similar mix.
+    Comparator<ServiceConfig> order =
+        Comparator.comparingInt(ServiceConfig::localInstanceCount)
+            .thenComparing(ServiceConfig::name);
+    for (ServiceConfig service :
+        config.services().values().stream().sorted(order.reversed()).toList()) {
+      for (int index = 0; index < service.localInstanceCount(); index++) {
+        String host = selectHost(serviceHosts);
+        processes.add(
+            new InstanceConfig(
+                service.name() + "-" + index,
+                service.name(),
+                allocateAddress(host),
+                allocateAddress(host),
+                service.entry() ? allocateAddress(host) : null));
+      }
+    }
+    return processes;
+  }
+
+  Address allocateAddress(String host) {
+    return new Address(host, firstPort + portCounts.merge(host, 1, Integer::sum) - 1);
+  }
+
+  private void placeReplicas(int shardCount, List<String> hosts, Path dataDirectory) {
+    if (hosts.size() < ShardConfig.REPLICA_COUNT) {
+      throw new InvalidInputException(
+          "expected at least "
+              + ShardConfig.REPLICA_COUNT
+              + " distinct store hosts, found "
+              + hosts);
+    }
+    for (int shard = 0; shard < shardCount; shard++) {
+      for (int index = 0; index < ShardConfig.REPLICA_COUNT; index++) {
+        String id = "store-" + shard + "-" + index;
+        String host = selectHost(hosts);
+        processes.add(
+            new ReplicaConfig(
+                id,
+                shard,
+                allocateAddress(host),
+                allocateAddress(host),
+                allocateAddress(host),
+                dataDirectory.resolve(id)));
+      }
+    }
+  }
+
+  private String selectHost(List<String> hosts) {
+    return hosts.get(processes.size() % hosts.size());
+  }
+}

@@ -1,0 +1,52 @@
+package dev.pulsecache.bench.multihost;
+
+import dev.pulsecache.bench.process.CacheMode;
+import dev.pulsecache.config.ClusterFile;
+import dev.pulsecache.config.InvalidInputException;
+import dev.pulsecache.launcher.local.LaunchOptions;
+import dev.pulsecache.workload.Overrides;
+import dev.pulsecache.workload.Workload;
+import dev.pulsecache.workload.WorkloadFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * What every participant of a run must agree on. A plan directory holds it with the cluster file
+ * and the workload.
+ */
+record Plan(
+    String workloadText,
+    Overrides overrides,
+    CacheMode mode,
+    LaunchOptions launchOptions,
+    String coordinatorAddress,
+    int generatorCount,
+    int serverCoreCount) {
+  private static final String PLAN_FILE = "plan.json";
+  private static final String CLUSTER_FILE = "cluster.yaml";
+
+  static Plan readPlan(Path directory) {
+    try {
+      return JsonMapper.shared().readValue(directory.resolve(PLAN_FILE), Plan.class);
+    } catch (JacksonException e) {
+      throw new InvalidInputException(
+          directory + ": expected the output of pulse multihost place: " + e.getOriginalMessage());
+    }
+  }
+
+  static ClusterFile readClusterFile(Path directory) {
+    return ClusterFile.readResolved(directory.resolve(CLUSTER_FILE));
+  }
+
+  void writePlan(Path directory, ClusterFile clusterFile) throws IOException {
+    clusterFile.write(directory.resolve(CLUSTER_FILE));
+    Files.write(directory.resolve(PLAN_FILE), JsonMapper.shared().writeValueAsBytes(this));
+  }
+
+  Workload parseWorkload() {
+    return WorkloadFile.parse(workloadText, overrides).workload();
+  }
+}

@@ -1,0 +1,51 @@
+# Checker design
+
+## Problem
+
+Every reply of any workload must be judged on values, with no false alarm, for tens of millions of replies. A reply is often
+a hash of dozens of rows. Puts depend on `old`, clients do not see their order, and failed writes may apply late. Read
+replies cannot carry versions, because the cache compares their bytes.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Pure search over the order of puts | Not built. k concurrent `hash(old, x)` puts have k! orders, and 5,000 writes/s on one key keep dozens concurrent. |
+| Witnesses with old and new values only | Not built. Stock counts and carts repeat values, so the order is again a search, and one wrong choice is a false alarm. |
+| A put log written by the store | Not built. A crash loses its tail, and making it durable changes the cost of a write. |
+| The store's log index as the version | Not built. It has gaps, so every pair of acknowledged puts could hide in-doubt ones. |
+| A count of value changes in the row's padding, returned by puts | Chosen. It needs nothing from the store, a put that changes nothing leaves the bytes alone, and a gap shows exactly how many in-doubt puts applied. |
+
+Reads still need a search. Four things keep it small: a memo with validity intervals, merging equal results at each call
+(57 and 56 units are one stock status), deriving patterns backwards from the reply, and guessing snapshots first. Without
+patterns, eight ordered reads of a counter with 5,000 candidate values have about 10^25 outcomes.
+
+The check runs after the load and not beside it. A late put can explain a reply of any age, and the checker would compete
+with the generator for cores.
+
+## Measurements
+
+Histories from the tests' reference executor, four threads on a shared 32-core machine, one run each, JIT warm-up included.
+
+| History | Replies | With a choice of versions | Undecided | First memo | Encoded memo |
+|---|--:|--:|--:|--:|--:|
+| `pullwick-peak`, scale 0.01, 100,000 requests/s | 1,000,051 | 95,775 | 0 | 8.4 s | 8.4 s |
+| `pullwick-peak`, scale 0.25, 100,000 requests/s | 999,063 | 5,441 | 0 | 16.7 s | 12.9 s |
+| `pullwick-peak`, 200 ms per row access, 5% of writes in doubt | 60,020 | 33,089 | 0 | 2.2 s | |
+| `diamond-race` on one counter, 5,000 writes/s, reads of 1 s | 358,407 | 358,407 | 0 | 9.6 s | 11.2 s |
+
+The expectation was that the set-valued interpreter would dominate. At scale 0.25 the profile instead had its three hottest
+lines in the memo lookup, which followed about seven pointers per entry, and collector pauses took 5.6 s. One byte array per
+entry helped only there.
+
+1,000 random workloads on the correct executor, half of them with late, partial and lost writes, gave no violation in 993,318
+replies; 283 were undecided. With a 2 ms TTL, 130 of 200 such runs had a violation. A first test expected a 20 ms TTL to be
+caught within 2 s of `pullwick-peak` at 4,000 requests/s, and the checker reported nothing; the test now uses the `ttl`
+mode's 1 s, which at 40,000 requests/s made 14% of replies stale.
+
+## Several generators
+
+Widening every request by the clock uncertainty is sound, but on a 2 ms network it would hide the sharpest probe, a follow-up
+sent right after an acknowledgement. So each version keeps its writer's generator, and requests of one generator are compared
+on that generator's own clock. Generators upload to the coordinator through the admin server, which brings the cluster's TLS
+settings with it.
