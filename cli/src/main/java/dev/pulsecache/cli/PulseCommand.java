@@ -32,6 +32,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
       StopCommand.class,
       DownCommand.class,
       RunCommand.class,
+      CacheCommand.class,
+      ExplainCommand.class,
       PostgresCommand.class,
       BenchCommand.class,
       MultihostCommand.class,

@@ -51,6 +51,23 @@ class GroceryClusterTest {
   }
 
   @Test
+  void explainsCallAndFollowsTheOffSwitch() throws Exception {
+    fillCart(20, 10, 1);
+    await().atMost(TIMEOUT).until(() -> isCartCached(20));
+    assertThat(pulse.getOutput("explain", "--instance", "gateway-1", getCartUrl(20)))
+        .contains("[gateway-1]: cached\n", "[basket_pricing-0]: cached", "[20, milk]", "see above");
+
+    assertThat(pulse.getOutput("cache", "off", "promotions")).contains(": off (instances: 1)");
+    assertThat(pulse.getOutput("explain", getCartUrl(20))).contains("not cached");
+    assertThat(isCartCached(20)).isFalse();
+
+    assertThat(pulse.getOutput("cache", "reset")).doesNotContain(": off");
+    await().atMost(TIMEOUT).until(() -> isCartCached(20));
+    assertThat(pulse.runCommand("cache", "off", "promotions.missing").exitStatus()).isEqualTo(2);
+    assertThat(pulse.runCommand("explain", "/gateway/get_cart?shop=x").exitStatus()).isEqualTo(2);
+  }
+
+  @Test
   void endsPromotionWithoutWrite() throws Exception {
     fillCart(2, 10, 1);
     String promotion = "set_promotion?shop=2&sku=milk&discountPercent=25&endTime=";

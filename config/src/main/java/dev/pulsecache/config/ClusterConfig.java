@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param application null if the cluster has only a store and services that embed the runtime
  * @param services by name, in file order
- * @param cachingEnabled false runs the same transport and store with no caching or bookkeeping
+ * @param auditSampleRate the share of hits that are executed again, uncached, and compared
  * @param memory the budgets of each process
  * @param routingSubsetSize the most instances of one callee to which one caller opens links
  * @param requestTimeout the deadline of a request that enters the cluster
@@ -27,7 +27,8 @@ public record ClusterConfig(
     @Nullable ApplicationConfig application,
     Map<String, ServiceConfig> services,
     StoreConfig store,
-    boolean cachingEnabled,
+    CacheModes cacheModes,
+    double auditSampleRate,
     LeaseSettings lease,
     MemoryLimits memory,
     int routingSubsetSize,

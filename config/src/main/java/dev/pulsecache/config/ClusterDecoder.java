@@ -5,6 +5,7 @@ import dev.pulsecache.protocol.LeaseSettings;
 import dev.pulsecache.protocol.MemoryLimits;
 import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +26,8 @@ final class ClusterDecoder {
         decodeApplication(root.get("application")),
         membership.decodeServices(root.get("services")),
         membership.decodeStore(root.get("store")),
-        root.get("caching").orDefault(true).asBoolean(),
+        decodeCacheModes(root),
+        root.get("audit_sample_rate").orDefault(0.001).asDouble(0, 1),
         decodeLease(root.get("lease")),
         new MemoryLimits(
             decodeBudget(root.get("memory").get("results").orDefault("64MiB")),
@@ -46,6 +48,33 @@ final class ClusterDecoder {
         node.get("class").asString(),
         node.get("classpath").asList(YamlNode::asPath),
         Collections.unmodifiableMap(settings));
+  }
+
+  private static CacheModes decodeCacheModes(YamlNode root) {
+    Map<String, CacheMode> modes = new LinkedHashMap<>();
+    modes.put(CacheModes.CLUSTER, decodeCacheMode(root.get("caching").orDefault(true)));
+    root.get("cache_modes")
+        .asMap()
+        .forEach(
+            (target, node) -> {
+              modes.put(target, decodeCacheMode(node));
+              if (!root.get("services").asMap().containsKey(CacheModes.getService(target))) {
+                node.reportError("expected the field to name a listed service or its endpoint");
+              }
+            });
+    return new CacheModes(Map.copyOf(modes));
+  }
+
+  private static CacheMode decodeCacheMode(YamlNode node) {
+    return node.asScalar(
+        text ->
+            switch (text.toLowerCase(Locale.ROOT)) {
+              case "on", "true", "yes" -> CacheMode.ON;
+              case "shadow" -> CacheMode.SHADOW;
+              case "off", "false", "no" -> CacheMode.OFF;
+              default -> throw new IllegalArgumentException("expected on, shadow or off");
+            },
+        CacheMode.OFF);
   }
 
   private static SecurityConfig decodeSecurity(YamlNode node) {

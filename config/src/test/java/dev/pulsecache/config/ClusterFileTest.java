@@ -21,7 +21,7 @@ class ClusterFileTest {
   void appliesDefaults() {
     ClusterConfig config = ClusterFile.parse("services: {stock: }").getConfig();
 
-    assertThat(config.cachingEnabled()).isTrue();
+    assertThat(config.cacheModes().findMode("any.get")).isEqualTo(CacheMode.ON);
     assertThat(config.lease()).isEqualTo(LeaseSettings.DEFAULT);
     assertThat(config.store().shardCount()).isEqualTo(1);
     assertThat(config.services().get("stock").localInstanceCount()).isEqualTo(1);
@@ -44,7 +44,7 @@ class ClusterFileTest {
         .message()
         .hasLineCount(4)
         .containsSubsequence(
-            "cluster:1: caching: expected true or false (found \"ttl\")",
+            "cluster:1: caching: expected on, shadow or off (found \"ttl\")",
             "cluster:3: services.stock.instances: expected an integer of at least 1 (found \"-1\")",
             "cluster:5: services.gateway.entyr: unknown field; expected one of entry,",
             "cluster:6: request_timeout: expected a duration with a unit");

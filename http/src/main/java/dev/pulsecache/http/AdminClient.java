@@ -21,6 +21,22 @@ import tools.jackson.databind.json.JsonMapper;
  * path with an optional, percent-encoded query.
  */
 public final class AdminClient implements AutoCloseable {
+  /** The server answered with a status other than 200. */
+  public static final class StatusException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    private final int statusCode;
+
+    private StatusException(HttpResponse<String> response) {
+      super("%s answered %d: %s".formatted(response.uri(), response.statusCode(), response.body()));
+      this.statusCode = response.statusCode();
+    }
+
+    public boolean isClientError() {
+      return statusCode / 100 == 4;
+    }
+  }
+
   private final HttpClient client;
   private final String scheme;
   private final Duration timeout;
@@ -84,10 +100,7 @@ public final class AdminClient implements AutoCloseable {
 
   private static String getBody(HttpResponse<String> response) {
     if (response.statusCode() != 200) {
-      throw new CompletionException(
-          new IOException(
-              "%s answered %d: %s"
-                  .formatted(response.uri(), response.statusCode(), response.body())));
+      throw new CompletionException(new StatusException(response));
     }
     return response.body();
   }

@@ -42,6 +42,7 @@ public final class PulseProcess implements AutoCloseable {
     this.adminServer =
         new AdminServer(
             channelFactory, adminAddress.toSocketAddress(), meterRegistry, this::isReady);
+    role.addAdminRoutes(adminServer);
   }
 
   /** Loads the application and binds the addresses of {@code processConfig}. */

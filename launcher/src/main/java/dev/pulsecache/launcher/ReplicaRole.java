@@ -1,6 +1,8 @@
 package dev.pulsecache.launcher;
 
 import dev.pulsecache.config.ClusterConfig;
+import dev.pulsecache.http.AdminServer;
+import dev.pulsecache.http.CacheRoutes;
 import dev.pulsecache.store.StoreNode;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.concurrent.CompletableFuture;
@@ -10,6 +12,11 @@ record ReplicaRole(StoreNode node) implements ProcessRole {
   @Override
   public void bindTo(MeterRegistry registry) {
     node.bindTo(registry);
+  }
+
+  @Override
+  public void addAdminRoutes(AdminServer server) {
+    server.addQuery(CacheRoutes.AWAITED_HOLDERS_PATH, _ -> node.listAwaitedHolders().join());
   }
 
   @Override

@@ -4,6 +4,8 @@ import dev.pulsecache.config.Address;
 import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.config.InstanceConfig;
 import dev.pulsecache.config.InvalidInputException;
+import dev.pulsecache.http.AdminServer;
+import dev.pulsecache.http.CacheRoutes;
 import dev.pulsecache.http.HttpGateway;
 import dev.pulsecache.runtime.ApplicationRegistry;
 import dev.pulsecache.runtime.NodeOptions;
@@ -45,6 +47,11 @@ record ServiceRole(ServiceNode node, @Nullable HttpGateway gateway) implements P
   @Override
   public void bindTo(MeterRegistry registry) {
     node.bindTo(registry);
+  }
+
+  @Override
+  public void addAdminRoutes(AdminServer server) {
+    CacheRoutes.addRoutes(server, node);
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.pulsecache.launcher;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pulsecache.config.CacheMode;
 import dev.pulsecache.config.ClusterConfig;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -29,6 +30,6 @@ class ClusterFileWatcherTest {
     Files.writeString(file, NO_STORE + "caching: false");
     assertThat(List.of(watcher.pollChange(), watcher.pollChange(), watcher.pollChange()))
         .containsExactly(false, true, false);
-    assertThat(watcher.getConfig().cachingEnabled()).isFalse();
+    assertThat(watcher.getConfig().cacheModes().findMode("any.get")).isEqualTo(CacheMode.OFF);
   }
 }

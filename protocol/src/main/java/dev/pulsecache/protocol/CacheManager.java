@@ -58,6 +58,13 @@ public final class CacheManager extends Manager {
     return grantor.results.findServable(key, clock);
   }
 
+  /**
+   * Returns the newest result for {@code key} in any state, for an audit. It must not be served.
+   */
+  public @Nullable CachedResponse peekResult(CallKey key) {
+    return grantor.results.find(key);
+  }
+
   /** Returns an empty read set for a handler that is about to start. Callable on any thread. */
   public ReadSet newReadSet() {
     return new ReadSet(clearCount.get());

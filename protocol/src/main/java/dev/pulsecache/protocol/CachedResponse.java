@@ -14,6 +14,7 @@ public final class CachedResponse implements Outcome {
   static final byte[] NO_BYTES = new byte[0];
 
   private static final int MAX_FREQUENCY = 3;
+  private static final long MAX_WALL_CLOCK_SKEW_MS = 600_000;
 
   final ResponseTable table;
   final int slot;
@@ -78,12 +79,23 @@ public final class CachedResponse implements Outcome {
     return (int) STAMPS.getVolatile(stampPage, (int) stampOffset) == validStamp;
   }
 
-  /** R8: reads the deadline, then the validity, then the clock. */
   public boolean isServable(Clock clock) {
+    return isValidUnderLease(clock) && (expiry == null || !expiry.hasPassed(clock));
+  }
+
+  /**
+   * Returns whether every execution of the call between its save and now must have had this output.
+   * Near an expiry that is unknown, because another instance's wall clock may have passed it.
+   */
+  public boolean isComparable(Clock clock) {
+    return isValidUnderLease(clock)
+        && (expiry == null || clock.getEpochMs() + MAX_WALL_CLOCK_SKEW_MS < expiry.epochMs());
+  }
+
+  /** R8: reads the deadline, then the validity, then the clock. */
+  private boolean isValidUnderLease(Clock clock) {
     long deadlineNs = deadlinesNs.get(height);
-    return isValid()
-        && clock.getMonotonicNs() < deadlineNs
-        && (expiry == null || !expiry.hasPassed(clock));
+    return isValid() && clock.getMonotonicNs() < deadlineNs;
   }
 
   /** Returns the object that the runtime derived from the body, such as its decoded form. */

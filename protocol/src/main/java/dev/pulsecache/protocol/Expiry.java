@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
  * whose wall clock is behind that of the handler's instance does not extend it.
  */
 public record Expiry(long epochMs, long monotonicNs) {
+  /** Keeps a result, and all that derives from it, tracked but never servable: shadow mode. */
+  public static final Expiry NEVER_SERVABLE = new Expiry(Long.MAX_VALUE, Deadlines.EXPIRED);
+
   private static final long MAX_REMAINING_MS = TimeUnit.DAYS.toMillis(3650);
 
   /** Returns the expiry at wall-clock time {@code epochMs} of {@code clock}. */

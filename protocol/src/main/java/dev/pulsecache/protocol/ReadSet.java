@@ -33,12 +33,20 @@ public final class ReadSet {
       }
     } else {
       markUnsaved(((Outcome.Unsaved) outcome).reason());
+      if (!outcome.status().isCacheable()) {
+        markUnsaved(UnsavedReason.ERROR);
+      }
     }
   }
 
-  /** Prevents the save. A reason that also prevents sharing replaces any other. */
+  /**
+   * Prevents the save. The first reason counts, but errors, and above them unshareable reasons,
+   * take precedence.
+   */
   public void markUnsaved(UnsavedReason reason) {
-    if (unsavedReason == null || !reason.isShareable()) {
+    if (unsavedReason == null
+        || !reason.isShareable()
+        || (reason == UnsavedReason.ERROR && unsavedReason.isShareable())) {
       unsavedReason = reason;
     }
   }

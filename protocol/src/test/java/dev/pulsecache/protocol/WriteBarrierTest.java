@@ -44,6 +44,10 @@ class WriteBarrierTest {
     assertThat(isUnrelatedReady).isTrue();
     assertThat(isHeldReady).isFalse();
     assertThat(chain.isCachedAtGateway("cart")).isTrue();
+    assertThat(Diagnostics.listPendingInvalidations(chain.service))
+        .containsExactly(
+            new Diagnostics.PendingInvalidations(
+                "holder", false, 1, List.of(TestChain.createKey("cart"))));
 
     chain.advanceMs(1040);
     assertThat(isHeldReady).isTrue();

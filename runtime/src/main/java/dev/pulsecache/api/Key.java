@@ -61,7 +61,13 @@ public final class Key<V> {
 
   /** Returns the key of {@code table} whose {@link #toBytes} is {@code bytes}. */
   public static <V> Key<V> decode(Table<V> table, byte[] bytes) {
-    return encode(table, decodeParts(table, bytes).toArray());
+    return encode(table, decodeParts(table.getName(), bytes).toArray());
+  }
+
+  /** Returns the {@link #toString} of the key whose {@link #toBytes} is {@code bytes}. */
+  public static String formatEncoded(byte[] bytes) {
+    String tableName = new String(bytes, US_ASCII).split("\0", 2)[0];
+    return tableName + decodeParts(tableName, bytes);
   }
 
   public Table<V> getTable() {
@@ -70,7 +76,7 @@ public final class Key<V> {
 
   /** Returns the parts, each a {@link Long} or a {@link String}. */
   public List<Object> getParts() {
-    return decodeParts(table, bytes);
+    return decodeParts(table.getName(), bytes);
   }
 
   public long getLong(int index) {
@@ -144,8 +150,8 @@ public final class Key<V> {
     }
   }
 
-  private static List<Object> decodeParts(Table<?> table, byte[] bytes) {
-    ByteBuffer buffer = ByteBuffer.wrap(bytes).position(table.getName().length() + 1);
+  private static List<Object> decodeParts(String tableName, byte[] bytes) {
+    ByteBuffer buffer = ByteBuffer.wrap(bytes).position(tableName.length() + 1);
     List<Object> parts = new ArrayList<>();
     while (buffer.hasRemaining()) {
       byte tag = buffer.get();

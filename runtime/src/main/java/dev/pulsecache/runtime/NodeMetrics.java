@@ -35,6 +35,8 @@ final class NodeMetrics {
         .bindTo(registry);
     meters.addGauge("running.handlers", node.dispatcher::getRunningHandlerCount);
     meters.addGauge("queue.delay.nanoseconds", node.dispatcher::getStandingDelayNs);
+    meters.addCounter("audit.comparisons", node.caller.getAuditor()::getComparisonCount);
+    meters.addCounter("audit.mismatches", node.caller.getAuditor()::getMismatchCount);
     meters.addCounter("call.retries", node.caller::getRetryCount);
     meters.addCounter("handler.slices", node.scheduler::getInlineSliceCount, "carrier", "loop");
     meters.addCounter("handler.slices", node.scheduler::getWorkerSliceCount, "carrier", "worker");
@@ -67,6 +69,10 @@ final class NodeMetrics {
 
   private void addCallCounters(String prefix, String endpoint, CallCounters counters) {
     meters.addCounter(prefix + ".hits", counters::getHitCount, "endpoint", endpoint);
+    LongSupplier auditFailed = () -> node.hasFailedAudit(endpoint) ? 1 : 0;
+    zeroCounters.add(
+        new LazyCounter(
+            auditFailed, () -> meters.addGauge("audit.failed", auditFailed, "endpoint", endpoint)));
     for (Status status : Status.values()) {
       addLazyCounter(
           prefix + ".misses", () -> counters.getMissCount(status), endpoint, "status", status);

@@ -1,6 +1,8 @@
 package dev.pulsecache.runtime;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.pulsecache.config.CacheMode;
+import dev.pulsecache.config.CacheModes;
 import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.config.InstanceConfig;
 import dev.pulsecache.protocol.CacheManager;
@@ -74,7 +76,8 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
     this.storeClient = new StoreClient(caller, clock, config.store());
     var services =
         new HandlerServices(loop, scheduler, caller, membership, storeClient::createStore);
-    this.dispatcher = new Dispatcher(services, manager, clock, config.cachingEnabled());
+    this.dispatcher = new Dispatcher(services, manager, clock, config.cacheModes());
+    caller.getAuditor().setSampleRate(config.auditSampleRate());
     this.inboundLinks = new InboundLinks(manager, dispatcher);
     this.tickTimer = loop.scheduleWithFixedDelay(this::tick, Manager.TICK_INTERVAL_NS);
     loop.addIterationHook(this::finishIteration);
@@ -159,12 +162,32 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
     return config;
   }
 
-  /** Applies the membership, the routing subset size and the caching switch of a changed file. */
+  /** Applies the membership, the routing subset size and the cache modes of a changed file. */
   public void updateConfig(ClusterConfig newConfig) {
     config = newConfig;
     membership.updateConfig(newConfig);
     loop.execute(() -> storeClient.updateConfig(newConfig.store()));
-    loop.execute(() -> dispatcher.setCachingEnabled(config.cachingEnabled()));
+    loop.execute(() -> dispatcher.getCacheSwitch().setConfiguredModes(config.cacheModes()));
+    caller.getAuditor().setSampleRate(newConfig.auditSampleRate());
+  }
+
+  /**
+   * Overrides the cache mode of a {@link CacheModes} target until the process ends. A null {@code
+   * mode} removes the target's overrides and audit failures.
+   */
+  public CompletableFuture<@Nullable Void> overrideCacheMode(
+      String target, @Nullable CacheMode mode) {
+    if (mode == null) {
+      caller.getAuditor().forgetFailures(endpoint -> CacheModes.covers(target, endpoint));
+    }
+    var applied = new CompletableFuture<@Nullable Void>();
+    loop.execute(
+        () -> dispatcher.getCacheSwitch().setOverride(target, mode, () -> applied.complete(null)));
+    return applied;
+  }
+
+  public boolean hasFailedAudit(String endpoint) {
+    return caller.getAuditor().hasFailed(endpoint);
   }
 
   /** Drops the results and entries whose key matches {@code filter}. */

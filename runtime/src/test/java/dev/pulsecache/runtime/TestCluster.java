@@ -72,6 +72,7 @@ final class TestCluster implements AutoCloseable {
       throw new UncheckedIOException(e);
     }
     fields.put("store", Map.of("shards", 0));
+    fields.put("audit_sample_rate", 0);
     fields.put("request_timeout", "60s");
     fields.put("security", Map.of("allow_plaintext", true));
     // Leases this long do not lapse on a loaded machine, so tests can count handler runs.

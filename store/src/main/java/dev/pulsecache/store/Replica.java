@@ -2,14 +2,17 @@ package dev.pulsecache.store;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.pulsecache.api.Key;
 import dev.pulsecache.protocol.ManagerStats;
 import dev.pulsecache.replication.ReplicatedLog;
 import dev.pulsecache.replication.StateMachine;
+import dev.pulsecache.runtime.diagnostics.AwaitedHolder;
 import dev.pulsecache.transport.Link;
 import dev.pulsecache.transport.LinkListener;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -135,6 +138,13 @@ final class Replica implements StateMachine {
   /** Returns the id of the last known leader, or an empty string. */
   String getLeaderHint() {
     return log == null ? "" : requireNonNullElse(log.getLeaderId(), "");
+  }
+
+  List<AwaitedHolder> listAwaitedHolders() {
+    return leaderTerm == null
+        ? List.of()
+        : AwaitedHolder.listHolders(
+            leaderTerm.manager, key -> Key.formatEncoded(key.getArgument()));
   }
 
   @Nullable ManagerStats getManagerStats() {

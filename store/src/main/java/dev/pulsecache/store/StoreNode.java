@@ -13,6 +13,7 @@ import dev.pulsecache.runtime.ApplicationRegistry;
 import dev.pulsecache.runtime.ManagerMetrics;
 import dev.pulsecache.runtime.Meters;
 import dev.pulsecache.runtime.NodeOptions;
+import dev.pulsecache.runtime.diagnostics.AwaitedHolder;
 import dev.pulsecache.runtime.store.KeyValue;
 import dev.pulsecache.runtime.store.Shard;
 import dev.pulsecache.transport.IoLoop;
@@ -139,6 +140,11 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
   /** Returns this replica's applied rows above {@code afterKey}, in key order. Not linearizable. */
   public CompletableFuture<List<KeyValue>> listRows(byte[] afterKey, int maxCount) {
     return loop.submit(() -> replica.getState().rows.listRows(afterKey, maxCount));
+  }
+
+  /** Returns the holders for which this replica's write barriers wait. */
+  public CompletableFuture<List<AwaitedHolder>> listAwaitedHolders() {
+    return loop.submit(replica::listAwaitedHolders);
   }
 
   /** Returns the statistics of the current term's origin manager, or null on a follower. */

@@ -9,10 +9,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param readKind {@link RequestKind#READ} to use this instance's cache, or the kind with which to
  *     send every read
+ * @param isShadow whether reads are tracked but never answered from the cache
  * @param rerun if not null, the only source of answers: no call is sent or looked up (R14)
  */
 public record CallPolicy(
     RequestKind readKind,
+    boolean isShadow,
     boolean allowsWrites,
     long deadlineNs,
     @Nullable String traceContext,

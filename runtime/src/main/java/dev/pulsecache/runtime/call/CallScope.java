@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,17 +65,17 @@ public final class CallScope {
   /** Starts a read: looks it up in the cache, and sends it on a miss. */
   public <R> CallFuture<R> startRead(
       Callee callee, CallKey key, long routingHash, ResponseDecoder<R> decoder) {
-    CallFuture<R> hit = findHit(callee, key, decoder);
+    CallFuture<R> hit = findHit(callee, key, () -> routingHash, decoder);
     return hit != null ? hit : sendRead(callee, key, routingHash, decoder);
   }
 
   /** Returns the cached response as a completed future and records the dependency, or null. */
   public <R> @Nullable CallFuture<R> findHit(
-      Callee callee, CallKey key, ResponseDecoder<R> decoder) {
+      Callee callee, CallKey key, LongSupplier routingHash, ResponseDecoder<R> decoder) {
     if (policy.rerun() != null) {
       return answerFromProbe(callee, policy.rerun().findAnswer(key), decoder);
     }
-    if (policy.readKind() != RequestKind.READ) {
+    if (policy.readKind() != RequestKind.READ || policy.isShadow()) {
       return null;
     }
     if (caller.untrackedCache != null) {
@@ -97,6 +98,12 @@ public final class CallScope {
       readSet.add(entry);
     }
     callee.counters.recordHit();
+    if (caller.auditor.shouldSample()) {
+      var call =
+          new Call<>(
+              this, callee, key, routingHash.getAsLong(), RequestKind.READ_UNCACHED, decoder);
+      caller.loop.execute(() -> caller.auditHit(call, entry));
+    }
     R shared = DecodedValue.find(entry.getAttachment(), decoder);
     return shared != null
         ? new CompletedCall<>(shared)
@@ -127,7 +134,12 @@ public final class CallScope {
   /** Starts a read for which {@link #findHit} returned null. */
   public <R> CallFuture<R> sendRead(
       Callee callee, CallKey key, long routingHash, ResponseDecoder<R> decoder) {
-    return submit(new Call<>(this, callee, key, routingHash, policy.readKind(), decoder));
+    RequestKind kind = policy.readKind();
+    if (caller.auditor.hasFailed(callee.name)) {
+      markUnsaved(UnsavedReason.UNTRACKED_INPUT);
+      kind = RequestKind.READ_UNCACHED;
+    }
+    return submit(new Call<>(this, callee, key, routingHash, kind, decoder));
   }
 
   public <R> CallFuture<R> startWrite(

@@ -1,6 +1,7 @@
 package dev.pulsecache.runtime.call;
 
 import dev.pulsecache.protocol.CacheManager;
+import dev.pulsecache.protocol.CachedResponse;
 import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Clock;
 import dev.pulsecache.protocol.Coalescer;
@@ -25,6 +26,7 @@ public final class Caller {
   final Transport transport;
   final CacheManager manager;
   final Clock clock;
+  final Auditor auditor;
   final @Nullable UntrackedCache untrackedCache;
 
   /** Copied on write, because a tick may open connections. */
@@ -46,6 +48,7 @@ public final class Caller {
     this.transport = transport;
     this.manager = manager;
     this.clock = clock;
+    this.auditor = new Auditor(manager, clock);
     this.untrackedCache = untrackedCache;
     this.coalescer = new Coalescer<>(clock, new CoalescerDriver());
   }
@@ -63,6 +66,10 @@ public final class Caller {
   /** Returns a live view. Thread-safe. */
   public Collection<Callee> getCallees() {
     return callees.values();
+  }
+
+  public Auditor getAuditor() {
+    return auditor;
   }
 
   public long getRetryCount() {
@@ -112,6 +119,17 @@ public final class Caller {
     } else {
       startExchange(new Exchange(call, call.getDeadlineNs(), call::complete));
     }
+  }
+
+  /**
+   * Sends {@code uncachedCall}, which no handler awaits, and compares its outcome with {@code hit}.
+   */
+  void auditHit(Call<?> uncachedCall, CachedResponse hit) {
+    startExchange(
+        new Exchange(
+            uncachedCall,
+            uncachedCall.getDeadlineNs(),
+            fresh -> auditor.compareOutcome(uncachedCall.callee.name, hit, fresh)));
   }
 
   private void startExchange(Exchange exchange) {

@@ -3,10 +3,14 @@ package dev.pulsecache.runtime.handler;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.pulsecache.config.CacheMode;
+import dev.pulsecache.config.CacheModes;
 import dev.pulsecache.protocol.CacheManager;
+import dev.pulsecache.protocol.CachedResponse;
 import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Clock;
 import dev.pulsecache.protocol.Coalescer;
+import dev.pulsecache.protocol.Expiry;
 import dev.pulsecache.protocol.Frame;
 import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.ReadSet;
@@ -15,6 +19,7 @@ import dev.pulsecache.protocol.Rerun;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.protocol.UpstreamLink;
+import dev.pulsecache.runtime.call.Auditor;
 import dev.pulsecache.runtime.call.CallPolicy;
 import dev.pulsecache.runtime.call.Caller;
 import dev.pulsecache.runtime.call.DeadlineList;
@@ -36,6 +41,8 @@ public final class Dispatcher {
   /** Keeps deadline arithmetic from overflowing. */
   private static final long MAX_TIMEOUT_NS = TimeUnit.DAYS.toNanos(1);
 
+  private static final long AUDIT_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
+
   private final HandlerServices services;
   private final Caller caller;
   private final CacheManager manager;
@@ -44,16 +51,18 @@ public final class Dispatcher {
   private final DeadlineList deadlines = new DeadlineList();
   private final Coalescer<IncomingRequest> coalescer;
   private final AdmissionController admission;
-  private volatile boolean isCachingEnabled;
+  private final CacheSwitch cacheSwitch;
+  private final Auditor auditor;
   private int runningHandlerCount;
 
   public Dispatcher(
-      HandlerServices services, CacheManager manager, Clock clock, boolean isCachingEnabled) {
+      HandlerServices services, CacheManager manager, Clock clock, CacheModes cacheModes) {
     this.services = services;
     this.caller = services.caller();
     this.manager = manager;
     this.clock = clock;
-    this.isCachingEnabled = isCachingEnabled;
+    this.cacheSwitch = new CacheSwitch(manager, endpoints.values(), cacheModes);
+    this.auditor = caller.getAuditor();
     this.coalescer = new Coalescer<>(clock, new CoalescerDriver());
     this.admission =
         new AdmissionController(services.scheduler(), endpoints.values(), clock.getMonotonicNs());
@@ -63,7 +72,8 @@ public final class Dispatcher {
   /** Starts serving an endpoint. Thread-safe. */
   @CanIgnoreReturnValue
   public HostedEndpoint addEndpoint(Registration<?, ?> registration) {
-    var endpoint = new HostedEndpoint(registration);
+    var endpoint =
+        new HostedEndpoint(registration, cacheSwitch.getMode(registration.endpoint().getName()));
     if (endpoints.putIfAbsent(endpoint.getName(), endpoint) != null) {
       throw new IllegalArgumentException("endpoint " + endpoint.getName() + " is already served");
     }
@@ -80,12 +90,8 @@ public final class Dispatcher {
     return Collections.unmodifiableCollection(endpoints.values());
   }
 
-  /** Switching off also revokes every result and releases every entry. */
-  public void setCachingEnabled(boolean isEnabled) {
-    if (isCachingEnabled && !isEnabled) {
-      manager.clear(_ -> true, () -> {});
-    }
-    isCachingEnabled = isEnabled;
+  public CacheSwitch getCacheSwitch() {
+    return cacheSwitch;
   }
 
   public int getRunningHandlerCount() {
@@ -98,19 +104,25 @@ public final class Dispatcher {
 
   /** Returns the cached answer to a local client's read. Lock-free, on any thread. */
   public @Nullable Outcome findHit(HostedEndpoint endpoint, CallKey key) {
-    Outcome hit = caller.hasUntrackedCache() ? caller.findUntracked(key) : findResult(key);
+    Outcome hit =
+        caller.hasUntrackedCache() ? caller.findUntracked(key) : findResult(endpoint, key);
     if (hit != null) {
       endpoint.counters.recordHit();
     }
     return hit;
   }
 
-  private @Nullable Outcome findResult(CallKey key) {
-    return savesResults() ? manager.findResult(key) : null;
+  private @Nullable Outcome findResult(HostedEndpoint endpoint, CallKey key) {
+    Outcome hit = savesResults(endpoint) ? manager.findResult(key) : null;
+    if (hit != null && auditor.shouldSample()) {
+      var audit = new Frame.Request(0, RequestKind.READ_UNCACHED, key, AUDIT_TIMEOUT_NS, null);
+      services.loop().execute(() -> submit(endpoint, audit, _ -> {}));
+    }
+    return hit;
   }
 
-  private boolean savesResults() {
-    return isCachingEnabled && !caller.hasUntrackedCache();
+  private boolean savesResults(HostedEndpoint endpoint) {
+    return endpoint.mode != CacheMode.OFF && !caller.hasUntrackedCache();
   }
 
   /** Handles a local client's write, or a read for which {@link #findHit} returned null. */
@@ -148,7 +160,7 @@ public final class Dispatcher {
       link.respond(frame, Failures.create(Status.INVALID_REQUEST, message));
       return;
     }
-    Outcome hit = mayUseCache(frame) ? findResult(frame.key()) : null;
+    Outcome hit = mayUseCache(frame) ? findResult(endpoint, frame.key()) : null;
     if (hit != null) {
       endpoint.counters.recordHit();
       link.respond(frame, hit);
@@ -169,7 +181,7 @@ public final class Dispatcher {
       return;
     }
     deadlines.add(request);
-    if (mayUseCache(frame) && savesResults()) {
+    if (mayUseCache(frame) && savesResults(endpoint)) {
       coalescer.submit(frame.key(), request);
     } else {
       startHandler(
@@ -197,19 +209,37 @@ public final class Dispatcher {
 
   private void startHandler(
       IncomingRequest request, long deadlineNs, HandlerRun.Listener listener) {
-    RequestKind readKind;
-    if (request.frame.kind() == RequestKind.READ_UNCACHED) {
-      readKind = RequestKind.READ_UNCACHED;
-    } else {
-      readKind =
-          isCachingEnabled || caller.hasUntrackedCache()
-              ? RequestKind.READ
-              : RequestKind.READ_UNSAVED;
-    }
+    HostedEndpoint endpoint = request.endpoint;
+    Frame.Request frame = request.frame;
+    CacheMode mode = caller.hasUntrackedCache() ? CacheMode.ON : endpoint.mode;
+    boolean isAudit = frame.kind() == RequestKind.READ_UNCACHED;
+    boolean isShadow = mode == CacheMode.SHADOW;
+    RequestKind readKind = mode == CacheMode.OFF ? RequestKind.READ_UNSAVED : RequestKind.READ;
     var policy =
         new CallPolicy(
-            readKind, request.endpoint.isWrite(), deadlineNs, request.frame.traceContext(), null);
-    startHandler(request.endpoint, request.frame.key(), policy, listener);
+            isAudit ? RequestKind.READ_UNCACHED : readKind,
+            isShadow,
+            endpoint.isWrite(),
+            deadlineNs,
+            frame.traceContext(),
+            null);
+    CachedResponse expected = isAudit || isShadow ? manager.peekResult(frame.key()) : null;
+    startHandler(
+        endpoint,
+        frame.key(),
+        policy,
+        (status, body, readSet) -> {
+          if (expected != null) {
+            var output = new Outcome.Unsaved(status, body, getUnsavedReason(frame, readSet));
+            auditor.compareOutcome(endpoint.getName(), expected, output);
+          }
+          if (auditor.hasFailed(endpoint.getName())) {
+            readSet.markUnsaved(UnsavedReason.UNTRACKED_INPUT);
+          } else if (endpoint.mode == CacheMode.OFF) {
+            readSet.markUnsaved(UnsavedReason.DISABLED);
+          }
+          listener.onFinished(status, body, readSet);
+        });
   }
 
   private void startHandler(
@@ -229,7 +259,7 @@ public final class Dispatcher {
     startHandler(
         endpoint,
         rerun.getKey(),
-        new CallPolicy(RequestKind.READ_UNCACHED, false, Long.MIN_VALUE, null, rerun),
+        new CallPolicy(RequestKind.READ_UNCACHED, false, false, Long.MIN_VALUE, null, rerun),
         (status, body, readSet) -> {
           runningHandlerCount--;
           if (status.isCacheable() && readSet.getUnsavedReason() == null) {
@@ -260,6 +290,9 @@ public final class Dispatcher {
           DeadlineList.getLatestDeadlineNs(requests),
           (status, body, readSet) -> {
             runningHandlerCount--;
+            if (requests.getFirst().endpoint.mode == CacheMode.SHADOW) {
+              readSet.expireAt(Expiry.NEVER_SERVABLE);
+            }
             coalescer.complete(execution, manager.save(execution.getKey(), status, body, readSet));
           });
     }

@@ -15,6 +15,7 @@ import dev.pulsecache.runtime.call.ResponseDecoder;
 import dev.pulsecache.runtime.routing.RoutingHash;
 import java.time.Instant;
 import java.util.List;
+import java.util.function.LongSupplier;
 
 /** The typed view of a {@link CallScope} that a handler receives. Thread-safe. */
 public final class HandlerContext implements WriteContext {
@@ -44,10 +45,9 @@ public final class HandlerContext implements WriteContext {
     Callee callee = getCallee(endpoint);
     CallKey key = createKey(endpoint, request);
     var decoder = new CodecDecoder<>(endpoint.getResponseCodec());
-    CallFuture<R> hit = scope.findHit(callee, key, decoder);
-    return hit != null
-        ? hit
-        : scope.sendRead(callee, key, hashRequest(endpoint, request, key), decoder);
+    LongSupplier routingHash = () -> hashRequest(endpoint, request, key);
+    CallFuture<R> hit = scope.findHit(callee, key, routingHash, decoder);
+    return hit != null ? hit : scope.sendRead(callee, key, routingHash.getAsLong(), decoder);
   }
 
   @Override

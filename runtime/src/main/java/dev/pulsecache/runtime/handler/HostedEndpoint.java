@@ -2,6 +2,7 @@ package dev.pulsecache.runtime.handler;
 
 import dev.pulsecache.api.Endpoint;
 import dev.pulsecache.api.WriteEndpoint;
+import dev.pulsecache.config.CacheMode;
 import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.runtime.call.CallCounters;
 import dev.pulsecache.runtime.scheduler.SliceProfile;
@@ -21,7 +22,10 @@ public final class HostedEndpoint {
   /** Limits the log to one stack trace a second. */
   volatile long lastLoggedSecond;
 
-  HostedEndpoint(Registration<?, ?> registration) {
+  volatile CacheMode mode;
+
+  HostedEndpoint(Registration<?, ?> registration, CacheMode mode) {
+    this.mode = mode;
     this.registration = registration;
   }
 
@@ -31,6 +35,10 @@ public final class HostedEndpoint {
 
   public String getName() {
     return getEndpoint().getName();
+  }
+
+  public CacheMode getMode() {
+    return mode;
   }
 
   public boolean isWrite() {

@@ -60,7 +60,12 @@ public final class StoreClient {
   public StoreWriter createDetachedStore(long timeoutNs) {
     var policy =
         new CallPolicy(
-            RequestKind.READ_UNCACHED, true, clock.getMonotonicNs() + timeoutNs, null, null);
+            RequestKind.READ_UNCACHED,
+            /* isShadow= */ false,
+            true,
+            clock.getMonotonicNs() + timeoutNs,
+            null,
+            null);
     return createStore(new CallScope(caller, null, policy));
   }
 

@@ -1,0 +1,75 @@
+package dev.pulsecache.cli;
+
+import dev.pulsecache.config.ClusterConfig;
+import dev.pulsecache.config.ClusterFile;
+import dev.pulsecache.config.DnsConfig;
+import dev.pulsecache.config.InstanceConfig;
+import dev.pulsecache.config.InvalidInputException;
+import dev.pulsecache.config.ServiceConfig;
+import dev.pulsecache.http.AdminClient;
+import dev.pulsecache.launcher.local.LocalCluster;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** A command that calls the admin servers of a running cluster, on this machine or on others. */
+abstract class AdminCommand implements Callable<Integer> {
+  @Mixin private StateDirectoryOption stateDirectory;
+
+  @Option(
+      names = "--config",
+      paramLabel = "FILE",
+      description = "A cluster file with addresses, in place of a state directory.")
+  private @Nullable Path configFile;
+
+  /** Returns the exit status. */
+  abstract int execute(ClusterConfig config, AdminClient client)
+      throws IOException, InterruptedException;
+
+  @Override
+  public final Integer call() throws IOException, InterruptedException {
+    ClusterConfig config = readConfig();
+    try (var client = new AdminClient(config, config.requestTimeout().plusSeconds(1))) {
+      return execute(config, client);
+    }
+  }
+
+  private ClusterConfig readConfig() throws IOException {
+    if (configFile != null) {
+      return ClusterFile.read(configFile).getConfig();
+    }
+    try (LocalCluster cluster = LocalCluster.open(stateDirectory.path)) {
+      return cluster.getConfig();
+    }
+  }
+
+  /** Returns the instances of one service, or of all if {@code serviceName} is empty. */
+  static List<InstanceConfig> resolveInstances(ClusterConfig config, String serviceName)
+      throws IOException {
+    List<InstanceConfig> instances = new ArrayList<>();
+    for (ServiceConfig service : config.services().values()) {
+      if (serviceName.isEmpty() || serviceName.equals(service.name())) {
+        instances.addAll(service.instances());
+        DnsConfig dns = service.dns();
+        if (dns != null) {
+          for (InetAddress address : InetAddress.getAllByName(dns.name())) {
+            String host = address.getHostAddress();
+            instances.add(dns.createInstance(host + ":" + dns.linkPort(), service.name(), host));
+          }
+        }
+      }
+    }
+    if (instances.isEmpty()) {
+      throw new InvalidInputException(
+          "cluster %s lists no instance address for \"%s\"; its services are %s"
+              .formatted(config.name(), serviceName, config.services().keySet()));
+    }
+    return instances;
+  }
+}

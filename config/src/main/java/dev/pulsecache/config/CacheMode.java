@@ -1,0 +1,10 @@
+package dev.pulsecache.config;
+
+/** How an endpoint uses the cache. */
+public enum CacheMode {
+  ON,
+  /** Every call runs its handler. The result is tracked, and only compared with the next one. */
+  SHADOW,
+  /** No caching and no bookkeeping. */
+  OFF
+}

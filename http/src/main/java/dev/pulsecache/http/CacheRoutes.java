@@ -1,0 +1,83 @@
+package dev.pulsecache.http;
+
+import dev.pulsecache.config.CacheMode;
+import dev.pulsecache.http.server.ProblemException;
+import dev.pulsecache.http.server.RequestTarget;
+import dev.pulsecache.protocol.CallKey;
+import dev.pulsecache.runtime.NodeDiagnostics;
+import dev.pulsecache.runtime.ServiceNode;
+import dev.pulsecache.runtime.diagnostics.CallExplanation;
+import dev.pulsecache.runtime.handler.HostedEndpoint;
+import java.util.Base64;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The admin routes behind {@code pulse cache} and {@code pulse explain}. */
+public final class CacheRoutes {
+  /** GET returns {@link EndpointStates}. POST takes a {@link ModeChange} and returns them too. */
+  public static final String MODES_PATH = "/cache/modes";
+
+  /** POST takes an {@link ExplainRequest} and returns a {@link CallExplanation}. */
+  public static final String EXPLAIN_PATH = "/cache/explain";
+
+  /** GET returns a list of {@link dev.pulsecache.runtime.diagnostics.AwaitedHolder}. */
+  public static final String AWAITED_HOLDERS_PATH = "/cache/awaited-holders";
+
+  /** A null {@code mode} removes the overrides and audit failures of {@code target}. */
+  public record ModeChange(String target, @Nullable CacheMode mode) {}
+
+  /** The mode of each endpoint, and whether this instance's audit failed it. */
+  public record EndpointStates(Map<String, EndpointState> endpoints) {}
+
+  public record EndpointState(CacheMode mode, boolean auditFailed) {}
+
+  /** A read, given by a Base64 {@code argument} or else by a percent-encoded {@code query}. */
+  public record ExplainRequest(String endpoint, @Nullable String argument, String query) {}
+
+  private CacheRoutes() {}
+
+  public static void addRoutes(AdminServer server, ServiceNode node) {
+    server.addQuery(MODES_PATH, _ -> getStates(node));
+    server.addAction(
+        MODES_PATH,
+        request -> {
+          ModeChange change = request.decodeBody(ModeChange.class);
+          node.overrideCacheMode(requireField("target", change.target()), change.mode()).join();
+          return getStates(node);
+        });
+    server.addAction(
+        EXPLAIN_PATH, request -> explainCall(node, request.decodeBody(ExplainRequest.class)));
+    server.addQuery(AWAITED_HOLDERS_PATH, _ -> new NodeDiagnostics(node).listAwaitedHolders());
+  }
+
+  private static String requireField(String name, @Nullable String value) {
+    if (value == null) {
+      throw new ProblemException(400, "Field '" + name + "' is required");
+    }
+    return value;
+  }
+
+  private static EndpointStates getStates(ServiceNode node) {
+    Map<String, EndpointState> states = new TreeMap<>();
+    for (HostedEndpoint endpoint : node.getEndpoints()) {
+      states.put(
+          endpoint.getName(),
+          new EndpointState(endpoint.getMode(), node.hasFailedAudit(endpoint.getName())));
+    }
+    return new EndpointStates(states);
+  }
+
+  private static CallExplanation explainCall(ServiceNode node, ExplainRequest request) {
+    HostedEndpoint endpoint = node.findEndpoint(requireField("endpoint", request.endpoint()));
+    if (endpoint == null || endpoint.isWrite()) {
+      throw new ProblemException(404, "There is no read endpoint " + request.endpoint());
+    }
+    CallKey key =
+        request.argument() != null
+            ? new CallKey(endpoint.getName(), Base64.getDecoder().decode(request.argument()))
+            : endpoint.createKey(
+                RequestTarget.parse("/?" + requireField("query", request.query())).parameters());
+    return new NodeDiagnostics(node).explainCall(endpoint, key);
+  }
+}

@@ -1,0 +1,84 @@
+package dev.pulsecache.runtime;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.pulsecache.config.CacheMode;
+import dev.pulsecache.protocol.CallKey;
+import dev.pulsecache.protocol.Diagnostics;
+import dev.pulsecache.protocol.Outcome;
+import dev.pulsecache.protocol.UnsavedReason;
+import dev.pulsecache.runtime.diagnostics.AwaitedHolder;
+import dev.pulsecache.runtime.diagnostics.CallExplanation;
+import dev.pulsecache.runtime.handler.HostedEndpoint;
+import dev.pulsecache.transport.IoLoop;
+import java.util.Base64;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Explains the cache of a {@link ServiceNode}. Methods block, so the event loop must not call them.
+ */
+public final class NodeDiagnostics {
+  private final ServiceNode node;
+  private final IoLoop loop;
+
+  public NodeDiagnostics(ServiceNode node) {
+    this.node = node;
+    this.loop = node.transport.getLoop();
+  }
+
+  public List<AwaitedHolder> listAwaitedHolders() {
+    return loop.submit(() -> AwaitedHolder.listHolders(node.manager, CallKey::getEndpoint)).join();
+  }
+
+  /** Describes a read. If it is not cached, this executes it to find out why. */
+  public CallExplanation explainCall(HostedEndpoint endpoint, CallKey key) {
+    Object request = endpoint.getEndpoint().getRequestCodec().decode(key.getArgument());
+    String state = node.manager.findResult(key) != null ? "cached" : executeRead(endpoint, key);
+    List<CallExplanation.Dependency> dependencies =
+        loop.submit(() -> Diagnostics.listDependencies(node.manager, key)).join().stream()
+            .map(
+                dependency ->
+                    new CallExplanation.Dependency(
+                        dependency.key().getEndpoint(),
+                        Base64.getEncoder().encodeToString(dependency.key().getArgument()),
+                        dependency.grantorName()))
+            .distinct()
+            .toList();
+    String requestText =
+        request instanceof byte[] bytes ? "(" + bytes.length + " bytes)" : request.toString();
+    return new CallExplanation(endpoint.getName() + " " + requestText, state, dependencies);
+  }
+
+  private String executeRead(HostedEndpoint endpoint, CallKey key) {
+    if (node.caller.getAuditor().hasFailed(endpoint.getName())) {
+      return "not cached: the audit found that the handler has an untracked input";
+    }
+    var future = new CompletableFuture<Outcome>();
+    node.invoke(endpoint, key, node.getConfig().requestTimeout().toNanos(), null, future::complete);
+    if (!(future.join() instanceof Outcome.Unsaved unsaved)) {
+      return endpoint.getMode() == CacheMode.SHADOW || node.manager.findResult(key) == null
+          ? "tracked but not served: shadow mode or a passed expiry, here or below"
+          : "cached now; it had not been requested since its last invalidation or eviction";
+    }
+    return "not cached: "
+        + (unsaved.status().isCacheable()
+            ? describeReason(unsaved.reason())
+            : unsaved.status() + ", " + new String(unsaved.body(), UTF_8));
+  }
+
+  private static String describeReason(UnsavedReason reason) {
+    return switch (reason) {
+      case NOT_REQUESTED -> "results of this endpoint are rarely reused, so few are saved";
+      case NONDETERMINISTIC -> "this handler or one below it calls markUncacheable()";
+      case UNTRACKED_INPUT -> "this handler or one below it has an untracked input";
+      case ERROR -> "a call below it failed, timed out or was never joined";
+      case INVALIDATED -> "a dependency was invalidated while the handler ran";
+      case WRITE_IN_PROGRESS -> "a store key that it reads is being written";
+      case LEASE_BEHIND -> "the link to a dependency is new or late";
+      case TOO_HIGH -> "its chain of calls is too deep";
+      case OUT_OF_BUDGET -> "it does not fit in a memory budget";
+      case DISABLED -> "caching is off, or an instance is draining, here or below";
+    };
+  }
+}

@@ -1,0 +1,98 @@
+package dev.pulsecache.runtime.call;
+
+import dev.pulsecache.protocol.CacheManager;
+import dev.pulsecache.protocol.CachedResponse;
+import dev.pulsecache.protocol.Clock;
+import dev.pulsecache.protocol.Outcome;
+import dev.pulsecache.protocol.UnsavedReason;
+import java.util.Arrays;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds handlers with untracked inputs. A cached response that stays valid throughout a fresh
+ * execution of its call must equal that execution's output, whatever is written meanwhile. If it
+ * does not, this instance stops caching the endpoint.
+ */
+public final class Auditor {
+  private static final Logger logger = LoggerFactory.getLogger(Auditor.class);
+
+  /** An audit runs a whole uncached call tree, so audits are also limited in time. */
+  private static final long MIN_SAMPLE_INTERVAL_NS = 500_000_000;
+
+  private final CacheManager manager;
+  private final Clock clock;
+  private final Set<String> failedEndpoints = ConcurrentHashMap.newKeySet();
+  private final AtomicLong nextSampleNs = new AtomicLong(Long.MIN_VALUE);
+  private volatile double sampleRate;
+  private long comparisonCount;
+  private long mismatchCount;
+
+  Auditor(CacheManager manager, Clock clock) {
+    this.manager = manager;
+    this.clock = clock;
+  }
+
+  public void setSampleRate(double sampleRate) {
+    this.sampleRate = sampleRate;
+  }
+
+  /** Returns whether to audit the current hit. Thread-safe. */
+  public boolean shouldSample() {
+    if (ThreadLocalRandom.current().nextDouble() >= sampleRate) {
+      return false;
+    }
+    long nowNs = clock.getMonotonicNs();
+    long dueNs = nextSampleNs.get();
+    return nowNs >= dueNs && nextSampleNs.compareAndSet(dueNs, nowNs + MIN_SAMPLE_INTERVAL_NS);
+  }
+
+  /** Thread-safe. */
+  public boolean hasFailed(String endpoint) {
+    return failedEndpoints.contains(endpoint);
+  }
+
+  /** Lets the matching endpoints be cached again. Thread-safe. */
+  public void forgetFailures(Predicate<String> endpointFilter) {
+    failedEndpoints.removeIf(endpointFilter);
+  }
+
+  /**
+   * Compares {@code fresh} with the response that was cached when its execution began, if any. An
+   * outcome that met an error or a known untracked input proves nothing, so only the deepest faulty
+   * endpoint of a chain fails. Event loop only.
+   */
+  public void compareOutcome(String endpoint, @Nullable CachedResponse cached, Outcome fresh) {
+    if (cached == null
+        || !cached.isComparable(clock)
+        || !fresh.status().isCacheable()
+        || (fresh instanceof Outcome.Unsaved unsaved
+            && (unsaved.reason() == UnsavedReason.ERROR || !unsaved.reason().isShareable()))) {
+      return;
+    }
+    comparisonCount++;
+    if (cached.status() != fresh.status() || !Arrays.equals(cached.body(), fresh.body())) {
+      mismatchCount++;
+      failedEndpoints.add(endpoint);
+      manager.clear(key -> key.getEndpoint().equals(endpoint), () -> {});
+      logger.error(
+          "Audit failed: {} returned other bytes although no tracked input changed. This instance"
+              + " no longer caches it. Track the input or call markUncacheable().",
+          endpoint);
+    }
+  }
+
+  public long getComparisonCount() {
+    return comparisonCount;
+  }
+
+  public long getMismatchCount() {
+    return mismatchCount;
+  }
+}
