@@ -55,6 +55,18 @@ final class PostgresCommand {
   }
 
   @Command(
+      name = "install",
+      description = "Creates or upgrades the schema pulse, but tracks no table.")
+  void installSchema(@Mixin DatabaseOption database) throws IOException {
+    try (Connection connection = database.createDataSource().getConnection()) {
+      PostgresSchema.installSchema(connection);
+    } catch (SQLException e) {
+      throw new IOException(e.getMessage(), e);
+    }
+    System.out.println("Installed the schema pulse.");
+  }
+
+  @Command(
       name = "track",
       description =
           "Installs the triggers of a table. From then on, the database refuses every change to it"

@@ -21,6 +21,7 @@ final class PostgresCommandTest {
         var statement = connection.createStatement();
         AutoCloseable _ = () -> cli.runCommand("down")) {
       statement.execute("CREATE TABLE prices (id int)");
+      cli.getOutput("postgres", "install", "--url", server.getUrl());
       cli.getOutput("postgres", "track", "--url", server.getUrl(), "prices", "id");
       assertThatThrownBy(() -> statement.execute("INSERT INTO prices VALUES (1)"))
           .hasMessageContaining("pulse postgres exec");

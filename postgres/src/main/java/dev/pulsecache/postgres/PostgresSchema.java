@@ -31,20 +31,26 @@ public final class PostgresSchema {
    */
   public static void trackTable(Connection connection, String table, List<String> columns)
       throws SQLException {
-    try (Statement installation = connection.createStatement();
-        PreparedStatement tracking =
-            connection.prepareStatement("SELECT pulse.track_table(?::regclass, ?)")) {
-      installation.execute(readScript());
-      for (SQLWarning warning = installation.getWarnings();
+    installSchema(connection);
+    try (PreparedStatement tracking =
+        connection.prepareStatement("SELECT pulse.track_table(?::regclass, ?)")) {
+      tracking.setString(1, table);
+      tracking.setArray(2, connection.createArrayOf("text", columns.toArray()));
+      tracking.execute();
+    }
+  }
+
+  /** Creates or upgrades the schema, which by itself affects no table. Idempotent. */
+  public static void installSchema(Connection connection) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.execute(readScript());
+      for (SQLWarning warning = statement.getWarnings();
           warning != null;
           warning = warning.getNextWarning()) {
         if (WARNING_STATE.equals(warning.getSQLState())) {
           logger.warn("{}", warning.getMessage());
         }
       }
-      tracking.setString(1, table);
-      tracking.setArray(2, connection.createArrayOf("text", columns.toArray()));
-      tracking.execute();
     }
   }
 

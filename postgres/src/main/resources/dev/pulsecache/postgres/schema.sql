@@ -160,14 +160,14 @@ END $$;
 
 -- Readers
 
--- Returns a table and its partitions or inheritance children, at any depth.
-CREATE OR REPLACE FUNCTION pulse.list_relations(target regclass) RETURNS SETOF regclass
-LANGUAGE sql STABLE AS $$
-  WITH RECURSIVE tree(relation) AS (
-    SELECT target::oid
-    UNION ALL SELECT inhrelid FROM pg_catalog.pg_inherits, tree WHERE inhparent = relation)
-  SELECT relation::regclass FROM tree
-$$;
+CREATE OR REPLACE FUNCTION pulse.has_enabled_triggers(target oid) RETURNS boolean
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN (SELECT count(*) = 2 FROM pg_catalog.pg_trigger
+          WHERE tgrelid = target AND tgname IN ('pulse_rows', 'pulse_truncate') AND tgenabled = 'A')
+    AND (SELECT bool_and(pulse.has_enabled_triggers(inhrelid)) IS NOT FALSE
+         FROM pg_catalog.pg_inherits WHERE inhparent = target);
+END $$;
 
 -- Returns the keys of the rows in which column_name has one of column_values, or of the whole table
 -- if column_name is NULL. uncacheable_reason is set if grants for them would not protect a query
@@ -175,7 +175,7 @@ $$;
 CREATE OR REPLACE FUNCTION pulse.get_read_keys(
   target regclass, column_name text, column_values text[], is_auto_commit boolean,
   OUT source_id bigint, OUT keys bigint[], OUT uncacheable_reason text)
-LANGUAGE plpgsql SET plan_cache_mode = force_generic_plan SET jit = off AS $$
+LANGUAGE plpgsql SET plan_cache_mode = force_generic_plan AS $$
 DECLARE
   tracked pulse.tracked_tables := pulse.get_tracked_table(target);
   isolation text := current_setting('transaction_isolation');
@@ -206,17 +206,22 @@ BEGIN
   ELSIF isolation IN ('repeatable read', 'serializable')
       AND NOT (is_auto_commit AND isolation = current_setting('default_transaction_isolation')) THEN
     uncacheable_reason := 'the transaction takes its snapshot before the grants';
-  ELSIF EXISTS (
-      SELECT FROM pulse.list_relations(target) AS relation
-      WHERE (SELECT count(*) FROM pg_catalog.pg_trigger
-             WHERE tgrelid = relation AND tgname IN ('pulse_rows', 'pulse_truncate')
-               AND tgenabled = 'A') < 2) THEN
+  ELSIF NOT pulse.has_enabled_triggers(target) THEN
     uncacheable_reason :=
       format('a trigger of table %s is missing or disabled; run "pulse postgres track"', target);
   END IF;
 END $$;
 
 -- Installation
+
+-- Returns a table and its partitions or inheritance children, at any depth.
+CREATE OR REPLACE FUNCTION pulse.list_relations(target regclass) RETURNS SETOF regclass
+LANGUAGE sql STABLE AS $$
+  WITH RECURSIVE tree(relation) AS (
+    SELECT target::oid
+    UNION ALL SELECT inhrelid FROM pg_catalog.pg_inherits, tree WHERE inhparent = relation)
+  SELECT relation::regclass FROM tree
+$$;
 
 -- Tracks a table, in addition to any columns that are tracked already.
 CREATE OR REPLACE FUNCTION pulse.track_table(target regclass, added_columns text[]) RETURNS void

@@ -224,6 +224,23 @@ final class ChangeTrackingTest extends TrackerTestBase {
   }
 
   @Test
+  void ownerCanInstallWithoutBeingSuperuser() throws SQLException {
+    executeSql(
+        connection,
+"""
+DROP SCHEMA pulse CASCADE;
+CREATE ROLE owner;
+GRANT CREATE ON DATABASE postgres TO owner;
+GRANT USAGE ON SCHEMA public TO owner;
+ALTER TABLE prices OWNER TO owner;
+SET ROLE owner
+""");
+    PostgresSchema.trackTable(connection, "prices", List.of());
+    assertThatThrownBy(() -> executeSql(connection, "DELETE FROM prices"))
+        .hasMessageContaining(REFUSAL);
+  }
+
+  @Test
   void rejectsUntrackedDependencies() {
     assertThatThrownBy(
             () -> ReadKeys.queryKeys(connection, List.of(Dependency.onTable("pg_class"))))
