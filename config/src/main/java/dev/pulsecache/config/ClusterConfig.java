@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param application null if the cluster has only a store and services that embed the runtime
  * @param services by name, in file order
  * @param auditSampleRate the share of hits that are executed again, uncached, and compared
+ * @param earlyCutoffEnabled whether results that a store write does not change survive it (R14)
  * @param memory the budgets of each process
  * @param routingSubsetSize the most instances of one callee to which one caller opens links
  * @param requestTimeout the deadline of a request that enters the cluster
@@ -29,6 +30,7 @@ public record ClusterConfig(
     StoreConfig store,
     CacheModes cacheModes,
     double auditSampleRate,
+    boolean earlyCutoffEnabled,
     LeaseSettings lease,
     MemoryLimits memory,
     int routingSubsetSize,

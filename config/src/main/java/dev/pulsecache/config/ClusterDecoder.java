@@ -28,6 +28,7 @@ final class ClusterDecoder {
         membership.decodeStore(root.get("store")),
         decodeCacheModes(root),
         root.get("audit_sample_rate").orDefault(0.001).asDouble(0, 1),
+        root.get("early_cutoff").orDefault(true).asBoolean(),
         decodeLease(root.get("lease")),
         new MemoryLimits(
             decodeBudget(root.get("memory").get("results").orDefault("64MiB")),

@@ -1,6 +1,7 @@
 package dev.pulsecache.store;
 
 import dev.pulsecache.protocol.OriginManager;
+import dev.pulsecache.protocol.OriginRead;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.runtime.store.KeyValue;
 import java.util.ArrayDeque;
@@ -122,7 +123,19 @@ final class WritePipeline {
     List<byte[]> keys = new ArrayList<>(batch.changedRows.size());
     batch.changedRows.forEach(row -> keys.add(row.key()));
     batch.changedRows.forEach(row -> keys.addAll(ExternalBlocks.getBlockedKeys(row)));
-    batch.guard = context.writeOrder().beginWrite(manager, keys, _ -> null, onReady);
+    batch.guard =
+        context
+            .writeOrder()
+            .beginWrite(manager, keys, index -> findNextValue(batch, index), onReady);
+  }
+
+  /** Returns null for a blocked external key, whose value the store does not hold. */
+  private @Nullable OriginRead findNextValue(WriteBatch batch, int keyIndex) {
+    if (!context.config().earlyCutoffEnabled() || keyIndex >= batch.changedRows.size()) {
+      return null;
+    }
+    KeyValue row = batch.changedRows.get(keyIndex);
+    return RowRead.createGet(row.key(), row::value, context.registry());
   }
 
   /** Proposes the batches that have passed their barriers, as one entry. */

@@ -7,6 +7,7 @@ import static dev.pulsecache.store.TestApplication.COUNTERS;
 import static dev.pulsecache.store.TestApplication.COUNT_ROWS;
 import static dev.pulsecache.store.TestApplication.GET;
 import static dev.pulsecache.store.TestApplication.INCREMENT;
+import static dev.pulsecache.store.TestApplication.IS_LOW;
 import static dev.pulsecache.store.TestApplication.READER;
 import static dev.pulsecache.store.TestApplication.SQUARES;
 import static dev.pulsecache.store.TestApplication.WRITER;
@@ -187,6 +188,19 @@ final class StoreOperationsTest {
           assertThat(store.compareAndSet(key, 5L, 6L)).isFalse();
         });
     assertThat(cluster.isCached(READER, COUNT_ROWS, "unchanged")).isTrue();
+  }
+
+  @Test
+  void resultSurvivesWritesThatDoNotChangeIt() {
+    // Repeated, because a probe may time out on a loaded machine.
+    StoreCluster.waitUntil(
+        () -> {
+          cluster.callUntilCached(READER, IS_LOW, "stock");
+          cluster.call(WRITER, INCREMENT, "stock");
+          return cluster.isCached(READER, IS_LOW, "stock");
+        });
+    runWithStore(store -> store.put(COUNTERS.getKey("stock"), 10_000L));
+    assertThat(cluster.call(READER, IS_LOW, "stock")).isFalse();
   }
 
   /** Regression case 14. */

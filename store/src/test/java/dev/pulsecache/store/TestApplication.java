@@ -41,6 +41,8 @@ final class TestApplication implements Application {
       ReadEndpoint.of("app.get", String.class, Long.class);
   static final ReadEndpoint<String, Integer> COUNT_ROWS =
       ReadEndpoint.of("app.count_rows", String.class, Integer.class);
+  static final ReadEndpoint<String, Boolean> IS_LOW =
+      ReadEndpoint.of("app.is_low", String.class, Boolean.class);
   static final WriteEndpoint<String, Long> INCREMENT =
       WriteEndpoint.of("app.increment", String.class, Long.class);
 
@@ -61,6 +63,9 @@ final class TestApplication implements Application {
         GET, (context, name) -> context.getStore().get(COUNTERS.getKey(name)).orElse(0L));
     registry.addRead(
         COUNT_ROWS, (context, name) -> context.getStore().scan(COUNTERS.getKey(name)).size());
+    registry.addRead(
+        IS_LOW,
+        (context, name) -> context.getStore().get(COUNTERS.getKey(name)).orElse(0L) < 10_000);
     registry.addWrite(
         INCREMENT, (context, name) -> context.getStore().update(COUNTERS.getKey(name), ADD, 1L));
   }
