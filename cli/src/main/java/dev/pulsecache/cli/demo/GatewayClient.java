@@ -16,6 +16,14 @@ import tools.jackson.databind.json.JsonMapper;
 /** Sends each request to a random gateway of one shop and records its latency. Thread-safe. */
 final class GatewayClient implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(200);
+  private static final int MAX_ATTEMPT_COUNT = 100;
+
+  private static final class RefusedException extends IOException {
+    RefusedException(String message) {
+      super(message);
+    }
+  }
 
   final Recorder readLatencyNs = new Recorder(3);
   final Recorder writeLatencyNs = new Recorder(3);
@@ -39,6 +47,22 @@ final class GatewayClient implements AutoCloseable {
     sendRequest("POST", endpoint, query, writeLatencyNs);
   }
 
+  /** Repeats a write that had no effect, as when a JVM that has just started sheds load. */
+  void sendWriteUntilAccepted(String endpoint, String query)
+      throws IOException, InterruptedException {
+    for (int attemptCount = 1; ; attemptCount++) {
+      try {
+        sendWrite(endpoint, query);
+        return;
+      } catch (RefusedException e) {
+        if (attemptCount == MAX_ATTEMPT_COUNT) {
+          throw e;
+        }
+        Thread.sleep(RETRY_DELAY);
+      }
+    }
+  }
+
   private String sendRequest(String method, String endpoint, String query, Recorder latencyNs)
       throws IOException, InterruptedException {
     Address gateway = gateways.get(ThreadLocalRandom.current().nextInt(gateways.size()));
@@ -51,7 +75,8 @@ final class GatewayClient implements AutoCloseable {
     long startNs = System.nanoTime();
     HttpResponse<String> response = client.send(request, HttpResponse.BodyHandlers.ofString());
     if (response.statusCode() != 200) {
-      throw new IOException(method + " " + uri + " failed: " + response.body());
+      String message = method + " " + uri + " failed: " + response.body();
+      throw response.statusCode() == 503 ? new RefusedException(message) : new IOException(message);
     }
     latencyNs.recordValue(System.nanoTime() - startNs);
     return response.body();

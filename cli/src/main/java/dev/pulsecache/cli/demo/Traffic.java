@@ -78,26 +78,31 @@ final class Traffic implements AutoCloseable {
 
   private String createProduct(String sku) throws IOException, InterruptedException {
     int index = SKUS.indexOf(sku);
-    raisePrice(sku, 99 + 10 * index);
-    client.sendWrite("add_stock", "unitCount=100000&sku=" + sku);
+    int priceCents = 99 + 10 * index;
+    sentPricesCents.put(sku, priceCents);
+    acknowledgedPricesCents.put(sku, priceCents);
+    client.sendWriteUntilAccepted("set_product", formatProduct(sku, priceCents));
+    client.sendWriteUntilAccepted("add_stock", "unitCount=100000&sku=" + sku);
     if (index % 3 == 0) {
       Instant endTime = Instant.now().plusSeconds(10 + index);
-      client.sendWrite("set_promotion", "discountPercent=20&sku=" + sku + "&endTime=" + endTime);
+      client.sendWriteUntilAccepted(
+          "set_promotion", "discountPercent=20&sku=" + sku + "&endTime=" + endTime);
     }
     return sku;
   }
 
   private void changePrice() throws IOException, InterruptedException {
-    raisePrice(chooseSku(), 1);
+    String sku = chooseSku();
+    int priceCents = sentPricesCents.merge(sku, 1, Integer::sum);
+    client.sendWrite("set_product", formatProduct(sku, priceCents));
+    // A failed write may still take effect later, so the lower bound does not advance past one.
+    acknowledgedPricesCents.merge(
+        sku, priceCents, (bound, price) -> bound + 1 == price ? price : bound);
     priceChangeCount.increment();
   }
 
-  private void raisePrice(String sku, int increaseCents) throws IOException, InterruptedException {
-    int priceCents = sentPricesCents.merge(sku, increaseCents, Integer::sum);
-    client.sendWrite("set_product", "sku=" + sku + "&name=" + sku + "&priceCents=" + priceCents);
-    // A failed write may still take effect later, so the lower bound does not advance past one.
-    acknowledgedPricesCents.merge(
-        sku, priceCents, (bound, price) -> bound + increaseCents == price ? price : bound);
+  private static String formatProduct(String sku, int priceCents) {
+    return "sku=" + sku + "&name=" + sku + "&priceCents=" + priceCents;
   }
 
   private void repeatStep(Duration delay, Step step) {
