@@ -82,12 +82,10 @@ public final class CacheManager extends Manager {
     }
     CachedResponse result =
         grantor.addResult(
-            key,
-            status,
-            body,
-            readSet.height,
-            readSet.expiry,
-            keyVersions.computeUnion(readSet.entries));
+            key, status, body, readSet.height, readSet.expiry, readSet.entries.size());
+    for (CachedResponse entry : readSet.entries) {
+      holder.edges.add(result.slot, entry.slot);
+    }
     return result;
   }
 

@@ -31,9 +31,6 @@ public final class CachedResponse implements Outcome {
   /** Whether the body is indexed and counts against the budget. */
   boolean isStored;
 
-  private static final KeyVersions.Version[] NO_VERSIONS = {};
-  KeyVersions.Version[] versions = NO_VERSIONS;
-
   private final Status status;
   private final byte[] body;
 
@@ -79,11 +76,6 @@ public final class CachedResponse implements Outcome {
 
   /** Returns whether this response has never been invalidated or forgotten. */
   public boolean isValid() {
-    for (KeyVersions.Version version : versions) {
-      if (version.isInvalid) {
-        return false;
-      }
-    }
     return (int) STAMPS.getVolatile(stampPage, (int) stampOffset) == validStamp;
   }
 

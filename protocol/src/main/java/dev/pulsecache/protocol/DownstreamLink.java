@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 
 /** The holder's end of a link: it installs entries, tracks the lease and acknowledges. */
 public final class DownstreamLink extends ProtocolLink {
+  private static final int RELEASE_BATCH_SIZE = 256;
 
   /** The lease states of R9, in the order of their transitions. LATE may return to CURRENT. */
   private enum State {
@@ -105,11 +106,8 @@ public final class DownstreamLink extends ProtocolLink {
   @Override
   void handleControlFrame(Frame frame, long nowNs) {
     switch (frame) {
-      case Frame.Invalidate invalidate -> {
-        for (long hash : invalidate.grantIds()) {
-          manager.keyVersions.invalidate(hash, () -> enqueueAck(hash));
-        }
-      }
+      case Frame.Invalidate invalidate ->
+          scheduleRevocation(invalidate.grantIds(), RevocationTask.Mode.INVALIDATE);
       case Frame.Probe probe -> earlyCutoff.handleProbe(this, probe);
       case Frame.Lease lease when isWellFormed(lease) ->
           // R5: a lease takes effect only after the invalidations that precede it.
@@ -206,7 +204,14 @@ public final class DownstreamLink extends ProtocolLink {
   }
 
   /** No write waits for a release, so it travels with the next acknowledgement or clock sample. */
-  void enqueueRelease(long grantId) {}
+  void enqueueRelease(long grantId) {
+    if (!isClosed) {
+      pendingReleases.add(grantId);
+      if (pendingReleases.size() == (manager.isDraining ? 1 : RELEASE_BATCH_SIZE)) {
+        manager.runBeforeFlush(this::flushReplies);
+      }
+    }
+  }
 
   void flushReplies() {
     sendBatch(pendingAcks, Frame.Ack::new);

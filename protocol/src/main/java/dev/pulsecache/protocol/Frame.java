@@ -35,24 +35,8 @@ public sealed interface Frame {
    * @param expiry when the result expires regardless of writes, on the holder's clock
    */
   record SavedResponse(
-      long requestId,
-      Status status,
-      byte[] body,
-      long grantId,
-      int height,
-      @Nullable Expiry expiry,
-      long[] keyHashes)
-      implements Response {
-    public SavedResponse(
-        long requestId,
-        Status status,
-        byte[] body,
-        long grantId,
-        int height,
-        @Nullable Expiry expiry) {
-      this(requestId, status, body, grantId, height, expiry, new long[0]);
-    }
-  }
+      long requestId, Status status, byte[] body, long grantId, int height, @Nullable Expiry expiry)
+      implements Response {}
 
   /** Grantor to holder: stop serving these grants (R2). */
   record Invalidate(long[] grantIds) implements Frame {}

@@ -67,23 +67,17 @@ final class Grantor implements ResponseTable.Owner {
 
   /** Adds a result. The caller has made room for it, and adds its {@code edgeCount} edges next. */
   CachedResponse addResult(
-      CallKey key,
-      Status status,
-      byte[] body,
-      int height,
-      @Nullable Expiry expiry,
-      KeyVersions.Version[] versions) {
+      CallKey key, Status status, byte[] body, int height, @Nullable Expiry expiry, int edgeCount) {
     int slot = results.allocate();
     results.set(slot, HEIGHT, height);
     results.set(slot, FIRST_GRANT, NONE);
     results.set(slot, FIRST_EDGE, NONE);
     results.set(slot, FIRST_WAITING_EDGE, NONE);
-    results.set(slot, BYTE_COUNT, (int) getResultBytes(key, 0));
+    results.set(slot, BYTE_COUNT, (int) getResultBytes(key, edgeCount));
     results.setState(slot, VALID);
     var result =
         new CachedResponse(
             results, slot, key, status, body, height, expiry, manager.horizons.timesNs);
-    result.versions = versions;
     results.publish(result);
     return result;
   }

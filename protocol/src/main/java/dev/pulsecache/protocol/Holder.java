@@ -68,7 +68,6 @@ final class Holder implements ResponseTable.Owner {
             response.height(),
             response.expiry(),
             link.deadlines.timesNs);
-    entry.versions = link.manager.keyVersions.resolve(response.keyHashes());
     entries.publish(entry);
     return entry;
   }

@@ -25,7 +25,6 @@ public abstract sealed class Manager permits CacheManager, OriginManager {
   final Evictor evictor;
   final Grantor grantor;
   final Deadlines horizons = new Deadlines();
-  final KeyVersions keyVersions = new KeyVersions(this);
   final WorkQueue work = new WorkQueue();
 
   boolean isDraining;

@@ -137,13 +137,11 @@ public final class OriginManager extends Manager {
       // A new result would displace this one from the index, where a barrier must find it.
       return new Outcome.Unsaved(status, body, UnsavedReason.INVALIDATED);
     } else if (makeRoom(Grantor.getResultBytes(key, 0), 0)) {
-      result = grantor.addResult(key, Status.OK, NO_BYTES, 0, null, new KeyVersions.Version[0]);
+      result = grantor.addResult(key, Status.OK, NO_BYTES, 0, null, 0);
     } else {
       return new Outcome.Unsaved(status, body, UnsavedReason.OUT_OF_BUDGET);
     }
-    CachedResponse answer = result.withContent(status, body);
-    answer.versions = keyVersions.resolve(new long[] {KeyVersions.hashKey(key.getArgument())});
-    return answer;
+    return result.withContent(status, body);
   }
 
   /**
@@ -170,8 +168,7 @@ public final class OriginManager extends Manager {
     barrier.addPrecondition(); // The predecessor's leases (R10).
     for (int index = 0; index < keys.size(); index++) {
       byte[] key = keys.get(index);
-      barrier.addPrecondition();
-      keyVersions.invalidate(KeyVersions.hashKey(key), barrier::satisfyPrecondition);
+      settleFor(barrier, new CallKey(KEY, key), nextValues.apply(index));
       for (int length = scannedPrefixLengths.previousSetBit(key.length);
           length >= 0;
           length = scannedPrefixLengths.previousSetBit(length - 1)) {

@@ -14,7 +14,6 @@ public final class UpstreamLink extends ProtocolLink {
   private long sampleTimestampNs;
   private long sampleReceivedNs;
   private long lastLeaseNs;
-  private long lastGrantId;
 
   UpstreamLink(Manager manager, FrameSink sink, String peerName) {
     super(manager, sink, peerName);
@@ -47,26 +46,20 @@ public final class UpstreamLink extends ProtocolLink {
       sentHorizons.addHeight(result.height);
       sendLease(manager.clock.getMonotonicNs());
     }
-    long grantId = ++lastGrantId;
+    long grantId = manager.grantor.addGrant(result.slot, this);
     Expiry expiry =
         result.expiry == null
             ? null
             : new Expiry(result.expiry.epochMs(), toHolderClock(result.expiry.monotonicNs()));
     sink.send(
         new Frame.SavedResponse(
-            requestId,
-            result.status(),
-            result.body(),
-            grantId,
-            result.height,
-            expiry,
-            KeyVersions.addHolder(result.versions, this)));
+            requestId, result.status(), result.body(), grantId, result.height, expiry));
   }
 
   @Override
   void handleControlFrame(Frame frame, long nowNs) {
     switch (frame) {
-      case Frame.Ack ack -> manager.keyVersions.acknowledge(ack.grantIds());
+      case Frame.Ack ack -> manager.grantor.removeGrants(this, ack.grantIds());
       case Frame.Release release -> manager.grantor.removeGrants(this, release.grantIds());
       case Frame.Keep keep -> manager.grantor.settlements.handleKeep(this, keep.grantId());
       case Frame.ClockSample sample -> handleClockSample(sample.timestampNs(), nowNs);

@@ -113,11 +113,7 @@ final class FrameDecoder {
     long grantId = GrantIdCodec.readGrantId(input, 0);
     int height = readBoundedVarint(input, "height", MAX_HEIGHT);
     Expiry expiry = input.readBoolean() ? new Expiry(input.readLong(), input.readLong()) : null;
-    long[] hashes = new long[readBoundedVarint(input, "key count", input.readableBytes())];
-    for (int index = 0; index < hashes.length; index++) {
-      hashes[index] = input.readLong();
-    }
-    return new Frame.SavedResponse(requestId, status, body, grantId, height, expiry, hashes);
+    return new Frame.SavedResponse(requestId, status, body, grantId, height, expiry);
   }
 
   private static Frame readLease(ByteBuf input) {

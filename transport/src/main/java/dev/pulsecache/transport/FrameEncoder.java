@@ -80,10 +80,6 @@ final class FrameEncoder {
     if (expiry != null) {
       output.writeLong(expiry.epochMs()).writeLong(expiry.monotonicNs());
     }
-    writeVarint(output, response.keyHashes().length);
-    for (long hash : response.keyHashes()) {
-      output.writeLong(hash);
-    }
     finishFrame(output, headerIndex, FrameHeader.SAVED_RESPONSE);
   }
 
