@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *     send every read
  * @param isShadow whether reads are tracked but never answered from the cache
  * @param rerun if not null, the only source of answers: no call is sent or looked up (R14)
+ * @param onCongestion runs on the event loop when a call meets a congested instance
  */
 public record CallPolicy(
     RequestKind readKind,
@@ -18,4 +19,16 @@ public record CallPolicy(
     boolean allowsWrites,
     long deadlineNs,
     @Nullable String traceContext,
-    @Nullable Rerun rerun) {}
+    @Nullable Rerun rerun,
+    Runnable onCongestion) {
+  /** Creates a policy for calls that no client request waits for. */
+  public CallPolicy(
+      RequestKind readKind,
+      boolean isShadow,
+      boolean allowsWrites,
+      long deadlineNs,
+      @Nullable String traceContext,
+      @Nullable Rerun rerun) {
+    this(readKind, isShadow, allowsWrites, deadlineNs, traceContext, rerun, () -> {});
+  }
+}

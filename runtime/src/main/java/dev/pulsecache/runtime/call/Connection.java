@@ -75,7 +75,11 @@ final class Connection implements LinkListener {
     exchangesByRequestId.put(++lastRequestId, exchange);
     link.send(
         new Frame.Request(
-            lastRequestId, kind, exchange.prepareAttempt(), timeoutNs, exchange.traceContext));
+            lastRequestId,
+            kind,
+            exchange.prepareAttempt(),
+            timeoutNs,
+            exchange.policy.traceContext()));
     return true;
   }
 
@@ -91,6 +95,13 @@ final class Connection implements LinkListener {
   public void onFrame(Frame frame) {
     if (!(frame instanceof Frame.Response response)) {
       protocolLink.receive(frame);
+      return;
+    }
+    if (response.requestId() < 0) {
+      Exchange congested = exchangesByRequestId.get(-response.requestId());
+      if (congested != null) {
+        congested.policy.onCongestion().run();
+      }
       return;
     }
     hasProgressSinceCheck = true;

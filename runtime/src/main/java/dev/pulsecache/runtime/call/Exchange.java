@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class Exchange implements DeadlineList.Operation {
   final CallKey key;
   final RequestKind kind;
-  final @Nullable String traceContext;
+  final CallPolicy policy;
 
   private final Caller caller;
   private final Route route;
@@ -31,7 +31,7 @@ final class Exchange implements DeadlineList.Operation {
   Exchange(Call<?> call, long deadlineNs, Consumer<Outcome> onDone) {
     this.key = call.key;
     this.kind = call.kind;
-    this.traceContext = call.scope.policy.traceContext();
+    this.policy = call.scope.policy;
     this.caller = call.scope.caller;
     this.route = call.callee.router.createRoute(call.routingHash, kind == RequestKind.WRITE);
     this.deadlineNs = deadlineNs;

@@ -12,6 +12,7 @@ import dev.pulsecache.protocol.Clock;
 import dev.pulsecache.protocol.Coalescer;
 import dev.pulsecache.protocol.Expiry;
 import dev.pulsecache.protocol.Frame;
+import dev.pulsecache.protocol.FrameSink;
 import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.ReadSet;
 import dev.pulsecache.protocol.RequestKind;
@@ -50,10 +51,11 @@ public final class Dispatcher {
   private final Map<String, HostedEndpoint> endpoints = new ConcurrentHashMap<>();
   private final DeadlineList deadlines = new DeadlineList();
   private final Coalescer<IncomingRequest> coalescer;
-  private final AdmissionController admission;
+  private final QueueDelayMonitor queueDelay;
   private final CacheSwitch cacheSwitch;
   private final Auditor auditor;
   private int runningHandlerCount;
+  private long limitIntervalEndNs = Long.MIN_VALUE;
 
   public Dispatcher(
       HandlerServices services, CacheManager manager, Clock clock, CacheModes cacheModes) {
@@ -64,8 +66,7 @@ public final class Dispatcher {
     this.cacheSwitch = new CacheSwitch(manager, endpoints.values(), cacheModes);
     this.auditor = caller.getAuditor();
     this.coalescer = new Coalescer<>(clock, new CoalescerDriver());
-    this.admission =
-        new AdmissionController(services.scheduler(), endpoints.values(), clock.getMonotonicNs());
+    this.queueDelay = new QueueDelayMonitor(clock.getMonotonicNs());
     manager.setRerunExecutor(this::startRerun);
   }
 
@@ -99,7 +100,7 @@ public final class Dispatcher {
   }
 
   public long getStandingDelayNs() {
-    return admission.getStandingDelayNs();
+    return queueDelay.getStandingDelayNs();
   }
 
   /** Returns the cached answer to a local client's read. Lock-free, on any thread. */
@@ -116,7 +117,7 @@ public final class Dispatcher {
     Outcome hit = savesResults(endpoint) ? manager.findResult(key) : null;
     if (hit != null && auditor.shouldSample()) {
       var audit = new Frame.Request(0, RequestKind.READ_UNCACHED, key, AUDIT_TIMEOUT_NS, null);
-      services.loop().execute(() -> submit(endpoint, audit, _ -> {}));
+      services.loop().execute(() -> submit(endpoint, audit, null, _ -> {}));
     }
     return hit;
   }
@@ -136,8 +137,9 @@ public final class Dispatcher {
     submit(
         endpoint,
         frame,
+        null,
         outcome -> {
-          endpoint.entryLimit.release(outcome.status());
+          endpoint.entryLimit.release();
           if (frame.kind() == RequestKind.READ) {
             caller.saveUntracked(frame.key(), outcome);
           }
@@ -145,7 +147,7 @@ public final class Dispatcher {
         });
   }
 
-  void handleLinkRequest(UpstreamLink link, Frame.Request frame) {
+  void handleLinkRequest(UpstreamLink link, FrameSink sink, Frame.Request frame) {
     HostedEndpoint endpoint = endpoints.get(frame.key().getEndpoint());
     if (endpoint == null) {
       // This also answers a ping.
@@ -165,7 +167,7 @@ public final class Dispatcher {
       endpoint.counters.recordHit();
       link.respond(frame, hit);
     } else {
-      submit(endpoint, frame, outcome -> link.respond(frame, outcome));
+      submit(endpoint, frame, sink, outcome -> link.respond(frame, outcome));
     }
   }
 
@@ -173,10 +175,17 @@ public final class Dispatcher {
     return frame.kind() == RequestKind.READ || frame.kind() == RequestKind.READ_UNSAVED;
   }
 
-  private void submit(HostedEndpoint endpoint, Frame.Request frame, Consumer<Outcome> responder) {
+  private void submit(
+      HostedEndpoint endpoint,
+      Frame.Request frame,
+      @Nullable FrameSink sink,
+      Consumer<Outcome> responder) {
     long deadlineNs = clock.getMonotonicNs() + Math.clamp(frame.timeoutNs(), 0, MAX_TIMEOUT_NS);
-    var request = new IncomingRequest(endpoint, frame, deadlineNs, responder);
-    if (runningHandlerCount >= AdmissionController.MAX_REQUEST_COUNT || admission.shouldShed()) {
+    var request = new IncomingRequest(endpoint, frame, deadlineNs, sink, responder);
+    if (queueDelay.isCongested()) {
+      request.reportCongestion();
+    }
+    if (runningHandlerCount >= ConcurrencyLimit.MAX_LIMIT || queueDelay.isOverloaded()) {
       request.complete(Failures.SHED);
       return;
     }
@@ -222,7 +231,8 @@ public final class Dispatcher {
             endpoint.isWrite(),
             deadlineNs,
             frame.traceContext(),
-            null);
+            null,
+            request::reportCongestion);
     CachedResponse expected = isAudit || isShadow ? manager.peekResult(frame.key()) : null;
     startHandler(
         endpoint,
@@ -252,7 +262,7 @@ public final class Dispatcher {
   /** R14: runs a handler against the value that its only dependency is about to take. */
   private void startRerun(Rerun rerun) {
     HostedEndpoint endpoint = requireNonNull(endpoints.get(rerun.getKey().getEndpoint()));
-    if (!endpoint.registration.isRerunnable() || admission.shouldShed()) {
+    if (!endpoint.registration.isRerunnable() || queueDelay.isCongested()) {
       rerun.fail();
       return;
     }
@@ -273,7 +283,11 @@ public final class Dispatcher {
   public void tick(long nowNs) {
     deadlines.expireOverdue(nowNs);
     coalescer.tick();
-    admission.tick(nowNs);
+    queueDelay.tick(nowNs, services.scheduler().getWorkerDelayNs());
+    if (nowNs >= limitIntervalEndNs) {
+      limitIntervalEndNs = nowNs + ConcurrencyLimit.INTERVAL_NS;
+      endpoints.values().forEach(endpoint -> endpoint.entryLimit.finishInterval());
+    }
   }
 
   /** Fails every request in progress. */

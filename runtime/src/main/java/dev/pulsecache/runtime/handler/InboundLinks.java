@@ -32,7 +32,7 @@ public final class InboundLinks {
       @Override
       public void onFrame(Frame frame) {
         if (frame instanceof Frame.Request request) {
-          dispatcher.handleLinkRequest(protocolLink, request);
+          dispatcher.handleLinkRequest(protocolLink, link, request);
         } else {
           protocolLink.receive(frame);
         }

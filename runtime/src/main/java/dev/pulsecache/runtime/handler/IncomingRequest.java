@@ -1,9 +1,12 @@
 package dev.pulsecache.runtime.handler;
 
 import dev.pulsecache.protocol.Frame;
+import dev.pulsecache.protocol.FrameSink;
 import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.runtime.call.DeadlineList;
+import dev.pulsecache.runtime.call.LinkSignals;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A request that missed the cache, or a write, from a link or a local client. Event loop only. */
 final class IncomingRequest implements DeadlineList.Operation {
@@ -12,14 +15,37 @@ final class IncomingRequest implements DeadlineList.Operation {
 
   private final long deadlineNs;
   private final Consumer<Outcome> responder;
+
+  /** The caller's link, or null for a local client. */
+  private final @Nullable FrameSink sink;
+
+  private boolean hasReportedCongestion;
   private boolean isDone;
 
   IncomingRequest(
-      HostedEndpoint endpoint, Frame.Request frame, long deadlineNs, Consumer<Outcome> responder) {
+      HostedEndpoint endpoint,
+      Frame.Request frame,
+      long deadlineNs,
+      @Nullable FrameSink sink,
+      Consumer<Outcome> responder) {
     this.endpoint = endpoint;
     this.frame = frame;
     this.deadlineNs = deadlineNs;
+    this.sink = sink;
     this.responder = responder;
+  }
+
+  /** Tells the entry service, once, that this request has met a congested instance. */
+  void reportCongestion() {
+    if (hasReportedCongestion || isDone) {
+      return;
+    }
+    hasReportedCongestion = true;
+    if (sink == null) {
+      endpoint.entryLimit.recordCongestion();
+    } else {
+      sink.send(LinkSignals.createCongestionNotice(frame));
+    }
   }
 
   @Override

@@ -19,7 +19,7 @@ import java.util.concurrent.atomic.LongAdder;
  * same lock.
  */
 public final class HandlerScheduler {
-  private static final long ITERATION_BUDGET_NS = 2_000_000;
+  private static final long ITERATION_BUDGET_NS = 5_000_000;
 
   final IoLoop loop;
 
@@ -40,11 +40,6 @@ public final class HandlerScheduler {
   /** Renews the time budget. Call it once per loop iteration. */
   public void finishIteration() {
     usedBudgetNs = 0;
-  }
-
-  /** Returns the number of slices that wait for a worker. */
-  public int getWorkerQueueLength() {
-    return workerQueueLength.get();
   }
 
   /** Returns how long slices currently wait for a worker. */
@@ -75,9 +70,8 @@ public final class HandlerScheduler {
       if (usedBudgetNs < ITERATION_BUDGET_NS && thread.profile.isShort(startNs)) {
         continuation.run();
         long endNs = System.nanoTime();
-        thread.profile.recordInlineSlice(startNs, endNs);
+        usedBudgetNs += thread.profile.recordInlineSlice(startNs, endNs);
         inlineSliceCount++;
-        usedBudgetNs += endNs - startNs;
         startNs = endNs;
       } else {
         submitToWorker(continuation, thread.profile);

@@ -1,5 +1,7 @@
 package dev.pulsecache.runtime.scheduler;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+
 /**
  * Predicts whether an endpoint's next slice (a run from one blocking point to the next) is short
  * enough for the event loop. Updates from different carriers race; a lost sample is harmless.
@@ -8,8 +10,14 @@ public final class SliceProfile {
   private static final int MAX_INLINE_MEAN_NS = 1_000_000;
   private static final int SMOOTHING_DIVISOR = 32;
 
-  /** Limits the effect of one preemption or collector pause on the mean. */
-  private static final int MAX_SAMPLE_NS = 8 * MAX_INLINE_MEAN_NS;
+  /**
+   * A sample counts as at most this multiple of the mean. Slices are timed by the wall clock, and a
+   * preempted one must not move work to more threads, which would add to the competition for cores.
+   */
+  private static final int MAX_SAMPLE_RATIO = 4;
+
+  private static final int MIN_SAMPLE_CAP_NS = 100_000;
+  private static final int MAX_SAMPLE_CAP_NS = 8 * MAX_INLINE_MEAN_NS;
 
   private static final long STALL_NS = 100_000_000;
   private static final long STALL_PENALTY_NS = 10_000_000_000L;
@@ -24,15 +32,20 @@ public final class SliceProfile {
     return meanNs <= MAX_INLINE_MEAN_NS && nowNs >= penaltyEndNs;
   }
 
-  void recordSlice(long durationNs) {
-    meanNs += ((int) Math.min(durationNs, MAX_SAMPLE_NS) - meanNs) / SMOOTHING_DIVISOR;
+  /** Returns the capped sample. */
+  @CanIgnoreReturnValue
+  int recordSlice(long durationNs) {
+    int capNs = Math.clamp((long) meanNs * MAX_SAMPLE_RATIO, MIN_SAMPLE_CAP_NS, MAX_SAMPLE_CAP_NS);
+    int sampleNs = (int) Math.min(durationNs, capNs);
+    meanNs += (sampleNs - meanNs) / SMOOTHING_DIVISOR;
+    return sampleNs;
   }
 
   /** Also keeps a handler with rare but very long slices, which the mean hides, off the loop. */
-  void recordInlineSlice(long startNs, long endNs) {
-    recordSlice(endNs - startNs);
+  int recordInlineSlice(long startNs, long endNs) {
     if (endNs - startNs > STALL_NS) {
       penaltyEndNs = endNs + STALL_PENALTY_NS;
     }
+    return recordSlice(endNs - startNs);
   }
 }
