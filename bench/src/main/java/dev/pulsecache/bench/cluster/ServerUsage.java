@@ -9,7 +9,7 @@ import dev.pulsecache.bench.process.ProcessSample;
 public record ServerUsage(
     long cpuTimeNs,
     long handlerRunCount,
-    long maxRevokedResultCount,
+    long revokedResultCount,
     long maxResultBytes,
     long maxDependencyBytes,
     long maxDependencyEdgeCount) {
@@ -29,7 +29,7 @@ public record ServerUsage(
     return new ServerUsage(
         cpuTimeNs + other.cpuTimeNs,
         handlerRunCount + other.handlerRunCount,
-        Math.max(maxRevokedResultCount, other.maxRevokedResultCount),
+        revokedResultCount + other.revokedResultCount,
         Math.max(maxResultBytes, other.maxResultBytes),
         Math.max(maxDependencyBytes, other.maxDependencyBytes),
         Math.max(maxDependencyEdgeCount, other.maxDependencyEdgeCount));

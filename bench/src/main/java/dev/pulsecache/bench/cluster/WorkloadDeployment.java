@@ -43,7 +43,8 @@ public record WorkloadDeployment(
       services.put(
           service.name(), Map.of("instances", service.instanceCount(), "entry", service.isEntry()));
     }
-    return baseFile
+    // The audit would detect the stale results of an unsafe mode and turn its caching off.
+    return (mode.isUnsafe() ? baseFile.withField("audit_sample_rate", 0) : baseFile)
         .withField("application", WorkloadApplication.createConfigSection(copy, workload.scale()))
         .withField("services", services)
         .withField("store", Map.of("shards", shardCount))

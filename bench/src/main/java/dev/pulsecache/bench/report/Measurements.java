@@ -10,7 +10,12 @@ public record Measurements(LoadStatistics load, ClusterSampler servers) {
   /** Waits for the servers' sample at {@code endS}. */
   public PeriodReport getPeriod(int startS, int endS) throws InterruptedException {
     ServerUsage usage = servers.getUsage(startS, endS);
-    return PeriodReport.of(startS, endS, load.getWindow(startS, endS), usage);
+    long maxRevokedCount = 0;
+    for (int second = startS; second < endS; second++) {
+      maxRevokedCount =
+          Math.max(maxRevokedCount, servers.getUsage(second, second + 1).revokedResultCount());
+    }
+    return PeriodReport.of(startS, endS, load.getWindow(startS, endS), usage, maxRevokedCount);
   }
 
   double getCallsSaved(CheckReport check, int startS, int endS) throws InterruptedException {

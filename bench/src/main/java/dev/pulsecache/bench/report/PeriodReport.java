@@ -36,8 +36,8 @@ public record PeriodReport(
     long maxResultsRevokedPerSecond,
     Map<String, Long> errors) {
 
-  public static PeriodReport of(
-      int startS, int endS, RequestStatistics requests, ServerUsage usage) {
+  static PeriodReport of(
+      int startS, int endS, RequestStatistics requests, ServerUsage usage, long maxRevokedCount) {
     double durationS = Math.max(1, endS - startS);
     double successCount = (double) Math.max(1, requests.getSuccessCount());
     Map<String, Long> errors = new LinkedHashMap<>();
@@ -64,7 +64,7 @@ public record PeriodReport(
         usage.maxDependencyEdgeCount(),
         usage.maxDependencyBytes(),
         usage.maxResultBytes(),
-        usage.maxRevokedResultCount(),
+        maxRevokedCount,
         errors);
   }
 

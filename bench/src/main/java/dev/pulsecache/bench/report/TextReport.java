@@ -91,7 +91,7 @@ public final class TextReport {
         100 * report.callsSaved());
     appendRow(
         "Manager",
-        "peaks of %,d edges, %.1f MiB bookkeeping, %.1f MiB results, %,d revoked/s",
+        "peaks of %,d edges, %.1f MiB bookkeeping, %.1f MiB results; %,d revoked/s in all",
         scored.maxDependencyEdges(),
         scored.maxDependencyBytes() / MEBIBYTE,
         scored.maxResultBytes() / MEBIBYTE,
