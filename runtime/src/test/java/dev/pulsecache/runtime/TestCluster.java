@@ -155,6 +155,10 @@ final class TestCluster implements AutoCloseable {
     return resumed::release;
   }
 
+  IoLoop getLoop(String id) {
+    return instances.get(id).loop;
+  }
+
   ServiceNode getNode(String id) {
     return instances.get(id).node;
   }

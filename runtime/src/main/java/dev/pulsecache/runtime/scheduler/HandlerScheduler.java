@@ -19,7 +19,11 @@ import java.util.concurrent.atomic.LongAdder;
  * same lock.
  */
 public final class HandlerScheduler {
+  /** Limits the sum of the capped samples, which estimates CPU time. */
   private static final long ITERATION_BUDGET_NS = 5_000_000;
+
+  /** Limits elapsed time too, because a handler that has just become slow looks preempted. */
+  private static final long ITERATION_TIMEOUT_NS = 20_000_000;
 
   final IoLoop loop;
 
@@ -31,6 +35,7 @@ public final class HandlerScheduler {
   private final Queue<HandlerThread> inlineQueue = new ArrayDeque<>();
   private final Runnable inlineTask = this::runInlineQueue;
   private long usedBudgetNs;
+  private long elapsedNs;
   private long inlineSliceCount;
 
   public HandlerScheduler(IoLoop loop) {
@@ -40,6 +45,7 @@ public final class HandlerScheduler {
   /** Renews the time budget. Call it once per loop iteration. */
   public void finishIteration() {
     usedBudgetNs = 0;
+    elapsedNs = 0;
   }
 
   /** Returns how long slices currently wait for a worker. */
@@ -67,11 +73,14 @@ public final class HandlerScheduler {
     while (!inlineQueue.isEmpty()) {
       HandlerThread thread = inlineQueue.remove();
       Runnable continuation = requireNonNull(thread.continuation);
-      if (usedBudgetNs < ITERATION_BUDGET_NS && thread.profile.isShort(startNs)) {
+      if (usedBudgetNs < ITERATION_BUDGET_NS
+          && elapsedNs < ITERATION_TIMEOUT_NS
+          && thread.profile.isShort(startNs)) {
         continuation.run();
         long endNs = System.nanoTime();
         usedBudgetNs += thread.profile.recordInlineSlice(startNs, endNs);
         inlineSliceCount++;
+        elapsedNs += endNs - startNs;
         startNs = endNs;
       } else {
         submitToWorker(continuation, thread.profile);

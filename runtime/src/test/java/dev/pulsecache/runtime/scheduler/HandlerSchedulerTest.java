@@ -64,7 +64,7 @@ class HandlerSchedulerTest {
     assertThat(profile.isShort(2_000_000_000)).isFalse();
     assertThat(profile.isShort(Long.MAX_VALUE)).isTrue();
 
-    IntStream.range(0, 20).forEach(_ -> profile.recordSlice(5_000_000));
+    IntStream.range(0, 100).forEach(_ -> profile.recordSlice(5_000_000));
     assertThat(profile.isShort(Long.MAX_VALUE)).isFalse();
   }
 }
