@@ -44,7 +44,7 @@ final class Placement {
     for (ServiceConfig service :
         config.services().values().stream().sorted(order.reversed()).toList()) {
       for (int index = 0; index < service.localInstanceCount(); index++) {
-        String host = selectHost(serviceHosts);
+        String host = serviceHosts.get(processes.size() % serviceHosts.size());
         processes.add(
             new InstanceConfig(
                 service.name() + "-" + index,
@@ -70,9 +70,14 @@ final class Placement {
               + hosts);
     }
     for (int shard = 0; shard < shardCount; shard++) {
+      // The first replica is the preferred leader. Without the rotation, a host count that is a
+      // multiple of the replica count would put every leader on the same third of the hosts.
+      int offset = shard * ShardConfig.REPLICA_COUNT;
+      int rotation = hosts.size() % ShardConfig.REPLICA_COUNT == 0 ? offset / hosts.size() : 0;
       for (int index = 0; index < ShardConfig.REPLICA_COUNT; index++) {
         String id = "store-" + shard + "-" + index;
-        String host = selectHost(hosts);
+        int position = offset + (index + rotation) % ShardConfig.REPLICA_COUNT;
+        String host = hosts.get(position % hosts.size());
         processes.add(
             new ReplicaConfig(
                 id,
@@ -83,9 +88,5 @@ final class Placement {
                 dataDirectory.resolve(id)));
       }
     }
-  }
-
-  private String selectHost(List<String> hosts) {
-    return hosts.get(processes.size() % hosts.size());
   }
 }

@@ -106,6 +106,15 @@ class MultihostCommandTest {
   }
 
   @Test
+  void spreadsPreferredLeadersOverHosts() {
+    assertThat(placeWorkload(6, WORKLOAD + " --shards=6")).isZero();
+    assertThat(Plan.readClusterFile(directory.resolve("plan")).getConfig().store().shards())
+        .extracting(shard -> shard.replicas().getFirst().linkAddress().host())
+        .hasSize(6)
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
   void refusesToPlaceTwoReplicasOfOneShardOnOneHost() {
     ClusterConfig config = ClusterFile.of(Map.of()).getConfig();
     List<String> hosts = List.of("first", "second", "first");
