@@ -3,6 +3,7 @@ package dev.pulsecache.launcher;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.pulsecache.config.ClusterConfig;
+import dev.pulsecache.config.ClusterFileWatcher;
 import dev.pulsecache.config.InvalidInputException;
 import dev.pulsecache.config.ProcessConfig;
 import java.io.IOException;

@@ -1,9 +1,7 @@
-package dev.pulsecache.launcher;
+package dev.pulsecache.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pulsecache.config.CacheMode;
-import dev.pulsecache.config.ClusterConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,8 +1,5 @@
-package dev.pulsecache.launcher;
+package dev.pulsecache.config;
 
-import dev.pulsecache.config.ClusterConfig;
-import dev.pulsecache.config.ClusterFile;
-import dev.pulsecache.config.InvalidInputException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,8 +12,8 @@ import org.slf4j.LoggerFactory;
  * Polls a cluster file for changes. Polling follows the symbolic-link swaps of a Kubernetes volume,
  * and uses none of the 128 inotify instances that a Linux user has by default.
  */
-final class ClusterFileWatcher {
-  static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+public final class ClusterFileWatcher {
+  public static final Duration POLL_INTERVAL = Duration.ofMillis(250);
   private static final Logger logger = LoggerFactory.getLogger(ClusterFileWatcher.class);
 
   private final Path file;
@@ -24,14 +21,14 @@ final class ClusterFileWatcher {
   private String loadedVersion;
   private String polledVersion;
 
-  ClusterFileWatcher(Path file) {
+  public ClusterFileWatcher(Path file) {
     this.file = file;
     this.polledVersion = readVersion(file);
     this.loadedVersion = polledVersion;
     this.config = ClusterFile.readResolved(file).getConfig();
   }
 
-  ClusterConfig getConfig() {
+  public ClusterConfig getConfig() {
     return config;
   }
 
@@ -39,7 +36,7 @@ final class ClusterFileWatcher {
    * Returns whether {@link #getConfig} changed. A version is loaded once two polls have seen it, so
    * that an editor can finish writing. An invalid version is logged and ignored.
    */
-  boolean pollChange() {
+  public boolean pollChange() {
     String previousVersion = polledVersion;
     polledVersion = readVersion(file);
     if (polledVersion.equals(loadedVersion) || !polledVersion.equals(previousVersion)) {
