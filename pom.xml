@@ -18,6 +18,7 @@
     <module>store</module>
     <module>postgres</module>
     <module>http</module>
+    <module>sidecar</module>
     <module>launcher</module>
     <module>examples/grocery</module>
     <module>workload</module>

@@ -48,6 +48,11 @@
       </dependency>
       <dependency>
         <groupId>dev.pulsecache</groupId>
+        <artifactId>pulse-sidecar</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.pulsecache</groupId>
         <artifactId>pulse-launcher</artifactId>
         <version>${project.version}</version>
       </dependency>

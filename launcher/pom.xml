@@ -13,6 +13,11 @@
   <dependencies>
     <dependency>
       <groupId>dev.pulsecache</groupId>
+      <artifactId>pulse-sidecar</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.pulsecache</groupId>
       <artifactId>pulse-http</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -5,26 +5,10 @@
 set -euo pipefail
 : "${SERVER_CPU:=0}" "${CLIENT_CPUS:=1-4}" "${CONNECTION_COUNT:=128}"
 : "${ROUND_COUNT:=5}" "${DURATION_S:=5}" "${WARMUP_S:=30}"
-: "${NGINX_PORT:=18701}" "${VARNISH_PORT:=18702}"
+: "${NGINX_PORT:=7001}" "${VARNISH_PORT:=7002}"
 
-source_directory=$(dirname "$(readlink -f "$0")")
-bin=$source_directory/../../bin
-work_directory=$(mktemp -d)
-chmod 755 "$work_directory" # Started as root, nginx and Varnish switch to their own users.
-cd "$work_directory"
+source "$(dirname "$0")/../http-servers.sh"
 declare -A urls pids
-
-stop_servers() {
-  for pid_file in nginx.pid varnish.pid; do
-    if [[ -f $pid_file ]]; then
-      pid=$(<"$pid_file")
-      kill "$pid" && tail --pid="$pid" -f /dev/null
-    fi
-  done
-  "$bin/pulse" down >/dev/null
-  rm -rf "$work_directory"
-}
-trap stop_servers EXIT
 
 start_pulse() {
   "$("$bin/find-jdk")/bin/javac" -cp "$("$bin/build-cli")/*" -d classes \
@@ -76,12 +60,6 @@ END
   taskset -c "$SERVER_CPU" varnishd -a "127.0.0.1:$VARNISH_PORT" -f "$PWD/varnish.vcl" \
     -n "$PWD/varnish" -P "$PWD/varnish.pid" -s malloc,256m -T none
   urls[varnish]=http://127.0.0.1:$VARNISH_PORT
-}
-
-# Prints the CPU time, in clock ticks, of process $1 and its children.
-get_cpu_ticks() {
-  for pid in "$1" $(pgrep -P "$1"); do sed 's/.*) //' "/proc/$pid/stat"; done |
-    awk '{ ticks += $12 + $13 } END { print ticks }'
 }
 
 # Loads server $1 for $2 seconds and prints the number of responses, all of which must succeed.

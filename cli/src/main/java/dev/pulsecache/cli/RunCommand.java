@@ -10,7 +10,10 @@ import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-@Command(name = "run", description = "Runs one process in the foreground. SIGTERM drains it.")
+@Command(
+    name = "run",
+    aliases = "sidecar",
+    description = "Runs one instance, sidecar or replica in the foreground. SIGTERM drains it.")
 final class RunCommand implements Runnable {
   @Option(
       names = "--config",

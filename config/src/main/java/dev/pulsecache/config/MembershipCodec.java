@@ -131,7 +131,15 @@ final class MembershipCodec {
         localHttpPort = node.get("http_port").orDefault(0).asInt(0, maxFirstPort);
       }
     }
-    return new ServiceConfig(name, entry, localInstanceCount, localHttpPort, instances, dns);
+    YamlNode sidecar = node.get("sidecar");
+    return new ServiceConfig(
+        name,
+        entry,
+        localInstanceCount,
+        localHttpPort,
+        instances,
+        dns,
+        sidecar.isPresent() ? SidecarConfig.decode(sidecar) : null);
   }
 
   private DnsConfig decodeDns(boolean entry, YamlNode node) {

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param localInstanceCount a count that the local launcher replaces by {@code instances} before it
  *     starts a process, so always zero in a running process
  * @param localHttpPort with a count, the HTTP port of the first instance, or zero for any free port
+ * @param sidecar null unless the instances are sidecars of an HTTP application
  */
 public record ServiceConfig(
     String name,
@@ -18,4 +19,5 @@ public record ServiceConfig(
     int localInstanceCount,
     int localHttpPort,
     List<InstanceConfig> instances,
-    @Nullable DnsConfig dns) {}
+    @Nullable DnsConfig dns,
+    @Nullable SidecarConfig sidecar) {}

@@ -61,7 +61,7 @@ public final class AdminServer implements AutoCloseable {
           TimeUnit.SECONDS,
           new SynchronousQueue<>(),
           Thread.ofPlatform().name("pulse-admin-worker-", 0).daemon().factory());
-  private final InetSocketAddress configuredAddress;
+  private final boolean isLoopback;
   private final HttpServer server;
 
   /**
@@ -76,7 +76,7 @@ public final class AdminServer implements AutoCloseable {
       PrometheusMeterRegistry registry,
       BooleanSupplier readiness)
       throws IOException {
-    configuredAddress = address;
+    isLoopback = new Address(address.getHostString(), address.getPort()).isLoopback();
     addQuery("/healthz", _ -> Map.of("healthy", true));
     addQuery(
         "/readyz",
@@ -169,14 +169,8 @@ public final class AdminServer implements AutoCloseable {
       if (!UNAUTHENTICATED_PATHS.contains(path) && !exchange.hasClientCertificate()) {
         throw new ProblemException(403, path + " requires a client certificate of this cluster");
       }
-    } else if (!configuredAddress.isUnresolved()
-        && configuredAddress.getAddress().isLoopbackAddress()) {
-      // After DNS rebinding, a foreign page is same-origin, but its Host header names its own site.
-      String host =
-          exchange.getRequest().headers().get("Host", "localhost").replaceFirst(":\\d+$", "");
-      if (!new Address(host, 0).isLoopback() && !host.equals(configuredAddress.getHostString())) {
-        throw new ProblemException(403, "Host must be a loopback address, not " + host);
-      }
+    } else if (isLoopback) {
+      exchange.checkLoopbackHost();
     }
   }
 

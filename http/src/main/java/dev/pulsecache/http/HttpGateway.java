@@ -5,8 +5,6 @@ import dev.pulsecache.http.server.HttpLimits;
 import dev.pulsecache.http.server.HttpServer;
 import dev.pulsecache.http.server.ProblemException;
 import dev.pulsecache.http.server.RequestTarget;
-import dev.pulsecache.protocol.CallKey;
-import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.runtime.ServiceNode;
 import dev.pulsecache.runtime.handler.HostedEndpoint;
 import dev.pulsecache.transport.ChannelFactory;
@@ -16,21 +14,12 @@ import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Serves the endpoints of one {@link ServiceNode} as {@code /{service}/{endpoint}}. It shares the
  * node's event loop, so a hit needs no thread hand-off. Public methods are thread-safe.
  */
 public final class HttpGateway implements AutoCloseable {
-  static final String CACHE_STATUS = "Cache-Status";
-
-  private static final Pattern TRACEPARENT =
-      Pattern.compile("(?!ff)[0-9a-f]{2}-(?!0{32})[0-9a-f]{32}-(?!0{16})[0-9a-f]{16}-[0-9a-f]{2}");
-
-  private record Call(GatewayRoute route, CallKey key) {}
-
   private final ServiceNode node;
   private final Map<String, GatewayRoute> routesByPath = new HashMap<>();
   private final HttpServer server;
@@ -69,28 +58,17 @@ public final class HttpGateway implements AutoCloseable {
   }
 
   private void handleExchange(HttpExchange exchange) {
-    Call call = parseCall(exchange);
-    GatewayRoute route = call.route();
-    Outcome hit = exchange.isSafe() ? node.findHit(route.getEndpoint(), call.key()) : null;
-    if (hit != null) {
-      route.sendHit(exchange, hit);
-    } else {
-      node.invoke(
-          route.getEndpoint(),
-          call.key(),
-          node.getConfig().requestTimeout().toNanos(),
-          getTraceContext(exchange),
-          outcome -> route.sendForwarded(exchange, outcome));
-    }
-  }
-
-  private Call parseCall(HttpExchange exchange) {
     try {
       RequestTarget target = RequestTarget.parse(exchange.getRequest().uri());
       GatewayRoute route = routesByPath.computeIfAbsent(target.path(), this::createRoute);
-      return new Call(route, route.createKey(exchange, target.parameters()));
+      Outcomes.fetchOutcome(
+          node,
+          route.getEndpoint(),
+          route.createKey(exchange, target.parameters()),
+          exchange.getTraceparent(),
+          (outcome, cacheStatus) -> route.sendOutcome(exchange, outcome, cacheStatus));
     } catch (ProblemException problem) {
-      throw problem.withHeader(CACHE_STATUS, "pulse; detail=invalid_request");
+      throw problem.withHeader(Outcomes.CACHE_STATUS, "pulse; detail=invalid_request");
     }
   }
 
@@ -110,11 +88,5 @@ public final class HttpGateway implements AutoCloseable {
           404, "No endpoint at " + path + "; this gateway serves " + knownPaths);
     }
     return new GatewayRoute(endpoint);
-  }
-
-  /** Returns the {@code traceparent} header. W3C Trace Context says to ignore an invalid one. */
-  static @Nullable String getTraceContext(HttpExchange exchange) {
-    String traceparent = exchange.getRequest().headers().get("traceparent");
-    return traceparent != null && TRACEPARENT.matcher(traceparent).matches() ? traceparent : null;
   }
 }

@@ -9,6 +9,7 @@ import dev.pulsecache.http.AdminServer;
 import dev.pulsecache.runtime.ApplicationRegistry;
 import dev.pulsecache.runtime.NodeOptions;
 import dev.pulsecache.runtime.ServiceNode;
+import dev.pulsecache.sidecar.Sidecar;
 import dev.pulsecache.store.StoreNode;
 import dev.pulsecache.transport.ChannelFactory;
 import dev.pulsecache.transport.IoLoop;
@@ -49,7 +50,9 @@ public final class PulseProcess implements AutoCloseable {
   public static PulseProcess start(
       ClusterConfig config, ProcessConfig processConfig, ProcessOptions options)
       throws IOException {
-    ApplicationRegistry application = ApplicationLoader.loadApplication(config.application());
+    boolean isSidecar = Sidecar.isSidecar(config, processConfig);
+    ApplicationRegistry application =
+        ApplicationLoader.loadApplication(isSidecar ? null : config.application());
     ChannelFactory channelFactory = ChannelFactory.create(config, options.channelCustomizer());
     NodeOptions nodeOptions =
         NodeOptions.DEFAULT
@@ -62,6 +65,8 @@ public final class PulseProcess implements AutoCloseable {
       rollbackActions.push(loop::close);
       ProcessRole role =
           switch (processConfig) {
+            case InstanceConfig instance when isSidecar ->
+                new SidecarRole(new Sidecar(loop, config, instance, nodeOptions));
             case InstanceConfig instance ->
                 ServiceRole.start(loop, config, instance, application, nodeOptions);
             case ReplicaConfig replica ->
@@ -99,7 +104,11 @@ public final class PulseProcess implements AutoCloseable {
 
   /** Returns empty in a store replica. */
   public Optional<ServiceNode> findServiceNode() {
-    return role instanceof ServiceRole service ? Optional.of(service.node()) : Optional.empty();
+    return switch (role) {
+      case ServiceRole service -> Optional.of(service.node());
+      case SidecarRole(Sidecar sidecar) -> Optional.of(sidecar.getNode());
+      default -> Optional.empty();
+    };
   }
 
   /** Returns empty in a service instance. */

@@ -1,6 +1,7 @@
 package dev.pulsecache.runtime;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.pulsecache.config.Address;
 import dev.pulsecache.config.CacheMode;
 import dev.pulsecache.config.CacheModes;
 import dev.pulsecache.config.ClusterConfig;
@@ -15,6 +16,7 @@ import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.RequestKind;
 import dev.pulsecache.runtime.call.Caller;
 import dev.pulsecache.runtime.handler.Dispatcher;
+import dev.pulsecache.runtime.handler.HandlerContext;
 import dev.pulsecache.runtime.handler.HandlerServices;
 import dev.pulsecache.runtime.handler.HostedEndpoint;
 import dev.pulsecache.runtime.handler.InboundLinks;
@@ -52,6 +54,7 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
   private final Clock clock;
   private final Membership membership;
   private final StoreClient storeClient;
+  private final HandlerServices services;
   private final InboundLinks inboundLinks;
   private final IoLoop.Timer tickTimer;
   private final List<IoLoop.Timer> metricTimers = new CopyOnWriteArrayList<>();
@@ -74,7 +77,7 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
     this.caller = new Caller(transport, manager, clock, options.untrackedCache());
     this.membership = new Membership(loop, caller, instanceId, options.nameResolver(), config);
     this.storeClient = new StoreClient(caller, clock, config.store());
-    var services =
+    this.services =
         new HandlerServices(loop, scheduler, caller, membership, storeClient::createStore);
     this.dispatcher = new Dispatcher(services, manager, clock, config.cacheModes());
     caller.getAuditor().setSampleRate(config.auditSampleRate());
@@ -97,8 +100,7 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
     var node = new ServiceNode(loop, config, instance.id(), options);
     try {
       registry.getRegistrations(instance.service()).forEach(node::addEndpoint);
-      node.transport.listen(
-          instance.linkAddress().toSocketAddress(), node.inboundLinks::acceptLink);
+      node.listen(instance.linkAddress());
       return node;
     } catch (IOException | RuntimeException e) {
       node.close();
@@ -110,6 +112,17 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
   public static ServiceNode startClient(
       IoLoop loop, ClusterConfig config, String clientId, NodeOptions options) {
     return new ServiceNode(loop, config, clientId, options);
+  }
+
+  /** Makes a node from {@link #startClient} accept links, once its endpoints are added. */
+  public void listen(Address linkAddress) throws IOException {
+    transport.listen(linkAddress.toSocketAddress(), inboundLinks::acceptLink);
+  }
+
+  /** Returns an uncached context for work outside a handler, valid for one request timeout. */
+  public HandlerContext createDetachedContext() {
+    return services.createDetachedContext(
+        clock.getMonotonicNs() + config.requestTimeout().toNanos());
   }
 
   /** Starts serving another endpoint. With {@link dev.pulsecache.api.Codec#bytes} it is untyped. */

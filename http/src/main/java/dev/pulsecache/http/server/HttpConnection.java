@@ -57,6 +57,10 @@ final class HttpConnection {
     return channel;
   }
 
+  boolean hasClientClosed() {
+    return inputEnded || !channel.isActive();
+  }
+
   void addExchange(HttpExchange exchange) {
     idleMs = 0;
     if (canStart(exchange)) {

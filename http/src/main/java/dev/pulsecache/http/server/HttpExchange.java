@@ -1,20 +1,25 @@
 package dev.pulsecache.http.server;
 
+import dev.pulsecache.config.Address;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.ssl.SslHandler;
+import java.util.regex.Pattern;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 
 /** One complete request and its response, confined to the server's event loop. */
 public final class HttpExchange {
+  private static final Pattern TRACEPARENT =
+      Pattern.compile("(?!ff)[0-9a-f]{2}-(?!0{32})[0-9a-f]{32}-(?!0{16})[0-9a-f]{16}-[0-9a-f]{2}");
+
   private final HttpConnection connection;
   private final HttpRequest request;
   private final byte[] requestBody;
   private @Nullable Response response;
 
   @SuppressWarnings("ArrayRecordComponent") // The body is shared with the cache, not copied.
-  record Response(ResponseHead head, byte[] body) {}
+  record Response(ResponseHead head, byte[] body, int bodyOffset) {}
 
   HttpExchange(HttpConnection connection, HttpRequest request, byte[] requestBody) {
     this.connection = connection;
@@ -45,6 +50,29 @@ public final class HttpExchange {
     return origin != null && !origin.endsWith("://" + request.headers().get("Host"));
   }
 
+  /**
+   * Throws unless {@code Host} names loopback. After DNS rebinding a foreign page is same-origin,
+   * but this header names its own site.
+   */
+  public void checkLoopbackHost() {
+    String host = request.headers().get("Host", "localhost");
+    int portIndex = host.endsWith("]") ? -1 : host.lastIndexOf(':');
+    if (!new Address(portIndex < 0 ? host : host.substring(0, portIndex), 0).isLoopback()) {
+      throw new ProblemException(403, "Host must be a loopback address, not " + host);
+    }
+  }
+
+  /** Returns the {@code traceparent} header. W3C Trace Context says to ignore an invalid one. */
+  public @Nullable String getTraceparent() {
+    String traceparent = request.headers().get("traceparent");
+    return traceparent != null && TRACEPARENT.matcher(traceparent).matches() ? traceparent : null;
+  }
+
+  /** Returns whether the client has closed or half-closed the connection. */
+  public boolean hasClientClosed() {
+    return connection.hasClientClosed();
+  }
+
   public boolean usesTls() {
     return getSslHandler() != null;
   }
@@ -61,8 +89,13 @@ public final class HttpExchange {
 
   /** Sends the response, unless one was sent. {@code body} must not be modified afterwards. */
   public void sendResponse(ResponseHead head, byte[] body) {
+    sendResponse(head, body, 0);
+  }
+
+  /** Sends the bytes of {@code body} from {@code bodyOffset} on. */
+  public void sendResponse(ResponseHead head, byte[] body, int bodyOffset) {
     if (response == null) {
-      response = new Response(head, body);
+      response = new Response(head, body, bodyOffset);
       connection.requestFlush();
     }
   }

@@ -11,8 +11,11 @@ import io.netty.handler.codec.http.HttpResponseStatus;
  */
 public final class ResponseHead {
   private final byte[] bytes;
+  private final boolean permitsBody;
 
-  private ResponseHead(String text) {
+  /** Takes a valid status line and valid header lines, each ending with CRLF. */
+  public ResponseHead(String text) {
+    permitsBody = !text.startsWith("HTTP/1.1 204") && !text.startsWith("HTTP/1.1 304");
     bytes = text.getBytes(ISO_8859_1);
   }
 
@@ -32,6 +35,10 @@ public final class ResponseHead {
       throw new IllegalArgumentException("Header " + name + " contains a prohibited character");
     }
     return new ResponseHead(new String(bytes, ISO_8859_1) + name + ": " + value + "\r\n");
+  }
+
+  boolean permitsBody() {
+    return permitsBody;
   }
 
   byte[] getBytes() {

@@ -19,7 +19,7 @@ final class ResponseWriter {
   private static final byte[] CLOSE = "Connection: close\r\n".getBytes(US_ASCII);
   private static final byte[] KEEP_ALIVE = "Connection: keep-alive\r\n".getBytes(US_ASCII);
   private static final byte[] CONTENT_LENGTH = "Content-Length: ".getBytes(US_ASCII);
-  private static final int END_OF_HEADERS = 0x0D0A0D0A;
+  private static final int CRLF = 0x0D0A;
 
   private final Channel channel;
   private @Nullable ByteBuf output;
@@ -37,7 +37,7 @@ final class ResponseWriter {
   void startResponse(
       HttpRequest request, HttpExchange.Response response, byte[] dateHeader, boolean isLast) {
     byte[] head = response.head().getBytes();
-    int bodyLength = response.body().length;
+    int bodyLength = response.body().length - response.bodyOffset();
     ByteBuf buffer = getOutput(head.length + GENERATED_HEADER_BYTES + bodyLength);
     buffer.writeBytes(head).writeBytes(dateHeader);
     if (isLast) {
@@ -45,10 +45,14 @@ final class ResponseWriter {
     } else if (!request.protocolVersion().isKeepAliveDefault()) {
       buffer.writeBytes(KEEP_ALIVE);
     }
+    if (!response.head().permitsBody()) {
+      buffer.writeShort(CRLF);
+      return;
+    }
     buffer.writeBytes(CONTENT_LENGTH).writeCharSequence(Integer.toString(bodyLength), US_ASCII);
-    buffer.writeInt(END_OF_HEADERS);
+    buffer.writeShort(CRLF).writeShort(CRLF);
     body = response.body();
-    bodyOffset = request.method().equals(HttpMethod.HEAD) ? bodyLength : 0;
+    bodyOffset = request.method().equals(HttpMethod.HEAD) ? body.length : response.bodyOffset();
   }
 
   /** Copies the body while the channel is writable. Returns whether another response may start. */

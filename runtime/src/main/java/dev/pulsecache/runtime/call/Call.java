@@ -27,6 +27,9 @@ final class Call<R> implements CallFuture<R>, Runnable, DeadlineList.Operation {
   /** Whether the handler has received the outcome. */
   volatile boolean isJoined;
 
+  /** Runs when the outcome is set. Event loop only. */
+  @Nullable Runnable completionTask;
+
   private final ResponseDecoder<R> decoder;
 
   Call(

@@ -31,4 +31,10 @@ public record CallPolicy(
       @Nullable Rerun rerun) {
     this(readKind, isShadow, allowsWrites, deadlineNs, traceContext, rerun, () -> {});
   }
+
+  /** Returns the policy of calls that belong to no handler: uncached, and with writes allowed. */
+  public static CallPolicy createDetached(long deadlineNs) {
+    return new CallPolicy(
+        RequestKind.READ_UNCACHED, /* isShadow= */ false, true, deadlineNs, null, null);
+  }
 }

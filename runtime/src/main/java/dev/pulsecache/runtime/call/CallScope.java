@@ -249,7 +249,24 @@ public final class CallScope {
       }
     }
     if (shouldResume) {
-      requireNonNull(handlerThread).resume();
+      resumeHandler();
+    }
+    if (call.completionTask != null) {
+      call.completionTask.run();
+    }
+  }
+
+  /** Unparks the handler's thread without a hand-off. Event loop only. */
+  public void resumeHandler() {
+    requireNonNull(handlerThread).resume();
+  }
+
+  /** Runs {@code task} once {@code future}, which is a single call, is done. Event loop only. */
+  public void whenDone(CallFuture<?> future, Runnable task) {
+    if (future instanceof Call<?> call && isPending(call)) {
+      call.completionTask = task;
+    } else {
+      task.run();
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.pulsecache.runtime.handler;
 
 import dev.pulsecache.api.StoreWriter;
+import dev.pulsecache.runtime.call.CallPolicy;
 import dev.pulsecache.runtime.call.CallScope;
 import dev.pulsecache.runtime.call.Caller;
 import dev.pulsecache.runtime.routing.Membership;
@@ -18,4 +19,9 @@ public record HandlerServices(
     HandlerScheduler scheduler,
     Caller caller,
     Membership membership,
-    Function<CallScope, StoreWriter> storeFactory) {}
+    Function<CallScope, StoreWriter> storeFactory) {
+  public HandlerContext createDetachedContext(long deadlineNs) {
+    return new HandlerContext(
+        this, new CallScope(caller, null, CallPolicy.createDetached(deadlineNs)));
+  }
+}

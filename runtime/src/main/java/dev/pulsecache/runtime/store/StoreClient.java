@@ -6,7 +6,6 @@ import dev.pulsecache.api.StoreWriter;
 import dev.pulsecache.config.ShardConfig;
 import dev.pulsecache.config.StoreConfig;
 import dev.pulsecache.protocol.Clock;
-import dev.pulsecache.protocol.RequestKind;
 import dev.pulsecache.runtime.call.CallPolicy;
 import dev.pulsecache.runtime.call.CallScope;
 import dev.pulsecache.runtime.call.Callee;
@@ -58,14 +57,7 @@ public final class StoreClient {
 
   /** Returns an uncached store for work outside a handler. Its calls share one deadline. */
   public StoreWriter createDetachedStore(long timeoutNs) {
-    var policy =
-        new CallPolicy(
-            RequestKind.READ_UNCACHED,
-            /* isShadow= */ false,
-            true,
-            clock.getMonotonicNs() + timeoutNs,
-            null,
-            null);
+    var policy = CallPolicy.createDetached(clock.getMonotonicNs() + timeoutNs);
     return createStore(new CallScope(caller, null, policy));
   }
 

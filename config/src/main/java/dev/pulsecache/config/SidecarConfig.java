@@ -1,0 +1,53 @@
+package dev.pulsecache.config;
+
+import dev.pulsecache.config.yaml.YamlNode;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The settings of a service whose instances are sidecars of an HTTP application.
+ *
+ * @param applicationPort the loopback port on which the application listens
+ * @param proxyPort the loopback port of the outbound proxy, store and PostgreSQL operations
+ * @param cacheablePaths path patterns in which {@code *} is one segment and {@code **} any suffix
+ * @param ignoredHeaders request headers that neither the key nor the application gets
+ * @param partitionPartCounts by store table, the number of key parts that select the shard
+ */
+public record SidecarConfig(
+    int applicationPort,
+    int proxyPort,
+    List<String> cacheablePaths,
+    List<String> ignoredHeaders,
+    boolean allowMissingContext,
+    Map<String, Integer> partitionPartCounts,
+    @Nullable String postgresUrl) {
+  private static final int MAX_PARTITION_PART_COUNT = 100;
+
+  static SidecarConfig decode(YamlNode node) {
+    Map<String, Integer> partCounts = new HashMap<>();
+    node.get("partition_parts")
+        .asMap()
+        .forEach((table, count) -> partCounts.put(table, count.asInt(0, MAX_PARTITION_PART_COUNT)));
+    YamlNode url = node.get("postgres_url");
+    return new SidecarConfig(
+        node.get("application_port").asInt(1, Address.MAX_PORT),
+        node.get("proxy_port").asInt(1, Address.MAX_PORT),
+        node.get("cacheable")
+            .asList(path -> decodeMatching(path, "/[!-~&&[^?#]]*", "a path such as /products/*")),
+        node.get("ignored_headers")
+            .asList(name -> decodeMatching(name, "[\\w-]+", "a header name")),
+        node.get("allow_missing_context").orDefault(false).asBoolean(),
+        Map.copyOf(partCounts),
+        url.isPresent() ? url.asString() : null);
+  }
+
+  private static String decodeMatching(YamlNode node, String pattern, String description) {
+    String text = node.asString();
+    if (!text.matches(pattern)) {
+      node.reportError("expected " + description);
+    }
+    return text;
+  }
+}

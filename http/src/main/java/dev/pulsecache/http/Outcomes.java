@@ -1,0 +1,68 @@
+package dev.pulsecache.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.pulsecache.http.server.ProblemException;
+import dev.pulsecache.protocol.CachedResponse;
+import dev.pulsecache.protocol.CallKey;
+import dev.pulsecache.protocol.Outcome;
+import dev.pulsecache.protocol.Status;
+import dev.pulsecache.runtime.ServiceNode;
+import dev.pulsecache.runtime.handler.HostedEndpoint;
+import java.util.Locale;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Maps call outcomes to HTTP status codes and {@code Cache-Status} values (RFC 9211). */
+public final class Outcomes {
+  public static final String CACHE_STATUS = "Cache-Status";
+
+  private Outcomes() {}
+
+  /** Answers a client's call, and passes its outcome and cache status to {@code responder}. */
+  public static void fetchOutcome(
+      ServiceNode node,
+      HostedEndpoint endpoint,
+      CallKey key,
+      @Nullable String traceContext,
+      BiConsumer<Outcome, String> responder) {
+    Outcome hit = endpoint.isWrite() ? null : node.findHit(endpoint, key);
+    if (hit != null) {
+      responder.accept(hit, "pulse; hit");
+    } else {
+      node.invoke(
+          endpoint,
+          key,
+          node.getConfig().requestTimeout().toNanos(),
+          traceContext,
+          outcome -> responder.accept(outcome, describeForward(outcome, endpoint.isWrite())));
+    }
+  }
+
+  /** Returns the cache status of a write, or of a read that missed. */
+  private static String describeForward(Outcome outcome, boolean isWrite) {
+    return switch (outcome) {
+      case CachedResponse _ -> "pulse; fwd=miss; stored";
+      case Outcome.Unsaved _ when isWrite -> "pulse; fwd=method";
+      case Outcome.Unsaved unsaved ->
+          "pulse; fwd=miss; detail=" + unsaved.reason().name().toLowerCase(Locale.ROOT);
+    };
+  }
+
+  public static ProblemException toProblem(Outcome failure, String cacheStatus) {
+    return new ProblemException(getStatusCode(failure.status()), new String(failure.body(), UTF_8))
+        .withHeader(CACHE_STATUS, cacheStatus);
+  }
+
+  public static int getStatusCode(Status status) {
+    return switch (status) {
+      case OK -> 200;
+      case INVALID_REQUEST -> 400;
+      case NOT_FOUND, UNKNOWN_ENDPOINT -> 404;
+      case REJECTED -> 409;
+      case FAILED -> 500;
+      case OVERLOADED, UNAVAILABLE, NOT_LEADER -> 503;
+      case OUTCOME_UNKNOWN -> 504;
+    };
+  }
+}

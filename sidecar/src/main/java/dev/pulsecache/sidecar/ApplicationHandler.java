@@ -1,0 +1,110 @@
+package dev.pulsecache.sidecar;
+
+import dev.pulsecache.api.ServiceException;
+import dev.pulsecache.protocol.UnsavedReason;
+import dev.pulsecache.runtime.handler.HandlerContext;
+import dev.pulsecache.sidecar.RequestContexts.RequestContext;
+import dev.pulsecache.sidecar.api.HttpMessage;
+import dev.pulsecache.transport.IoLoop;
+import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * The handlers of a sidecar's two endpoints. Each forwards its request to the application with a
+ * context token, by which the {@link OutboundProxy} attributes dependencies to that handler run.
+ */
+record ApplicationHandler(
+    IoLoop loop,
+    ApplicationClient client,
+    RequestContexts contexts,
+    CachePolicy policy,
+    long timeoutNs) {
+  HttpMessage handleRead(HandlerContext context, HttpMessage request) {
+    if (!request.getMethod().equals("GET")) {
+      throw new ServiceException(
+          ServiceException.Kind.FAILED, "the read endpoint takes GET, not " + request.getMethod());
+    }
+    boolean isCacheable = policy.isCacheableTarget(request.getTarget());
+    if (!isCacheable) {
+      context.getScope().markUnsaved(UnsavedReason.UNTRACKED_INPUT);
+    }
+    FullHttpResponse response = forwardRequest(new RequestContext(context, false), request);
+    if (isCacheable) {
+      applyCachePolicy(context, response);
+    }
+    return consumeResponse(response);
+  }
+
+  HttpMessage handleWrite(HandlerContext context, HttpMessage request) {
+    return consumeResponse(forwardRequest(new RequestContext(context, true), request));
+  }
+
+  private FullHttpResponse forwardRequest(RequestContext context, HttpMessage request) {
+    var scope = context.handlerContext.getScope();
+    var exchange = new ApplicationClient.Exchange(request, timeoutNs);
+    loop.execute(
+        () -> {
+          String token = contexts.openContext(context);
+          exchange.headerLines =
+              Messages.CONTEXT_HEADER
+                  + ": "
+                  + token
+                  + "\r\n"
+                  + Messages.decodeTraceContext(scope.getTraceContext());
+          var _ =
+              exchange.response.whenComplete(
+                  (_, _) -> {
+                    contexts.closeContext(token);
+                    scope.resumeHandler();
+                  });
+          client.sendRequest(exchange);
+        });
+    // Unlike a future's join, this resumes on the event loop, with no thread hand-off.
+    while (!context.isClosed) {
+      LockSupport.park(this);
+    }
+    if (context.allowsWrites && exchange.wasSent) {
+      context.handlerContext.markUncacheable(); // A failure from here on has an unknown outcome.
+    }
+    if (exchange.isCloseDelimited) {
+      scope.markUnsaved(UnsavedReason.ERROR);
+    }
+    if (!exchange.response.isCompletedExceptionally()) {
+      return exchange.response.resultNow();
+    }
+    Throwable failure = exchange.response.exceptionNow();
+    throw failure instanceof TooLongFrameException
+        ? new ServiceException(
+            ServiceException.Kind.FAILED,
+            "the application's response is above the limit of "
+                + ApplicationClient.MAX_BODY_BYTES
+                + " bytes")
+        : new ServiceException(
+            ServiceException.Kind.UNAVAILABLE,
+            "the application did not respond: " + failure.getMessage());
+  }
+
+  private static void applyCachePolicy(HandlerContext context, FullHttpResponse response) {
+    HttpHeaders headers = response.headers();
+    UnsavedReason reason = CachePolicy.findUnsavedReason(response.status().code(), headers);
+    if (reason != null) {
+      context.getScope().markUnsaved(reason);
+    }
+    CachePolicy.findExpiryTimes(headers).forEach(context::expireAt);
+    Messages.removeTracingHeaders(headers);
+    headers.set("Cache-Control", "no-store");
+  }
+
+  private static HttpMessage consumeResponse(FullHttpResponse response) {
+    try {
+      Messages.removeHopHeaders(response.headers().remove(HttpHeaderNames.DATE));
+      return HttpMessage.createResponse(
+          response.status().code(), response.headers(), response.content().nioBuffers());
+    } finally {
+      response.release();
+    }
+  }
+}

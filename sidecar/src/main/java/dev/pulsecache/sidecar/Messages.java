@@ -1,0 +1,130 @@
+package dev.pulsecache.sidecar;
+
+import dev.pulsecache.http.server.HttpExchange;
+import dev.pulsecache.http.server.ProblemException;
+import dev.pulsecache.http.server.ResponseHead;
+import dev.pulsecache.sidecar.api.HttpMessage;
+import dev.pulsecache.transport.WireLimits;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.util.AsciiString;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Converts between HTTP exchanges and the messages that travel on links. */
+final class Messages {
+  static final String CONTEXT_HEADER = "Pulse-Context";
+
+  /** Headers that each hop generates for itself. */
+  private static final List<AsciiString> HOP_HEADERS =
+      listNames(
+          "Connection",
+          "Keep-Alive",
+          "Proxy-Connection",
+          "Proxy-Authorization",
+          "TE",
+          "Trailer",
+          "Transfer-Encoding",
+          "Upgrade",
+          "Content-Length",
+          "Expect",
+          CONTEXT_HEADER);
+
+  private static final AsciiString TRACEPARENT = AsciiString.cached("traceparent");
+  private static final List<AsciiString> OTHER_TRACING_HEADERS =
+      listNames(
+          "tracestate",
+          "b3",
+          "x-b3-traceid",
+          "x-b3-spanid",
+          "x-b3-parentspanid",
+          "x-b3-sampled",
+          "x-b3-flags",
+          "x-request-id");
+
+  private Messages() {}
+
+  /** Returns the request as the application will see it. Modifies the exchange's headers. */
+  static HttpMessage createRequest(
+      HttpExchange exchange, String target, List<String> ignoredHeaders) {
+    HttpHeaders headers = exchange.getRequest().headers();
+    removeHopHeaders(headers);
+    removeTracingHeaders(headers);
+    ignoredHeaders.forEach(headers::remove);
+    try {
+      return HttpMessage.createRequest(
+          getMethod(exchange), target, headers, exchange.getRequestBody());
+    } catch (IllegalArgumentException e) {
+      throw new ProblemException(400, String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** Returns the method to forward. HEAD becomes GET; the server omits the response's body. */
+  static String getMethod(HttpExchange exchange) {
+    return exchange.isSafe() ? "GET" : exchange.getRequest().method().name();
+  }
+
+  static HttpMessage createJsonResponse(byte[] json) {
+    return HttpMessage.createResponse(
+        200,
+        List.of(
+            Map.entry("Content-Type", "application/json"), Map.entry("Cache-Control", "no-store")),
+        ByteBuffer.wrap(json));
+  }
+
+  /** Sends {@code response} with the additional, CRLF-terminated {@code headerLines}. */
+  static void sendResponse(HttpExchange exchange, HttpMessage response, String headerLines) {
+    exchange.sendResponse(
+        new ResponseHead(response.getHead() + headerLines),
+        HttpMessage.CODEC.encode(response),
+        response.getBodyOffset());
+  }
+
+  static void removeHopHeaders(HttpHeaders headers) {
+    for (String options : headers.getAll(HttpHeaderNames.CONNECTION)) {
+      for (String name : options.split(",", -1)) {
+        headers.remove(name.strip());
+      }
+    }
+    HOP_HEADERS.forEach(headers::remove);
+  }
+
+  static void removeTracingHeaders(HttpHeaders headers) {
+    headers.remove(TRACEPARENT);
+    OTHER_TRACING_HEADERS.forEach(headers::remove);
+  }
+
+  /**
+   * Returns a call's trace context: the {@code traceparent} value, if any, then CRLF and a header
+   * line for each other tracing header that fits.
+   */
+  static @Nullable String encodeTraceContext(HttpExchange exchange) {
+    String context = Objects.requireNonNullElse(exchange.getTraceparent(), "");
+    for (AsciiString name : OTHER_TRACING_HEADERS) {
+      String value = exchange.getRequest().headers().get(name);
+      String extended = value == null ? context : context + "\r\n" + name + ": " + value;
+      // A character of a header takes up to two bytes in UTF-8.
+      if (extended.length() <= WireLimits.MAX_STRING_BYTES / 2) {
+        context = extended;
+      }
+    }
+    return context.isEmpty() ? null : context;
+  }
+
+  /** Returns the header lines of a trace context. */
+  static String decodeTraceContext(@Nullable String context) {
+    if (context == null) {
+      return "";
+    }
+    return (context.startsWith("\r\n") ? context.substring(2) : TRACEPARENT + ": " + context)
+        + "\r\n";
+  }
+
+  private static List<AsciiString> listNames(String... names) {
+    return Stream.of(names).map(AsciiString::cached).toList();
+  }
+}

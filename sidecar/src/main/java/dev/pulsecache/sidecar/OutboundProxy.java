@@ -1,0 +1,126 @@
+package dev.pulsecache.sidecar;
+
+import dev.pulsecache.api.ServiceException;
+import dev.pulsecache.http.Outcomes;
+import dev.pulsecache.http.server.HttpExchange;
+import dev.pulsecache.http.server.ProblemException;
+import dev.pulsecache.http.server.RequestTarget;
+import dev.pulsecache.runtime.ServiceNode;
+import dev.pulsecache.runtime.call.Failures;
+import dev.pulsecache.sidecar.RequestContexts.RequestContext;
+import dev.pulsecache.sidecar.api.HttpMessage;
+import dev.pulsecache.transport.IoLoop;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tools.jackson.core.JacksonException;
+
+/**
+ * Serves the application's calls, store operations and PostgreSQL operations, each in the context
+ * of the request that caused it. Confined to the event loop.
+ */
+record OutboundProxy(
+    IoLoop loop,
+    ServiceNode node,
+    RequestContexts contexts,
+    boolean allowMissingContext,
+    ServiceCalls services,
+    StoreOperations store,
+    @Nullable PostgresOperations postgres) {
+  private static final Logger logger = LoggerFactory.getLogger(OutboundProxy.class);
+
+  /** The context of work that belongs to no request. */
+  private static final String DETACHED_TOKEN = "none";
+
+  void handleExchange(HttpExchange exchange) {
+    if (exchange.getRequest().uri().startsWith("/")) {
+      exchange.checkLoopbackHost();
+    }
+    String token = exchange.getRequest().headers().get(Messages.CONTEXT_HEADER);
+    if (token == null) {
+      // A page of another origin cannot set the header without a CORS preflight.
+      if (!allowMissingContext || exchange.isCrossOrigin()) {
+        throw new ProblemException(
+            428,
+            "Forward the Pulse-Context header of the request being handled; outside a request, send Pulse-Context: none");
+      }
+      contexts.markAllUncacheable();
+    }
+    RequestContext context =
+        token == null || token.equals(DETACHED_TOKEN)
+            ? new RequestContext(node.createDetachedContext(), true)
+            : contexts.getContext(token);
+    context.pendingOperationCount++;
+    CompletableFuture<HttpMessage> operation =
+        CompletableFuture.completedFuture(context)
+            .thenCompose(_ -> startOperation(context, exchange));
+    var _ =
+        operation.whenCompleteAsync(
+            (response, failure) -> {
+              context.pendingOperationCount--;
+              if (token == null) {
+                contexts.markAllUncacheable();
+              }
+              if (failure != null || exchange.hasClientClosed()) {
+                context.markFailed();
+              }
+              if (failure == null) {
+                Messages.sendResponse(exchange, response, "");
+              } else {
+                exchange.sendProblem(convertFailure(failure, context));
+              }
+            },
+            this::runOnLoop);
+  }
+
+  private CompletableFuture<HttpMessage> startOperation(
+      RequestContext context, HttpExchange exchange) {
+    String uri = exchange.getRequest().uri();
+    String url = uri.startsWith("/") ? uri.substring(1) : uri;
+    if (url.startsWith("http://") || url.startsWith("https://")) {
+      return services.startCall(context, exchange, url);
+    }
+    RequestTarget target = RequestTarget.parse(uri);
+    if (target.path().equals("/store") || target.path().startsWith("/store/")) {
+      return store.startOperation(context, exchange, target);
+    }
+    if (!target.path().startsWith("/postgres/")) {
+      throw new ProblemException(
+          404, "Expected /http://SERVICE/..., /store/... or /postgres/..., not " + target.path());
+    }
+    if (postgres == null) {
+      throw new ProblemException(404, "The service has no sidecar.postgres_url");
+    }
+    return postgres.startOperation(context, exchange, target.path());
+  }
+
+  private void runOnLoop(Runnable task) {
+    if (loop.inEventLoop()) {
+      task.run();
+    } else {
+      loop.execute(task);
+    }
+  }
+
+  private static ProblemException convertFailure(Throwable failure, RequestContext context) {
+    String message = String.valueOf(failure.getMessage());
+    return switch (failure) {
+      case CompletionException e when e.getCause() != null -> convertFailure(e.getCause(), context);
+      case ProblemException problem -> problem;
+      case ServiceException e ->
+          new ProblemException(Outcomes.getStatusCode(Failures.toStatus(e)), message);
+      case JacksonException e ->
+          new ProblemException(400, "Invalid JSON: " + e.getOriginalMessage());
+      case IllegalArgumentException _ -> new ProblemException(400, message);
+      case IllegalStateException _ when context.isClosed ->
+          new ProblemException(
+              504, "The request that Pulse-Context names ended during the operation");
+      default -> {
+        logger.error("Outbound operation failed", failure);
+        yield new ProblemException(502, "The operation failed; see the sidecar's log");
+      }
+    };
+  }
+}

@@ -1,0 +1,92 @@
+package dev.pulsecache.sidecar;
+
+import dev.pulsecache.api.CallFuture;
+import dev.pulsecache.http.server.ProblemException;
+import dev.pulsecache.protocol.UnsavedReason;
+import dev.pulsecache.runtime.handler.HandlerContext;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+
+/** The requests that the application is handling, by context header. Confined to the event loop. */
+final class RequestContexts {
+  /** Keeps a token of another process, or of an earlier run, from naming a request here. */
+  private final String tokenPrefix = UUID.randomUUID() + ".";
+
+  private final Map<String, RequestContext> contextsByToken = new HashMap<>();
+  private long nextSequence;
+
+  /** The state of the outbound operations of one request. */
+  static final class RequestContext {
+    final HandlerContext handlerContext;
+    final boolean allowsWrites;
+
+    /** Run when the application has responded. */
+    final List<Runnable> closeActions = new ArrayList<>();
+
+    int pendingOperationCount;
+
+    /** The only field that the handler's thread reads while the loop may write it. */
+    volatile boolean isClosed;
+
+    RequestContext(HandlerContext handlerContext, boolean allowsWrites) {
+      this.handlerContext = handlerContext;
+      this.allowsWrites = allowsWrites;
+    }
+
+    /** Records that the application may substitute a fallback for an operation's result. */
+    void markFailed() {
+      if (!isClosed) {
+        handlerContext.getScope().markUnsaved(UnsavedReason.ERROR);
+      }
+    }
+
+    /** Returns a future that the event loop completes with the outcome of {@code call}. */
+    <T> CompletableFuture<T> adaptCall(CallFuture<T> call) {
+      return CompletableFuture.supplyAsync(
+          call::join, task -> handlerContext.getScope().whenDone(call, task));
+    }
+
+    void checkWritable() {
+      if (!allowsWrites) {
+        throw new ProblemException(
+            403,
+            "A GET request's context cannot write; for a side effect, send Pulse-Context: none");
+      }
+    }
+  }
+
+  /** Returns the token of {@code context}. */
+  String openContext(RequestContext context) {
+    String token = tokenPrefix + nextSequence++;
+    contextsByToken.put(token, context);
+    return token;
+  }
+
+  RequestContext getContext(String token) {
+    RequestContext context = contextsByToken.get(token);
+    if (context == null) {
+      throw new ProblemException(
+          410, "The request that Pulse-Context names has ended, or belongs to another sidecar");
+    }
+    return context;
+  }
+
+  void closeContext(String token) {
+    RequestContext context = getContext(token);
+    contextsByToken.remove(token);
+    if (context.pendingOperationCount > 0) {
+      context.markFailed();
+    }
+    context.isClosed = true;
+    context.closeActions.forEach(Runnable::run);
+  }
+
+  /** Accounts for an operation that any request in progress may have made. */
+  void markAllUncacheable() {
+    contextsByToken.values().forEach(context -> context.handlerContext.markUncacheable());
+  }
+}

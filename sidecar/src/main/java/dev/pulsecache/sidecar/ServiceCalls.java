@@ -1,0 +1,102 @@
+package dev.pulsecache.sidecar;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.pulsecache.api.Codec;
+import dev.pulsecache.api.ReadEndpoint;
+import dev.pulsecache.api.WriteEndpoint;
+import dev.pulsecache.config.ServiceConfig;
+import dev.pulsecache.http.server.HttpExchange;
+import dev.pulsecache.http.server.ProblemException;
+import dev.pulsecache.http.server.RequestTarget;
+import dev.pulsecache.runtime.ServiceNode;
+import dev.pulsecache.sidecar.RequestContexts.RequestContext;
+import dev.pulsecache.sidecar.api.HttpMessage;
+import dev.pulsecache.sidecar.api.HttpService;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Routes the application's outbound HTTP requests by host name. Confined to the event loop. */
+final class ServiceCalls {
+  private static final Pattern URL =
+      Pattern.compile(
+          "https?://(?<host>[^/?]+?)(?::\\d+)?(?:/|(?=\\?)|$)(?<rest>.*)", Pattern.DOTALL);
+  private static final String JSON_PARAMETER = "_json";
+
+  private final ServiceNode node;
+  private final ExternalClient externalClient = new ExternalClient();
+  private final Map<String, HttpService> httpServices = new HashMap<>();
+
+  ServiceCalls(ServiceNode node) {
+    this.node = node;
+  }
+
+  CompletableFuture<HttpMessage> startCall(
+      RequestContext context, HttpExchange exchange, String url) {
+    Matcher parts = URL.matcher(url);
+    if (!parts.matches()) {
+      throw new ProblemException(400, "The URL has no host: " + url);
+    }
+    ServiceConfig service = node.getConfig().services().get(parts.group("host"));
+    if (service == null) {
+      context.handlerContext.markUncacheable();
+      return externalClient.sendRequest(exchange, url, node.getConfig().requestTimeout());
+    }
+    if (!exchange.isSafe()) {
+      context.checkWritable();
+    }
+    String target = "/" + parts.group("rest");
+    if (service.sidecar() == null) {
+      return callJavaService(context, exchange, service.name(), RequestTarget.parse(target));
+    }
+    exchange.getRequest().headers().set("Host", service.name());
+    HttpMessage request =
+        Messages.createRequest(exchange, target, service.sidecar().ignoredHeaders());
+    HttpService callee = httpServices.computeIfAbsent(service.name(), HttpService::of);
+    return context.adaptCall(
+        exchange.isSafe()
+            ? context.handlerContext.callAsync(callee.readEndpoint(), request)
+            : context.handlerContext.callAsync(callee.writeEndpoint(), request));
+  }
+
+  void close() {
+    externalClient.close();
+  }
+
+  private static CompletableFuture<HttpMessage> callJavaService(
+      RequestContext context, HttpExchange exchange, String service, RequestTarget target) {
+    String name = service + "." + target.path().substring(1);
+    byte[] request = encodeRequest(target.parameters(), exchange.getRequestBody());
+    Codec<byte[]> codec = Codec.bytes();
+    return context
+        .adaptCall(
+            exchange.isSafe()
+                ? context.handlerContext.callAsync(ReadEndpoint.of(name, codec, codec), request)
+                : context.handlerContext.callAsync(WriteEndpoint.of(name, codec, codec), request))
+        .thenApply(Messages::createJsonResponse);
+  }
+
+  /** Encodes parameters as JSON strings, which the callee's codec converts to its field types. */
+  private static byte[] encodeRequest(Map<String, List<String>> parameters, byte[] body) {
+    if (parameters.isEmpty()) {
+      return body.length > 0 ? body : "null".getBytes(UTF_8);
+    }
+    if (body.length > 0) {
+      throw new ProblemException(400, "A call to a Java service takes a query or a body, not both");
+    }
+    Map<String, Object> fields = new TreeMap<>();
+    parameters.forEach(
+        (name, values) -> fields.put(name, values.size() == 1 ? values.getFirst() : values));
+    return fields.keySet().equals(Set.of(JSON_PARAMETER))
+            && fields.get(JSON_PARAMETER) instanceof String json
+        ? json.getBytes(UTF_8)
+        : JsonMapper.shared().writeValueAsBytes(fields);
+  }
+}

@@ -1,0 +1,141 @@
+package dev.pulsecache.sidecar;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.pulsecache.config.Address;
+import dev.pulsecache.config.ClusterConfig;
+import dev.pulsecache.config.InstanceConfig;
+import dev.pulsecache.config.ProcessConfig;
+import dev.pulsecache.config.ServiceConfig;
+import dev.pulsecache.config.SidecarConfig;
+import dev.pulsecache.http.server.HttpLimits;
+import dev.pulsecache.http.server.HttpServer;
+import dev.pulsecache.runtime.NodeOptions;
+import dev.pulsecache.runtime.ServiceNode;
+import dev.pulsecache.runtime.handler.Registration;
+import dev.pulsecache.sidecar.api.HttpService;
+import dev.pulsecache.transport.ChannelFactory;
+import dev.pulsecache.transport.IoLoop;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A service instance whose handlers run in a separate HTTP application. All of its sockets share
+ * the node's event loop. Public methods are thread-safe.
+ */
+public final class Sidecar implements AutoCloseable {
+  private final IoLoop loop;
+  private final InstanceConfig instance;
+  private final ServiceConfig service;
+  private final SidecarConfig settings;
+  private final ServiceNode node;
+  private final RequestContexts contexts = new RequestContexts();
+  private final Deque<Runnable> closeActions = new ArrayDeque<>();
+  private final @Nullable HttpServer inboundServer;
+
+  /** Binds the instance's addresses. Blocks, so it must not be called on {@code loop}. */
+  public Sidecar(IoLoop loop, ClusterConfig config, InstanceConfig instance, NodeOptions options)
+      throws IOException {
+    this.loop = loop;
+    this.instance = instance;
+    this.service = requireNonNull(config.services().get(instance.service()));
+    this.settings = requireNonNull(service.sidecar());
+    this.node = ServiceNode.startClient(loop, config, instance.id(), options);
+    closeActions.push(node::close);
+    try {
+      startOutboundProxy();
+      InboundProxy inboundProxy = addEndpoints();
+      node.listen(instance.linkAddress());
+      inboundServer = startInboundServer(inboundProxy, options.channelFactory());
+    } catch (IOException | RuntimeException e) {
+      close();
+      throw e;
+    }
+  }
+
+  public static boolean isSidecar(ClusterConfig config, ProcessConfig process) {
+    return process instanceof InstanceConfig instance
+        && requireNonNull(config.services().get(instance.service())).sidecar() != null;
+  }
+
+  public ServiceNode getNode() {
+    return node;
+  }
+
+  /** Completes when {@link #close} would fail no request. The outbound proxy serves until then. */
+  public CompletableFuture<?> drain() {
+    return inboundServer == null
+        ? node.drain()
+        : inboundServer.drain().thenCompose(_ -> node.drain());
+  }
+
+  @Override
+  public void close() {
+    closeActions.forEach(Runnable::run);
+  }
+
+  private void startOutboundProxy() throws IOException {
+    var services = new ServiceCalls(node);
+    closeActions.push(services::close);
+    PostgresOperations postgres = null;
+    if (settings.postgresUrl() != null) {
+      postgres = new PostgresOperations(loop, settings.postgresUrl());
+      closeActions.push(postgres::close);
+    }
+    var store = new StoreOperations(settings.partitionPartCounts());
+    var proxy =
+        new OutboundProxy(
+            loop, node, contexts, settings.allowMissingContext(), services, store, postgres);
+    InetSocketAddress address = getLocalAddress(settings.proxyPort());
+    var server =
+        new HttpServer(
+            loop, ChannelFactory.LOOPBACK, address, HttpLimits.DEFAULT, proxy::handleExchange);
+    closeActions.push(server::close);
+  }
+
+  private InboundProxy addEndpoints() {
+    var client = new ApplicationClient(loop, getLocalAddress(settings.applicationPort()));
+    closeActions.push(() -> loop.runUnlessStopped(client::close));
+    long timeoutNs = node.getConfig().requestTimeout().toNanos();
+    var handler =
+        new ApplicationHandler(
+            loop, client, contexts, new CachePolicy(settings.cacheablePaths()), timeoutNs);
+    HttpService endpoints = HttpService.of(service.name());
+    return new InboundProxy(
+        node,
+        node.addEndpoint(new Registration<>(endpoints.readEndpoint(), handler::handleRead)),
+        node.addEndpoint(new Registration<>(endpoints.writeEndpoint(), handler::handleWrite)),
+        settings.ignoredHeaders());
+  }
+
+  private @Nullable HttpServer startInboundServer(InboundProxy proxy, ChannelFactory factory)
+      throws IOException {
+    Address address = instance.httpAddress();
+    if (address == null) {
+      return null;
+    }
+    var server =
+        new HttpServer(
+            loop,
+            factory.createGatewayFactory(),
+            address.toSocketAddress(),
+            HttpLimits.DEFAULT,
+            proxy::handleExchange);
+    closeActions.push(server::close);
+    return server;
+  }
+
+  /** Instances of one service on one host use consecutive ports, in the order of the file. */
+  private InetSocketAddress getLocalAddress(int firstPort) {
+    long precedingCount =
+        service.instances().stream()
+            .takeWhile(other -> !other.id().equals(instance.id()))
+            .filter(other -> other.linkAddress().host().equals(instance.linkAddress().host()))
+            .count();
+    return Address.ofLoopback(firstPort + (int) precedingCount).toSocketAddress();
+  }
+}

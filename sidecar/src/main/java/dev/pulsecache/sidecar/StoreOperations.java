@@ -1,0 +1,139 @@
+package dev.pulsecache.sidecar;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.pulsecache.api.Batch;
+import dev.pulsecache.api.Codec;
+import dev.pulsecache.api.Key;
+import dev.pulsecache.api.Row;
+import dev.pulsecache.api.Table;
+import dev.pulsecache.http.server.HttpExchange;
+import dev.pulsecache.http.server.ProblemException;
+import dev.pulsecache.http.server.RequestTarget;
+import dev.pulsecache.sidecar.RequestContexts.RequestContext;
+import dev.pulsecache.sidecar.api.HttpMessage;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.cfg.JsonNodeFeature;
+import tools.jackson.databind.json.JsonMapper;
+
+/** The store's operations as HTTP requests. Keys are JSON arrays, and values are JSON. */
+record StoreOperations(Map<String, Integer> partitionPartCounts) {
+  /** Keeps decimal numbers exact. */
+  static final JsonMapper MAPPER =
+      JsonMapper.builder().enable(JsonNodeFeature.USE_BIG_DECIMAL_FOR_FLOATS).build();
+
+  private static final byte[] ABSENT_VALUE = "null".getBytes(UTF_8);
+
+  private record JsonRow(List<Object> key, JsonNode value) {}
+
+  CompletableFuture<HttpMessage> startOperation(
+      RequestContext context, HttpExchange exchange, RequestTarget target) {
+    String table =
+        target.path().equals("/store") ? "" : target.path().substring("/store/".length());
+    CompletableFuture<byte[]> json =
+        switch (Messages.getMethod(exchange)) {
+          case "GET" ->
+              target.parameters().containsKey("prefix")
+                  ? scanRows(context, parseKey(table, target, "prefix"))
+                  : getValue(context, parseKey(table, target, "key"));
+          case "PUT" ->
+              commitBatch(
+                  context,
+                  new Batch()
+                      .put(
+                          parseKey(table, target, "key"),
+                          encodeValue(MAPPER.readTree(exchange.getRequestBody()))));
+          case "DELETE" -> commitBatch(context, new Batch().delete(parseKey(table, target, "key")));
+          case "POST" ->
+              commitBatch(context, parseBatch(MAPPER.readTree(exchange.getRequestBody())));
+          default ->
+              throw new ProblemException(405, "The method is not a store operation")
+                  .withHeader("Allow", "GET, PUT, DELETE, POST");
+        };
+    return json.thenApply(Messages::createJsonResponse);
+  }
+
+  private static CompletableFuture<byte[]> getValue(RequestContext context, Key<byte[]> key) {
+    return context
+        .adaptCall(context.handlerContext.getStore().getAsync(key))
+        .thenApply(value -> value.orElse(ABSENT_VALUE));
+  }
+
+  private static CompletableFuture<byte[]> scanRows(RequestContext context, Key<byte[]> prefix) {
+    // A scan may consist of one call per shard, so a thread waits for it.
+    var scan = context.handlerContext.getStore().scanAsync(prefix);
+    return CompletableFuture.supplyAsync(() -> encodeRows(scan.join()), Thread::startVirtualThread);
+  }
+
+  private static byte[] encodeRows(List<Row<byte[]>> rows) {
+    return MAPPER.writeValueAsBytes(
+        rows.stream()
+            .map(row -> new JsonRow(row.key().getParts(), MAPPER.readTree(row.value())))
+            .toList());
+  }
+
+  private static CompletableFuture<byte[]> commitBatch(RequestContext context, Batch batch) {
+    context.checkWritable();
+    return context
+        .adaptCall(context.handlerContext.getStore().commitAsync(batch))
+        .thenApply(committed -> MAPPER.writeValueAsBytes(Map.of("committed", committed)));
+  }
+
+  private Batch parseBatch(JsonNode operations) {
+    if (!operations.isArray()) {
+      throw new IllegalArgumentException("A batch must be a JSON array of operations");
+    }
+    var batch = new Batch();
+    for (JsonNode operation : operations) {
+      Key<byte[]> key =
+          createKey(operation.required("table").asString(), operation.required("key"));
+      String name = operation.required("op").asString();
+      switch (name) {
+        case "put" -> batch.put(key, encodeValue(operation.path("value")));
+        case "delete" -> batch.delete(key);
+        case "expect" ->
+            batch.expect(
+                key,
+                operation.path("value").isNull() ? null : encodeValue(operation.path("value")));
+        default ->
+            throw new IllegalArgumentException("op must be put, delete or expect, not " + name);
+      }
+    }
+    return batch;
+  }
+
+  private static byte[] encodeValue(JsonNode value) {
+    if (value.isNull() || value.isMissingNode()) {
+      throw new IllegalArgumentException("A value must be JSON other than null");
+    }
+    return MAPPER.writeValueAsBytes(value);
+  }
+
+  private Key<byte[]> parseKey(String table, RequestTarget target, String parameter) {
+    List<String> values = target.parameters().getOrDefault(parameter, List.of());
+    if (values.size() != 1 || target.parameters().size() != 1) {
+      throw new IllegalArgumentException(
+          "Expected only the query parameter " + parameter + ", once");
+    }
+    return createKey(table, MAPPER.readTree(values.getFirst()));
+  }
+
+  private Key<byte[]> createKey(String tableName, JsonNode parts) {
+    if (!parts.isArray()
+        || !parts.valueStream().allMatch(part -> part.isString() || part.isIntegralNumber())) {
+      throw new IllegalArgumentException(
+          "A key must be a JSON array of strings and integers, not " + parts);
+    }
+    Table<byte[]> table = Table.of(tableName, Codec.bytes());
+    Integer partCount = partitionPartCounts.get(tableName);
+    return (partCount == null ? table : table.withPartitionParts(partCount))
+        .getKey(
+            parts
+                .valueStream()
+                .<Object>map(part -> part.isString() ? part.asString() : part.longValue())
+                .toArray());
+  }
+}

@@ -1,0 +1,159 @@
+package dev.pulsecache.sidecar;
+
+import static dev.pulsecache.sidecar.TestSidecar.getCacheStatus;
+import static dev.pulsecache.sidecar.TestSidecar.getToken;
+import static dev.pulsecache.sidecar.TestSidecar.sendResponse;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.ProxySelector;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class OutboundProxyTest extends SidecarTestBase {
+  @Test
+  void writeInvalidatesThroughHttpAndJavaServices() throws Exception {
+    shop.addRoute(
+        "/cached/price",
+        exchange -> {
+          exchange.getResponseHeaders().add("Currency", "EUR");
+          sendResponse(
+              exchange,
+              200,
+              shop.sendOutbound("GET /store/price?key=[1]", "", getToken(exchange)).body());
+        });
+    shop.addRelay("/cached/total", "GET /http://calculator/get_total?count=3");
+    shop.addRelay("/cached/page", "GET /http://shop:8080/cached/total");
+    shop.sendOutbound("PUT /store/price?key=[1]", "10", "none");
+    assertThat(shop.fetchUntilHit("/cached/page")).isEqualTo("200 200 \"200 [EUR] 30\"");
+    shop.sendOutbound("PUT /store/price?key=[1]", "11", "none");
+    assertThat(shop.sendInbound("GET /cached/page").body()).endsWith(" 33\"");
+  }
+
+  @Test
+  void batchAndDeleteInvalidateAScan() throws Exception {
+    shop.addRelay("/cached/cart", "GET /store/cart?prefix=[7]");
+    assertThat(shop.fetchUntilHit("/cached/cart")).isEqualTo("200 []");
+    String batch =
+        """
+        [{"op": "expect", "table": "cart", "key": [7, "milk"], "value": null},
+         {"op": "put", "table": "cart", "key": [7, "milk"], "value": {"price": 1.10}}]
+        """;
+    assertThat(shop.sendOutbound("POST /store", batch, "none").body())
+        .isEqualTo("{\"committed\":true}");
+    assertThat(shop.sendInbound("GET /cached/cart").body())
+        .isEqualTo("200 [{\"key\":[7,\"milk\"],\"value\":{\"price\":1.10}}]");
+    assertThat(shop.sendOutbound("POST /store", batch, "none").body())
+        .isEqualTo("{\"committed\":false}");
+    shop.sendOutbound("DELETE /store/cart?key=[7,\"milk\"]", "", "none");
+    assertThat(shop.sendInbound("GET /cached/cart").body()).isEqualTo("200 []");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "GET /store/cart?key=[1.5], '', 400, strings and integers",
+    "GET /store/cart?key=[99999999999999999999], '', 400, long",
+    "GET /store/cart, '', 400, parameter key",
+    "PUT /store/cart?key=[1], {, 400, Invalid JSON",
+    "POST /store, [{}], 400, table",
+    "GET /http://calculator/absent, '', 500, no such endpoint",
+    "POST /postgres/barrier, '', 404, postgres_url",
+    "GET /other, '', 404, /store/"
+  })
+  void explainsAnInvalidOperation(
+      String request, String body, int expectedStatusCode, String expectedDetail) throws Exception {
+    var response = shop.sendOutbound(request, body, "none");
+    assertThat(response.body()).contains(expectedDetail);
+    assertThat(response.statusCode()).isEqualTo(expectedStatusCode);
+  }
+
+  @Test
+  void refusesAMissingOrEndedContextAndAWriteInARead() throws Exception {
+    shop.addRoute("/token", exchange -> sendResponse(exchange, 200, getToken(exchange)));
+    shop.addRelay("/cached/writer", "DELETE /store/cart?key=[1]");
+    String endedToken = shop.sendInbound("GET /token").body();
+    assertThat(shop.sendOutbound("GET /http://shop/token", "", null).statusCode()).isEqualTo(428);
+    assertThat(shop.sendOutbound("GET /http://shop/token", "", endedToken).statusCode())
+        .isEqualTo(410);
+    assertThat(shop.sendInbound("GET /cached/writer").body()).startsWith("403");
+    assertThat(shop.sendInbound("POST /cached/writer").body()).startsWith("200");
+  }
+
+  @Test
+  void allowedMissingContextMakesRequestsInProgressUncacheable() throws Exception {
+    try (var lenient = new TestSidecar(store, Map.of("allow_missing_context", true))) {
+      lenient.addRoute(
+          "/cached/lost",
+          exchange ->
+              sendResponse(
+                  exchange, 200, lenient.sendOutbound("GET /store/cart?key=[2]", "", null).body()));
+      var response = lenient.sendInbound("GET /cached/lost");
+      assertThat(response.body()).isEqualTo("null");
+      assertThat(getCacheStatus(response)).endsWith("detail=nondeterministic");
+    }
+  }
+
+  @Test
+  void callerOfAnExternalHostOrAFailingRouteIsNotCached() throws Exception {
+    shop.addRoute(
+        "/external", exchange -> sendResponse(exchange, 200, "token=" + getToken(exchange)));
+    shop.addRelay(
+        "/cached/outer",
+        "GET /http://127.0.0.1:" + shop.application.getAddress().getPort() + "/external");
+    var response = shop.sendInbound("GET /cached/outer");
+    assertThat(response.body()).isEqualTo("200 token=null");
+    assertThat(getCacheStatus(response)).endsWith("detail=nondeterministic");
+
+    shop.addRoute("/cached/failing", exchange -> sendResponse(exchange, 500, "failure"));
+    shop.addRelay("/cached/fallback", "GET /http://shop/cached/failing");
+    assertThat(getCacheStatus(shop.sendInbound("GET /cached/fallback"))).endsWith("detail=error");
+  }
+
+  @Test
+  void responseThatPrecedesOneOfItsCallsIsNotCached() throws Exception {
+    var callArrived = new CompletableFuture<Void>();
+    shop.addRoute("/cached/stalled", _ -> callArrived.complete(null));
+    shop.addRoute(
+        "/cached/fallback",
+        exchange -> {
+          Thread.startVirtualThread(
+              new FutureTask<>(
+                  () ->
+                      shop.sendOutbound(
+                          "GET /http://shop/cached/stalled", "", getToken(exchange))));
+          callArrived.join();
+          sendResponse(exchange, 200, "fallback");
+        });
+    assertThat(getCacheStatus(shop.sendInbound("GET /cached/fallback"))).endsWith("detail=error");
+  }
+
+  @Test
+  void servesAsAStandardHttpProxy() throws Exception {
+    shop.addRoute(
+        "/echo",
+        exchange ->
+            sendResponse(
+                exchange,
+                201,
+                exchange.getRequestURI() + " " + exchange.getRequestBody().readAllBytes().length));
+    var request =
+        HttpRequest.newBuilder(URI.create("http://shop/echo?a=1"))
+            .header("Pulse-Context", "none")
+            .POST(HttpRequest.BodyPublishers.ofByteArray(new byte[1 << 20]))
+            .build();
+    try (var client =
+        HttpClient.newBuilder()
+            .proxy(ProxySelector.of(shop.proxyAddress.toSocketAddress()))
+            .build()) {
+      assertThat(client.send(request, HttpResponse.BodyHandlers.ofString()).body())
+          .isEqualTo("/echo?a=1 1048576");
+    }
+  }
+}

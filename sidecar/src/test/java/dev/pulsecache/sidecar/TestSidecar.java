@@ -1,0 +1,144 @@
+package dev.pulsecache.sidecar;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.awaitility.Awaitility.await;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
+import com.sun.net.httpserver.HttpServer;
+import dev.pulsecache.config.Address;
+import dev.pulsecache.config.ClusterFile;
+import dev.pulsecache.config.InstanceConfig;
+import dev.pulsecache.config.ProcessConfig;
+import dev.pulsecache.runtime.NodeOptions;
+import dev.pulsecache.store.StoreCluster;
+import dev.pulsecache.transport.IoLoop;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The entry service "shop": a sidecar, and an application whose routes the test adds. */
+final class TestSidecar implements AutoCloseable {
+  final HttpServer application = HttpServer.create(Address.ofLoopback(0).toSocketAddress(), 0);
+  final Address proxyAddress = allocateAddress();
+  private final Address httpAddress = allocateAddress();
+  private final HttpClient client =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final IoLoop loop = new IoLoop("shop-0");
+  private final Sidecar sidecar;
+
+  TestSidecar(StoreCluster store, Map<String, ?> extraSettings) throws IOException {
+    application.setExecutor(Thread::startVirtualThread);
+    application.start();
+    Map<String, Object> settings = new HashMap<>(extraSettings);
+    settings.putIfAbsent("application_port", application.getAddress().getPort());
+    settings.put("proxy_port", proxyAddress.port());
+    settings.put("cacheable", List.of("/cached/**"));
+    var instance =
+        new InstanceConfig("shop-0", "shop", allocateAddress(), allocateAddress(), httpAddress);
+    List<ProcessConfig> processes = new ArrayList<>(store.getConfig().getProcesses());
+    processes.add(instance);
+    var file =
+        ClusterFile.of(
+            Map.of(
+                "request_timeout",
+                "60s",
+                "services",
+                Map.of(
+                    "shop", Map.of("entry", true, "sidecar", settings), "calculator", Map.of())));
+    sidecar =
+        new Sidecar(loop, file.withProcesses(processes).getConfig(), instance, NodeOptions.DEFAULT);
+    store.getInstance("calculator-0").updateConfig(sidecar.getNode().getConfig());
+  }
+
+  void addRoute(String path, HttpHandler handler) {
+    application.createContext(path, handler);
+  }
+
+  /** Adds a route that responds with 200, and the status and body of one outbound operation. */
+  void addRelay(String path, String outboundRequest) {
+    addRoute(
+        path,
+        exchange -> {
+          var response = sendOutbound(outboundRequest, "", getToken(exchange));
+          sendResponse(exchange, 200, response.statusCode() + " " + response.body());
+        });
+  }
+
+  /** Sends "METHOD /target" as a client of the service. */
+  HttpResponse<String> sendInbound(String request, String... headers) throws IOException {
+    return sendRequest(httpAddress, request, "", headers);
+  }
+
+  /** Sends "METHOD /target" as the application, without the context header if token is null. */
+  HttpResponse<String> sendOutbound(String request, String body, String token) throws IOException {
+    return token == null
+        ? sendRequest(proxyAddress, request, body)
+        : sendRequest(proxyAddress, request, body, "Pulse-Context", token);
+  }
+
+  String fetchUntilHit(String target, String... headers) {
+    return await()
+        .atMost(StoreCluster.TIMEOUT)
+        .pollInterval(Duration.ofMillis(5))
+        .until(
+            () -> sendInbound("GET " + target, headers),
+            response -> getCacheStatus(response).equals("pulse; hit"))
+        .body();
+  }
+
+  static String getCacheStatus(HttpResponse<?> response) {
+    return response.headers().firstValue("Cache-Status").orElseThrow();
+  }
+
+  static String getToken(HttpExchange exchange) {
+    return exchange.getRequestHeaders().getFirst("Pulse-Context");
+  }
+
+  static void sendResponse(HttpExchange exchange, int statusCode, String body) throws IOException {
+    try (exchange) {
+      exchange.sendResponseHeaders(statusCode, body.isEmpty() ? -1 : 0);
+      if (!body.isEmpty()) {
+        exchange.getResponseBody().write(body.getBytes(UTF_8));
+      }
+    }
+  }
+
+  private HttpResponse<String> sendRequest(
+      Address address, String request, String body, String... headers) throws IOException {
+    String[] parts = request.replace("\"", "%22").split(" ", 2);
+    var builder =
+        HttpRequest.newBuilder(URI.create("http://" + address + parts[1]))
+            .method(parts[0], HttpRequest.BodyPublishers.ofString(body));
+    try {
+      return client.send(
+          (headers.length == 0 ? builder : builder.headers(headers)).build(),
+          HttpResponse.BodyHandlers.ofString());
+    } catch (InterruptedException e) {
+      throw new IOException(e);
+    }
+  }
+
+  private static Address allocateAddress() throws IOException {
+    try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      return Address.ofLoopback(socket.getLocalPort());
+    }
+  }
+
+  @Override
+  public void close() {
+    client.shutdownNow();
+    sidecar.close();
+    loop.close();
+    application.stop(0);
+  }
+}
