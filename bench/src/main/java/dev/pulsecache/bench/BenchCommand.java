@@ -5,6 +5,7 @@ import dev.pulsecache.bench.cluster.WorkloadDeployment;
 import dev.pulsecache.bench.fault.RandomFaults;
 import dev.pulsecache.bench.process.CacheMode;
 import dev.pulsecache.bench.report.BenchReport;
+import dev.pulsecache.bench.report.HtmlReport;
 import dev.pulsecache.bench.report.TextReport;
 import dev.pulsecache.config.InvalidInputException;
 import dev.pulsecache.workload.Fault;
@@ -37,6 +38,11 @@ public final class BenchCommand implements Callable<Integer> {
   boolean findsGoodput;
 
   @Option(
+      names = "--test-overload",
+      description = "After --find-goodput, drops all caches at 70%% of it, then offers twice it.")
+  boolean testsOverload;
+
+  @Option(
       names = "--server-cores",
       paramLabel = "N",
       description = "Cores for the servers; the generator gets the rest. Default: three quarters.")
@@ -59,6 +65,12 @@ public final class BenchCommand implements Callable<Integer> {
       paramLabel = "FILE",
       description = "Also writes the report as JSON, with a per-second timeline.")
   @Nullable Path jsonFile;
+
+  @Option(
+      names = "--html",
+      paramLabel = "FILE",
+      description = "Also writes the report as a page with charts over time.")
+  @Nullable Path htmlFile;
 
   @Option(
       names = "--baseline",
@@ -96,6 +108,7 @@ public final class BenchCommand implements Callable<Integer> {
                   directory,
                   randomFaults,
                   findsGoodput,
+                  testsOverload,
                   baseline,
                   System.err::println)
               .runBenchmark();
@@ -103,6 +116,9 @@ public final class BenchCommand implements Callable<Integer> {
     System.out.print(TextReport.formatReport(report));
     if (jsonFile != null) {
       report.writeJson(jsonFile);
+    }
+    if (htmlFile != null) {
+      Files.writeString(htmlFile, HtmlReport.formatReport(report));
     }
     return report.hasPassed() ? ExitCode.OK : ExitCode.SOFTWARE;
   }
@@ -116,11 +132,18 @@ public final class BenchCommand implements Callable<Integer> {
     if (findsGoodput && (randomFaultCount > 0 || !workload.faults().isEmpty())) {
       throw new InvalidInputException("--find-goodput: expected a run without faults");
     }
-    if (jsonFile != null) {
-      Path target =
-          Files.exists(jsonFile) ? jsonFile : jsonFile.toAbsolutePath().resolveSibling("");
-      if (Files.isDirectory(jsonFile) || !Files.isWritable(target)) {
-        throw new InvalidInputException("--json: cannot write " + jsonFile);
+    if (testsOverload && !findsGoodput) {
+      throw new InvalidInputException("--test-overload needs --find-goodput");
+    }
+    checkWritable("--json", jsonFile);
+    checkWritable("--html", htmlFile);
+  }
+
+  private static void checkWritable(String option, @Nullable Path file) {
+    if (file != null) {
+      Path target = Files.exists(file) ? file : file.toAbsolutePath().resolveSibling("");
+      if (Files.isDirectory(file) || !Files.isWritable(target)) {
+        throw new InvalidInputException(option + ": cannot write " + file);
       }
     }
   }

@@ -47,6 +47,7 @@ record BenchRun(
     RunDirectory directory,
     List<Fault> randomFaults,
     boolean findsGoodput,
+    boolean testsOverload,
     @Nullable BenchReport baseline,
     Consumer<String> progressLog) {
   /** Time for the generator and the sampler to start before the first request is due. */
@@ -94,7 +95,7 @@ record BenchRun(
       var measurements = new Measurements(generator.getStatistics(), sampler);
       injector.scheduleFaults(workload.faults(), false);
       injector.scheduleFaults(randomFaults, true);
-      GoodputResult goodput = offerTraffic(generator, measurements, clock);
+      GoodputResult goodput = offerTraffic(generator, measurements, clock, injector);
       int endS = (int) clock.getTimeS();
       List<FaultOutcome> faults = injector.finishFaults();
 
@@ -127,7 +128,7 @@ record BenchRun(
   }
 
   private @Nullable GoodputResult offerTraffic(
-      LoadGenerator generator, Measurements measurements, RunClock clock)
+      LoadGenerator generator, Measurements measurements, RunClock clock, FaultInjector injector)
       throws IOException, InterruptedException {
     Workload workload = getWorkload();
     Thread progressThread = Thread.startVirtualThread(() -> printProgress(measurements));
@@ -135,7 +136,11 @@ record BenchRun(
       if (findsGoodput) {
         var prober = new ConstantLoadProber(workload, generator, measurements, clock);
         prober.runWarmup();
-        return new GoodputSearch(prober, progressLog).findGoodput();
+        GoodputResult goodput = new GoodputSearch(prober, progressLog).findGoodput();
+        return testsOverload && goodput.confirmed()
+            ? goodput.withOverload(
+                new OverloadExperiment(prober, injector).runExperiment(goodput.probes().getLast()))
+            : goodput;
       }
       generator.runStreams(workload.streams(), workload.durationS());
       clock.sleepUntil(workload.durationS());

@@ -19,19 +19,24 @@ import java.util.List;
 record ConstantLoadProber(
     Workload workload, LoadGenerator generator, Measurements measurements, RunClock clock)
     implements GoodputSearch.Prober {
-  private static final int RAMP_S = 3;
-  private static final int SETTLING_S = 3;
+  private static final int RAMP_S = 2;
+  private static final int SETTLING_S = 2;
 
-  /** Raises the rates from zero to a factor of 1 over the first half of the warm-up. */
+  /** Raises the rates from zero to a factor of 1 over the first three quarters of the warm-up. */
   void runWarmup() throws IOException, InterruptedException {
-    offerLoad(1, 0, workload.warmupS() / 2.0, workload.warmupS());
+    offerLoad(1, 0, workload.warmupS() * 0.75, workload.warmupS());
+  }
+
+  /** Returns when the measurement of a probe would start, if it were run now. */
+  int getNextStartS() {
+    return (int) Math.round(clock.getTimeS()) + RAMP_S + SETTLING_S;
   }
 
   @Override
   public PeriodReport runProbe(double rateFactor, int durationS)
       throws IOException, InterruptedException {
     double rampStartS = clock.getTimeS();
-    int startS = (int) rampStartS + RAMP_S + SETTLING_S;
+    int startS = getNextStartS();
     offerLoad(rateFactor, rampStartS, rampStartS + RAMP_S, startS + durationS);
     return measurements.getPeriod(startS, startS + durationS);
   }

@@ -28,9 +28,9 @@ final class GoodputSearch {
   private static final double MAX_WRITE_P99_MS = 50;
   private static final double MAX_ERROR_SHARE = 0.001;
 
-  private static final int PROBE_DURATION_S = 10;
+  private static final int PROBE_DURATION_S = 8;
   private static final int CONFIRMATION_DURATION_S = 30;
-  private static final int MAX_PROBE_COUNT = 22;
+  private static final int MAX_PROBE_COUNT = 24;
   private static final int MAX_CONFIRMATION_COUNT = 6;
   private static final double GROWTH = 1.6;
   private static final double RESOLUTION = 1.07;
@@ -57,7 +57,7 @@ final class GoodputSearch {
       isConfirmed = passesProbe(factor, CONFIRMATION_DURATION_S);
       factor *= 1 - 0.05 * count;
     }
-    return new GoodputResult(isConfirmed, appliesLatencyLimits, List.copyOf(probes));
+    return new GoodputResult(isConfirmed, appliesLatencyLimits, List.copyOf(probes), null);
   }
 
   /** Returns the highest factor that passed a short probe, or 0. */
@@ -87,17 +87,20 @@ final class GoodputSearch {
     return passedFactor;
   }
 
-  private boolean passesProbe(double factor, int durationS)
-      throws IOException, InterruptedException {
-    PeriodReport figures = prober.runProbe(factor, durationS);
+  static boolean meetsLimits(PeriodReport figures, boolean appliesLatencyLimits) {
     boolean meetsLatencyLimits =
         figures.readP50Ms() <= MAX_READ_P50_MS
             && figures.readP99Ms() <= MAX_READ_P99_MS
             && figures.writeP99Ms() <= MAX_WRITE_P99_MS;
-    boolean passed =
-        figures.achievedRps() > 0
-            && figures.errorShare() <= MAX_ERROR_SHARE
-            && (meetsLatencyLimits || !appliesLatencyLimits);
+    return figures.achievedRps() > 0
+        && figures.errorShare() <= MAX_ERROR_SHARE
+        && (meetsLatencyLimits || !appliesLatencyLimits);
+  }
+
+  private boolean passesProbe(double factor, int durationS)
+      throws IOException, InterruptedException {
+    PeriodReport figures = prober.runProbe(factor, durationS);
+    boolean passed = meetsLimits(figures, appliesLatencyLimits);
     probes.add(new GoodputResult.Probe(factor, passed, figures));
     progressLog.accept(
         "%d s probe %s: %s"

@@ -39,7 +39,8 @@ class BenchCommandTest {
         Files.writeString(
             directory.resolve("faults.yaml"),
             """
-        duration_s: 9
+        name: <b>faults</b>
+            duration_s: 9
         client: {timeout_ms: 3000, read_retries: 1}
         faults:
           - {at_s: 0.1, action: clock_step, offset_ms: -5000, target: {type: all_instances}}
@@ -55,8 +56,13 @@ class BenchCommandTest {
           - {at_s: 500, action: crash, target: {type: all_caches}}
         """);
 
-    BenchReport report = runBenchmark(0, overlay.toString());
+    Path page = directory.resolve("report.html");
+    BenchReport report = runBenchmark(0, overlay.toString(), "--html=" + page);
 
+    assertThat(page)
+        .content()
+        .contains("&lt;b&gt;faults", "<title>pause of gateway-1</title>")
+        .doesNotContain("<b>", "NaN");
     assertThat(report.faults())
         .hasSize(11)
         .allMatch(fault -> fault.injected() == (fault.atS() < 8));

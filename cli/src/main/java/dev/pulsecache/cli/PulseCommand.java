@@ -1,6 +1,7 @@
 package dev.pulsecache.cli;
 
 import dev.pulsecache.bench.BenchCommand;
+import dev.pulsecache.bench.ReportCommand;
 import dev.pulsecache.bench.multihost.MultihostCommand;
 import dev.pulsecache.cli.demo.DemoCommand;
 import dev.pulsecache.config.InvalidInputException;
@@ -36,6 +37,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       ExplainCommand.class,
       PostgresCommand.class,
       BenchCommand.class,
+      ReportCommand.class,
       MultihostCommand.class,
       ValidateCommand.class,
       CertificatesCommand.class,

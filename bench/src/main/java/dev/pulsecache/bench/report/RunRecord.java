@@ -40,7 +40,9 @@ public record RunRecord(
             ? measurements.getPeriod(workload.warmupS(), workload.durationS())
             : goodput.probes().getLast().figures();
     List<PeriodReport> timeline = new ArrayList<>();
-    for (int second = 0; second < scored.endS(); second++) {
+    OverloadResult overload = goodput == null ? null : goodput.overload();
+    int endS = (overload == null ? scored : overload.doubleLoad()).endS();
+    for (int second = 0; second < endS; second++) {
       timeline.add(measurements.getPeriod(second, second + 1));
     }
     Map<String, Long> violations = new LinkedHashMap<>();

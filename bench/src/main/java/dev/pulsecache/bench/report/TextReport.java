@@ -156,6 +156,20 @@ public final class TextReport {
               : "; no rate met the latency limits, so only the error limit applies",
           report.hasPassed() ? "" : "; the failures below are not counted against it");
     }
+    OverloadResult overload = search.overload();
+    if (overload != null) {
+      appendRow(
+          "Cold cache",
+          "at 70%% of the goodput, %s",
+          overload.recoveryS() == null
+              ? "no recovery within 30 s"
+              : "within the limits again after " + overload.recoveryS() + " s");
+      appendRow(
+          "Overload",
+          "%.0f%% of the goodput delivered at %s",
+          100 * overload.deliveredShare(),
+          overload.doubleLoad().formatLine().strip());
+    }
   }
 
   private void appendVerdict(BenchReport report) {
