@@ -83,7 +83,7 @@ record BenchRun(
     Workload workload = getWorkload();
     int processCount = cluster.getConfig().getProcesses().size();
     // The remaining cores are for the sampler, the history writer and the collector.
-    int threadCount = Math.max(1, cpus.getGeneratorCpus().size() * 3 / 4);
+    int threadCount = Math.ceilDiv(cpus.getGeneratorCpus().size() * 3, 4);
     var clock = RunClock.startAfter(START_DELAY);
     try (var inspector = new ClusterInspector(cluster::getConfig);
         var sampler = new ClusterSampler(cluster::getConfig, clock, history.createRecorder());

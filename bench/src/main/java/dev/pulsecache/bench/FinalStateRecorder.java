@@ -40,8 +40,8 @@ public final class FinalStateRecorder {
     Duration timeout = workload.client().timeout();
     RequestStatistics lastSeconds =
         generator.getStatistics().getWindow(endS - 1 - 3 * (int) timeout.toSeconds(), endS);
-    if (lastSeconds.getErrorShare() > 0) {
-      // A write that failed at the client may run until its deadline.
+    if (generator.getStatistics().getWindow(0, endS + 1).getErrorShare() > 0) {
+      // A failed write may run until its deadline, and a resumed gateway may only now start it.
       Thread.sleep(timeout);
     }
     var permits = new Semaphore(Math.clamp(lastSeconds.getMaxInFlightCount() / 2, 32, 2000));

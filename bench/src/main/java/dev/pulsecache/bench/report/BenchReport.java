@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
-import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.SerializationFeature;
 import tools.jackson.databind.json.JsonMapper;
@@ -47,12 +46,16 @@ public record BenchReport(
       JsonMapper.builder()
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
           .enable(SerializationFeature.INDENT_OUTPUT)
-          .enable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
           .build();
 
   public static BenchReport readJson(Path file) {
     try {
-      return MAPPER.readValue(file, BenchReport.class);
+      BenchReport report = MAPPER.readValue(file, BenchReport.class);
+      if (report == null || report.timeline == null) {
+        throw new InvalidInputException(
+            file + ": expected a report of pulse bench --json, found no timeline");
+      }
+      return report;
     } catch (JacksonException e) {
       throw new InvalidInputException(
           file + ": expected a report of pulse bench --json: " + e.getOriginalMessage());

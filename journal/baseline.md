@@ -1,0 +1,36 @@
+# The baseline
+
+Commit `5fae9a3` is the first on which the main job runs. Later versions are measured against it.
+
+## What was checked
+
+- `pulse up --workload workloads/pullwick-peak.yaml --scale 0.00002` answered all 360 requests of
+  `pullwick-vectors.jsonl` exactly, alternating between its two gateways. After `pulse down` and `pulse up`, every read
+  among them gave the same answer as before the stop, including 59 whose answer the later writes had changed.
+- `pulse bench workloads/pullwick-peak.yaml`, one run per mode: 102 processes, servers on 24 of the 32 cores of an AMD
+  EPYC virtual machine. These two runs used the benchmark code of `5fae9a3` on top of `101900b`, a few commits earlier.
+  **The machine was shared** with builds and tests (load average 50 to 90), so the latencies are upper bounds and the
+  comparison is no goodput ratio.
+
+| Scored period, 120 to 180 s | `strict` | `off` |
+|---|--:|--:|
+| Offered / achieved requests per second | 4,020 / 4,020 | 4,016 / 2,120 |
+| Errors | 0 | 47% |
+| Read p50 / p99 | 1.3 / 23 ms | 387 / 4,424 ms |
+| Write p50 / p99 | 3.7 / 53 ms | 31 / 3,047 ms |
+| Server CPU per successful request | 1,858 µs | 8,169 µs |
+| Handler runs per successful request | 2.85 | 110.6 |
+| Calls saved (96.7% is ideal) | 96.2% | |
+| Replies received and checked, whole run | 552,032 | 404,513 |
+| Violations | 0 | 0 |
+
+## What it showed
+
+- The hit rate was already near the ideal, and the CPU cost nine times the estimated floor of 200 µs. The handlers
+  account for little of it, so the work ahead was in fixed costs and not in caching policy.
+- CPU use was still falling when the run ended, from 10.2 cores at 95 s to 7.1 at 170 s at the same rate, which points to
+  100 JVMs that each compile the same code. In the first five seconds, 318 requests per second kept 22 cores busy and 39%
+  of them failed.
+- `off` carried 3,600 requests per second without errors, at 75 handler runs and 5,500 µs each. Near 4,000 it alternated
+  between working and shedding 70% of its load. Shedding deep in the graph wastes the work already done for a request:
+  those periods cost up to 340 handler runs per success.
