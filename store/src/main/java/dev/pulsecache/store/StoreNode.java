@@ -84,7 +84,8 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
       throws IOException {
     var shard = new Shard(local.shardIndex(), config.store().shardCount());
     var context =
-        new StoreContext(config, shard, registry, options.clock(), writeOrder, new StoreMetrics());
+        new StoreContext(
+            loop, config, shard, registry, options.clock(), writeOrder, new StoreMetrics());
     var node = new StoreNode(loop, context, local, options);
     try {
       node.transport.listen(local.linkAddress().toSocketAddress(), node.replica::acceptLink);

@@ -46,7 +46,13 @@ final class WritePipeline {
   private final WriteQueues queues = new WriteQueues();
   private final Set<WriteBatch> unproposedBatches = new HashSet<>();
   private final Queue<WriteBatch> readyBatches = new ArrayDeque<>();
-  private boolean isEntryOutstanding;
+  private static final int MAX_OUTSTANDING =
+      Integer.getInteger("pulse.experiment.outstandingEntries", 1);
+  private static final long ENTRY_INTERVAL_NS =
+      Long.getLong("pulse.experiment.entryIntervalUs", 0) * 1000;
+  private static final boolean LIFT_FIRST = Boolean.getBoolean("pulse.experiment.liftFirst");
+  private int outstandingCount;
+  private boolean isPaused;
 
   private static final class WriteBatch {
     final WriteQueues.LockSet locks;
@@ -140,7 +146,7 @@ final class WritePipeline {
 
   /** Proposes the batches that have passed their barriers, as one entry. */
   void proposeBatches() {
-    if (isEntryOutstanding || readyBatches.isEmpty()) {
+    if (isPaused || outstandingCount == MAX_OUTSTANDING || readyBatches.isEmpty()) {
       return;
     }
     List<WriteBatch> batches = new ArrayList<>();
@@ -157,13 +163,17 @@ final class WritePipeline {
         entryBytes += command.getMaxEncodedBytes();
       }
     }
-    isEntryOutstanding = true;
+    outstandingCount++;
+    if (ENTRY_INTERVAL_NS > 0) {
+      isPaused = true;
+      context.loop().schedule(() -> isPaused = false, ENTRY_INTERVAL_NS);
+    }
     long proposedNs = context.clock().getMonotonicNs();
     log.commitCommands(commands, () -> finishBatches(batches, proposedNs));
   }
 
   private void finishBatches(List<WriteBatch> batches, long proposedNs) {
-    isEntryOutstanding = false;
+    outstandingCount--;
     context.metrics().recordCommit(context.clock().getMonotonicNs() - proposedNs);
     for (WriteBatch batch : batches) {
       context.metrics().recordBatch(batch.writes.size(), batch.guard != null);
@@ -175,7 +185,9 @@ final class WritePipeline {
     }
     // Before the lift, so that a key with queued writes issues no grant that it must revoke at
     // once.
-    startBatches();
+    if (!LIFT_FIRST) {
+      startBatches();
+    }
     for (WriteBatch batch : batches) {
       if (batch.guard != null) {
         batch.guard.lift();
