@@ -14,6 +14,7 @@ import dev.pulsecache.protocol.Manager;
 import dev.pulsecache.protocol.ManagerStats;
 import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.RequestKind;
+import dev.pulsecache.runtime.call.CallPolicy;
 import dev.pulsecache.runtime.call.Caller;
 import dev.pulsecache.runtime.handler.Dispatcher;
 import dev.pulsecache.runtime.handler.HandlerContext;
@@ -121,8 +122,17 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
 
   /** Returns an uncached context for work outside a handler, valid for one request timeout. */
   public HandlerContext createDetachedContext() {
+    return services.createDetachedContext(CallPolicy.createDetached(computeDeadlineNs()));
+  }
+
+  /** Like {@link #createDetachedContext}, but its reads use the cache. */
+  public HandlerContext createClientContext(@Nullable String traceContext) {
     return services.createDetachedContext(
-        clock.getMonotonicNs() + config.requestTimeout().toNanos());
+        new CallPolicy(RequestKind.READ, false, true, computeDeadlineNs(), traceContext, null));
+  }
+
+  private long computeDeadlineNs() {
+    return clock.getMonotonicNs() + config.requestTimeout().toNanos();
   }
 
   /** Starts serving another endpoint. With {@link dev.pulsecache.api.Codec#bytes} it is untyped. */

@@ -89,11 +89,7 @@ record ApplicationHandler(
 
   private static void applyCachePolicy(HandlerContext context, FullHttpResponse response) {
     HttpHeaders headers = response.headers();
-    UnsavedReason reason = CachePolicy.findUnsavedReason(response.status().code(), headers);
-    if (reason != null) {
-      context.getScope().markUnsaved(reason);
-    }
-    CachePolicy.findExpiryTimes(headers).forEach(context::expireAt);
+    CachePolicy.restrictCaching(context, response.status().code(), headers);
     Messages.removeTracingHeaders(headers);
     headers.set("Cache-Control", "no-store");
   }

@@ -1,6 +1,7 @@
 package dev.pulsecache.sidecar;
 
 import dev.pulsecache.protocol.UnsavedReason;
+import dev.pulsecache.runtime.handler.HandlerContext;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.time.Instant;
@@ -35,6 +36,15 @@ final class CachePolicy {
     return cacheablePaths.matcher(path).matches()
         && path.indexOf('#') < 0
         && !AMBIGUOUS_PATH.matcher(path).find();
+  }
+
+  /** Marks the result of {@code context} as unsaved or expiring, as its response requires. */
+  static void restrictCaching(HandlerContext context, int statusCode, HttpHeaders headers) {
+    UnsavedReason reason = findUnsavedReason(statusCode, headers);
+    if (reason != null) {
+      context.getScope().markUnsaved(reason);
+    }
+    findExpiryTimes(headers).forEach(context::expireAt);
   }
 
   /** Returns why a response on a cacheable route must not be cached, or null. */

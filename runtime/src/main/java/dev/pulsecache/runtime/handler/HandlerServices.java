@@ -20,8 +20,7 @@ public record HandlerServices(
     Caller caller,
     Membership membership,
     Function<CallScope, StoreWriter> storeFactory) {
-  public HandlerContext createDetachedContext(long deadlineNs) {
-    return new HandlerContext(
-        this, new CallScope(caller, null, CallPolicy.createDetached(deadlineNs)));
+  public HandlerContext createDetachedContext(CallPolicy policy) {
+    return new HandlerContext(this, new CallScope(caller, null, policy));
   }
 }

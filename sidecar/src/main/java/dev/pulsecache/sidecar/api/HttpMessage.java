@@ -88,12 +88,23 @@ public final class HttpMessage {
 
   /** Returns the values of the header {@code name}, which is case-insensitive. */
   public List<String> getHeaderValues(String name) {
-    String prefix = name + ": ";
+    return getHeaders().stream()
+        .filter(header -> header.getKey().equalsIgnoreCase(name))
+        .map(Map.Entry::getValue)
+        .toList();
+  }
+
+  /** Returns the name and value of each header line. */
+  public List<Map.Entry<String, String>> getHeaders() {
     return getHead()
         .lines()
         .skip(1)
-        .filter(line -> line.regionMatches(true, 0, prefix, 0, prefix.length()))
-        .map(line -> line.substring(prefix.length()))
+        .map(
+            line -> {
+              int colonIndex = line.indexOf(':');
+              return Map.entry(
+                  line.substring(0, colonIndex), line.substring(colonIndex + 1).strip());
+            })
         .toList();
   }
 

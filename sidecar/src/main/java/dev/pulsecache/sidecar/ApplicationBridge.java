@@ -1,0 +1,81 @@
+package dev.pulsecache.sidecar;
+
+import dev.pulsecache.runtime.handler.HandlerContext;
+import dev.pulsecache.sidecar.api.HttpMessage;
+import dev.pulsecache.sidecar.api.HttpService;
+import dev.pulsecache.transport.IoLoop;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
+import io.netty.handler.codec.http.HttpHeaders;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A sidecar's forwarding and header rules, for an integration whose HTTP server runs in the same
+ * process as its node. Thread-safe.
+ */
+public final class ApplicationBridge implements AutoCloseable {
+  /** The header of a forwarded request whose value {@link #findContext} takes. */
+  public static final String CONTEXT_HEADER = Messages.CONTEXT_HEADER;
+
+  private final ApplicationHandler handler;
+
+  public ApplicationBridge(IoLoop loop, InetSocketAddress serverAddress, Duration timeout) {
+    handler =
+        new ApplicationHandler(
+            loop,
+            new ApplicationClient(loop, serverAddress),
+            new RequestContexts(),
+            new CachePolicy(List.of("/**")),
+            timeout.toNanos());
+  }
+
+  /** Returns a request without its hop-by-hop and tracing headers. */
+  public static HttpMessage createRequest(
+      String method, String target, List<Map.Entry<String, String>> entries, byte[] body) {
+    HttpHeaders headers = copyHeaders(entries);
+    Messages.removeHopHeaders(headers);
+    Messages.removeTracingHeaders(headers);
+    return HttpMessage.createRequest(method, target, headers, body);
+  }
+
+  /**
+   * Limits the caching of a handler's result as the status and headers of {@code response} require.
+   */
+  public static void applyCachePolicy(HandlerContext context, HttpMessage response) {
+    CachePolicy.restrictCaching(
+        context, response.getStatusCode(), copyHeaders(response.getHeaders()));
+  }
+
+  /** The handler of {@link HttpService#readEndpoint}. */
+  public HttpMessage forwardRead(HandlerContext context, HttpMessage request) {
+    return handler.handleRead(context, request);
+  }
+
+  /** The handler of {@link HttpService#writeEndpoint}. */
+  public HttpMessage forwardWrite(HandlerContext context, HttpMessage request) {
+    return handler.handleWrite(context, request);
+  }
+
+  /** Returns the context of a request in progress, or null. Waits for the event loop. */
+  public @Nullable HandlerContext findContext(String token) {
+    return handler
+        .loop()
+        .submit(() -> handler.contexts().getContext(token).handlerContext)
+        .exceptionally(_ -> null)
+        .join();
+  }
+
+  @Override
+  public void close() {
+    handler.loop().runUnlessStopped(handler.client()::close);
+  }
+
+  private static HttpHeaders copyHeaders(List<Map.Entry<String, String>> entries) {
+    var headers = new DefaultHttpHeaders();
+    entries.forEach(entry -> headers.add(entry.getKey(), entry.getValue()));
+    return headers;
+  }
+}
