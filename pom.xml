@@ -25,6 +25,8 @@
     <module>checker</module>
     <module>bench</module>
     <module>cli</module>
+    <module>spring</module>
+    <module>examples/spring-postgres</module>
     <module>microbenchmarks</module>
     <module>bom</module>
   </modules>

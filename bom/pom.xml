@@ -56,6 +56,16 @@
         <artifactId>pulse-launcher</artifactId>
         <version>${project.version}</version>
       </dependency>
+      <dependency>
+        <groupId>dev.pulsecache</groupId>
+        <artifactId>pulse-postgres</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.pulsecache</groupId>
+        <artifactId>pulse-spring-boot-starter</artifactId>
+        <version>${project.version}</version>
+      </dependency>
     </dependencies>
   </dependencyManagement>
 </project>

@@ -1,0 +1,93 @@
+#!/usr/bin/env bash
+# Starts PostgreSQL, the store and three Spring Boot services, and serves until interrupted.
+#   --check      looks for stale reads under concurrent writes, and exits
+#   --benchmark  measures latency and goodput, and exits; CLIENT_CPUS pins the load generator
+#   --baseline   like --benchmark, with plain HTTP and no starter, store or triggers
+set -euo pipefail
+mode=$*
+[[ $mode =~ ^(--check|--benchmark|--baseline)?$ ]] ||
+  { echo "Usage: $0 [--check | --benchmark | --baseline]" >&2; exit 2; }
+PATH=$PATH:$(printf '%s\n' /usr/lib/postgresql/*/bin | sort -V | tail -n 1)
+for program in initdb curl; do
+  command -v $program >/dev/null || { echo "This example needs PostgreSQL and curl." >&2; exit 1; }
+done
+
+source_directory=$(dirname "$(readlink -f "$0")")
+bin=$source_directory/../../bin
+java=$("$bin/find-jdk")/bin/java
+classpath=${SHOP_CLASSPATH:-} # Set by the test suite, which has built the example already.
+if [[ -z $classpath ]]; then
+  "$bin/maven" --quiet --projects examples/spring-postgres --also-make -Dquick compile
+  classpath=$source_directory/target/classes:$(<"$source_directory/target/classpath.txt")
+fi
+
+work_directory=$(mktemp -d)
+cd "$work_directory"
+mkdir postgres
+as_postgres=()
+if ((EUID == 0)); then # PostgreSQL refuses to run as root.
+  as_postgres=(runuser -u postgres --)
+  chmod 711 . && chown postgres postgres
+fi
+service_pids=()
+
+stop_processes() {
+  (($? == 0)) || tail -n 20 ./*.log >&2 || true
+  kill "${service_pids[@]}" 2>/dev/null || true
+  wait
+  "$bin/pulse" down &>/dev/null || true
+  "${as_postgres[@]}" pg_ctl stop --pgdata=postgres --mode=immediate --silent || true
+  rm -rf "$work_directory"
+}
+trap stop_processes EXIT
+
+# Random loopback addresses let several copies run on one machine.
+subnet=127.$((1 + RANDOM % 250)).$((RANDOM % 250))
+host=$subnet.1
+sed "s/127\.0\.0\./$subnet./g" "$source_directory/cluster.yaml" >cluster.yaml
+
+echo "Starting PostgreSQL and the services..."
+"${as_postgres[@]}" initdb --pgdata=postgres --auth=trust --username=postgres --no-sync >postgres.log
+"${as_postgres[@]}" pg_ctl start --pgdata=postgres --options="-h $host -p 7432 -k ''" &>>postgres.log
+psql --quiet --no-psqlrc --set=ON_ERROR_STOP=1 --file="$source_directory/schema.sql" "postgresql://postgres@$host:7432"
+export PULSE_POSTGRES_URL="jdbc:postgresql://$host:7432/postgres?user=postgres"
+
+settings=(--server.address="$host" --spring.datasource.url="$PULSE_POSTGRES_URL")
+if [[ $mode == --baseline ]]; then
+  settings+=(--pulse.enabled=false --shop.promotions-url="http://$host:8081" --shop.catalog-url="http://$host:8082")
+else
+  "$bin/pulse" postgres track products id
+  "$bin/pulse" postgres track discounts id
+  "$bin/pulse" up --config cluster.yaml --host "$subnet.2" >store.log
+fi
+
+services=(storefront promotions catalog)
+for index in "${!services[@]}"; do
+  "$java" -Xmx512m -XX:+UseSerialGC --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow \
+    -cp "$classpath" dev.pulsecache.springshop.ShopApplication "${settings[@]}" \
+    --spring.profiles.active="${services[index]}" --server.port="808$index" &>"${services[index]}.log" &
+  service_pids+=($!)
+done
+for index in "${!services[@]}"; do
+  until grep -qs "Started ShopApplication" "${services[index]}.log"; do
+    kill -0 "${service_pids[index]}"
+    sleep 0.2
+  done
+done
+
+url=http://$host:8080
+# The first request loads classes in three JVMs, and may time out on a busy machine.
+curl --silent --show-error --fail --noproxy '*' --retry 10 --retry-delay 1 --write-out '\n' "$url/offers/1"
+case $mode in
+  --check)
+    "$java" -cp "$classpath" "$source_directory/client/ConsistencyCheck.java" "$url"
+    "$bin/pulse" explain --config cluster.yaml '/storefront/getOffer?id=1'
+    ;;
+  --benchmark | --baseline)
+    ${CLIENT_CPUS:+taskset -c $CLIENT_CPUS} "$java" "$source_directory/client/Benchmark.java" "$url"
+    ;;
+  *)
+    echo "Try:  curl -i $url/offers/1;  curl -X PUT '$url/offers/1/price?cents=250'"
+    wait
+    ;;
+esac

@@ -1,0 +1,14 @@
+package dev.pulsecache.springshop;
+
+import org.springframework.boot.SpringApplication;
+import org.springframework.boot.autoconfigure.SpringBootApplication;
+
+/** Runs the service that the active profile names. */
+@SpringBootApplication(proxyBeanMethods = false)
+public final class ShopApplication {
+  private ShopApplication() {}
+
+  public static void main(String[] arguments) {
+    SpringApplication.run(ShopApplication.class, arguments);
+  }
+}

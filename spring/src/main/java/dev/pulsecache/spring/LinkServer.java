@@ -1,0 +1,103 @@
+package dev.pulsecache.spring;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.pulsecache.config.Address;
+import dev.pulsecache.protocol.UnsavedReason;
+import dev.pulsecache.runtime.handler.HandlerContext;
+import dev.pulsecache.runtime.handler.Registration;
+import dev.pulsecache.sidecar.ApplicationBridge;
+import dev.pulsecache.sidecar.api.HttpMessage;
+import dev.pulsecache.sidecar.api.HttpService;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import org.springframework.context.SmartLifecycle;
+import org.springframework.core.env.Environment;
+
+/**
+ * Serves other services' requests by forwarding them to the embedded web server, so that they pass
+ * every servlet filter. It starts after that server and drains before it.
+ */
+final class LinkServer implements SmartLifecycle {
+  private final EmbeddedNode node;
+  private final Environment environment;
+  private final Map<HandlerContext, TrackingScope> readScopes = new ConcurrentHashMap<>();
+  private volatile @Nullable ApplicationBridge bridge;
+
+  LinkServer(EmbeddedNode node, Environment environment) {
+    this.node = node;
+    this.environment = environment;
+  }
+
+  /** Returns the scope of the forwarded read that {@code token} names, or the detached scope. */
+  TrackingScope getScope(String token) {
+    HandlerContext context = bridge == null ? null : bridge.findContext(token);
+    return context == null
+        ? TrackingScope.DETACHED
+        : readScopes.getOrDefault(context, TrackingScope.DETACHED);
+  }
+
+  @Override
+  public void start() {
+    Integer port = environment.getProperty("local.server.port", Integer.class);
+    if (port == null) {
+      return; // An application without a web server only makes calls.
+    }
+    var address =
+        new InetSocketAddress(environment.getProperty("server.address", "127.0.0.1"), port);
+    if (address.getAddress().isAnyLocalAddress()) {
+      address = Address.ofLoopback(port).toSocketAddress();
+    }
+    bridge = node.createBridge(address);
+    HttpService service = HttpService.of(node.instance.service());
+    String readName = service.readEndpoint().getName();
+    node.serviceNode.addEndpoint(
+        new Registration<>(
+            service.readEndpoint(), (context, request) -> handleRead(readName, context, request)));
+    node.serviceNode.addEndpoint(new Registration<>(service.writeEndpoint(), bridge::forwardWrite));
+    try {
+      node.serviceNode.listen(node.instance.linkAddress());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private HttpMessage handleRead(String endpointName, HandlerContext context, HttpMessage request) {
+    try (var scope = new TrackingScope(endpointName, context, false)) {
+      readScopes.put(context, scope);
+      HttpMessage response = requireNonNull(bridge).forwardRead(context, request);
+      if (!scope.isCacheable) {
+        context.getScope().markUnsaved(UnsavedReason.UNTRACKED_INPUT);
+      }
+      return response;
+    } finally {
+      readScopes.remove(context);
+    }
+  }
+
+  @Override
+  public void stop() {
+    node.serviceNode.drain().join();
+  }
+
+  /** Lets {@code spring.lifecycle.timeout-per-shutdown-phase} bound the drain. */
+  @Override
+  public void stop(Runnable callback) {
+    var _ = node.serviceNode.drain().thenRun(callback);
+  }
+
+  @Override
+  public boolean isRunning() {
+    return bridge != null && node.serviceNode.isReady();
+  }
+
+  /** A drained node cannot start again. */
+  @Override
+  public boolean isPauseable() {
+    return false;
+  }
+}

@@ -1,0 +1,21 @@
+package dev.pulsecache.spring;
+
+import static java.util.Objects.requireNonNull;
+
+import org.jspecify.annotations.Nullable;
+import org.springframework.boot.context.properties.ConfigurationProperties;
+
+/**
+ * The {@code pulse.*} settings. Cluster-wide settings are in the cluster file.
+ *
+ * @param clusterFile the path of the cluster file, which is reloaded when it changes
+ * @param instanceId this instance's id in that file
+ * @param dataSource the bean name of the PostgreSQL primary's data source, or null to track none
+ */
+@ConfigurationProperties("pulse")
+record PulseProperties(String clusterFile, String instanceId, @Nullable String dataSource) {
+  PulseProperties {
+    requireNonNull(clusterFile, "pulse.cluster-file is required unless pulse.enabled is false");
+    requireNonNull(instanceId, "pulse.instance-id is required unless pulse.enabled is false");
+  }
+}

@@ -1,0 +1,107 @@
+package dev.pulsecache.spring;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.pulsecache.sidecar.api.HttpMessage;
+import java.lang.reflect.Method;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.springframework.core.ResolvableType;
+import org.springframework.http.ResponseEntity;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JavaType;
+import tools.jackson.databind.ObjectReader;
+import tools.jackson.databind.ObjectWriter;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * Converts a method's return value to and from the cached message. Every hit decodes its own copy,
+ * so no caller can modify a cached value.
+ */
+final class ResultCodec {
+  /** Distinguishes an empty body from null, which has no bytes. */
+  private static final byte[] NON_NULL_PREFIX = {1};
+
+  private final boolean returnsEntity;
+  private final Class<?> bodyClass;
+  private final ObjectReader reader;
+  private final ObjectWriter writer;
+
+  ResultCodec(JsonMapper mapper, Method method) {
+    JavaType bodyType = mapper.constructType(getBodyType(method).getType());
+    returnsEntity = method.getReturnType() == ResponseEntity.class;
+    bodyClass = bodyType.getRawClass();
+    reader = mapper.readerFor(bodyType);
+    writer = mapper.writerFor(bodyType);
+  }
+
+  static ResolvableType getBodyType(Method method) {
+    ResolvableType type = ResolvableType.forMethodReturnType(method);
+    ResolvableType bodyType = type.toClass() == ResponseEntity.class ? type.getGeneric() : type;
+    return bodyType.resolve() == null ? ResolvableType.forClass(Object.class) : bodyType;
+  }
+
+  /** Returns null if the message would not decode to a value equal to {@code result}. */
+  @Nullable HttpMessage encodeResult(@Nullable Object result) {
+    ResponseEntity<?> entity =
+        returnsEntity && result != null ? (ResponseEntity<?>) result : ResponseEntity.ok(result);
+    List<Map.Entry<String, String>> headers = SpringHeaders.listEntries(entity.getHeaders());
+    int statusCode = entity.getStatusCode().value();
+    Object body = entity.getBody();
+    if (body == null) {
+      return HttpMessage.createResponse(statusCode, headers);
+    }
+    byte[] bytes = encodeBody(body);
+    return bytes == null
+        ? null
+        : HttpMessage.createResponse(
+            statusCode, headers, ByteBuffer.wrap(NON_NULL_PREFIX), ByteBuffer.wrap(bytes));
+  }
+
+  private byte @Nullable [] encodeBody(Object body) {
+    if (bodyClass == byte[].class) {
+      return (byte[]) body;
+    }
+    if (bodyClass == String.class) {
+      return ((String) body).getBytes(UTF_8);
+    }
+    try {
+      byte[] json = writer.writeValueAsBytes(body);
+      Object copy = reader.readValue(json);
+      // An entity's equals method may compare only its id.
+      return Objects.deepEquals(body, copy) && Arrays.equals(json, writer.writeValueAsBytes(copy))
+          ? json
+          : null;
+    } catch (JacksonException _) {
+      return null;
+    }
+  }
+
+  @Nullable Object decodeResult(HttpMessage message) {
+    Object body =
+        decodeBody(
+            HttpMessage.CODEC.encode(message), message.getBodyOffset() + NON_NULL_PREFIX.length);
+    return returnsEntity
+        ? ResponseEntity.status(message.getStatusCode())
+            .headers(SpringHeaders.copyFrom(message))
+            .body(body)
+        : body;
+  }
+
+  private @Nullable Object decodeBody(byte[] bytes, int offset) {
+    if (offset > bytes.length) {
+      return null;
+    }
+    if (bodyClass == byte[].class) {
+      return Arrays.copyOfRange(bytes, offset, bytes.length);
+    }
+    int length = bytes.length - offset;
+    return bodyClass == String.class
+        ? new String(bytes, offset, length, UTF_8)
+        : reader.<Object>readValue(bytes, offset, length);
+  }
+}
