@@ -17,9 +17,13 @@ import dev.pulsecache.checker.SampledClockBounds;
 import dev.pulsecache.checker.history.HistoryWriter;
 import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.config.InvalidInputException;
+import dev.pulsecache.config.ProcessConfig;
+import dev.pulsecache.http.AdminClient;
+import dev.pulsecache.launcher.local.ConcurrentTasks;
 import dev.pulsecache.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -73,6 +77,7 @@ final class CoordinateCommand implements Callable<Integer> {
       HistoryWriter history)
       throws IOException, InterruptedException {
     Workload workload = plan.parseWorkload();
+    waitUntilReady(config);
     inspector.readRows(
         _ -> {
           throw new InvalidInputException(
@@ -106,6 +111,26 @@ final class CoordinateCommand implements Callable<Integer> {
           List.of(),
           null,
           failures);
+    }
+  }
+
+  private static void waitUntilReady(ClusterConfig config)
+      throws IOException, InterruptedException {
+    System.err.println("waiting for " + config.getProcesses().size() + " processes");
+    long startNs = System.nanoTime();
+    try (var client = new AdminClient(config, CoordinatorClient.REQUEST_TIMEOUT)) {
+      ConcurrentTasks.runAll(
+          config.getProcesses(),
+          (ProcessConfig process) -> {
+            while (!client.isReady(process.adminAddress()).join()) {
+              if (System.nanoTime() - startNs > CoordinatorClient.PEER_TIMEOUT.toNanos()) {
+                throw new IOException(
+                    process.id() + " at " + process.adminAddress() + " is not ready");
+              }
+              Thread.sleep(Duration.ofSeconds(1));
+            }
+            return process;
+          });
     }
   }
 

@@ -27,7 +27,7 @@ final class CoordinatorClient implements AutoCloseable {
   static final Duration PEER_TIMEOUT = Duration.ofMinutes(10);
 
   private static final Logger logger = LoggerFactory.getLogger(CoordinatorClient.class);
-  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
+  static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
   private static final int CHUNK_BYTES = 64 * 1024;
   private static final int ALIGNMENT_EXCHANGE_COUNT = 10;
   private static final int ATTEMPTS_PER_LOG_LINE = 100;

@@ -14,13 +14,16 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
- * Assigns processes to hosts in round-robin order. Each service is then spread evenly, the hosts'
- * process counts differ by at most one, and the replicas of a shard are on different hosts. Used
- * once.
+ * Assigns processes to hosts. Each service is spread evenly, the hosts' process counts differ by at
+ * most one, and the replicas of a shard are on different hosts. Used once.
  */
 final class Placement {
+  /** An instance, with a position inside its range of routing keys. */
+  private record Instance(ServiceConfig service, int index, double position) {}
+
   private final int firstPort;
   private final Map<String, Integer> portCounts = new HashMap<>();
   private final List<ProcessConfig> processes = new ArrayList<>();
@@ -37,24 +40,45 @@ final class Placement {
       Path dataDirectory) {
     placeReplicas(
         config.store().shardCount(), storeHosts.stream().distinct().toList(), dataDirectory);
-    // Small services are mostly idle. Sorting by size gives each host a similar mix.
-    Comparator<ServiceConfig> order =
-        Comparator.comparingInt(ServiceConfig::localInstanceCount)
-            .thenComparing(ServiceConfig::name);
-    for (ServiceConfig service :
-        config.services().values().stream().sorted(order.reversed()).toList()) {
-      for (int index = 0; index < service.localInstanceCount(); index++) {
-        String host = serviceHosts.get(processes.size() % serviceHosts.size());
-        processes.add(
-            new InstanceConfig(
-                service.name() + "-" + index,
-                service.name(),
-                allocateAddress(host),
-                allocateAddress(host),
-                service.entry() ? allocateAddress(host) : null));
-      }
+    List<Instance> instances = sortByKeyRange(config);
+    int replicaCount = processes.size();
+    int[] hostIndexes =
+        IntStream.range(0, instances.size())
+            .map(rank -> (replicaCount + rank) % serviceHosts.size())
+            .sorted()
+            .toArray();
+    for (int rank = 0; rank < hostIndexes.length; rank++) {
+      ServiceConfig service = instances.get(rank).service;
+      String host = serviceHosts.get(hostIndexes[rank]);
+      processes.add(
+          new InstanceConfig(
+              service.name() + "-" + instances.get(rank).index,
+              service.name(),
+              allocateAddress(host),
+              allocateAddress(host),
+              service.entry() ? allocateAddress(host) : null));
     }
     return processes;
+  }
+
+  /** Instances with overlapping ranges call each other, so they should share a host. */
+  private static List<Instance> sortByKeyRange(ClusterConfig config) {
+    List<ServiceConfig> services =
+        config.services().values().stream()
+            .sorted(Comparator.comparing(ServiceConfig::name))
+            .toList();
+    List<Instance> instances = new ArrayList<>();
+    for (int rank = 0; rank < services.size(); rank++) {
+      ServiceConfig service = services.get(rank);
+      // The offset keeps services of equal size from concentrating on the same hosts.
+      double offset = (rank + 0.5) / services.size();
+      for (int index = 0; index < service.localInstanceCount(); index++) {
+        instances.add(
+            new Instance(service, index, (index + offset) / service.localInstanceCount()));
+      }
+    }
+    instances.sort(Comparator.comparingDouble(Instance::position));
+    return instances;
   }
 
   Address allocateAddress(String host) {

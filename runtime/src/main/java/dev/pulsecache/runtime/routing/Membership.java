@@ -11,6 +11,7 @@ import dev.pulsecache.runtime.call.Router;
 import dev.pulsecache.transport.IoLoop;
 import java.net.UnknownHostException;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -96,6 +97,7 @@ public final class Membership implements AutoCloseable {
                       host ->
                           new Peer(
                               caller, new Address(host.getHostAddress(), dns.linkPort()), null))
+                  .sorted(Comparator.comparing(Peer::toString)) // All callers need the same order.
                   .toList();
           loop.execute(
               () -> {

@@ -7,7 +7,6 @@ import dev.pulsecache.runtime.call.Peer;
 import dev.pulsecache.runtime.call.Route;
 import dev.pulsecache.runtime.call.Router;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,11 +17,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Routes the calls to one service. Event loop only.
  *
- * <p>The instances are ranked by their rendezvous weight for this caller. The first {@code
- * subsetSize} healthy ones are its subset, which bounds its links. A call goes to the member of the
- * subset with the greatest weight for its routing key, or spills to the runner-up if that member is
- * much busier or sheds the call. A change of membership or health moves only the keys of the
- * instance concerned.
+ * <p>A call goes to the best healthy instance for its routing key, or spills to the runner-up if
+ * that instance is much busier or sheds the call. A small service uses a {@link
+ * RendezvousAssignment}, and a large one a {@link RangeAssignment}, which bounds the links.
  */
 final class ServiceRouter implements Router {
   private static final int MAX_ATTEMPT_COUNT = 8;
@@ -35,13 +32,14 @@ final class ServiceRouter implements Router {
 
   private static final int SPILL_LOAD_RATIO = 4;
 
-  private record Member(Peer peer, long hash) {}
+  private static final int MAX_RENDEZVOUS_INSTANCE_COUNT = 8;
 
   /** Completes when the instances are known, or could not be looked up. Thread-safe. */
   final CompletableFuture<@Nullable Void> firstLookup = new CompletableFuture<>();
 
   private final long callerHash;
-  private List<Member> members = List.of();
+  private List<Peer> members = List.of();
+  private KeyAssignment assignment = new RendezvousAssignment(List.of());
   private int subsetSize;
 
   ServiceRouter(String callerId) {
@@ -50,20 +48,23 @@ final class ServiceRouter implements Router {
 
   /** Replaces the instances. One with an unchanged id and address keeps its link. */
   void setPeers(List<Peer> peers, int newSubsetSize) {
-    Map<Address, Member> previous = new HashMap<>();
-    members.forEach(member -> previous.put(member.peer.getAddress(), member));
+    Map<Address, Peer> previous = new HashMap<>();
+    members.forEach(member -> previous.put(member.getAddress(), member));
+    if (peers.size() <= Math.min(newSubsetSize, MAX_RENDEZVOUS_INSTANCE_COUNT)) {
+      assignment = new RendezvousAssignment(peers.stream().map(Peer::toString).toList());
+    } else if (peers.size() != members.size() || newSubsetSize != subsetSize) {
+      assignment = new RangeAssignment(peers.size(), newSubsetSize, callerHash);
+    }
     subsetSize = newSubsetSize;
     members =
         peers.stream()
             .map(
                 peer -> {
-                  Member member = previous.get(peer.getAddress());
-                  return member != null && Objects.equals(member.peer.getId(), peer.getId())
+                  Peer member = previous.get(peer.getAddress());
+                  return member != null && Objects.equals(member.getId(), peer.getId())
                       ? member
-                      : new Member(peer, RoutingHash.hashName(peer.toString()));
+                      : peer;
                 })
-            .sorted(
-                Comparator.comparingLong(member -> RoutingHash.getWeight(member.hash, callerHash)))
             .toList();
   }
 
@@ -74,23 +75,13 @@ final class ServiceRouter implements Router {
 
   private @Nullable Peer findBestPeer(
       long routingHash, @Nullable Peer excluded, boolean mustBeHealthy) {
-    Peer best = null;
-    long bestWeight = Long.MIN_VALUE;
-    int candidateCount = 0;
-    for (int index = 0;
-        index < members.size() && (candidateCount < subsetSize || best == null);
-        index++) {
-      Member member = members.get(index);
-      if (!mustBeHealthy || member.peer.checkHealth()) {
-        candidateCount++;
-        long weight = RoutingHash.getWeight(member.hash, routingHash);
-        if (weight >= bestWeight && !member.peer.equals(excluded)) {
-          best = member.peer;
-          bestWeight = weight;
-        }
-      }
-    }
-    return best;
+    int found =
+        assignment.findInstance(
+            routingHash,
+            index ->
+                !members.get(index).equals(excluded)
+                    && (!mustBeHealthy || members.get(index).checkHealth()));
+    return found == KeyAssignment.NO_INSTANCE ? null : members.get(found);
   }
 
   /**

@@ -75,12 +75,51 @@ class ServiceRouterTest {
   void subsetsAreBoundedAndCoverTheService() {
     Set<String> reachedIds = new HashSet<>();
     for (int index = 0; index < 100; index++) {
-      Set<String> subset = Set.copyOf(getOwners(createRouter("front-" + index, 50, 8)));
+      ServiceRouter router = createRouter("front-" + index, 50, 8);
+      assertThat(Set.copyOf(getOwners(router))).hasSizeLessThanOrEqualTo(3 * 8);
+      Set<String> subset = Set.copyOf(getOwners(router));
       assertThat(subset).hasSize(8);
       reachedIds.addAll(subset);
     }
 
     assertThat(reachedIds).hasSize(50);
+  }
+
+  @Test
+  void instanceOfLargeServiceReceivesOnlyItsBlockOfKeys() {
+    Set<Integer> receivedKeys = new HashSet<>();
+    for (int index = 0; index < 100; index++) {
+      List<String> owners = getOwners(createRouter("front-" + index, 64, 8));
+      IntStream.range(0, KEY_COUNT)
+          .filter(key -> owners.get(key).equals("leaf-20"))
+          .forEach(receivedKeys::add);
+    }
+
+    assertThat(receivedKeys).hasSizeBetween(KEY_COUNT / 9, KEY_COUNT / 7);
+  }
+
+  @Test
+  void keysOfOneInstanceReachOnlyOverlappingRangesOfAnotherService() {
+    List<String> owners = getOwners(createRouter("front", 50, 50));
+    ServiceRouter downstream = createRouter("middle", 200, 8);
+
+    assertThat(
+            IntStream.range(0, KEY_COUNT)
+                .filter(key -> owners.get(key).equals("leaf-10"))
+                .mapToObj(key -> downstream.createRoute(key, false).selectPeer().getId()))
+        .containsOnly("leaf-40", "leaf-41", "leaf-42", "leaf-43");
+  }
+
+  @Test
+  void neighborsShareTheRangeOfAnUnusableInstance() {
+    var assignment = new RangeAssignment(10, 10, 0);
+
+    assertThat(
+            IntStream.range(0, KEY_COUNT)
+                .filter(key -> assignment.findInstance(key, _ -> true) == 0)
+                .map(key -> assignment.findInstance(key, index -> index != 0)))
+        .containsOnly(9, 1);
+    assertThat(assignment.findInstance(1, _ -> false)).isEqualTo(KeyAssignment.NO_INSTANCE);
   }
 
   @Test
