@@ -8,6 +8,10 @@ import org.jspecify.annotations.Nullable;
  * <p>New responses enter a probation queue, and move to the main queue only after two hits or when
  * they are requested again after eviction. A scan therefore evicts only its own responses. The
  * second condition matters at a grantor, which never sees the hits at its holders.
+ *
+ * <p>Results with an empty body, which an origin's are, skip probation until the budget is first
+ * half full. The earliest ones are the most popular, yet their hits occur at holders, and probation
+ * would evict them first and all at once.
  */
 final class Evictor {
   private static final int PROMOTION_FREQUENCY = 2;
@@ -41,7 +45,11 @@ final class Evictor {
   void add(CachedResponse response) {
     int hash = response.key.hashCode();
     boolean wasEvicted = evictionCount > 0 && ghosts[hash & (ghosts.length - 1)] == hash;
-    (wasEvicted ? main : probation).add(response);
+    boolean isWarmingUp =
+        evictionCount == 0
+            && budget.dependencyBytes < budget.limits.dependencyBytes() / 2
+            && response.body().length == 0;
+    (wasEvicted || isWarmingUp ? main : probation).add(response);
   }
 
   void addBodiless(CachedResponse result) {

@@ -45,6 +45,16 @@ class MemoryBudgetTest {
   }
 
   @Test
+  void firstOverflowKeepsEarliestResultsThatHitOnlyAtHolders() {
+    var chain = new TestChain(new MemoryLimits(1 << 24, 1 << 20));
+    for (int report = 0; report < 5_000; report++) {
+      chain.call("report" + report, selectRows(report, 20), new byte[0]);
+    }
+    assertThat(chain.service.getStats().evictionCount()).isPositive();
+    assertThat(chain.isCachedAtGateway("report0")).isTrue();
+  }
+
+  @Test
   void callLargerThanBudgetSucceedsUnsaved() {
     var chain = new TestChain(new MemoryLimits(1 << 20, 20_000));
     Outcome outcome = chain.call("report", selectRows(0, 400), BODY);
