@@ -66,7 +66,10 @@ public record BenchReport(
     Files.writeString(file, MAPPER.writeValueAsString(this) + "\n");
   }
 
+  /** A run without replies has shown nothing, so it does not pass. */
   public boolean hasPassed() {
-    return failures.isEmpty() && violations.values().stream().allMatch(count -> count == 0);
+    return repliesReceived > 0
+        && failures.isEmpty()
+        && violations.values().stream().allMatch(count -> count == 0);
   }
 }

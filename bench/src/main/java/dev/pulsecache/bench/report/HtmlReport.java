@@ -58,7 +58,7 @@ public final class HtmlReport {
           body { max-width: 1100px; margin: 2em auto; padding: 0 1em; font-family: sans-serif; color: #222 }
           pre { padding: 1em; background: #f5f6f7; line-height: 1.5; overflow-x: auto }
         </style>
-        <h1>%1$s: %2$s</h1>
+        <h1>%1$s: correctness %2$s</h1>
         <pre>%3$s</pre>
         <p>Each point covers the requests that were due in one second. Shaded intervals are faults;
         their tooltips name the processes.</p>

@@ -70,9 +70,10 @@ public record PeriodReport(
 
   /** Returns the main figures on one line. */
   public String formatLine() {
+    double pendingShare = offeredRps == 0 ? 0 : 1 - errorShare - achievedRps / offeredRps;
     return String.format(
         Locale.ROOT,
-        "%,8.0f req/s  read p50 %5.2f p99 %6.1f ms  write p99 %6.1f ms  %4.1f cores  %5.2f runs/req  errors %.2f%%%s",
+        "%,8.0f req/s  read p50 %5.2f p99 %6.1f ms  write p99 %6.1f ms  %4.1f cores  %5.2f runs/req  errors %.2f%%%s%s",
         offeredRps,
         readP50Ms,
         readP99Ms,
@@ -80,6 +81,7 @@ public record PeriodReport(
         serverCpuCores,
         handlerRunsPerRequest,
         100 * errorShare,
-        errors.isEmpty() ? "" : " " + errors);
+        errors.isEmpty() ? "" : " " + errors,
+        pendingShare < 0.05 ? "" : "  pending " + Math.round(100 * pendingShare) + "%");
   }
 }

@@ -68,6 +68,7 @@ final class SvgChart {
   private final List<Series> series = new ArrayList<>();
   private final List<Interval> intervals = new ArrayList<>();
   private final StringBuilder svg = new StringBuilder();
+  private double maxX;
 
   SvgChart(String title, String xLabel, boolean isLogarithmic, int plotHeight) {
     this.title = title;
@@ -82,9 +83,14 @@ final class SvgChart {
 
   /** A logarithmic chart omits the points at zero. */
   void addSeries(String name, String color, LineStyle style, Stream<Point> points) {
+    List<Point> allPoints = points.toList();
+    allPoints.forEach(point -> maxX = Math.max(maxX, point.x));
     series.add(
         new Series(
-            name, color, style, points.filter(point -> !isLogarithmic || point.y > 0).toList()));
+            name,
+            color,
+            style,
+            allPoints.stream().filter(point -> !isLogarithmic || point.y > 0).toList()));
   }
 
   /** Shades a range of x. */
@@ -95,7 +101,7 @@ final class SvgChart {
   String renderSvg() {
     List<Point> points = series.stream().flatMap(line -> line.points.stream()).toList();
     double maxY = points.stream().mapToDouble(Point::y).max().orElse(1);
-    Axis xAxis = Axis.createLinear(points.stream().mapToDouble(Point::x).max().orElse(1));
+    Axis xAxis = Axis.createLinear(maxX);
     Axis yAxis =
         isLogarithmic
             ? Axis.createLogarithmic(points.stream().mapToDouble(Point::y).min().orElse(1), maxY)

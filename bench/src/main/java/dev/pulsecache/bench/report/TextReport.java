@@ -183,7 +183,14 @@ public final class TextReport {
             .collect(Collectors.joining(", ")));
     report.violationExamples().forEach(example -> appendRow("Example", "%s", example));
     report.failures().forEach(failure -> appendRow("Failure", "%s", failure));
-    appendRow("Result", "%s", report.hasPassed() ? "PASSED" : "FAILED");
+    long metCount = report.objectives().stream().filter(ObjectiveOutcome::met).count();
+    appendRow(
+        "Result",
+        "correctness %s%s",
+        report.hasPassed() ? "PASSED" : "FAILED",
+        report.objectives().isEmpty()
+            ? ""
+            : "; " + metCount + " of " + report.objectives().size() + " objectives met");
   }
 
   @FormatMethod
