@@ -18,14 +18,17 @@ import org.jspecify.annotations.Nullable;
  * <ol>
  *   <li>The writes queued on a key form a batch, which locks its keys and is evaluated.
  *   <li>The batch passes one barrier for the rows that it changes, if any.
- *   <li>Every batch that is ready goes into the next log entry. One entry is outstanding at a time,
- *       so entries grow with the load.
+ *   <li>Every batch that is ready goes into the next log entry. Entries are sequential and
+ *       rate-limited, so they grow with the load.
  *   <li>When the entry is applied, its batches reply and unlock, and the next batches start.
  * </ol>
  */
 final class WritePipeline {
   /** A batch or an entry accepts no more once it has this size. */
   private static final int TARGET_BYTES = 2 << 20;
+
+  /** An entry costs three disk syncs whatever its size; see journal/store-writes.md. */
+  private static final long MIN_ENTRY_INTERVAL_NS = 2_000_000;
 
   /** Bounds the time for which one batch's update functions occupy the event loop. */
   private static final int MAX_BATCH_WRITE_COUNT = 4096;
@@ -46,13 +49,9 @@ final class WritePipeline {
   private final WriteQueues queues = new WriteQueues();
   private final Set<WriteBatch> unproposedBatches = new HashSet<>();
   private final Queue<WriteBatch> readyBatches = new ArrayDeque<>();
-  private static final int MAX_OUTSTANDING =
-      Integer.getInteger("pulse.experiment.outstandingEntries", 1);
-  private static final long ENTRY_INTERVAL_NS =
-      Long.getLong("pulse.experiment.entryIntervalUs", 0) * 1000;
-  private static final boolean LIFT_FIRST = Boolean.getBoolean("pulse.experiment.liftFirst");
-  private int outstandingCount;
-  private boolean isPaused;
+  private boolean isEntryOutstanding;
+  private boolean isTimerScheduled;
+  private long nextEntryNs;
 
   private static final class WriteBatch {
     final WriteQueues.LockSet locks;
@@ -80,6 +79,7 @@ final class WritePipeline {
     this.state = state;
     this.manager = manager;
     this.log = log;
+    this.nextEntryNs = context.clock().getMonotonicNs();
   }
 
   void submitWrite(PendingWrite write) {
@@ -146,9 +146,16 @@ final class WritePipeline {
 
   /** Proposes the batches that have passed their barriers, as one entry. */
   void proposeBatches() {
-    if (isPaused || outstandingCount == MAX_OUTSTANDING || readyBatches.isEmpty()) {
+    if (isEntryOutstanding || isTimerScheduled || readyBatches.isEmpty()) {
       return;
     }
+    long proposedNs = context.clock().getMonotonicNs();
+    if (proposedNs < nextEntryNs) {
+      isTimerScheduled = true;
+      context.loop().schedule(() -> isTimerScheduled = false, nextEntryNs - proposedNs);
+      return;
+    }
+    nextEntryNs = proposedNs + MIN_ENTRY_INTERVAL_NS;
     List<WriteBatch> batches = new ArrayList<>();
     List<Command> commands = new ArrayList<>();
     for (long entryBytes = 0; entryBytes < TARGET_BYTES && !readyBatches.isEmpty(); ) {
@@ -163,17 +170,13 @@ final class WritePipeline {
         entryBytes += command.getMaxEncodedBytes();
       }
     }
-    outstandingCount++;
-    if (ENTRY_INTERVAL_NS > 0) {
-      isPaused = true;
-      context.loop().schedule(() -> isPaused = false, ENTRY_INTERVAL_NS);
-    }
-    long proposedNs = context.clock().getMonotonicNs();
+    isEntryOutstanding = true;
+
     log.commitCommands(commands, () -> finishBatches(batches, proposedNs));
   }
 
   private void finishBatches(List<WriteBatch> batches, long proposedNs) {
-    outstandingCount--;
+    isEntryOutstanding = false;
     context.metrics().recordCommit(context.clock().getMonotonicNs() - proposedNs);
     for (WriteBatch batch : batches) {
       context.metrics().recordBatch(batch.writes.size(), batch.guard != null);
@@ -185,9 +188,7 @@ final class WritePipeline {
     }
     // Before the lift, so that a key with queued writes issues no grant that it must revoke at
     // once.
-    if (!LIFT_FIRST) {
-      startBatches();
-    }
+    startBatches();
     for (WriteBatch batch : batches) {
       if (batch.guard != null) {
         batch.guard.lift();
