@@ -46,9 +46,12 @@ final class TestApplication implements Application {
   static final WriteEndpoint<String, Long> INCREMENT =
       WriteEndpoint.of("app.increment", String.class, Long.class);
 
-  /** A lease that does not lapse on a loaded machine, and that no test can wait out. */
+  /**
+   * A lease that does not lapse on a loaded machine, and that no test can wait out. The audit is
+   * off, so that tests can count store reads.
+   */
   static final Map<String, ?> LONG_LEASE =
-      Map.of("lease", Map.of("duration", "600s", "link_timeout", "200s"));
+      Map.of("lease", Map.of("duration", "600s", "link_timeout", "200s"), "audit_sample_rate", 0);
 
   static StoreCluster startCluster(Path directory, int shardCount, Map<String, ?> settings) {
     return new StoreCluster(
