@@ -1,5 +1,6 @@
 package dev.pulsecache.simulator;
 
+import dev.pulsecache.simulator.scale.ScaleCommand;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -11,6 +12,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "simulate",
     description = "Runs the protocol under random faults, one simulation per seed.",
+    subcommands = ScaleCommand.class,
     mixinStandardHelpOptions = true,
     showDefaultValues = true)
 public final class SimulatorCommand implements Callable<Integer> {
