@@ -16,12 +16,12 @@ record ScaleEstimate(
     double handlerCpuUs,
     double remoteCalls,
     double callsSaved) {
-  
 
   /**
    * Finds the links by an uncached replay of {@code workload}, and the hit rate by a cached replay
    * of {@code sample}, the same workload at a scale whose caches fit in memory. Only the first
-   * stream is replayed, and the first two thirds of the requests warm the caches. The uncached replay is as long as that warm-up.
+   * stream is replayed, and the first two thirds of the requests warm the caches. The uncached
+   * replay is as long as that warm-up.
    */
   static ScaleEstimate compute(
       Deployment deployment,
