@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 import org.springframework.aop.support.AopUtils;
 import org.springframework.http.HttpHeaders;
 import org.springframework.http.HttpStatusCode;
+import org.springframework.transaction.support.TransactionSynchronizationManager;
 import org.springframework.web.context.request.RequestContextHolder;
 import org.springframework.web.context.request.ServletRequestAttributes;
 import org.springframework.web.method.HandlerMethod;
@@ -84,6 +85,9 @@ final class CachedMethod {
   }
 
   @Nullable Object invoke(MethodInvocation invocation) throws Throwable {
+    if (TransactionSynchronizationManager.isActualTransactionActive()) {
+      return invocation.proceed(); // The caller must see its own uncommitted changes.
+    }
     TrackingScope scope = InputMonitor.attributeOperation();
     HandlerContext context = scope.findContext();
     var attributes =

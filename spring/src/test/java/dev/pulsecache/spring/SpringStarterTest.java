@@ -124,6 +124,8 @@ class SpringStarterTest {
                         666,
                         () -> {
                           assertThat(waitForHit(back, "/price")).isEqualTo("100");
+                          assertThat(back.getBean(TestController.class).getPrice())
+                              .isEqualTo("666");
                           throw new IllegalStateException("roll back");
                         }))
         .hasMessage("roll back");

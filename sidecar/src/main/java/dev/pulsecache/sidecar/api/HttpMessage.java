@@ -123,6 +123,12 @@ public final class HttpMessage {
     return bodyOffset;
   }
 
+  /** Returns the start line only, since headers may hold credentials. */
+  @Override
+  public String toString() {
+    return getHead().lines().findFirst().orElse("");
+  }
+
   private String getStartLineField(int index) {
     return getHead().split(" ", 3)[index];
   }
