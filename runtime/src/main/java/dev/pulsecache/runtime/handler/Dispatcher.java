@@ -25,6 +25,7 @@ import dev.pulsecache.runtime.call.CallPolicy;
 import dev.pulsecache.runtime.call.Caller;
 import dev.pulsecache.runtime.call.DeadlineList;
 import dev.pulsecache.runtime.call.Failures;
+import dev.pulsecache.transport.Experiments;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -245,7 +246,8 @@ public final class Dispatcher {
           }
           if (auditor.hasFailed(endpoint.getName())) {
             readSet.markUnsaved(UnsavedReason.UNTRACKED_INPUT);
-          } else if (endpoint.mode == CacheMode.OFF) {
+          } else if (endpoint.mode == CacheMode.OFF
+              || (frame.requestId() == 0 && !Experiments.savesLocalResults)) {
             readSet.markUnsaved(UnsavedReason.DISABLED);
           }
           listener.onFinished(status, body, readSet);
