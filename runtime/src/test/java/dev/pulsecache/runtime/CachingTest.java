@@ -253,6 +253,15 @@ class CachingTest {
   }
 
   @Test
+  void endpointWithoutReuseSavesOnlyRepeatedKeys() {
+    startChain((_, key) -> key);
+    IntStream.range(0, 4100).forEach(key -> cluster.call(FRONT, key));
+
+    assertThat(cluster.invoke(FRONT, -1).join()).isInstanceOf(Outcome.Unsaved.class);
+    assertThat(cluster.invoke(FRONT, -1).join()).isInstanceOf(CachedResponse.class);
+  }
+
+  @Test
   void keepsNoRecordsWhileCachingIsOff() {
     startChain((_, _) -> source.get());
     cluster.call(FRONT, 1);

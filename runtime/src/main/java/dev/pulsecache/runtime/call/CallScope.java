@@ -275,6 +275,11 @@ public final class CallScope {
     return policy.readKind() == RequestKind.READ;
   }
 
+  /** Returns whether the handler's result may still be saved, and so needs saved responses. */
+  synchronized boolean isSaveable() {
+    return !policy.allowsWrites() && readSet.getUnsavedReason() == null;
+  }
+
   public synchronized void markUnsaved(UnsavedReason reason) {
     checkOpen();
     readSet.markUnsaved(reason);

@@ -5,6 +5,7 @@ public final class Callee {
   final String name;
   final Router router;
   final CallCounters counters = new CallCounters();
+  final ReuseFilter reuseFilter = new ReuseFilter(counters);
 
   Callee(String name, Router router) {
     this.name = name;

@@ -113,12 +113,22 @@ public final class Caller {
   }
 
   void dispatch(Call<?> call) {
-    if (call.kind == RequestKind.READ) {
+    RequestKind kind = call.kind;
+    if (kind == RequestKind.READ && !isWorthSaving(call)) {
+      kind = RequestKind.READ_UNSAVED;
+    }
+    if (kind == RequestKind.READ) {
       deadlines.add(call);
       coalescer.submit(call.key, call);
     } else {
-      startExchange(new Exchange(call, call.getDeadlineNs(), call::complete));
+      startExchange(new Exchange(call, kind, call.getDeadlineNs(), call::complete));
     }
+  }
+
+  private boolean isWorthSaving(Call<?> call) {
+    return untrackedCache != null
+        || call.scope.isSaveable()
+        || call.callee.reuseFilter.admitMiss(call.key);
   }
 
   /**
@@ -128,6 +138,7 @@ public final class Caller {
     startExchange(
         new Exchange(
             uncachedCall,
+            uncachedCall.kind,
             uncachedCall.getDeadlineNs(),
             fresh -> auditor.compareOutcome(uncachedCall.callee.name, hit, fresh)));
   }
@@ -149,6 +160,7 @@ public final class Caller {
       startExchange(
           new Exchange(
               calls.getFirst(),
+              RequestKind.READ,
               DeadlineList.getLatestDeadlineNs(calls),
               outcome -> {
                 saveUntracked(execution.getKey(), outcome);

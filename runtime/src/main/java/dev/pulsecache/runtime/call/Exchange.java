@@ -28,9 +28,9 @@ final class Exchange implements DeadlineList.Operation {
 
   private boolean isDone;
 
-  Exchange(Call<?> call, long deadlineNs, Consumer<Outcome> onDone) {
+  Exchange(Call<?> call, RequestKind kind, long deadlineNs, Consumer<Outcome> onDone) {
     this.key = call.key;
-    this.kind = call.kind;
+    this.kind = kind;
     this.policy = call.scope.policy;
     this.caller = call.scope.caller;
     this.route = call.callee.router.createRoute(call.routingHash, kind == RequestKind.WRITE);

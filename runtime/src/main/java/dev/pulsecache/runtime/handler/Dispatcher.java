@@ -14,7 +14,6 @@ import dev.pulsecache.protocol.Expiry;
 import dev.pulsecache.protocol.Frame;
 import dev.pulsecache.protocol.FrameSink;
 import dev.pulsecache.protocol.Outcome;
-import dev.pulsecache.protocol.ReadSet;
 import dev.pulsecache.protocol.RequestKind;
 import dev.pulsecache.protocol.Rerun;
 import dev.pulsecache.protocol.Status;
@@ -191,34 +190,25 @@ public final class Dispatcher {
       return;
     }
     deadlines.add(request);
-    if (mayUseCache(frame) && savesResults(endpoint)) {
+    if (mayUseCache(frame) && savesResults(endpoint) && request.isWorthSaving()) {
       coalescer.submit(frame.key(), request);
     } else {
       startHandler(
           request,
           deadlineNs,
+          false,
           (status, body, readSet) -> {
             runningHandlerCount--;
-            request.complete(new Outcome.Unsaved(status, body, getUnsavedReason(frame, readSet)));
+            request.complete(new Outcome.Unsaved(status, body, request.getUnsavedReason(readSet)));
           });
     }
   }
 
-  /**
-   * A caller that coalesces must learn of a nondeterministic result even if caching is off here.
-   */
-  private static UnsavedReason getUnsavedReason(Frame.Request frame, ReadSet readSet) {
-    if (frame.kind() == RequestKind.WRITE) {
-      return UnsavedReason.NOT_REQUESTED;
-    }
-    UnsavedReason reason = readSet.getUnsavedReason();
-    return reason == null || reason == UnsavedReason.NOT_REQUESTED
-        ? UnsavedReason.DISABLED
-        : reason;
-  }
-
   private void startHandler(
-      IncomingRequest request, long deadlineNs, HandlerRun.Listener listener) {
+      IncomingRequest request,
+      long deadlineNs,
+      boolean isSaveRequested,
+      HandlerRun.Listener listener) {
     HostedEndpoint endpoint = request.endpoint;
     Frame.Request frame = request.frame;
     CacheMode mode = caller.hasUntrackedCache() ? CacheMode.ON : endpoint.mode;
@@ -239,9 +229,10 @@ public final class Dispatcher {
         endpoint,
         frame.key(),
         policy,
+        isSaveRequested,
         (status, body, readSet) -> {
           if (expected != null) {
-            var output = new Outcome.Unsaved(status, body, getUnsavedReason(frame, readSet));
+            var output = new Outcome.Unsaved(status, body, request.getUnsavedReason(readSet));
             auditor.compareOutcome(endpoint.getName(), expected, output);
           }
           if (auditor.hasFailed(endpoint.getName())) {
@@ -255,10 +246,14 @@ public final class Dispatcher {
   }
 
   private void startHandler(
-      HostedEndpoint endpoint, CallKey key, CallPolicy policy, HandlerRun.Listener listener) {
+      HostedEndpoint endpoint,
+      CallKey key,
+      CallPolicy policy,
+      boolean isSaveRequested,
+      HandlerRun.Listener listener) {
     runningHandlerCount++;
     endpoint.handlerRunCount++;
-    new HandlerRun(services, endpoint, key, policy, listener).start();
+    new HandlerRun(services, endpoint, key, policy, listener).start(isSaveRequested);
   }
 
   /** R14: runs a handler against the value that its only dependency is about to take. */
@@ -272,6 +267,7 @@ public final class Dispatcher {
         endpoint,
         rerun.getKey(),
         new CallPolicy(RequestKind.READ_UNCACHED, false, false, Long.MIN_VALUE, null, rerun),
+        true,
         (status, body, readSet) -> {
           runningHandlerCount--;
           if (status.isCacheable() && readSet.getUnsavedReason() == null) {
@@ -304,6 +300,7 @@ public final class Dispatcher {
       startHandler(
           requests.getFirst(),
           DeadlineList.getLatestDeadlineNs(requests),
+          true,
           (status, body, readSet) -> {
             runningHandlerCount--;
             if (requests.getFirst().endpoint.mode == CacheMode.SHADOW) {

@@ -7,6 +7,7 @@ import dev.pulsecache.api.ServiceException;
 import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.ReadSet;
 import dev.pulsecache.protocol.Status;
+import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.runtime.call.CallPolicy;
 import dev.pulsecache.runtime.call.CallScope;
 import dev.pulsecache.runtime.call.Failures;
@@ -55,8 +56,15 @@ final class HandlerRun implements Runnable {
     this.context = new HandlerContext(services, scope);
   }
 
-  /** Event loop only. */
-  void start() {
+  /**
+   * Starts the handler. Event loop only.
+   *
+   * @param isSaveRequested whether the listener will try to save the output
+   */
+  void start(boolean isSaveRequested) {
+    if (!isSaveRequested) {
+      scope.markUnsaved(UnsavedReason.NOT_REQUESTED);
+    }
     thread.start();
   }
 

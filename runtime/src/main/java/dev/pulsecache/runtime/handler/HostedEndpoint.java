@@ -5,6 +5,7 @@ import dev.pulsecache.api.WriteEndpoint;
 import dev.pulsecache.config.CacheMode;
 import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.runtime.call.CallCounters;
+import dev.pulsecache.runtime.call.ReuseFilter;
 import dev.pulsecache.runtime.scheduler.SliceProfile;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,7 @@ public final class HostedEndpoint {
   final Registration<?, ?> registration;
   final SliceProfile sliceProfile = new SliceProfile();
   final CallCounters counters = new CallCounters();
+  final ReuseFilter reuseFilter = new ReuseFilter(counters);
   final ConcurrencyLimit entryLimit = new ConcurrencyLimit();
 
   /** Written by the event loop. */

@@ -1,8 +1,12 @@
 package dev.pulsecache.runtime.handler;
 
+import dev.pulsecache.config.CacheMode;
 import dev.pulsecache.protocol.Frame;
 import dev.pulsecache.protocol.FrameSink;
 import dev.pulsecache.protocol.Outcome;
+import dev.pulsecache.protocol.ReadSet;
+import dev.pulsecache.protocol.RequestKind;
+import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.runtime.call.DeadlineList;
 import dev.pulsecache.runtime.call.LinkSignals;
 import java.util.function.Consumer;
@@ -33,6 +37,21 @@ final class IncomingRequest implements DeadlineList.Operation {
     this.deadlineNs = deadlineNs;
     this.sink = sink;
     this.responder = responder;
+  }
+
+  /** Returns whether the caller asks for a save, or else the result is likely to be reused. */
+  boolean isWorthSaving() {
+    return (sink != null && frame.kind() == RequestKind.READ)
+        || endpoint.reuseFilter.admitMiss(frame.key());
+  }
+
+  /** A caller that coalesces must learn of a nondeterministic result even if nothing saves it. */
+  UnsavedReason getUnsavedReason(ReadSet readSet) {
+    UnsavedReason reason = readSet.getUnsavedReason();
+    if (reason != null && reason != UnsavedReason.NOT_REQUESTED && !endpoint.isWrite()) {
+      return reason;
+    }
+    return endpoint.mode == CacheMode.OFF ? UnsavedReason.DISABLED : UnsavedReason.NOT_REQUESTED;
   }
 
   /** Tells the entry service, once, that this request has met a congested instance. */
