@@ -25,7 +25,6 @@ import dev.pulsecache.runtime.handler.Registration;
 import dev.pulsecache.runtime.routing.Membership;
 import dev.pulsecache.runtime.scheduler.HandlerScheduler;
 import dev.pulsecache.runtime.store.StoreClient;
-import dev.pulsecache.transport.Experiments;
 import dev.pulsecache.transport.IoLoop;
 import dev.pulsecache.transport.LinkSettings;
 import dev.pulsecache.transport.Transport;
@@ -252,7 +251,6 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
   private void tick() {
     long nowNs = clock.getMonotonicNs();
     manager.tick();
-    Experiments.reload(nowNs);
     caller.tick(nowNs);
     dispatcher.tick(nowNs);
     if (goAwayNs != null) {

@@ -158,22 +158,6 @@ public final class IoLoop implements Executor, AutoCloseable {
     protected void afterRunningAllTasks() {
       super.afterRunningAllTasks();
       finishIteration();
-      if (Experiments.lingerNs > 0 && !hasTasks()) {
-        lingerIfBusy(Experiments.lingerNs);
-      }
-    }
-
-    private long lastIterationNs;
-    private long meanPeriodNs;
-
-    /** Lets input accumulate while iterations follow each other within {@code lingerNs}. */
-    private void lingerIfBusy(long lingerNs) {
-      long periodNs = System.nanoTime() - lastIterationNs;
-      meanPeriodNs += (Math.min(periodNs, 4 * lingerNs) - meanPeriodNs) / 16;
-      if (meanPeriodNs < lingerNs && periodNs < lingerNs) {
-        java.util.concurrent.locks.LockSupport.parkNanos(lingerNs - periodNs);
-      }
-      lastIterationNs = System.nanoTime();
     }
   }
 

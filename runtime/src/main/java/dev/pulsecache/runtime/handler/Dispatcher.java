@@ -24,7 +24,6 @@ import dev.pulsecache.runtime.call.CallPolicy;
 import dev.pulsecache.runtime.call.Caller;
 import dev.pulsecache.runtime.call.DeadlineList;
 import dev.pulsecache.runtime.call.Failures;
-import dev.pulsecache.transport.Experiments;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -237,8 +236,7 @@ public final class Dispatcher {
           }
           if (auditor.hasFailed(endpoint.getName())) {
             readSet.markUnsaved(UnsavedReason.UNTRACKED_INPUT);
-          } else if (endpoint.mode == CacheMode.OFF
-              || (frame.requestId() == 0 && !Experiments.savesLocalResults)) {
+          } else if (endpoint.mode == CacheMode.OFF) {
             readSet.markUnsaved(UnsavedReason.DISABLED);
           }
           listener.onFinished(status, body, readSet);

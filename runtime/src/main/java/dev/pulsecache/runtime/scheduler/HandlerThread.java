@@ -1,6 +1,5 @@
 package dev.pulsecache.runtime.scheduler;
 
-import dev.pulsecache.transport.Experiments;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +45,7 @@ public final class HandlerThread implements Executor {
   /** Called by the JDK when this thread, or a virtual thread that it created, becomes runnable. */
   @Override
   public void execute(Runnable runnableContinuation) {
-    if (Experiments.runsInline && scheduler.loop.inEventLoop() && isSubmittedByLoop) {
+    if (scheduler.loop.inEventLoop() && isSubmittedByLoop) {
       continuation = runnableContinuation;
       scheduler.enqueueInline(this);
     } else {
