@@ -14,6 +14,7 @@ import dev.pulsecache.runtime.call.Failures;
 import dev.pulsecache.runtime.scheduler.HandlerThread;
 import dev.pulsecache.transport.IoLoop;
 import dev.pulsecache.transport.WireLimits;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -85,7 +86,11 @@ final class HandlerRun implements Runnable {
     if (endpoint.isWrite()) {
       finishWrites();
     }
-    loop.execute(() -> listener.onFinished(status, requireNonNull(body), readSet));
+    try {
+      loop.execute(() -> listener.onFinished(status, requireNonNull(body), readSet));
+    } catch (RejectedExecutionException e) {
+      logger.debug("Handler {} finished after the instance had stopped", endpoint.getName(), e);
+    }
   }
 
   private <Q, R> void invokeHandler(Registration<Q, R> registration) throws Exception {
