@@ -46,3 +46,5 @@ and those values are appended, which makes the snapshot exact.
   has an empty disk and would report existing keys as absent. It now asks shard 0 first.
 - The test that 5,000 readers cause at most four store reads once saw five under load. Its bound ignored the live audit's
   reads and the coalescer's second request after 50 ms; it now excludes the one and allows for the other by elapsed time.
+- Leaders first returned to their preferred replica whenever it came back. On 12 machines at 4,000 requests/s that cost as much
+  as the crash itself: read p99 was 2 to 3 s for 10 s while the caches refilled. They now move only while they hold few grants.

@@ -8,9 +8,10 @@ import java.util.concurrent.TimeUnit;
 /**
  * Decides when a leader hands over to its shard's first listed replica, so that the cluster file
  * can spread leaders over machines. A handover revokes every result derived from the shard, so it
- * needs a stable target on another host, and is rate-limited.
+ * needs a stable target on another host and a nearly empty cache, and is rate-limited.
  */
 final class LeaderPreference {
+  private static final int MAX_GRANT_COUNT = 1000;
   private static final long STABLE_NS = TimeUnit.SECONDS.toNanos(5);
   private static final long MIN_INTERVAL_NS = TimeUnit.MINUTES.toNanos(2);
 
@@ -30,8 +31,10 @@ final class LeaderPreference {
   }
 
   /** Call it on every tick. {@code readyFollowerIds} is empty on a follower. */
-  boolean pollHandover(List<String> readyFollowerIds, long nowNs) {
-    if (!isOnAnotherHost || !readyFollowerIds.contains(preferredId)) {
+  boolean pollHandover(List<String> readyFollowerIds, long grantCount, long nowNs) {
+    if (!isOnAnotherHost
+        || grantCount > MAX_GRANT_COUNT
+        || !readyFollowerIds.contains(preferredId)) {
       nextHandoverNs = Math.max(nextHandoverNs, nowNs + STABLE_NS);
     }
     if (nowNs < nextHandoverNs) {

@@ -119,9 +119,11 @@ final class Replica implements StateMachine {
   }
 
   void tick() {
+    long grantCount = readLeaderGauge(term -> term.manager.getStats().grantCount());
     boolean isHandoverDue =
         log != null
-            && preference.pollHandover(log.getReadyFollowerIds(), context.clock().getMonotonicNs());
+            && preference.pollHandover(
+                log.getReadyFollowerIds(), grantCount, context.clock().getMonotonicNs());
     if (leaderTerm != null) {
       leaderTerm.manager.tick();
       if (isHandoverDue) {

@@ -14,16 +14,21 @@ import org.junit.jupiter.api.Test;
 final class LeaderPreferenceTest {
   @Test
   void handsOverToStableReplicaAtALimitedRate() {
-    assertThat(listHandoverSeconds("host-b")).containsExactly(14, 134, 254);
+    assertThat(listHandoverSeconds("host-b", 0)).containsExactly(14, 134, 254);
   }
 
   @Test
   void keepsLeadershipOnThePreferredHost() {
-    assertThat(listHandoverSeconds("host-a")).isEmpty();
+    assertThat(listHandoverSeconds("host-a", 0)).isEmpty();
+  }
+
+  @Test
+  void keepsLeadershipWhileTheCacheIsInUse() {
+    assertThat(listHandoverSeconds("host-b", 1001)).isEmpty();
   }
 
   /** The preferred replica is on host-a, and is ready from second 10. */
-  private static int[] listHandoverSeconds(String localHost) {
+  private static int[] listHandoverSeconds(String localHost, long grantCount) {
     ReplicaConfig local = createReplica("local", localHost);
     var shard = new ShardConfig(0, List.of(createReplica("first", "host-a"), local));
     var preference = new LeaderPreference(shard, local, 0);
@@ -31,7 +36,9 @@ final class LeaderPreferenceTest {
         .filter(
             second ->
                 preference.pollHandover(
-                    second < 10 ? List.of() : List.of("first"), TimeUnit.SECONDS.toNanos(second)))
+                    second < 10 ? List.of() : List.of("first"),
+                    grantCount,
+                    TimeUnit.SECONDS.toNanos(second)))
         .toArray();
   }
 
