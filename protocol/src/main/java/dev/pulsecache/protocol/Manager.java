@@ -19,6 +19,9 @@ public abstract sealed class Manager permits CacheManager, OriginManager {
   /** Reclamation and eviction touch objects, so their steps cost more than revocation steps. */
   private static final int CLEANUP_STEP_COST = 16;
 
+  private static final int ALLOCATED_BYTES_PER_CLEANUP_STEP = 16;
+  private static final int MAX_CLEANUP_STEPS = 1 << 15;
+
   final Clock clock;
   final LeaseSettings settings;
   final MemoryBudget budget;
@@ -36,6 +39,9 @@ public abstract sealed class Manager permits CacheManager, OriginManager {
   private final ArrayDeque<Runnable> deferredActions = new ArrayDeque<>();
   private boolean isRenewalRequested;
   private int nextLinkId;
+
+  /** Bookkeeping requested since the last slice. */
+  private long allocatedBytes;
 
   Manager(Clock clock, LeaseSettings settings, MemoryLimits limits) {
     this.clock = clock;
@@ -71,10 +77,15 @@ public abstract sealed class Manager permits CacheManager, OriginManager {
    */
   public final boolean runPendingWork(int stepLimit) {
     work.runSlice(stepLimit);
-    int cleanupSteps = Math.ceilDiv(stepLimit, CLEANUP_STEP_COST);
+    // Cleanup must outpace allocation, however many responses one batch of calls saves.
+    int cleanupSteps =
+        Math.ceilDiv(stepLimit, CLEANUP_STEP_COST)
+            + Math.clamp(allocatedBytes / ALLOCATED_BYTES_PER_CLEANUP_STEP, 0, MAX_CLEANUP_STEPS);
+    allocatedBytes = 0;
     boolean hasMoreWork = evictor.evictRecords(cleanupSteps);
     // Acknowledgements come first, unless memory is short.
-    if (work.isEmpty() || !budget.hasDependencyRoom(budget.limits.dependencyBytes() / 16)) {
+    boolean isFanningOut = !work.isEmpty() || grantor.revokingResultCount > DEFAULT_SLICE_STEPS / 4;
+    if (!isFanningOut || !budget.hasDependencyRoom(budget.limits.dependencyBytes() / 16)) {
       hasMoreWork |= reclaim(cleanupSteps);
     }
     if (isRenewalRequested) {
@@ -144,6 +155,7 @@ public abstract sealed class Manager permits CacheManager, OriginManager {
 
   /** Returns whether a record and its body fit, after dropping other bodies if necessary. */
   final boolean makeRoom(long recordBytes, int bodyBytes) {
+    allocatedBytes += recordBytes;
     return recordBytes <= Integer.MAX_VALUE
         && budget.hasDependencyRoom(recordBytes)
         && evictor.makeRoomForBody(bodyBytes);
