@@ -58,9 +58,12 @@ final class ConnectionPool {
     openConnectionIfNeeded();
   }
 
+  /** Also closes those above the size limit, which falls when gateways are added. */
   void closeIdleConnections() {
     long thresholdNs = client.clock.getTimeNs() - IDLE_TIMEOUT_NS;
-    while (!idleConnections.isEmpty() && idleConnections.getFirst().idleSinceNs < thresholdNs) {
+    while (!idleConnections.isEmpty()
+        && (idleConnections.getFirst().idleSinceNs < thresholdNs
+            || openCount > client.getPoolSizeLimit())) {
       idleConnections.removeFirst().close();
     }
   }
@@ -68,15 +71,10 @@ final class ConnectionPool {
   private void openConnectionIfNeeded() {
     removeExpiredAttempts();
     if (connectingCount < Math.min(waitingAttempts.size(), MAX_CONNECTING_COUNT)
-        && openCount + connectingCount < client.getPoolSizeLimit()) {
+        && openCount + connectingCount < client.getPoolSizeLimit()
+        && client.canOpenConnection()) {
       connectingCount++;
-      client
-          .channelFactory
-          .connect(
-              client.loop,
-              address.toSocketAddress(),
-              channel -> GatewayConnection.attach(this, channel))
-          .addListener(future -> finishConnect(future.isSuccess()));
+      client.openConnection(this).addListener(future -> finishConnect(future.isSuccess()));
     }
   }
 

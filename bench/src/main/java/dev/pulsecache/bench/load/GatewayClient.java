@@ -6,6 +6,7 @@ import dev.pulsecache.checker.history.Invocation;
 import dev.pulsecache.config.Address;
 import dev.pulsecache.transport.ChannelFactory;
 import dev.pulsecache.transport.IoLoop;
+import io.netty.channel.ChannelFuture;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -26,7 +27,8 @@ final class GatewayClient {
 
   final IoLoop loop;
   final RunClock clock;
-  final ChannelFactory channelFactory;
+
+  private final ChannelFactory channelFactory;
 
   private final LoadBalancer balancer;
   private final long timeoutNs;
@@ -35,6 +37,8 @@ final class GatewayClient {
 
   /** In deadline order, because all attempts have the same timeout. */
   private final SequencedSet<Attempt> incompleteAttempts = new LinkedHashSet<>();
+
+  private int connectionCount;
 
   GatewayClient(
       IoLoop loop,
@@ -64,6 +68,21 @@ final class GatewayClient {
 
   int getPoolSizeLimit() {
     return Math.max(1, maxConnectionCount / balancer.getGatewayCount());
+  }
+
+  boolean canOpenConnection() {
+    return connectionCount < maxConnectionCount;
+  }
+
+  ChannelFuture openConnection(ConnectionPool pool) {
+    ChannelFuture connection =
+        channelFactory.connect(
+            loop,
+            pool.address.toSocketAddress(),
+            channel -> GatewayConnection.attach(pool, channel));
+    connectionCount++;
+    var _ = connection.channel().closeFuture().addListener(_ -> connectionCount--);
+    return connection;
   }
 
   void completeAttempt(Attempt attempt, CallResult result, Address gateway) {

@@ -98,22 +98,23 @@ final class LoadWorker {
   private void startRequest(
       Arrival arrival, int index, long dueNs, @Nullable Address previousGateway) {
     StreamSpec.Request spec = arrival.requests().get(index);
-    Invocation invocation;
     try {
-      invocation =
+      var invocation =
           new Invocation(
               spec.endpoint(), Expression.evaluateAll(spec.arguments(), arrival.bindings()));
+      client.sendRequest(
+          invocation,
+          previousGateway,
+          new Request(arrival, index, invocation, dueNs, previousGateway));
     } catch (EvaluationException e) {
       completion.completeExceptionally(
           new InvalidInputException(
               "stream %s: args of %s: %s"
                   .formatted(arrival.stream().name(), spec.endpoint(), e.getMessage())));
-      return;
+    } catch (RuntimeException e) {
+      // The event loop would only log it, and the run would go on without this stream.
+      completion.completeExceptionally(e);
     }
-    client.sendRequest(
-        invocation,
-        previousGateway,
-        new Request(arrival, index, invocation, dueNs, previousGateway));
   }
 
   private void runAfter(Duration delay, Runnable task) {
