@@ -49,7 +49,7 @@ final class LinkBenchmark {
   }
 
   private static Frame createResponse(int bodyBytes) {
-    return new Frame.SavedResponse(100_000, Status.OK, new byte[bodyBytes], 50_000, 3, null);
+    return new Frame.SavedResponse(100_000, Status.OK, new byte[bodyBytes], 50_000, 3, null, new long[0]);
   }
 
   private static void measureCase(

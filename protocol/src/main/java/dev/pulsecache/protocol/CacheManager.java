@@ -1,5 +1,7 @@
 package dev.pulsecache.protocol;
 
+import static dev.pulsecache.protocol.CachedResponse.NO_BYTES;
+
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -41,6 +43,11 @@ public final class CacheManager extends Manager {
     earlyCutoff.executor = executor;
   }
 
+  /** Sets the number of dependents from which an entry gets a guard (R15). Simulations lower it. */
+  public void setGuardThreshold(int dependentCount) {
+    holder.guards.threshold = dependentCount;
+  }
+
   /** Registers a connection, established or not, to the callee {@code peerName}. */
   public DownstreamLink openDownstreamLink(FrameSink sink, String peerName) {
     var link = new DownstreamLink(this, sink, peerName);
@@ -76,13 +83,31 @@ public final class CacheManager extends Manager {
     if (reason != null) {
       return new Outcome.Unsaved(status, body, reason);
     }
+    // A guard must not take the room that was checked for the result.
+    long guardBytes = Guards.MAX_PER_RESULT * Guards.RECORD_BYTES;
+    CachedResponse[] guards =
+        budget.hasDependencyRoom(Grantor.getResultBytes(key, readSet.entries.size()) + guardBytes)
+            ? holder.guards.replaceHotEntries(readSet.entries)
+            : Guards.NONE;
+    return addResult(key, status, body, readSet, guards);
+  }
+
+  /** Saves a guard under the same conditions as any other result, or returns null. */
+  @Nullable CachedResponse saveGuard(CallKey key, ReadSet readSet) {
+    return checkSave(key, Status.OK, NO_BYTES, readSet) == null
+        ? addResult(key, Status.OK, NO_BYTES, readSet, Guards.NONE)
+        : null;
+  }
+
+  private CachedResponse addResult(
+      CallKey key, Status status, byte[] body, ReadSet readSet, CachedResponse[] guards) {
     if (!horizons.hasHeight(readSet.height)) {
       horizons.addHeight(readSet.height);
       updateHorizons(clock.getMonotonicNs());
     }
     CachedResponse result =
         grantor.addResult(
-            key, status, body, readSet.height, readSet.expiry, readSet.entries.size());
+            key, status, body, readSet.height, readSet.expiry, guards, readSet.entries.size());
     for (CachedResponse entry : readSet.entries) {
       holder.edges.add(result.slot, entry.slot);
     }

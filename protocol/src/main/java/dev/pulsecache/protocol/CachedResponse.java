@@ -22,6 +22,9 @@ public final class CachedResponse implements Outcome {
   final @Nullable Expiry expiry;
   final byte height;
 
+  /** Responses of the same table that must be servable for this one to be (R15). */
+  final CachedResponse[] guards;
+
   // Eviction state. Hits update the frequency with a benign race.
   @Nullable ResponseQueue queue;
   @Nullable CachedResponse previous;
@@ -50,6 +53,7 @@ public final class CachedResponse implements Outcome {
       byte[] body,
       int height,
       @Nullable Expiry expiry,
+      CachedResponse[] guards,
       AtomicLongArray deadlinesNs) {
     this.table = table;
     this.slot = slot;
@@ -58,6 +62,7 @@ public final class CachedResponse implements Outcome {
     this.body = body;
     this.height = (byte) height;
     this.expiry = expiry;
+    this.guards = guards;
     this.deadlinesNs = deadlinesNs;
     this.stampPage = table.getPage(slot);
     this.stampOffset = (short) table.getOffset(slot);
@@ -76,6 +81,15 @@ public final class CachedResponse implements Outcome {
 
   /** Returns whether this response has never been invalidated or forgotten. */
   public boolean isValid() {
+    for (CachedResponse guard : guards) {
+      if (!guard.hasValidStamp()) {
+        return false;
+      }
+    }
+    return hasValidStamp();
+  }
+
+  private boolean hasValidStamp() {
     return (int) STAMPS.getVolatile(stampPage, (int) stampOffset) == validStamp;
   }
 
@@ -95,6 +109,9 @@ public final class CachedResponse implements Outcome {
   /** R8: reads the deadline, then the validity, then the clock. */
   private boolean isValidUnderLease(Clock clock) {
     long deadlineNs = deadlinesNs.get(height);
+    for (CachedResponse guard : guards) {
+      deadlineNs = Math.min(deadlineNs, deadlinesNs.get(guard.height));
+    }
     return isValid() && clock.getMonotonicNs() < deadlineNs;
   }
 
@@ -117,10 +134,14 @@ public final class CachedResponse implements Outcome {
     if (current < MAX_FREQUENCY) {
       frequency = (byte) (current + 1);
     }
+    for (CachedResponse guard : guards) {
+      guard.recordHit();
+    }
   }
 
   /** Returns an unpublished handle to the same record with other content. */
   CachedResponse withContent(Status newStatus, byte[] newBody) {
-    return new CachedResponse(table, slot, key, newStatus, newBody, height, expiry, deadlinesNs);
+    return new CachedResponse(
+        table, slot, key, newStatus, newBody, height, expiry, guards, deadlinesNs);
   }
 }

@@ -20,22 +20,31 @@ public final class Diagnostics {
 
   private Diagnostics() {}
 
-  /** Returns the dependencies of the valid result for {@code key}, in the order of their use. */
+  /** Returns the dependencies of the valid result for {@code key}. */
   public static List<Dependency> listDependencies(CacheManager manager, CallKey key) {
     List<Dependency> dependencies = new ArrayList<>();
     CachedResponse result = manager.grantor.results.find(key);
     if (result != null && result.isValid()) {
-      Holder holder = manager.holder;
-      for (int edge = manager.grantor.results.get(result.slot, Grantor.FIRST_EDGE);
-          edge != NONE;
-          edge = holder.edges.get(edge, EdgeTable.NEXT_OF_RESULT)) {
-        int entry = holder.edges.get(edge, EdgeTable.ENTRY);
-        dependencies.add(
-            new Dependency(
-                holder.entries.getHandle(entry).key, holder.getLink(entry).getPeerName()));
+      addDependencies(manager, result, dependencies);
+      for (CachedResponse guard : result.guards) {
+        addDependencies(manager, guard, dependencies);
       }
     }
     return dependencies.reversed();
+  }
+
+  private static void addDependencies(
+      CacheManager manager, CachedResponse result, List<Dependency> dependencies) {
+    Holder holder = manager.holder;
+    for (int edge = manager.grantor.results.get(result.slot, Grantor.FIRST_EDGE);
+        edge != NONE;
+        edge = holder.edges.get(edge, EdgeTable.NEXT_OF_RESULT)) {
+      int entry = holder.edges.get(edge, EdgeTable.ENTRY);
+      CallKey key = holder.entries.getHandle(entry).key;
+      if (!Guards.isGuard(key)) {
+        dependencies.add(new Dependency(key, holder.getLink(entry).getPeerName()));
+      }
+    }
   }
 
   /** Returns one element per link on which an acknowledgement is outstanding. */

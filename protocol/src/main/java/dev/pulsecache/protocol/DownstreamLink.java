@@ -2,6 +2,7 @@ package dev.pulsecache.protocol;
 
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import org.jspecify.annotations.Nullable;
 
 /** The holder's end of a link: it installs entries, tracks the lease and acknowledges. */
 public final class DownstreamLink extends ProtocolLink {
@@ -72,6 +73,7 @@ public final class DownstreamLink extends ProtocolLink {
       reason = ((Frame.UnsavedResponse) response).reason();
     } else if (saved.height() < 0
         || saved.height() > Deadlines.MAX_HEIGHT
+        || saved.guardIds().length > Guards.MAX_PER_RESULT
         || !saved.status().isCacheable()
         || entriesByGrantId.containsKey(saved.grantId())) {
       rejectFrame(saved);
@@ -81,11 +83,43 @@ public final class DownstreamLink extends ProtocolLink {
     } else if (!manager.makeRoom(ResponseTable.getRecordBytes(key), saved.body().length)) {
       reason = UnsavedReason.OUT_OF_BUDGET;
     } else {
-      deadlines.addHeight(saved.height());
-      return holder.addEntry(this, key, saved);
+      CachedResponse[] guards = findGuards(saved.guardIds());
+      if (guards != null) {
+        deadlines.addHeight(saved.height());
+        return holder.addEntry(this, key, saved, guards);
+      }
+      reason = UnsavedReason.INVALIDATED;
     }
     discard(response);
     return new Outcome.Unsaved(response.status(), response.body(), reason);
+  }
+
+  /** Returns the entries of {@code guardIds}, or null if one has been forgotten. */
+  private CachedResponse @Nullable [] findGuards(long[] guardIds) {
+    CachedResponse[] guards =
+        guardIds.length == 0 ? Guards.NONE : new CachedResponse[guardIds.length];
+    for (int index = 0; index < guards.length; index++) {
+      int entry = entriesByGrantId.get(guardIds[index]);
+      if (entry == RecordTable.NONE) {
+        return null;
+      }
+      guards[index] = holder.entries.getHandle(entry);
+      guards[index].recordHit();
+    }
+    return guards;
+  }
+
+  private void installGuard(Frame.Guard guard) {
+    install(
+        holder.guards.createKey(),
+        new Frame.SavedResponse(
+            0,
+            Status.OK,
+            CachedResponse.NO_BYTES,
+            guard.grantId(),
+            guard.height(),
+            null,
+            Guards.NO_IDS));
   }
 
   /** Handles a response that no caller awaits. Every response is installed or discarded (R12). */
@@ -108,6 +142,7 @@ public final class DownstreamLink extends ProtocolLink {
     switch (frame) {
       case Frame.Invalidate invalidate ->
           scheduleRevocation(invalidate.grantIds(), RevocationTask.Mode.INVALIDATE);
+      case Frame.Guard guard -> installGuard(guard);
       case Frame.Probe probe -> earlyCutoff.handleProbe(this, probe);
       case Frame.Lease lease when isWellFormed(lease) ->
           // R5: a lease takes effect only after the invalidations that precede it.

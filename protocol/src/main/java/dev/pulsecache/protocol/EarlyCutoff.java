@@ -85,6 +85,8 @@ final class EarlyCutoff {
       if (rerunExecutor != null
           && grantor.isLive(result.slot)
           && holder.edges.isOnlyEdgeOfResult(edge)
+          && result.guards.length == 0
+          && !Guards.isGuard(result.key)
           && result.expiry == null
           && policy.tryAcquire(result.key.getEndpoint())) {
         var rerun =

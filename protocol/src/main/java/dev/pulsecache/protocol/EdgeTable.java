@@ -38,6 +38,7 @@ final class EdgeTable extends RecordTable {
     set(edge, NEXT_OF_RESULT, results.get(result, Grantor.FIRST_EDGE));
     results.set(result, Grantor.FIRST_EDGE, edge);
     edgesByEntry.addFirst(entry, edge);
+    edgesByEntry.owners().add(entry, Holder.EDGE_COUNT, 1);
     budget.dependencyBytes += RECORD_BYTES;
   }
 
@@ -48,6 +49,7 @@ final class EdgeTable extends RecordTable {
 
   void detach(int edge) {
     edgesByEntry.remove(get(edge, ENTRY), edge);
+    edgesByEntry.owners().add(get(edge, ENTRY), Holder.EDGE_COUNT, -1);
     set(edge, PREVIOUS, DETACHED);
   }
 

@@ -33,10 +33,20 @@ public sealed interface Frame {
    *
    * @param grantId never reused on a link; both 32-bit halves are small non-negative numbers
    * @param expiry when the result expires regardless of writes, on the holder's clock
+   * @param guardIds the grants of earlier {@link Guard} frames without which it is not servable
    */
   record SavedResponse(
-      long requestId, Status status, byte[] body, long grantId, int height, @Nullable Expiry expiry)
+      long requestId,
+      Status status,
+      byte[] body,
+      long grantId,
+      int height,
+      @Nullable Expiry expiry,
+      long[] guardIds)
       implements Response {}
+
+  /** Grantor to holder: a grant without content, on which later saved responses rely (R15). */
+  record Guard(long grantId, int height) implements Frame {}
 
   /** Grantor to holder: stop serving these grants (R2). */
   record Invalidate(long[] grantIds) implements Frame {}

@@ -67,7 +67,13 @@ final class Grantor implements ResponseTable.Owner {
 
   /** Adds a result. The caller has made room for it, and adds its {@code edgeCount} edges next. */
   CachedResponse addResult(
-      CallKey key, Status status, byte[] body, int height, @Nullable Expiry expiry, int edgeCount) {
+      CallKey key,
+      Status status,
+      byte[] body,
+      int height,
+      @Nullable Expiry expiry,
+      CachedResponse[] guards,
+      int edgeCount) {
     int slot = results.allocate();
     results.set(slot, HEIGHT, height);
     results.set(slot, FIRST_GRANT, NONE);
@@ -77,7 +83,7 @@ final class Grantor implements ResponseTable.Owner {
     results.setState(slot, VALID);
     var result =
         new CachedResponse(
-            results, slot, key, status, body, height, expiry, manager.horizons.timesNs);
+            results, slot, key, status, body, height, expiry, guards, manager.horizons.timesNs);
     results.publish(result);
     return result;
   }
@@ -92,6 +98,15 @@ final class Grantor implements ResponseTable.Owner {
     link.grantCount++;
     manager.budget.dependencyBytes += GrantTable.RECORD_BYTES;
     return grants.getId(grant);
+  }
+
+  /** Returns a grant of {@code result} on {@code link}, or {@code NONE}. */
+  int findGrant(int result, UpstreamLink link) {
+    int grant = grantsByResult.getFirst(result);
+    while (grant != NONE && grants.get(grant, GrantTable.LINK) != link.id) {
+      grant = grantsByResult.getNext(grant);
+    }
+    return grant;
   }
 
   UpstreamLink getLink(int grant) {

@@ -32,10 +32,12 @@ final class Holder implements ResponseTable.Owner {
   private static final int LINK = 3;
   private static final int GRANT_ID_HIGH = 4;
   private static final int GRANT_ID_LOW = 5;
-  private static final int WIDTH = 6;
+  static final int EDGE_COUNT = 6;
+  private static final int WIDTH = 7;
 
   final ResponseTable entries;
   final EdgeTable edges;
+  final Guards guards;
 
   /** Open links, and closed links that still have entries. */
   final Int2ObjectMap<DownstreamLink> links = new Int2ObjectLinkedOpenHashMap<>();
@@ -43,15 +45,21 @@ final class Holder implements ResponseTable.Owner {
   private final Grantor grantor;
   private final IntArrayList deadEntries = new IntArrayList();
 
-  Holder(Manager manager) {
+  Holder(CacheManager manager) {
+    this.guards = new Guards(manager);
     this.grantor = manager.grantor;
     this.entries = new ResponseTable(WIDTH, this, manager.budget, manager.evictor);
     this.edges = new EdgeTable(entries, grantor.results, manager.budget);
   }
 
-  CachedResponse addEntry(DownstreamLink link, CallKey key, Frame.SavedResponse response) {
+  CachedResponse addEntry(
+      DownstreamLink link,
+      CallKey key,
+      Frame.SavedResponse response,
+      CachedResponse[] entryGuards) {
     int slot = entries.allocate();
     entries.set(slot, FIRST_EDGE, NONE);
+    entries.set(slot, EDGE_COUNT, 0);
     entries.set(slot, WAITING_EDGE_COUNT, 0);
     entries.set(slot, LINK, link.id);
     entries.set(slot, GRANT_ID_HIGH, (int) (response.grantId() >>> Integer.SIZE));
@@ -67,6 +75,7 @@ final class Holder implements ResponseTable.Owner {
             response.body(),
             response.height(),
             response.expiry(),
+            entryGuards,
             link.deadlines.timesNs);
     entries.publish(entry);
     return entry;
@@ -93,7 +102,7 @@ final class Holder implements ResponseTable.Owner {
     // R3: the entry also waits for a result that was already being revoked for another reason.
     if (grantor.isRevoking(result)) {
       edges.addWaiting(edge);
-      entries.set(entry, WAITING_EDGE_COUNT, entries.get(entry, WAITING_EDGE_COUNT) + 1);
+      entries.add(entry, WAITING_EDGE_COUNT, 1);
     }
     return true;
   }
@@ -103,7 +112,7 @@ final class Holder implements ResponseTable.Owner {
         edge != NONE;
         edge = edges.get(edge, EdgeTable.NEXT)) {
       int entry = edges.get(edge, EdgeTable.ENTRY);
-      entries.set(entry, WAITING_EDGE_COUNT, entries.get(entry, WAITING_EDGE_COUNT) - 1);
+      entries.add(entry, WAITING_EDGE_COUNT, -1);
       forgetIfUnused(entry);
     }
   }
@@ -177,6 +186,7 @@ final class Holder implements ResponseTable.Owner {
     for (int step = 0; step < stepLimit && !deadEntries.isEmpty(); step++) {
       int entry = deadEntries.popInt();
       getLink(entry).entriesByGrantId.remove(getGrantId(entry));
+      guards.removeEntry(entry);
       entries.free(entry);
     }
     return !deadEntries.isEmpty();

@@ -137,7 +137,7 @@ public final class OriginManager extends Manager {
       // A new result would displace this one from the index, where a barrier must find it.
       return new Outcome.Unsaved(status, body, UnsavedReason.INVALIDATED);
     } else if (makeRoom(Grantor.getResultBytes(key, 0), 0)) {
-      result = grantor.addResult(key, Status.OK, NO_BYTES, 0, null, 0);
+      result = grantor.addResult(key, Status.OK, NO_BYTES, 0, null, Guards.NONE, 0);
     } else {
       return new Outcome.Unsaved(status, body, UnsavedReason.OUT_OF_BUDGET);
     }

@@ -1,6 +1,7 @@
 package dev.pulsecache.protocol;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,7 @@ public final class ReadSet {
   public void add(Outcome outcome) {
     if (outcome instanceof CachedResponse entry) {
       entries.add(entry);
+      Collections.addAll(entries, entry.guards);
       height = Math.max(height, entry.height + 1);
       if (entry.expiry != null) {
         expireAt(entry.expiry);

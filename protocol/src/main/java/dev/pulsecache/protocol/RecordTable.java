@@ -61,6 +61,10 @@ class RecordTable {
     getPage(slot)[getOffset(slot) + field] = value;
   }
 
+  final void add(int slot, int field, int delta) {
+    getPage(slot)[getOffset(slot) + field] += delta;
+  }
+
   final int[] getPage(int slot) {
     return pages[slot >> PAGE_SHIFT];
   }

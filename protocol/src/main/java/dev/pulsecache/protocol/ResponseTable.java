@@ -13,7 +13,7 @@ final class ResponseTable extends StampedTable {
   static final int DEAD = 2;
 
   /** Heap bytes of a record, its handle, its key, two array headers and its index nodes. */
-  private static final int OVERHEAD_BYTES = 216;
+  private static final int OVERHEAD_BYTES = 224;
 
   /** The protocol role whose records a table holds. */
   interface Owner {

@@ -31,7 +31,8 @@ public final class UpstreamLink extends ProtocolLink {
       reason = UnsavedReason.NOT_REQUESTED;
     } else if (!result.isValid()) {
       reason = UnsavedReason.INVALIDATED;
-    } else if (!manager.budget.hasDependencyRoom(GrantTable.RECORD_BYTES)) {
+    } else if (!manager.budget.hasDependencyRoom(
+        (1L + result.guards.length) * GrantTable.RECORD_BYTES)) {
       reason = UnsavedReason.OUT_OF_BUDGET;
     } else {
       sendSavedResponse(request.requestId(), result);
@@ -41,19 +42,38 @@ public final class UpstreamLink extends ProtocolLink {
         new Frame.UnsavedResponse(request.requestId(), outcome.status(), outcome.body(), reason));
   }
 
-  private void sendSavedResponse(long requestId, CachedResponse result) {
+  private long addGrant(CachedResponse result) {
     if (!sentHorizons.hasHeight(result.height)) {
       sentHorizons.addHeight(result.height);
       sendLease(manager.clock.getMonotonicNs());
     }
-    long grantId = manager.grantor.addGrant(result.slot, this);
+    return manager.grantor.addGrant(result.slot, this);
+  }
+
+  /** R15: returns the id of this link's grant of {@code guard}, and sends it if it is new. */
+  private long grantGuard(CachedResponse guard) {
+    int grant = manager.grantor.findGrant(guard.slot, this);
+    if (grant != RecordTable.NONE) {
+      return manager.grantor.grants.getId(grant);
+    }
+    long grantId = addGrant(guard);
+    sink.send(new Frame.Guard(grantId, guard.height));
+    return grantId;
+  }
+
+  private void sendSavedResponse(long requestId, CachedResponse result) {
+    long[] guardIds = result.guards.length == 0 ? Guards.NO_IDS : new long[result.guards.length];
+    for (int index = 0; index < guardIds.length; index++) {
+      guardIds[index] = grantGuard(result.guards[index]);
+    }
+    long grantId = addGrant(result);
     Expiry expiry =
         result.expiry == null
             ? null
             : new Expiry(result.expiry.epochMs(), toHolderClock(result.expiry.monotonicNs()));
     sink.send(
         new Frame.SavedResponse(
-            requestId, result.status(), result.body(), grantId, result.height, expiry));
+            requestId, result.status(), result.body(), grantId, result.height, expiry, guardIds));
   }
 
   @Override

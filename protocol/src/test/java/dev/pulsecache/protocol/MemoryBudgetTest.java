@@ -16,6 +16,7 @@ class MemoryBudgetTest {
   @Test
   void edgeCostsAtMost24BytesWithAllBookkeeping() {
     var chain = new TestChain(new MemoryLimits(1 << 24, 1 << 24));
+    chain.service.setGuardThreshold(Integer.MAX_VALUE);
     for (int report = 0; report < 3000; report++) {
       chain.call("report" + report, selectRows(report, 200), BODY);
     }
@@ -82,6 +83,7 @@ class MemoryBudgetTest {
   @Test
   void invalidationReclaimsAllMemory() {
     var chain = new TestChain(TestChain.LARGE);
+    chain.service.setGuardThreshold(Integer.MAX_VALUE);
     long emptyBytes = chain.service.getStats().dependencyBytes();
     for (int report = 0; report < 10_000; report++) {
       chain.call("report" + report, List.of("row"), BODY);

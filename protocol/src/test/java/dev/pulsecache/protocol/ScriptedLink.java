@@ -38,7 +38,8 @@ final class ScriptedLink {
   Outcome installEntry(String name, long grantId, int height, String body) {
     return link.install(
         TestChain.createKey(name),
-        new Frame.SavedResponse(0, Status.OK, body.getBytes(UTF_8), grantId, height, null));
+        new Frame.SavedResponse(
+            0, Status.OK, body.getBytes(UTF_8), grantId, height, null, Guards.NO_IDS));
   }
 
   void receiveInvalidation(long... grantIds) {

@@ -12,7 +12,31 @@ class WriteBarrierTest {
   private final TestChain chain = new TestChain(TestChain.LARGE);
 
   @Test
+  void guardedFanOutSendsFewInvalidationsAndDoesNotAccumulate() {
+    long previousCount = 0;
+    for (int round = 0; round < 5; round++) {
+      for (int user = 0; user < 10_000; user++) {
+        chain.call("cart" + user, List.of("hot" + round), BODY);
+        assertThat(chain.isCachedAtGateway("cart" + user)).isTrue();
+      }
+      assertThat(chain.service.getStats().resultCount()).isLessThan(11_000);
+
+      var isReady = chain.beginWrite("hot" + round);
+      chain.runUntilIdle();
+
+      assertThat(isReady).isTrue();
+      for (int user = 0; user < 10_000; user++) {
+        assertThat(chain.isCachedAtGateway("cart" + user)).isFalse();
+      }
+      long count = chain.service.getStats().invalidatedGrantCount();
+      assertThat(count - previousCount).isLessThan(1000);
+      previousCount = count;
+    }
+  }
+
+  @Test
   void smallWriteOvertakesLargeFanOut() {
+    chain.service.setGuardThreshold(Integer.MAX_VALUE);
     for (int user = 0; user < 100_000; user++) {
       chain.call("cart" + user, List.of("hot"), BODY);
     }

@@ -74,6 +74,8 @@ final class FrameDecoder {
       case FrameHeader.PROBE ->
           new Frame.Probe(
               input.readLong(), readEnum(input, "status", STATUSES), readPayload(input));
+      case FrameHeader.GUARD ->
+          new Frame.Guard(input.readLong(), readBoundedVarint(input, "height", MAX_HEIGHT));
       case FrameHeader.KEEP -> new Frame.Keep(input.readLong());
       default -> throw new WireFormatException("frame type " + type + " is unknown");
     };
@@ -113,7 +115,8 @@ final class FrameDecoder {
     long grantId = GrantIdCodec.readGrantId(input, 0);
     int height = readBoundedVarint(input, "height", MAX_HEIGHT);
     Expiry expiry = input.readBoolean() ? new Expiry(input.readLong(), input.readLong()) : null;
-    return new Frame.SavedResponse(requestId, status, body, grantId, height, expiry);
+    return new Frame.SavedResponse(
+        requestId, status, body, grantId, height, expiry, GrantIdCodec.readGrantIds(input));
   }
 
   private static Frame readLease(ByteBuf input) {

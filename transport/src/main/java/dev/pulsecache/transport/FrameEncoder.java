@@ -31,6 +31,11 @@ final class FrameEncoder {
               .writeInt(FrameHeader.encode(FrameHeader.CLOCK_SAMPLE, Long.BYTES))
               .writeLong(timestampNs);
       case Frame.Lease lease -> writeLease(output, lease);
+      case Frame.Guard(long grantId, int height) ->
+          output
+              .writeInt(FrameHeader.encode(FrameHeader.GUARD, Long.BYTES + 1))
+              .writeLong(grantId)
+              .writeByte(height);
       case Frame.Probe probe -> writeProbe(output, probe);
       case Frame.Keep(long grantId) ->
           output.writeInt(FrameHeader.encode(FrameHeader.KEEP, Long.BYTES)).writeLong(grantId);
@@ -80,6 +85,7 @@ final class FrameEncoder {
     if (expiry != null) {
       output.writeLong(expiry.epochMs()).writeLong(expiry.monotonicNs());
     }
+    GrantIdCodec.writeGrantIds(output, response.guardIds(), 0, response.guardIds().length);
     finishFrame(output, headerIndex, FrameHeader.SAVED_RESPONSE);
   }
 

@@ -14,6 +14,7 @@ final class FrameHeader {
   static final int LEASE = 8;
   static final int PROBE = 9;
   static final int KEEP = 10;
+  static final int GUARD = 11;
 
   private FrameHeader() {}
 

@@ -35,8 +35,11 @@ class FrameCodecTest {
           new Frame.Request(1, RequestKind.READ, KEY, 5_000_000_000L, null),
           new Frame.Request(Long.MAX_VALUE, RequestKind.WRITE, KEY, -1, "00-trace"),
           new Frame.UnsavedResponse(3, Status.OUTCOME_UNKNOWN, new byte[0], UnsavedReason.DISABLED),
-          new Frame.SavedResponse(4, Status.OK, new byte[300], (7L << 32) | 9, 16, null),
-          new Frame.SavedResponse(5, Status.NOT_FOUND, new byte[] {8}, 0, 0, new Expiry(1, -2)),
+          new Frame.SavedResponse(
+              4, Status.OK, new byte[300], (7L << 32) | 9, 16, null, new long[0]),
+          new Frame.SavedResponse(
+              5, Status.NOT_FOUND, new byte[] {8}, 0, 0, new Expiry(1, -2), new long[] {3}),
+          new Frame.Guard(3, 2),
           new Frame.Invalidate(EXTREME_VALUES),
           new Frame.Ack(new long[0]),
           new Frame.Release(new long[] {9, 3, (1L << 32) | 3}),

@@ -1,0 +1,95 @@
+package dev.pulsecache.protocol;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * R15: makes the invalidation of a hot entry cost per link instead of per dependent.
+ *
+ * <p>A guard is an ordinary result with an empty body and one edge, to the hot entry. Later
+ * dependents refer to it in place of an edge of their own, and are servable only while it is. It is
+ * granted once per link. At the holder it is an ordinary entry that is consumed along with each
+ * response that it guards, so it becomes hot there too.
+ */
+final class Guards {
+  static final CachedResponse[] NONE = {};
+  static final long[] NO_IDS = {};
+
+  /** Bounds the cost of a hit. Further hot dependencies get edges. */
+  static final int MAX_PER_RESULT = 4;
+
+  private static final String ENDPOINT = "$guard";
+
+  static final long RECORD_BYTES =
+      Grantor.getResultBytes(new CallKey(ENDPOINT, new byte[Long.BYTES]), 1);
+
+  private static final int DEFAULT_THRESHOLD = 512;
+
+  /** An entry that is itself a guard is known to be hot at its grantor. */
+  private static final int NESTED_THRESHOLD = 8;
+
+  /** The number of dependents from which an entry is hot. */
+  int threshold = DEFAULT_THRESHOLD;
+
+  private final CacheManager manager;
+  private final Int2ObjectMap<CachedResponse> guardsByEntry = new Int2ObjectOpenHashMap<>();
+  private long keyCount;
+
+  Guards(CacheManager manager) {
+    this.manager = manager;
+  }
+
+  static boolean isGuard(CallKey key) {
+    return key.getEndpoint().equals(ENDPOINT);
+  }
+
+  CallKey createKey() {
+    return new CallKey(ENDPOINT, ByteBuffer.allocate(Long.BYTES).putLong(keyCount++).array());
+  }
+
+  /**
+   * Removes some hot entries from {@code entries}, which are all valid, and returns their guards.
+   */
+  CachedResponse[] replaceHotEntries(List<CachedResponse> entries) {
+    List<CachedResponse> guards = new ArrayList<>(0);
+    for (int index = entries.size() - 1; index >= 0 && guards.size() < MAX_PER_RESULT; index--) {
+      CachedResponse entry = entries.get(index);
+      CachedResponse guard = isHot(entry) ? findOrAddGuard(entry) : null;
+      if (guard != null) {
+        entries.remove(index);
+        if (!guards.contains(guard)) {
+          guards.add(guard);
+        }
+      }
+    }
+    return guards.toArray(NONE);
+  }
+
+  private boolean isHot(CachedResponse entry) {
+    int edgeCount = manager.holder.entries.get(entry.slot, Holder.EDGE_COUNT);
+    return edgeCount >= threshold || (edgeCount >= NESTED_THRESHOLD && isGuard(entry.key));
+  }
+
+  private @Nullable CachedResponse findOrAddGuard(CachedResponse entry) {
+    CachedResponse guard = guardsByEntry.get(entry.slot);
+    if (guard != null && guard.isValid()) {
+      guard.recordHit();
+      return guard;
+    }
+    ReadSet readSet = manager.newReadSet();
+    readSet.add(entry);
+    guard = manager.saveGuard(createKey(), readSet);
+    if (guard != null) {
+      guardsByEntry.put(entry.slot, guard);
+    }
+    return guard;
+  }
+
+  void removeEntry(int entry) {
+    guardsByEntry.remove(entry);
+  }
+}
