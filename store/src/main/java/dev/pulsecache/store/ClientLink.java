@@ -4,6 +4,7 @@ import dev.pulsecache.protocol.Frame;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.protocol.UpstreamLink;
+import dev.pulsecache.runtime.call.LinkSignals;
 import dev.pulsecache.runtime.store.Shard;
 import dev.pulsecache.transport.Link;
 import dev.pulsecache.transport.LinkListener;
@@ -43,6 +44,9 @@ final class ClientLink implements LinkListener {
   @Override
   public void onFrame(Frame frame) {
     if (frame instanceof Frame.Request request) {
+      if (replica.isCongested()) {
+        link.send(LinkSignals.createCongestionNotice(request));
+      }
       handleRequest(request);
     } else if (attachment != null) {
       attachment.protocolLink.receive(frame);

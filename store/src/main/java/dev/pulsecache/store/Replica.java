@@ -7,6 +7,7 @@ import dev.pulsecache.protocol.ManagerStats;
 import dev.pulsecache.replication.ReplicatedLog;
 import dev.pulsecache.replication.StateMachine;
 import dev.pulsecache.runtime.diagnostics.AwaitedHolder;
+import dev.pulsecache.runtime.handler.QueueDelayMonitor;
 import dev.pulsecache.transport.Link;
 import dev.pulsecache.transport.LinkListener;
 import java.io.IOException;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class Replica implements StateMachine {
   private final StoreContext context;
   private final LeaderPreference preference;
+  private final QueueDelayMonitor queueDelay;
   private final Set<ClientLink> links = new HashSet<>();
   private volatile ShardState state = new ShardState();
   private volatile @Nullable LeaderTerm leaderTerm;
@@ -32,6 +34,7 @@ final class Replica implements StateMachine {
   Replica(StoreContext context, LeaderPreference preference) {
     this.context = context;
     this.preference = preference;
+    this.queueDelay = new QueueDelayMonitor(context.clock().getMonotonicNs());
   }
 
   /** Supplies the log, which may have called this state machine while it was being opened. */
@@ -118,8 +121,13 @@ final class Replica implements StateMachine {
     links.remove(link);
   }
 
+  boolean isCongested() {
+    return queueDelay.isCongested();
+  }
+
   void tick() {
     long grantCount = readLeaderGauge(term -> term.manager.getStats().grantCount());
+    queueDelay.tick(context.clock().getMonotonicNs(), 0);
     boolean isHandoverDue =
         log != null
             && preference.pollHandover(

@@ -151,9 +151,13 @@ public final class Caller {
   private final class CoalescerDriver implements Coalescer.Driver<Call<?>> {
     @Override
     public void start(Coalescer.Execution<Call<?>> execution) {
-      Outcome untracked = findUntracked(execution.getKey());
-      if (untracked != null) {
-        coalescer.complete(execution, untracked);
+      // A response may have been installed since the call missed on its handler's thread.
+      Outcome cached =
+          hasUntrackedCache()
+              ? findUntracked(execution.getKey())
+              : manager.findEntry(execution.getKey());
+      if (cached != null && !execution.getReads().getFirst().scope.policy.isShadow()) {
+        coalescer.complete(execution, cached);
         return;
       }
       List<Call<?>> calls = execution.getReads();
