@@ -5,31 +5,21 @@ import dev.pulsecache.http.server.HttpLimits;
 import dev.pulsecache.http.server.HttpServer;
 import dev.pulsecache.http.server.ProblemException;
 import dev.pulsecache.http.server.RequestTarget;
-import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.runtime.ServiceNode;
 import dev.pulsecache.runtime.handler.HostedEndpoint;
 import dev.pulsecache.transport.ChannelFactory;
 import dev.pulsecache.transport.IoLoop;
-import it.unimi.dsi.fastutil.HashCommon;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Serves the endpoints of one {@link ServiceNode} as {@code /{service}/{endpoint}}. It shares the
  * node's event loop, so a hit needs no thread hand-off. Public methods are thread-safe.
  */
 public final class HttpGateway implements AutoCloseable {
-  private static final int MAX_PARSED_READ_BYTES = 192;
-
-  private record Call(String target, GatewayRoute route, CallKey key) {}
-
-  /** Reads that have hit, indexed by the hash of their target. It holds no results. */
-  private final @Nullable Call[] parsedReads = new Call[1 << 16];
-
   private final ServiceNode node;
   private final Map<String, GatewayRoute> routesByPath = new HashMap<>();
   private final HttpServer server;
@@ -68,33 +58,15 @@ public final class HttpGateway implements AutoCloseable {
   }
 
   private void handleExchange(HttpExchange exchange) {
-    String target = exchange.getRequest().uri();
-    int index = HashCommon.mix(target.hashCode()) & (parsedReads.length - 1);
-    Call known =
-        exchange.isSafe() && exchange.getRequestBody().length == 0 ? parsedReads[index] : null;
-    boolean isKnown = known != null && known.target().equals(target);
-    Call call = known != null && isKnown ? known : parseCall(exchange);
-    Outcomes.fetchOutcome(
-        node,
-        call.route().getEndpoint(),
-        call.key(),
-        exchange.getTraceparent(),
-        (outcome, cacheStatus) -> {
-          call.route().sendOutcome(exchange, outcome, cacheStatus);
-          if (!isKnown
-              && cacheStatus.endsWith("hit")
-              && target.length() + call.key().getArgument().length <= MAX_PARSED_READ_BYTES) {
-            parsedReads[index] = call;
-          }
-        });
-  }
-
-  private Call parseCall(HttpExchange exchange) {
     try {
       RequestTarget target = RequestTarget.parse(exchange.getRequest().uri());
       GatewayRoute route = routesByPath.computeIfAbsent(target.path(), this::createRoute);
-      return new Call(
-          exchange.getRequest().uri(), route, route.createKey(exchange, target.parameters()));
+      Outcomes.fetchOutcome(
+          node,
+          route.getEndpoint(),
+          route.createKey(exchange, target.parameters()),
+          exchange.getTraceparent(),
+          (outcome, cacheStatus) -> route.sendOutcome(exchange, outcome, cacheStatus));
     } catch (ProblemException problem) {
       throw problem.withHeader(Outcomes.CACHE_STATUS, "pulse; detail=invalid_request");
     }
