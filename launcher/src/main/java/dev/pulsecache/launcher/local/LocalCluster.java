@@ -115,7 +115,8 @@ public final class LocalCluster implements AutoCloseable {
               throw new LaunchException(
                   "another cluster is running in " + stateDirectory + "; stop it with pulse down");
             });
-    if (lifetime == Lifetime.OWNED_TEMPORARY) {
+    // A paused process cannot notice that its owner has exited.
+    if (lifetime != Lifetime.DETACHED) {
       Runtime.getRuntime().addShutdownHook(new Thread(cluster::close));
     }
     try {
