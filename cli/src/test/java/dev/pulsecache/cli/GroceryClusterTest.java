@@ -53,6 +53,8 @@ class GroceryClusterTest {
   @Test
   void explainsCallAndFollowsTheOffSwitch() throws Exception {
     fillCart(20, 10, 1);
+    // Only a promoted item reaches the stock service on both arms of the diamond.
+    sendWrite("set_promotion?shop=20&sku=milk&discountPercent=25&endTime=2100-01-01T00:00:00Z");
     await().atMost(TIMEOUT).until(() -> isCartCached(20));
     assertThat(pulse.getOutput("explain", "--instance", "gateway-1", getCartUrl(20)))
         .contains("[gateway-1]: cached\n", "[basket_pricing-0]: cached", "[20, milk]", "see above");
