@@ -55,6 +55,11 @@ must also lose that revocation. Faults are now often followed by a partition, an
 cluster; the rates were not measured again. Ten mutants were not found at all, so a clean random run says little about those
 clauses. The 30 rarest have scripted tests. Pinning their seeds was rejected: any new frame shifts the random sequence.
 
+## Guards
+
+R15 came later. Simulated graphs never reach its default of 512 dependents, so half of the seeds lower the threshold to between
+0 and 3. That found no bug. The separate threshold for nested guards is not reached, and the Spin model has no guards.
+
 ## Lincheck
 
 The first version used `Lincheck.runConcurrentTest` and passed. It also passed with R8's read order reversed, even with a limit

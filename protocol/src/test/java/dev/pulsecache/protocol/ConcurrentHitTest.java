@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 class ConcurrentHitTest {
   private static final int MAX_INTERLEAVINGS = Integer.getInteger("lincheck.interleavings", 500);
   private static final CallKey ENTRY_KEY = createKey("row");
+  private static final CallKey GUARDED_KEY = createKey("guarded");
   private static final CallKey RESULT_KEY = createKey("result");
 
   static {
@@ -39,6 +40,8 @@ class ConcurrentHitTest {
     public LapsedCache() {
       callee.receiveLease(2000);
       oldEntry = callee.installEntry("row", 1, 0, "old");
+      callee.link.receive(new Frame.Guard(8, 0));
+      callee.installEntry("guarded", 9, 0, "", 8);
       ReadSet readSet = manager.newReadSet();
       readSet.add(oldEntry);
       manager.save(RESULT_KEY, Status.OK, new byte[3], readSet);
@@ -50,12 +53,16 @@ class ConcurrentHitTest {
       return oldEntry.equals(manager.findEntry(ENTRY_KEY));
     }
 
+    public boolean hitsGuardedEntry() {
+      return manager.findEntry(GUARDED_KEY) != null;
+    }
+
     public boolean hitsResult() {
       return manager.findResult(RESULT_KEY) != null;
     }
 
     public void invalidateAndRenew() {
-      callee.receiveInvalidation(1);
+      callee.receiveInvalidation(1, 8);
       renewLease();
     }
 
@@ -87,6 +94,7 @@ class ConcurrentHitTest {
         .addCustomScenario(createScenario("hitsResult", "invalidateAndRenew"))
         .addCustomScenario(createScenario("hitsOldEntry", "evictAndRenew"))
         .addCustomScenario(createScenario("hitsOldEntry", "renewAndReuseSlot"))
+        .addCustomScenario(createScenario("hitsGuardedEntry", "invalidateAndRenew"))
         .check(LapsedCache.class);
   }
 

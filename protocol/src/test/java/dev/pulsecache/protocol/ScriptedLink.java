@@ -35,11 +35,11 @@ final class ScriptedLink {
             new long[remainingMs.length]));
   }
 
-  Outcome installEntry(String name, long grantId, int height, String body) {
+  Outcome installEntry(String name, long grantId, int height, String body, long... guardIds) {
     return link.install(
         TestChain.createKey(name),
         new Frame.SavedResponse(
-            0, Status.OK, body.getBytes(UTF_8), grantId, height, null, Guards.NO_IDS));
+            0, Status.OK, body.getBytes(UTF_8), grantId, height, null, guardIds));
   }
 
   void receiveInvalidation(long... grantIds) {

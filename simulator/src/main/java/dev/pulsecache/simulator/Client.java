@@ -93,6 +93,10 @@ final class Client {
       link.discard(response);
       return;
     }
+    if (response instanceof Frame.SavedResponse saved) {
+      cluster.coverage.incrementIf(saved.guardIds().length > 0, Path.SAVED_WITH_GUARD);
+      cluster.coverage.incrementIf(saved.guardIds().length == 4, Path.SAVED_WITH_FOUR_GUARDS);
+    }
     Outcome outcome = link.install(request.call().key(), response);
     if (request.call() instanceof StoreRead read) {
       cluster.freshness.checkAnswer(loop.process, read, outcome, request.startVersion());

@@ -18,6 +18,8 @@ final class Coverage {
     SAVED_SCAN,
     SAVED_ABSENT_KEY,
     SAVED_WITH_EXPIRY,
+    SAVED_WITH_GUARD,
+    SAVED_WITH_FOUR_GUARDS,
     CAUGHT_ERROR,
     DISCARDED_SAVED_RESPONSE,
     /** A commit made a valid response stale, so that only its lapsed lease prevented a hit. */

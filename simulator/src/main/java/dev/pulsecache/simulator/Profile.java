@@ -15,6 +15,7 @@ import java.util.List;
  * @param maxSliceDelayNs the longest time between two slices
  * @param maxClockDrift every clock runs at one of two rates that differ by exactly this share
  * @param probeShare the share of writes that use early cutoff
+ * @param guardThreshold the number of dependents from which an entry gets a guard (R15)
  * @param randomRoutingShare the share of calls that ignore routing affinity
  */
 record Profile(
@@ -28,13 +29,15 @@ record Profile(
     boolean hasMixedLeases,
     double tinyBudgetShare,
     double probeShare,
+    int guardThreshold,
     double randomRoutingShare) {
 
   static final MemoryLimits AMPLE_LIMITS = new MemoryLimits(1 << 20, 1 << 18);
 
   /** One instance per service, short delays and no adverse condition. */
   static final Profile HEALTHY =
-      new Profile(1, 200_000, 200_000, 500_000, 4096, 50_000, 0.01, false, 0, 0, 0);
+      new Profile(
+          1, 200_000, 200_000, 500_000, 4096, 50_000, 0.01, false, 0, 0, Integer.MAX_VALUE, 0);
 
   static Profile generateProfile(SeededRandom random) {
     boolean hasMixedLeases = random.nextBoolean(0.4);
@@ -51,6 +54,7 @@ record Profile(
         hasMixedLeases,
         random.nextElement(List.of(0.0, 0.0, 0.3, 1.0)),
         random.nextElement(List.of(0.0, 0.7, 1.0)),
+        random.nextBoolean() ? Integer.MAX_VALUE : random.nextInt(4),
         random.nextElement(List.of(0.0, 0.1, 1.0)));
   }
 
@@ -67,6 +71,7 @@ record Profile(
         hasMixedLeases,
         tinyBudgetShare,
         probeShare,
+        guardThreshold,
         HEALTHY.randomRoutingShare);
   }
 

@@ -45,6 +45,7 @@ final class ServiceInstance implements Server {
             cluster,
             process,
             (call, listener) -> new HandlerRun(this, (ServiceCall) call, listener).start());
+    manager.setGuardThreshold(cluster.profile.guardThreshold());
     manager.setRerunExecutor(rerun -> scheduleHandlerStep(() -> executeRerun(rerun)));
     loop.startTicks(
         settings,

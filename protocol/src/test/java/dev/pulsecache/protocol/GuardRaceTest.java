@@ -1,0 +1,62 @@
+package dev.pulsecache.protocol;
+
+import static dev.pulsecache.protocol.TestChain.createKey;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Orders of events around guards (R15) that random schedules rarely produce. */
+class GuardRaceTest {
+  private final ManualClock clock = new ManualClock();
+  private final CacheManager manager =
+      new CacheManager(clock, LeaseSettings.DEFAULT, TestChain.LARGE);
+  private final ScriptedLink callee = new ScriptedLink(manager);
+
+  @Test
+  void entryLapsesWithItsGuard() {
+    callee.receiveLease(2000, 1500, 2000);
+    callee.link.receive(new Frame.Guard(1, 1));
+    callee.installEntry("page", 2, 2, "value", 1);
+    assertThat(manager.findEntry(createKey("page"))).isNotNull();
+
+    clock.nowNs += 1_500_000_000;
+
+    assertThat(manager.findEntry(createKey("page"))).isNull();
+  }
+
+  @Test
+  void responseWhoseGuardWasForgottenIsNotInstalled() {
+    callee.receiveLease(2000, 2000);
+    callee.link.receive(new Frame.Guard(1, 1));
+    manager.clear(_ -> true, () -> {});
+    manager.runPendingWork();
+
+    assertThat(callee.installEntry("page", 2, 1, "value", 1)).isInstanceOf(Outcome.Unsaved.class);
+  }
+
+  @Test
+  void neitherGuardNorGuardedResultIsRerun() {
+    List<Rerun> reruns = new ArrayList<>();
+    manager.setRerunExecutor(reruns::add);
+    manager.setGuardThreshold(1);
+    callee.receiveLease(2000);
+    Outcome hotEntry = callee.installEntry("hot", 1, 0, "value");
+    saveResult("plain", hotEntry);
+    saveResult("guarded", hotEntry, callee.installEntry("cold", 2, 0, "value"));
+
+    callee.link.receive(new Frame.Probe(2, Status.OK, new byte[1]));
+    callee.link.receive(new Frame.Probe(1, Status.OK, new byte[1]));
+    manager.runPendingWork();
+
+    assertThat(reruns).map(Rerun::getKey).containsExactly(createKey("plain"));
+  }
+
+  private void saveResult(String name, Outcome... inputs) {
+    ReadSet readSet = manager.newReadSet();
+    List.of(inputs).forEach(readSet::add);
+    assertThat(manager.save(createKey(name), Status.OK, new byte[1], readSet))
+        .isInstanceOf(CachedResponse.class);
+  }
+}
