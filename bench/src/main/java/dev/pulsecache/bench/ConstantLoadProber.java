@@ -22,6 +22,9 @@ record ConstantLoadProber(
   private static final int RAMP_S = 2;
   private static final int SETTLING_S = 2;
 
+  /** The settling time after an overload, which can cost leases and so cached results. */
+  private static final int RECOVERY_S = 10;
+
   /** Raises the rates from zero to a factor of 1 over the first three quarters of the warm-up. */
   void runWarmup() throws IOException, InterruptedException {
     offerLoad(1, 0, workload.warmupS() * 0.75, workload.warmupS());
@@ -29,7 +32,10 @@ record ConstantLoadProber(
 
   /** Returns when the measurement of a probe would start, if it were run now. */
   int getNextStartS() {
-    return (int) Math.round(clock.getTimeS()) + RAMP_S + SETTLING_S;
+    int nowS = (int) Math.round(clock.getTimeS());
+    boolean wasOverloaded =
+        measurements.load().getWindow(nowS - RECOVERY_S, nowS).getErrorShare() > 0.01;
+    return nowS + RAMP_S + (wasOverloaded ? RECOVERY_S : SETTLING_S);
   }
 
   @Override
