@@ -1,6 +1,7 @@
 package dev.pulsecache.api;
 
 import java.lang.reflect.RecordComponent;
+import java.lang.reflect.Type;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -10,6 +11,8 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.JavaType;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.ObjectReader;
 import tools.jackson.databind.ObjectWriter;
@@ -91,7 +94,8 @@ final class JsonCodec<T> implements Codec<T> {
             boolean optional =
                 component.getType() == Optional.class
                     || component.getAnnotatedType().isAnnotationPresent(Nullable.class);
-            object.set(name, parseParameter(parameters, name, component.getType(), optional));
+            object.set(
+                name, parseParameter(parameters, name, component.getGenericType(), optional));
           });
       return reader.readValue(object);
     } catch (JacksonException e) {
@@ -100,7 +104,7 @@ final class JsonCodec<T> implements Codec<T> {
   }
 
   private static JsonNode parseParameter(
-      Map<String, List<String>> parameters, String name, Class<?> type, boolean optional) {
+      Map<String, List<String>> parameters, String name, Type declaredType, boolean optional) {
     List<String> values = parameters.get(name);
     if (values == null || values.isEmpty()) {
       if (optional) {
@@ -108,12 +112,16 @@ final class JsonCodec<T> implements Codec<T> {
       }
       throw new IllegalArgumentException("missing parameter '" + name + "'");
     }
+    JavaType javaType = MAPPER.constructType(declaredType);
+    Class<?> type =
+        (javaType.hasRawClass(Optional.class) ? javaType.containedTypeOrUnknown(0) : javaType)
+            .getRawClass();
     String first = values.getFirst();
     if (values.size() == 1
         && type != String.class
         && (first.startsWith("[") || first.startsWith("{"))) {
       try {
-        return MAPPER.readTree(first);
+        return MAPPER.reader(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS).readTree(first);
       } catch (JacksonException e) {
         throw new IllegalArgumentException(
             "parameter '" + name + "' is not JSON: " + e.getOriginalMessage(), e);

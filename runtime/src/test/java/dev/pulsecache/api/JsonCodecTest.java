@@ -4,7 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.math.BigDecimal;
 import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.ZonedDateTime;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -28,6 +31,20 @@ class JsonCodecTest {
       @Nullable String cursor) {}
 
   record Flat(long store, String name, int count) {}
+
+  record Delivery(OffsetDateTime start, ZonedDateTime end) {}
+
+  record Offer(List<BigDecimal> prices, Optional<String> label) {}
+
+  enum Dollar {
+    CANADIAN,
+    UNITED_STATES;
+
+    @Override
+    public String toString() {
+      return "$";
+    }
+  }
 
   record Tree(List<Tree> children) {}
 
@@ -54,6 +71,38 @@ class JsonCodecTest {
 
     assertThat(bytes).isEqualTo(codec.encode(createCatalog(List.of("c", "b", "a\""))));
     assertThat(codec.decode(bytes)).isEqualTo(catalog);
+  }
+
+  @Test
+  void timesKeepTheirOffsetAndZone() {
+    Codec<Delivery> codec = Codec.json(Delivery.class);
+    var end = ZonedDateTime.parse("2030-01-08T23:30-05:00[America/New_York]");
+    var delivery = new Delivery(end.toOffsetDateTime(), end);
+
+    assertThat(codec.decode(codec.encode(delivery))).isEqualTo(delivery);
+  }
+
+  @Test
+  void enumConstantsWithEqualTextHaveDistinctEncodings() {
+    Codec<Dollar> codec = Codec.json(Dollar.class);
+
+    assertThat(List.of(Dollar.values()))
+        .map(dollar -> codec.decode(codec.encode(dollar)))
+        .containsExactly(Dollar.values());
+  }
+
+  @Test
+  void parametersKeepDecimalDigitsAndBracketsInText() {
+    Offer offer =
+        Codec.json(Offer.class)
+            .decodeParameters(
+                Map.of(
+                    "prices", List.of("[19.90,12345678901234567.89]"), "label", List.of("[sale]")));
+
+    assertThat(offer.prices())
+        .map(BigDecimal::toString)
+        .containsExactly("19.90", "12345678901234567.89");
+    assertThat(offer.label()).contains("[sale]");
   }
 
   @Test
