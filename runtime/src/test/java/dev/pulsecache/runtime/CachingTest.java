@@ -6,6 +6,7 @@ import static dev.pulsecache.runtime.TestEndpoints.FRONT;
 import static dev.pulsecache.runtime.TestEndpoints.LEAF;
 import static dev.pulsecache.runtime.TestEndpoints.MIDDLE;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -20,6 +21,8 @@ import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.ManagerStats;
 import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.Status;
+import dev.pulsecache.runtime.call.CallScope;
+import dev.pulsecache.runtime.call.Callee;
 import dev.pulsecache.runtime.call.UntrackedCache;
 import dev.pulsecache.runtime.handler.HandlerContext;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -307,6 +310,25 @@ class CachingTest {
         .containsExactly(1, 1, 2, 3);
     assertThat(entries).hasSize(3);
     assertThat(cluster.getNode("leaf-0").getStats().join().resultCount()).isZero();
+  }
+
+  @Test
+  void missThatReachesTheLoopAfterTheEntryWasInstalledSendsNoRequest() {
+    var key = new CallKey(LEAF.getName(), LEAF.getRequestCodec().encode(1));
+    startChain(
+        (context, _) -> {
+          context.call(LEAF, 1);
+          Callee callee = cluster.getNode("middle-0").caller.findCallee(LEAF.getName());
+          CallScope scope = ((HandlerContext) context).getScope();
+          return scope
+              .sendRead(requireNonNull(callee), key, 0, LEAF.getResponseCodec()::decode)
+              .join();
+        },
+        (_, request) -> request);
+
+    assertThat(cluster.call(FRONT, 1)).isEqualTo(1);
+
+    assertThat(cluster.getNode("leaf-0").getStats().join().grantCount()).isOne();
   }
 
   @Test

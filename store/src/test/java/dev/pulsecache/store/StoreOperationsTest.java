@@ -221,15 +221,12 @@ final class StoreOperationsTest {
     cluster.callUntilCached(WRITER, GET, "popular");
     cluster.call(WRITER, INCREMENT, "popular");
     double initialReadCount = getStoreReadCount();
-    long startNs = System.nanoTime();
     for (String instanceId : List.of(READER, WRITER)) {
       List<Optional<Long>> values =
           cluster.evaluate(instanceId, context -> context.getStore().getAll(keys));
       assertThat(values).containsOnly(Optional.of(1L));
     }
-    // The coalescer sends another request when one has been outstanding for 50 ms.
-    double slowRequestCount = Math.floor((System.nanoTime() - startNs) / 50e6);
-    assertThat(getStoreReadCount() - initialReadCount).isBetween(2.0, 4 + slowRequestCount);
+    assertThat(getStoreReadCount() - initialReadCount).isBetween(2.0, 4.0);
   }
 
   private static double getStoreReadCount() {
