@@ -43,6 +43,8 @@ class FrameCodecTest {
           new Frame.Invalidate(EXTREME_VALUES),
           new Frame.Ack(new long[0]),
           new Frame.Release(new long[] {9, 3, (1L << 32) | 3}),
+          new Frame.Probe(6, Status.OK, new byte[] {9}),
+          new Frame.Keep(6),
           new Frame.ClockSample(-42),
           new Frame.Lease(
               2_000_000_000L, 0x8001_000F, EXTREME_VALUES, new long[] {5, 5, 4, 5, 6, 0}));

@@ -1,0 +1,46 @@
+# HTTP server
+
+The target was 1.5x the hits per core of nginx and 2x those of Varnish. The second is met and the first is not; the figures are in
+[performance.md](../docs/performance.md#http-hits).
+
+## Design
+
+Requests go through Netty's parser, because request smuggling is decided there. Responses do not use Netty's encoder: a
+pre-encoded head and the cached body are copied into one buffer per connection and iteration. A large body is copied 64 KiB at
+a time as the client reads it, so clients that never read hold little memory. The gateway, the admin server and the sidecar
+share this server.
+
+## Roofline
+
+A hit costs about 20 µs of CPU, and nginx about 26 µs. In a profile, `send` takes 52% (on loopback it includes delivery to the
+client and waking it), `recv` 8% and `epoll` 2%. So a server that did nothing else would reach about 2.1x nginx. About 12% is
+spent on first touching the index, key and body of one of 10,000 results, which suggests CPU cache misses. Netty's parser takes 4 to 5%, so
+a hand-written one was not tried.
+
+## Attempts
+
+Resident variants were loaded in turn, nine times for 2 s each, on one core of a busy shared machine. Hit rates varied by 20% and
+more between turns, so the table gives median user CPU per hit. System time stayed at 12 to 13 µs.
+
+| Change | Before | After | Kept |
+|---|--:|--:|---|
+| No UTF-8 decoder for an unescaped ASCII target | 9.2 µs | 7.9 µs | Yes. The profile had given all target parsing only 0.6 µs, so part of this is noise. |
+| A table from raw target to parsed key, 32,768 slots | 7.5 µs | 6.2 µs | No |
+| The same on top of the first change, 131,072 slots | 7.9 µs | 6.9 µs | No |
+| The same with 65,536 slots (`f8b437c`) | 7.5 µs | 7.2 µs | No |
+| Writing after each read instead of at the end of the iteration | 6.2 µs | 6.1 µs | No |
+
+The table was expected to remove the 10% that parsing and canonicalizing the arguments take. It replaces work on hot memory by
+several dependent loads of cold memory, changed the hit rate by -4% to +9%, and needs megabytes outside the budgets.
+
+## A defect in Netty 4.2.21
+
+A test that pipelines large responses and then half-closes got truncated output. The first guess, that the wrong end-of-input
+event was handled, did not fix it. When a socket's event mask becomes empty, Netty removes the socket from epoll but still treats it
+as added, and the next `epoll_ctl` fails. `NonEmptyMaskIoHandler` keeps the mask non-empty. It can go when
+`HttpServerTest` passes without it.
+
+## Fuzzing
+
+Two minutes of Jazzer per target found nothing: 5.3 million inputs for the handshake and frames, 5.1 million for request targets,
+319,000 for whole request streams, 1.1 million for cluster files, 157,000 for workload files and 202,000 for expressions.

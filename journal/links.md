@@ -1,0 +1,52 @@
+# Links: flushes, clock and TLS provider
+
+Figures are from `benchmarks/LinkBenchmark.java` on a shared 32-core virtual machine: CPU time at both ends per exchange, as
+the range of three runs. The variants of one run were measured at the same time.
+
+## One write per link per loop iteration
+
+A request fans out into dozens of small frames, so the socket write was expected to cost more than the frame. The alternative
+is one constant: `SocketLink.EAGER_FLUSH_BYTES = 0` writes each frame at once.
+
+| Exchange | A write per frame | A write per iteration |
+|---|--:|--:|
+| 200 B response, 64 in flight | 15.8 to 24.9 µs | 1.7 to 2.1 µs |
+| 200 B response, 1 in flight | 77 to 95 µs | 87 to 99 µs |
+| 15,000 ids and their acknowledgement, 4 in flight | 201 to 261 µs, 6,400 to 8,600/s | 199 to 237 µs, 3,900 to 4,700/s |
+
+Consolidation gains about 9x when there is anything to consolidate. The last row shows its cost: the receiver idles while the
+sender encodes, so large batches lose their overlap. That is why a buffer is written as soon as it reaches 60 KiB. The loop also
+stops running tasks after 1 ms, so a long task queue cannot hold back a `LEASE`.
+
+Frames are encoded straight into the link's buffer. Netty's `FlushConsolidationHandler` was not tried: it still needs a buffer
+and a queue entry per frame.
+
+The second row was a surprise, since about 25 µs was expected. Pinning explained it: 25 to 27 µs with both ends on one core, 36
+to 46 µs on two fixed cores, and 90 µs unpinned. The profile's top entries were the kernel's task switch and wake-up paths. So
+an unbatched call mostly pays for waking an idle virtual CPU, and tuning the codec would not show. A pending timer added about
+2.5 µs on one core (two runs), which `-Dio.netty.channel.epoll.epollWaitThreshold=0` removed; that was not tried on a cluster.
+
+## Frames wait for the handshake
+
+Sending frames right behind the handshake would save one round trip per link. But a paused process still accepts TCP
+connections, and every write sent to it would have an unknown outcome. Waiting makes those writes safe to send elsewhere.
+
+## Clock
+
+Every hit reads `CLOCK_BOOTTIME` through a critical downcall: 38 to 41 ns, against 34 to 38 ns for `System.nanoTime`. Escape
+analysis does not remove the 32-byte `timespec` array. An event loop thread reuses one. Other threads allocate it, which cost no
+measurable time.
+
+## TLS provider
+
+| Exchange | Plaintext | JDK provider | BoringSSL |
+|---|--:|--:|--:|
+| 200 B response, 64 in flight | 1.7 to 2.1 µs | 2.5 to 3.2 µs | 2.1 to 2.2 µs |
+| 200 B response, 1 in flight | 87 to 99 µs | 90 to 125 µs | 97 to 116 µs |
+| 1 MiB response | 1.3 to 1.5 ms | 3.4 ms | 1.9 to 2.2 ms |
+
+BoringSSL has about a third of the JDK's overhead where that is measurable, for 1.4 MB per architecture, so it is used. Its
+certificate errors all read "General OpenSslEngine problem", so links log the root cause.
+
+Host name verification was dropped for a cluster name in the certificate. Instances found through DNS are known only by IP
+address, and host names say nothing about clients, so any certificate of a company-wide authority could have joined.
