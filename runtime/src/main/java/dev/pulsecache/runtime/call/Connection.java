@@ -29,6 +29,7 @@ final class Connection implements LinkListener {
 
   private final Caller caller;
   private final Link link;
+  private final LinkCongestion congestion = new LinkCongestion();
   private final Long2ObjectOpenHashMap<Exchange> exchangesByRequestId =
       new Long2ObjectOpenHashMap<>();
   private long lastRequestId = LinkSignals.GO_AWAY.requestId();
@@ -73,6 +74,10 @@ final class Connection implements LinkListener {
       kind = caller.untrackedCache == null ? protocolLink.prepareRead() : RequestKind.READ_UNSAVED;
     }
     exchangesByRequestId.put(++lastRequestId, exchange);
+    congestion.recordRequest(lastRequestId, caller.clock);
+    if (congestion.isCongested()) {
+      exchange.policy.onCongestion().run();
+    }
     link.send(
         new Frame.Request(
             lastRequestId,
@@ -107,12 +112,15 @@ final class Connection implements LinkListener {
     hasProgressSinceCheck = true;
     if (response.requestId() == pingRequestId) {
       pingRequestId = NO_PING;
-      isPingOverdue &= caller.clock.getMonotonicNs() - pingSentNs >= STALL_TIMEOUT_NS;
+      long roundTripNs = caller.clock.getMonotonicNs() - pingSentNs;
+      isPingOverdue &= roundTripNs >= STALL_TIMEOUT_NS;
+      congestion.recordPing(roundTripNs);
     } else if (response.requestId() == LinkSignals.GO_AWAY.requestId()) {
       isGoingAway = true;
       peer.detachConnection(this);
     }
     peer.recordResponse(this);
+    congestion.recordResponse(response.requestId(), caller.clock);
     Exchange exchange = exchangesByRequestId.remove(response.requestId());
     if (exchange == null) {
       protocolLink.discard(response);
@@ -139,7 +147,7 @@ final class Connection implements LinkListener {
       boolean hasOldRequest =
           exchangesByRequestId.containsKey(watchedRequestId)
               || (!hasProgressSinceCheck && !exchangesByRequestId.isEmpty());
-      if (pingRequestId == NO_PING && (hasOldRequest || isPingOverdue)) {
+      if (pingRequestId == NO_PING && (hasOldRequest || isPingOverdue || congestion.needsPing())) {
         sendPing();
       }
       lastCheckNs = nowNs;

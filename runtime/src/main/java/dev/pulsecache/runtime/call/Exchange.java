@@ -70,6 +70,7 @@ final class Exchange implements DeadlineList.Operation {
     }
     Outcome outcome = source.protocolLink.install(key, response);
     if (Failures.isAnswer(response.status())) {
+      route.handleAnswer(source.peer);
       complete(outcome);
     } else if (source.equals(connection)) {
       endAttempt(Failures.mayHaveEffect(response.status()));

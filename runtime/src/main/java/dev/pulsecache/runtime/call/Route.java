@@ -43,6 +43,9 @@ public interface Route {
     return key;
   }
 
+  /** Called when {@code peer} has answered the call. */
+  default void handleAnswer(Peer peer) {}
+
   /** Called once, when the call has its outcome. */
   default void handleCompletion() {}
 }

@@ -32,6 +32,11 @@ final class ServiceRouter implements Router {
 
   private static final int SPILL_LOAD_RATIO = 4;
 
+  /** Stalled reads are retried in a burst of this size, and then one per so many new calls. */
+  private static final int STALL_RETRY_BURST_COUNT = 500;
+
+  private static final int CALLS_PER_STALL_RETRY = 20;
+
   private static final int MAX_RENDEZVOUS_INSTANCE_COUNT = 8;
 
   /** Completes when the instances are known, or could not be looked up. Thread-safe. */
@@ -41,6 +46,9 @@ final class ServiceRouter implements Router {
   private List<Peer> members = List.of();
   private KeyAssignment assignment = new RendezvousAssignment(List.of());
   private int subsetSize;
+
+  /** The new calls that are needed to restore the whole burst of retries. */
+  private int retryDeficit;
 
   ServiceRouter(String callerId) {
     this.callerHash = RoutingHash.hashName(callerId);
@@ -70,6 +78,7 @@ final class ServiceRouter implements Router {
 
   @Override
   public Route createRoute(long routingHash, boolean isWrite) {
+    retryDeficit = Math.max(0, retryDeficit - 1);
     return new ServiceRoute(routingHash, isWrite);
   }
 
@@ -136,7 +145,13 @@ final class ServiceRouter implements Router {
 
     @Override
     public boolean shouldRetryStalled(Peer peer) {
-      return !isWrite && hasAlternative(peer);
+      if (isWrite
+          || retryDeficit >= STALL_RETRY_BURST_COUNT * CALLS_PER_STALL_RETRY
+          || !hasAlternative(peer)) {
+        return false;
+      }
+      retryDeficit += CALLS_PER_STALL_RETRY;
+      return true;
     }
 
     private boolean hasAlternative(Peer peer) {

@@ -17,23 +17,27 @@ import org.jspecify.annotations.Nullable;
  * Sends one shard's calls to its leader. Event loop only.
  *
  * <p>A call goes to the presumed leader, follows a follower's hint, and otherwise tries the
- * replicas in turn until its deadline. While an attempt is stalled, the call polls the other
- * replicas for a successor. Every attempt of a write has the same id, so retrying is always safe.
+ * replicas in turn until its deadline. While the leader is stalled, one call at a time polls the
+ * other replicas, and the rest wait until a successor answers: a leader that is only overloaded
+ * must not get more work. Every attempt of a write has the same id, so retrying is always safe.
  */
 final class ShardRouter implements Router {
   private static final int IMMEDIATE_RETRY_COUNT = 2;
   private static final long INITIAL_BACKOFF_NS = 1_000_000;
-  private static final int MAX_BACKOFF_DOUBLINGS = 6;
+  private static final int MAX_BACKOFF_DOUBLINGS = 8;
 
   /** A follower grants no lease, so its link looks stalled although it answers. */
   private static final long MIN_STALLED_ATTEMPT_NS = 100_000_000;
 
-  private static final long STALLED_RESEND_INTERVAL_NS = 1_000_000_000;
+  private static final long POLL_INTERVAL_NS = 100_000_000;
 
   private final Caller caller;
   private final Clock clock;
   private List<Peer> replicas = List.of();
   private int leaderIndex;
+  private int polledIndex;
+  private long nextPollNs = Long.MIN_VALUE;
+  private long lastAnswerNs = Long.MIN_VALUE;
   private ClientSession session = new ClientSession(0);
 
   ShardRouter(Caller caller, Clock clock, List<ReplicaConfig> configs) {
@@ -73,7 +77,6 @@ final class ShardRouter implements Router {
     private int failureCount;
     private long attemptStartNs;
     private @Nullable Peer stalledPeer;
-    private long resendNs;
 
     @Override
     public @Nullable Peer selectPeer() {
@@ -81,10 +84,21 @@ final class ShardRouter implements Router {
         return null;
       }
       attemptStartNs = clock.getMonotonicNs();
-      if (stalledPeer != null && attemptStartNs < resendNs && !stalledPeer.checkHealth()) {
-        skipReplica(stalledPeer);
+      if (stalledPeer == null) {
+        return replicas.get(leaderIndex);
       }
-      return replicas.get(leaderIndex);
+      polledIndex = (polledIndex + 1) % replicas.size();
+      if (replicas.get(polledIndex).equals(stalledPeer)) {
+        polledIndex = (polledIndex + 1) % replicas.size();
+      }
+      stalledPeer = null;
+      return replicas.get(polledIndex);
+    }
+
+    @Override
+    public void handleAnswer(Peer peer) {
+      leaderIndex = Math.max(0, replicas.indexOf(peer));
+      lastAnswerNs = clock.getMonotonicNs();
     }
 
     @Override
@@ -113,8 +127,14 @@ final class ShardRouter implements Router {
       if (nowNs - attemptStartNs < MIN_STALLED_ATTEMPT_NS) {
         return false;
       }
+      if (lastAnswerNs > attemptStartNs && !peer.equals(replicas.get(leaderIndex))) {
+        return true;
+      }
+      if (nowNs < nextPollNs) {
+        return false;
+      }
+      nextPollNs = nowNs + POLL_INTERVAL_NS;
       stalledPeer = peer;
-      resendNs = nowNs + STALLED_RESEND_INTERVAL_NS;
       return true;
     }
 

@@ -123,6 +123,18 @@ class ServiceRouterTest {
   }
 
   @Test
+  void retriesOfStalledReadsAreLimitedToOneBurstAndASmallShare() {
+    ServiceRouter router = createRouter("a", 8, 8);
+
+    assertThat(
+            LongStream.range(0, 100_000)
+                .mapToObj(key -> router.createRoute(key, false))
+                .filter(route -> route.shouldRetryStalled(route.selectPeer()))
+                .count())
+        .isBetween(5_000L, 6_000L);
+  }
+
+  @Test
   void shedCallSpillsOnceButDeeperOverloadIsNotRetried() {
     Route route = createRouter("a", 8, 8).createRoute(1, true);
     Peer owner = route.selectPeer();
