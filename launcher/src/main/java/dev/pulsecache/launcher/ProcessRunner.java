@@ -7,7 +7,6 @@ import dev.pulsecache.config.ClusterFileWatcher;
 import dev.pulsecache.config.InvalidInputException;
 import dev.pulsecache.config.ProcessConfig;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandleProxies;
 import java.lang.invoke.MethodHandles;
@@ -23,9 +22,6 @@ import org.slf4j.LoggerFactory;
 
 /** Runs a {@link PulseProcess} as the whole JVM: arguments, reloads, signals and exit status. */
 public final class ProcessRunner {
-  /** If this environment variable is set, the process halts when its standard input is closed. */
-  public static final String HALT_ON_EOF_VARIABLE = "PULSE_HALT_ON_EOF";
-
   private static final Logger logger = LoggerFactory.getLogger(ProcessRunner.class);
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(25);
 
@@ -58,13 +54,11 @@ public final class ProcessRunner {
 
   private static void runProcess(
       String[] arguments, BiFunction<ClusterConfig, ProcessConfig, ProcessOptions> optionsFactory)
-      throws Exception {
+      throws Throwable {
     if (arguments.length != 4 || !arguments[0].equals("--config") || !arguments[2].equals("--id")) {
       throw new InvalidInputException("expected the arguments --config FILE --id ID");
     }
-    if (System.getenv(HALT_ON_EOF_VARIABLE) != null) {
-      Thread.ofPlatform().name("pulse-stdin").daemon().start(ProcessRunner::haltOnEof);
-    }
+    LauncherAttachment.applyToCurrentProcess();
     var stopRequest = new CountDownLatch(1);
     installSignalHandlers(stopRequest);
     var watcher = new ClusterFileWatcher(Path.of(arguments[1]));
@@ -82,16 +76,6 @@ public final class ProcessRunner {
       logger.info("Draining {}", processConfig.id());
       process.drain().get(DRAIN_TIMEOUT.toMillis(), MILLISECONDS);
     }
-  }
-
-  /** The launcher holds the other end of the pipe, which the kernel closes however it exits. */
-  private static void haltOnEof() {
-    try {
-      System.in.transferTo(OutputStream.nullOutputStream());
-    } catch (IOException e) {
-      logger.error("Cannot read standard input", e);
-    }
-    Runtime.getRuntime().halt(1);
   }
 
   /**

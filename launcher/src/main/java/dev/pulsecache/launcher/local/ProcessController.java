@@ -5,15 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.config.ProcessConfig;
 import dev.pulsecache.http.AdminClient;
+import dev.pulsecache.launcher.LauncherAttachment;
 import dev.pulsecache.launcher.ProcessReport;
-import dev.pulsecache.launcher.ProcessRunner;
-import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -128,18 +126,12 @@ final class ProcessController {
   }
 
   private void spawnProcess(ClusterConfig config, ProcessConfig process) throws IOException {
-    // In its own session, the process does not receive the signals of the launcher's terminal.
-    List<String> command = new ArrayList<>(List.of("setsid"));
-    command.addAll(JvmCommand.build(state.getClusterFile(), config, process, options));
+    List<String> command = JvmCommand.build(state.getClusterFile(), config, process, options);
     var builder =
         new ProcessBuilder(command)
             .redirectErrorStream(true)
             .redirectOutput(Redirect.appendTo(state.getLogFile(process.id()).toFile()));
-    if (owned) {
-      builder.environment().put(ProcessRunner.HALT_ON_EOF_VARIABLE, "true");
-    } else {
-      builder.redirectInput(new File("/dev/null"));
-    }
+    LauncherAttachment.configureChild(builder, owned);
     Process child = builder.start();
     try {
       Optional<OsProcess> started = OsProcess.find(child.pid());
