@@ -8,7 +8,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Builds the command line of a cluster process, with JVM options that suit many per machine. */
+/**
+ * Builds the command line of a cluster process, with JVM options that suit many per machine.
+ * journal/jvm-settings.md has the measurements.
+ */
 public final class JvmCommand {
   /** Heap for everything outside the budgets: requests in flight, stacks and application data. */
   private static final long BASE_HEAP_BYTES = 256 << 20;
@@ -26,15 +29,24 @@ public final class JvmCommand {
           "-XX:+UseCompactObjectHeaders",
           "-XX:-UsePerfData",
           "-XX:CICompilerCount=2",
+          "-XX:ParallelGCThreads=2",
+          "-XX:ConcGCThreads=1",
           "-Xms32m");
 
-  private static final List<String> COLLECTOR_OPTIONS =
+  /**
+   * Smaller compilations, started sooner, for processes that outnumber the cores. They save a third
+   * of the compiler's CPU time, and cost a saturated gateway 6% of its throughput.
+   */
+  private static final List<String> SHARED_CORE_OPTIONS =
       List.of(
-          "-XX:+UseG1GC",
-          "-XX:MaxGCPauseMillis=10",
-          "-XX:MaxNewSize=48m",
-          "-XX:ParallelGCThreads=2",
-          "-XX:ConcGCThreads=1");
+          "-XX:CompileThresholdScaling=0.25",
+          "-XX:MaxInlineLevel=5",
+          "-XX:FreqInlineSize=100",
+          "-XX:InlineSmallCode=1000");
+
+  /** Without the interval, ZGC lets garbage grow toward the heap limit. */
+  private static final List<String> COLLECTOR_OPTIONS =
+      List.of("-XX:+UseZGC", "-XX:ZCollectionIntervalMinor=10");
 
   private JvmCommand() {}
 
@@ -50,12 +62,16 @@ public final class JvmCommand {
     }
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(DEFAULT_OPTIONS);
+    if (countProcessesOnHost(config, process) > Runtime.getRuntime().availableProcessors()) {
+      command.addAll(SHARED_CORE_OPTIONS);
+    }
     if (userOptions.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
       command.addAll(COLLECTOR_OPTIONS);
-    }
-    String aotCache = System.getProperty("pulse.aotCache", ""); // Set by bin/pulse.
-    if (!aotCache.isEmpty()) {
-      command.add("-XX:AOTCache=" + aotCache);
+      // bin/pulse creates the cache, which is valid only for the default collector.
+      String aotCache = System.getProperty("pulse.aotCache", "");
+      if (!aotCache.isEmpty()) {
+        command.add("-XX:AOTCache=" + aotCache);
+      }
     }
     // A replica keeps the JVM's default limit, because no budget bounds the data that it stores.
     if (process instanceof InstanceConfig) {
@@ -65,6 +81,13 @@ public final class JvmCommand {
     command.addAll(List.of("-cp", System.getProperty("java.class.path"), options.mainClassName()));
     command.addAll(List.of("--config", clusterFile.toString(), "--id", process.id()));
     return command;
+  }
+
+  private static long countProcessesOnHost(ClusterConfig config, ProcessConfig process) {
+    String host = process.linkAddress().host();
+    return config.getProcesses().stream()
+        .filter(other -> other.linkAddress().host().equals(host))
+        .count();
   }
 
   private static long getHeapBytes(MemoryLimits memory) {
