@@ -10,9 +10,11 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class ReplicatedLogTest extends GroupTestBase {
   @Test
@@ -179,5 +181,26 @@ class ReplicatedLogTest extends GroupTestBase {
     }
     group.writeValues("value");
     group.waitForValues("value");
+  }
+
+  /** Waiting for a heartbeat in every round would take over two minutes. */
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void entryProposedDuringLeadershipCheckNeedsNoHeartbeat() throws IOException {
+    group.leaderTimeout = Duration.ofSeconds(6);
+    group.startAll();
+    TestReplica leader = group.waitForLeader();
+
+    for (int round = 0; round < 300; round++) {
+      leader.callLog(ReplicatedLog::checkLeadership).join(); // Lets the slower follower catch up.
+      leader
+          .callLog(
+              log ->
+                  CompletableFuture.allOf(
+                      log.checkLeadership(), log.proposeEntry(new byte[] {'v'})))
+          .join();
+    }
+
+    assertThat(leader.stateMachine.getValues()).hasSize(300);
   }
 }

@@ -15,6 +15,7 @@ import io.microraft.impl.state.LeaderState;
 import io.microraft.model.log.SnapshotChunk;
 import io.microraft.model.message.AppendEntriesFailureResponse;
 import io.microraft.model.message.AppendEntriesRequest;
+import io.microraft.model.message.AppendEntriesSuccessResponse;
 import io.microraft.model.message.InstallSnapshotRequest;
 import io.microraft.model.message.InstallSnapshotResponse;
 import io.microraft.model.message.RaftMessage;
@@ -152,7 +153,21 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
       raft.handle(message);
     }
     if (!runner.isStopped()) {
+      if (follower != null && message instanceof AppendEntriesSuccessResponse) {
+        sendMissingEntries(message.getSender());
+      }
       gate.checkProgress();
+    }
+  }
+
+  /**
+   * MicroRaft sends nothing after the response to an empty request, so an entry that was appended
+   * during a leadership check would wait for the next heartbeat.
+   */
+  private void sendMissingEntries(RaftEndpoint peer) {
+    FollowerState follower = findFollower(peer);
+    if (follower != null && follower.nextIndex() <= getLastLogIndex()) {
+      node.get().sendAppendEntriesRequest(peer);
     }
   }
 
