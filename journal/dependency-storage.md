@@ -48,3 +48,10 @@ half of a scan of 20,000 results through room for about 1,300.
 
 Caffeine was not used here. Its admission is randomized and its maintenance is asynchronous, which a deterministic
 simulator cannot drive, and an evicted result must stay tracked until its holders have answered.
+
+## Cleanup must be paid for by allocation
+
+Reclamation first ran a fixed 256 steps per loop iteration. In `dependency-overflow.yaml` one busy iteration saves several results
+of 200 edges, so the busier the loop, the further cleanup fell behind. After 115 s the bookkeeping stood at exactly its 128 MiB,
+handler runs per request rose from 1.12 to 1.40, and 1.1% of the scan was refused. Each slice now gets one more step per 16 bytes
+requested since the last one.

@@ -1,0 +1,49 @@
+# Hot-item fan-out: grants, key versions, and the hybrid
+
+One price has 60,000 cached dependents at each of four levels, and its change must be acknowledged in 20 ms. All figures are
+from `hot-item.yaml` on a quiet 32-core machine, in alternating runs of two commits, three runs each, unless stated otherwise.
+
+| Design | Commit | Hot write p50, ms | Maximum, ms | Server CPU, µs per request |
+|---|---|--:|--:|--:|
+| One invalidation per grant | `3b53a98` | 77, 92, 88 | 112, 110, 105 | 426, 392, 373 |
+| Key versions | `7e113e2` | 11, 11, 21 | 78, 25, 67 | 397, 378, 375 |
+| Per grant, reclamation postponed during a fan-out | `787df7a` | 77, 70, 68 | 92, 98, 84 | 430, 407, 399 |
+| Per grant with guards (chosen) | `7b9d87c` | 17, 23, 16 | 24, 33, 31 | 418, 417, 402 |
+
+## Per grant: the estimate was wrong by a factor of 20
+
+The plan was primitive arrays, delta-coded ids and pipelined slices, at an estimated 50 ns per dependent. An in-memory loop took
+270 to 530 ns for two levels, and in the cluster it was about 1 µs per level (timed inside the processes on an 8-core machine, C1
+only). This path runs for a few milliseconds once every ten seconds. Its data is cold and its code is the last that the JIT
+compiles. Meanwhile the first invalidated entries are already missing, and their refill competes for the same event loop.
+
+Software prefetching, in which a batch of 256 ids follows each of the five dependent loads together, showed no gain. The 8-core
+machines on which it ran were saturated by compiler threads and varied by a factor of three, so that is weak evidence. It was
+dropped because even a fourfold gain would only just have met the target, and 600,000 dependents would cost ten times as much.
+
+## Key versions
+
+Each response carries the hashes of all store keys beneath it, an invalidation names the key once per link, and a hit checks
+every key. It was built without fault handling, only to measure, and `571683d` removes it. It is eight times faster here. Its
+costs grow with the number of keys beneath a response, and fall on every response, hot or not:
+
+- A report over 200 rows adds 1,600 bytes to a 64-byte body, and 200 loads to each hit, at every level above it.
+- Every manager needs a record of every key beneath it, and nothing tells it when a holder has forgotten one.
+- Acknowledgements by key deadlock when services call each other in a cycle, unless keys are also indexed by height.
+- Early cutoff is impossible, because levels no longer depend on each other's outputs.
+
+## Guards
+
+Key versions win only where one entry has very many dependents, and a manager can see that locally. So the idea is applied there
+alone: from 512 dependents, an entry gets one synthetic result, and later dependents check that result on each hit (R15).
+
+The first sketch had tags with their own invalidation frames, timeouts and version table, which would have needed a second
+correctness argument. The step that made it small was to treat the tag as an ordinary result with ordinary grants, and to treat
+consuming a guarded response as consuming its guard too. Leases, timeouts, eviction and draining then apply unchanged, and the
+next level builds its own guards by the same local rule. It added about 200 lines and one frame.
+
+The price is garbage. Guarded responses stay in memory until they are replaced or evicted: the peak of one manager rose from 14 to
+50 MiB of bookkeeping and from 37 to 99 MiB of bodies, within its budgets. A background sweep would bring back the CPU burst that
+guards remove, so there is none. What remains of the write's time includes the 512 unguarded dependents per hot entry and instance.
+
+When a holder evicts a guard, responses that name it go unsaved on that link until its `RELEASE` is sent, for up to a second.
