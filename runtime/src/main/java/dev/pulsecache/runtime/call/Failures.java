@@ -35,8 +35,11 @@ public final class Failures {
       case INVALID_REQUEST, UNKNOWN_ENDPOINT, FAILED ->
           new ServiceException(ServiceException.Kind.FAILED, qualified);
       case OVERLOADED -> new ServiceException(ServiceException.Kind.OVERLOADED, qualified);
-      case UNAVAILABLE, NOT_LEADER ->
-          new ServiceException(ServiceException.Kind.UNAVAILABLE, qualified);
+      case NOT_LEADER ->
+          new ServiceException(
+              ServiceException.Kind.UNAVAILABLE,
+              endpoint + ": no leader of the shard is reachable");
+      case UNAVAILABLE -> new ServiceException(ServiceException.Kind.UNAVAILABLE, qualified);
       case OUTCOME_UNKNOWN ->
           new ServiceException(ServiceException.Kind.OUTCOME_UNKNOWN, qualified);
       case OK -> throw new IllegalArgumentException("status OK of " + endpoint + " is no failure");
