@@ -12,6 +12,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.unix.Socket;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.AttributeKey;
@@ -19,6 +20,8 @@ import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
@@ -46,6 +49,8 @@ public final class ChannelFactory {
   // A read that fills its buffer is followed by another system call, so buffers stay large.
   private static final int MIN_READ_BYTES = 8 * 1024;
   private static final int MAX_READ_BYTES = 256 * 1024;
+
+  private static final int MAX_SOCKET_ADDRESS_BYTES = 128;
 
   private final @Nullable TlsCredentials credentials;
   private final @Nullable SslContext serverContext;
@@ -121,6 +126,33 @@ public final class ChannelFactory {
           binding.cause());
     }
     return binding.channel();
+  }
+
+  /**
+   * Closes a channel from {@link #listen} after accepting its queued connections, which the kernel
+   * would otherwise reset although their clients may have sent requests. Event loop only.
+   * Idempotent.
+   */
+  public static void stopListening(Channel serverChannel) {
+    if (!serverChannel.isOpen()) {
+      return;
+    }
+    var socket = (Socket) ((EpollServerSocketChannel) serverChannel).fd();
+    var peerAddress = new byte[MAX_SOCKET_ADDRESS_BYTES];
+    List<Integer> descriptors = new ArrayList<>();
+    try {
+      for (int descriptor = socket.accept(peerAddress);
+          descriptor >= 0;
+          descriptor = socket.accept(peerAddress)) {
+        descriptors.add(descriptor);
+      }
+      socket.shutdown(); // Refuses further connections, before the slower steps below.
+    } catch (IOException e) {
+      logger.warn("Cannot accept the queued connections of {}", serverChannel.localAddress(), e);
+    }
+    descriptors.forEach(
+        descriptor -> serverChannel.pipeline().fireChannelRead(new EpollSocketChannel(descriptor)));
+    serverChannel.close();
   }
 
   /**

@@ -91,6 +91,10 @@ final class HttpConnection {
     requestFlush();
   }
 
+  void resetIdleTime() {
+    idleMs = 0;
+  }
+
   /** Closes the connection if the client has made no progress for too long. */
   void checkTimeout(long elapsedMs) {
     boolean awaitsHandler = !activeExchanges.isEmpty() && channel.isWritable();

@@ -143,8 +143,10 @@ public final class HttpServer implements AutoCloseable {
   }
 
   private void startDraining() {
+    ChannelFactory.stopListening(serverChannel);
     draining = true;
-    serverChannel.close();
+    // Clients are about to reuse their idle connections, because each response now ends one.
+    connections.forEach(HttpConnection::resetIdleTime);
     checkDrained();
   }
 

@@ -14,6 +14,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AutoClose;
@@ -169,6 +170,41 @@ class HttpServerTest {
       assertThat(client.readResponse().head()).contains("200 OK", "Connection: close");
       await().atMost(Duration.ofSeconds(60)).until(drained::isDone);
     }
+  }
+
+  @Test
+  void drainAnswersAConnectionInTheAcceptQueue() throws Exception {
+    var isSent = new CompletableFuture<Boolean>();
+    var isLoopBlocked = new CompletableFuture<Boolean>();
+    loop.execute(
+        () -> {
+          var _ = server.drain();
+          isLoopBlocked.complete(true);
+          isSent.join();
+        });
+    isLoopBlocked.join();
+    try (var queuedClient = new RawHttpClient(server.getAddress())) {
+      queuedClient.sendText(formatRequest("GET /queued"));
+      isSent.complete(true);
+
+      assertThat(queuedClient.readResponse().body()).isEqualTo("/queued");
+    } finally {
+      isSent.complete(false);
+    }
+  }
+
+  @Test
+  void drainGivesALongIdleConnectionAFullTimeout() throws Exception {
+    client.sendText(formatRequest("GET /"));
+    client.readResponse();
+    Thread.sleep(750);
+    long startNs = System.nanoTime();
+
+    var _ = server.drain();
+
+    assertThat(client.isAtEndOfStream()).isTrue();
+    assertThat(Duration.ofNanos(System.nanoTime() - startNs))
+        .isGreaterThanOrEqualTo(Duration.ofMillis(500));
   }
 
   private HttpServer startServer(Duration idleTimeout) throws IOException {
