@@ -1,0 +1,139 @@
+import dev.pulsecache.api.Application;
+import dev.pulsecache.api.Batch;
+import dev.pulsecache.api.Handler;
+import dev.pulsecache.api.ReadContext;
+import dev.pulsecache.api.ReadEndpoint;
+import dev.pulsecache.api.Registry;
+import dev.pulsecache.api.RejectedException;
+import dev.pulsecache.api.Table;
+import dev.pulsecache.api.Update;
+import dev.pulsecache.api.UpdateFunction;
+import dev.pulsecache.api.WriteContext;
+import dev.pulsecache.api.WriteEndpoint;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** Counters that only increase, behind the diamond gateway -> left, right -> counters -> store. */
+public final class CounterApplication implements Application {
+  /** {@code id} identifies a write, or distinguishes the cache keys of reads of one counter. */
+  public record Request(int key, long id) {}
+
+  public record Response(List<Long> values) {}
+
+  private static final int BUCKET_WIDTH = 8;
+  private static final long EXPIRY_PERIOD_MS = 500;
+  private static final Table<Long> COUNTERS = Table.of("counters", Long.class).withPartitionParts(1);
+  private static final Table<Long> APPLY_COUNTS =
+      Table.of("apply_counts", Long.class).withPartitionParts(1);
+  private static final UpdateFunction<Long, Boolean, Long> INCREMENT = createIncrement(COUNTERS);
+  private static final UpdateFunction<Long, Boolean, Long> COUNT = createIncrement(APPLY_COUNTS);
+
+  private Registry registry;
+
+  @Override
+  public void register(Registry registry) {
+    this.registry = registry;
+    registry.addUpdateFunction(INCREMENT);
+    registry.addUpdateFunction(COUNT);
+
+    var value = addRead("counters.get_value", CounterApplication::readCounter);
+    var leftValue = addProxy("left.get_value", value);
+    var rightValue = addProxy("right.get_value", value);
+    addProxy("gateway.get_value", leftValue);
+    addRead("gateway.get_row", CounterApplication::readCounter);
+
+    // Early cutoff at heights 1 and 2, and a threshold with two dependencies.
+    var nearBucket = addRead("counters.get_bucket",
+        (context, request) -> readCounter(context, request) / BUCKET_WIDTH);
+    var farBucket = addRead("right.get_bucket",
+        (context, request) -> context.call(value, request) / BUCKET_WIDTH);
+    addProxy("gateway.get_near_bucket", addProxy("left.get_bucket", nearBucket));
+    addProxy("gateway.get_far_bucket", farBucket);
+    addRead("gateway.get_sum_bucket", (context, request) ->
+        (context.call(leftValue, request) + context.call(rightValue, new Request(request.key ^ 1, 0)))
+            / BUCKET_WIDTH);
+
+    // A proxy drops the id, so thousands of ids depend on one entry, at one level or at two.
+    var leftPage = addProxy("left.get_page", value);
+    var rightPage = addProxy("right.get_page", nearBucket);
+    registry.addRead(ReadEndpoint.of("gateway.get_diamond", Request.class, Response.class),
+        (context, request) -> new Response(List.of(
+            context.call(leftPage, request),
+            context.call(rightPage, request),
+            context.call(rightValue, new Request(request.key, 0)))));
+    addRead("gateway.get_page", (context, request) -> context.call(leftPage, request));
+    addRead("gateway.get_page_bucket", (context, request) -> context.call(rightPage, request));
+
+    addProxy("gateway.count_rows", addRead("counters.count_rows", (context, request) ->
+        (long) context.getStore().scan(APPLY_COUNTS.getKey(request.key)).size()));
+    addRead("gateway.get_apply_count", (context, request) ->
+        context.getStore().get(APPLY_COUNTS.getKey(request.key, request.id)).orElse(0L));
+    addProxy("gateway.get_expiry", addRead("left.get_expiry", (context, request) -> {
+      context.call(value, request);
+      long expiryMs = (System.currentTimeMillis() / EXPIRY_PERIOD_MS + 1) * EXPIRY_PERIOD_MS;
+      context.expireAt(Instant.ofEpochMilli(expiryMs));
+      return expiryMs;
+    }));
+    addProxy("gateway.get_nonce", addRead("right.get_nonce", (context, request) -> {
+      context.call(value, request);
+      context.markUncacheable();
+      return ThreadLocalRandom.current().nextLong();
+    }));
+
+    addWrite("increment", leftValue, (context, request) ->
+        List.of(context.getStore().update(COUNTERS.getKey(request.key), INCREMENT, false)));
+    addWrite("commit_batch", rightValue, (context, request) -> commitBatch(context, request, false));
+    addWrite("reject_batch", rightValue, (context, request) -> commitBatch(context, request, true));
+    addWrite("throw_after_batch", rightValue, (context, request) -> {
+      commitBatch(context, request, false);
+      throw new IllegalStateException("injected failure after write " + request.id);
+    });
+  }
+
+  private static UpdateFunction<Long, Boolean, Long> createIncrement(Table<Long> table) {
+    return UpdateFunction.of(table + ".increment", table, Boolean.class, Long.class,
+        (current, shouldReject) -> {
+          if (shouldReject) {
+            throw new RejectedException("injected rejection");
+          }
+          long next = current.orElse(0L) + 1;
+          return new Update<>(next, next);
+        });
+  }
+
+  private static long readCounter(ReadContext context, Request request) {
+    return context.getStore().get(COUNTERS.getKey(request.key)).orElse(0L);
+  }
+
+  private static List<Long> commitBatch(WriteContext context, Request request, boolean shouldReject) {
+    context.getStore().commit(new Batch()
+        .update(COUNTERS.getKey(request.key), INCREMENT, false)
+        .update(APPLY_COUNTS.getKey(request.key, request.id), COUNT, shouldReject));
+    return List.of();
+  }
+
+  private ReadEndpoint<Request, Long> addRead(String name, Handler<ReadContext, Request, Long> handler) {
+    var endpoint = ReadEndpoint.of(name, Request.class, Long.class);
+    registry.addRead(endpoint, handler);
+    return endpoint;
+  }
+
+  private ReadEndpoint<Request, Long> addProxy(String name, ReadEndpoint<Request, Long> callee) {
+    return addRead(name, (context, request) -> context.call(callee, new Request(request.key, 0)));
+  }
+
+  /** Adds a write at the counters service, and one at the gateway that calls it and then reads. */
+  private void addWrite(String method, ReadEndpoint<Request, Long> read,
+      Handler<WriteContext, Request, List<Long>> handler) {
+    var write = WriteEndpoint.of("counters." + method, Request.class, Response.class);
+    registry.addWrite(write, (context, request) -> new Response(handler.handle(context, request)));
+    registry.addWrite(WriteEndpoint.of("gateway." + method, Request.class, Response.class),
+        (context, request) -> {
+          var values = new ArrayList<>(context.call(write, request).values());
+          values.add(context.call(read, new Request(request.key, 0)));
+          return new Response(values);
+        });
+  }
+}

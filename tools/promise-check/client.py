@@ -1,0 +1,144 @@
+"""An open-loop HTTP client that records every request and response."""
+
+import asyncio
+import collections
+import itertools
+import json
+import random
+import ssl
+import time
+from urllib.parse import urlsplit
+
+from history import LOST, NOT_SENT, Operation
+
+# Even keys are written by `increment`, and odd keys by batches that also count each write id.
+HOT_KEYS, WARM_KEYS, FAN_OUT_KEYS = range(0, 6), range(6, 22), range(22, 24)
+ALL_KEYS = range(FAN_OUT_KEYS.stop)
+
+Stream = collections.namedtuple("Stream", "method endpoints keys id_count requests_per_s")
+STREAMS = [
+    Stream("GET", ["get_value", "get_row", "get_near_bucket", "get_far_bucket", "get_sum_bucket", "get_diamond"],
+           HOT_KEYS, 1, 1600),
+    Stream("GET", ["get_value", "get_row", "get_near_bucket", "get_far_bucket", "get_diamond"], WARM_KEYS, 1, 1400),
+    Stream("GET", ["count_rows"], WARM_KEYS[1::2], 1, 200),
+    Stream("GET", ["get_expiry", "get_nonce"], FAN_OUT_KEYS, 1, 400),
+    Stream("GET", ["get_page", "get_page_bucket", "get_diamond"], FAN_OUT_KEYS, 2000, 4400),
+    Stream("POST", ["increment"], HOT_KEYS[0::2], 0, 60),
+    Stream("POST", ["commit_batch"] * 30 + ["reject_batch", "throw_after_batch"], HOT_KEYS[1::2], 0, 60),
+    Stream("POST", ["increment"], WARM_KEYS[0::2], 0, 12),
+    Stream("POST", ["commit_batch"], WARM_KEYS[1::2], 0, 12),
+    Stream("POST", ["increment"], FAN_OUT_KEYS[0::2], 0, 0.4),
+    Stream("POST", ["commit_batch"], FAN_OUT_KEYS[1::2], 0, 0.2),
+    # These two keep writes in flight at the instant of every fault.
+    Stream("POST", ["increment"], [0], 0, 150),
+    Stream("POST", ["commit_batch"], [1], 0, 150),
+]
+# Stalled calls of one endpoint and key are throttled, so that other calls keep their rates.
+MAX_UNTHROTTLED_CALLS = 3
+THROTTLED_INTERVAL_S = 0.5
+RESPONSE_TIMEOUT_S = 20
+
+
+def create_tls_context(tls_directory, certificate_directory):
+    context = ssl.create_default_context(cafile=tls_directory / "authority.pem")
+    if certificate_directory:
+        context.load_cert_chain(certificate_directory / "certificate.pem", certificate_directory / "private-key.pem")
+    return context
+
+
+class Client:
+    """Sends each request once, to one gateway."""
+
+    def __init__(self, gateway, tls_directory):
+        self.gateway_id = gateway["id"]
+        self.url = urlsplit(gateway["http_url"])
+        self.tls_context = tls_directory and create_tls_context(tls_directory, tls_directory)
+        self.idle_connections = collections.deque()
+
+    async def acquire_connection(self):
+        while self.idle_connections:
+            reader, writer = self.idle_connections.pop()
+            if not reader.at_eof() and not writer.is_closing():
+                return reader, writer
+            writer.close()
+        return await asyncio.open_connection(self.url.hostname, self.url.port, ssl=self.tls_context)
+
+    async def send_request(self, method, endpoint, key, request_id=0):
+        status, values, is_hit, detail, writer = NOT_SENT, (), False, "", None
+        start_s, start_epoch_s = time.monotonic(), time.time()
+        try:
+            async with asyncio.timeout(RESPONSE_TIMEOUT_S):
+                reader, writer = await self.acquire_connection()
+                status, start_s, start_epoch_s = LOST, time.monotonic(), time.time()
+                writer.write(f"{method} /gateway/{endpoint}?key={key}&id={request_id} HTTP/1.1\r\n"
+                             f"Host: {self.url.netloc}\r\nContent-Length: 0\r\n\r\n".encode())
+                status_line, *lines = (await reader.readuntil(b"\r\n\r\n")).decode().lower().strip().split("\r\n")
+                headers = dict(line.split(": ", 1) for line in lines)
+                body = json.loads(await reader.readexactly(int(headers["content-length"])))
+            status, is_hit = int(status_line.split()[1]), headers.get("cache-status") == "pulse; hit"
+            if status == 200:
+                values = tuple(body["values"]) if isinstance(body, dict) else (body,)
+            else:
+                detail = body["detail"]
+            if headers.get("connection") != "close":
+                self.idle_connections.append((reader, writer))
+                writer = None
+        except (OSError, EOFError) as error:
+            detail = repr(error)
+        if writer:
+            writer.close()
+        return Operation(self.gateway_id, method == "POST", endpoint, key, request_id,
+                         start_s, time.monotonic(), start_epoch_s, status, values, is_hit, detail)
+
+
+def generate_load(gateway, tls_directory, worker_index, worker_count, stop_file):
+    """Sends 1/worker_count of each stream until stop_file exists, and returns the operations."""
+    client = Client(gateway, tls_directory)
+    write_ids = itertools.count(worker_index, worker_count)
+    pending_counts, last_start_s, operations = collections.Counter(), {}, []
+
+    async def record_call(method, call, request_id):
+        operations.append(await client.send_request(method, *call, request_id))
+        pending_counts[call] -= 1
+
+    async def run_stream(stream, tasks):
+        due_s = time.monotonic()
+        while True:
+            # Arrivals that are over 0.1 s late are dropped, so a slow machine gets a lower rate.
+            due_s = max(due_s, time.monotonic() - 0.1) + random.expovariate(stream.requests_per_s / worker_count)
+            if due_s > time.monotonic():
+                await asyncio.sleep(due_s - time.monotonic())
+            call = random.choice(stream.endpoints), random.choice(stream.keys)
+            limit = MAX_UNTHROTTLED_CALLS * (10 if stream.id_count > 1 else 1)
+            if pending_counts[call] < limit or due_s - last_start_s[call] > THROTTLED_INTERVAL_S:
+                pending_counts[call] += 1
+                last_start_s[call] = due_s
+                request_id = random.randrange(stream.id_count) if stream.id_count else next(write_ids)
+                tasks.create_task(record_call(stream.method, call, request_id))
+
+    async def run_streams():
+        async with asyncio.TaskGroup() as tasks:
+            generators = [tasks.create_task(run_stream(stream, tasks)) for stream in STREAMS]
+            while not stop_file.exists():
+                await asyncio.sleep(0.1)
+            for generator in generators:
+                generator.cancel()
+
+    asyncio.run(run_streams())
+    return operations
+
+
+def read_final_state(gateway, tls_directory, operations):
+    """Reads every counter, and the apply count of every batch in operations."""
+    client = Client(gateway, tls_directory)
+    calls = iter([("get_row", key) for key in ALL_KEYS]
+                 + [("get_apply_count", write.key, write.id) for write in operations
+                    if write.is_write and write.endpoint != "increment"])
+
+    async def read_calls():
+        return [await client.send_request("GET", *call) for call in calls]
+
+    async def read_concurrently():
+        return sum(await asyncio.gather(*(read_calls() for _ in range(8))), [])
+
+    return asyncio.run(read_concurrently())
