@@ -14,10 +14,17 @@ import dev.pulsecache.transport.IoLoop;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** A service node and, for an entry service, its HTTP gateway. */
 record ServiceRole(ServiceNode node, @Nullable HttpGateway gateway) implements ProcessRole {
+  /**
+   * How long a gateway keeps serving after it stops reporting ready. A request that a load balancer
+   * still sends afterwards can race the close of the listener or of an idle connection.
+   */
+  private static final long DEREGISTRATION_DELAY_MS = 1000;
+
   static ServiceRole start(
       IoLoop loop,
       ClusterConfig config,
@@ -66,7 +73,13 @@ record ServiceRole(ServiceNode node, @Nullable HttpGateway gateway) implements P
 
   @Override
   public CompletableFuture<?> drain() {
-    return gateway == null ? node.drain() : gateway.drain().thenCompose(_ -> node.drain());
+    if (gateway == null) {
+      return node.drain();
+    }
+    return new CompletableFuture<HttpGateway>()
+        .completeOnTimeout(gateway, DEREGISTRATION_DELAY_MS, TimeUnit.MILLISECONDS)
+        .thenCompose(HttpGateway::drain)
+        .thenCompose(_ -> node.drain());
   }
 
   @Override
