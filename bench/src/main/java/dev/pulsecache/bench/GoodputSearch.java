@@ -36,6 +36,9 @@ final class GoodputSearch {
   private static final double RESOLUTION = 1.07;
   private static final double MIN_RATE_FACTOR = 1.0 / 32;
 
+  /** Shares of the result that are probed only to complete the curve of latency against load. */
+  private static final List<Double> PARTIAL_LOADS = List.of(0.6, 0.25);
+
   private final Prober prober;
   private final Consumer<String> progressLog;
   private final List<GoodputResult.Probe> probes = new ArrayList<>();
@@ -51,6 +54,12 @@ final class GoodputSearch {
     if (factor == 0) {
       appliesLatencyLimits = false;
       factor = searchRateFactor();
+    }
+    for (double share : PARTIAL_LOADS) {
+      double partialFactor = share * factor;
+      if (factor > 0 && probes.stream().allMatch(probe -> probe.rateFactor() > partialFactor)) {
+        passesProbe(partialFactor, PROBE_DURATION_S);
+      }
     }
     boolean isConfirmed = false;
     for (int count = 1; factor > 0 && !isConfirmed && count <= MAX_CONFIRMATION_COUNT; count++) {
