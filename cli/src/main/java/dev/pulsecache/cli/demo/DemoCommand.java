@@ -14,6 +14,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.HdrHistogram.Histogram;
@@ -28,6 +29,10 @@ import picocli.CommandLine.Option;
         "Runs shoppers and price changes against the grocery example, without and with the cache, and checks every read.")
 public final class DemoCommand implements Callable<Integer> {
   private static final int MAX_WARMUP_S = 5;
+
+  /** The processes end before the optimizing compiler would repay its CPU time. */
+  private static final LaunchOptions LAUNCH_OPTIONS =
+      LaunchOptions.DEFAULT.withJvmOptions(List.of("-XX:TieredStopAtLevel=1"));
 
   @Option(
       names = "--duration",
@@ -66,7 +71,7 @@ public final class DemoCommand implements Callable<Integer> {
         stateDirectory == null
             ? null
             : stateDirectory.resolve(cachingEnabled ? "cached" : "uncached");
-    try (LocalCluster cluster = LocalCluster.startOwned(directory, file, LaunchOptions.DEFAULT);
+    try (LocalCluster cluster = LocalCluster.startOwned(directory, file, LAUNCH_OPTIONS);
         var client = new GatewayClient(cluster.getConfig().getHttpAddresses())) {
       System.out.printf(
           "%d processes, %d shoppers%n",
