@@ -26,7 +26,7 @@ final class InputMonitor {
     UNTRACKED_DATA_SOURCE("a JDBC statement used a data source other than pulse.data-source"),
     SQL_ERROR("a JDBC operation failed"),
     WRITE("it changed a tracked table or sent a request other than GET"),
-    EXTERNAL_CALL("a RestClient request was not answered over a link of the cluster"),
+    EXTERNAL_CALL("an HTTP request was not answered over a link of the cluster"),
     OTHER_THREAD(
         "an unknown thread made a query or call meanwhile; use PulseCache.wrapExecutor or runDetached"),
     LOSSY_ENCODING("its JSON does not decode to an equal value of the declared return type");

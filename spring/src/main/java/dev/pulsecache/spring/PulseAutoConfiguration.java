@@ -43,7 +43,12 @@ public final class PulseAutoConfiguration {
       EmbeddedNode node,
       ClientHttpRequestFactoryBuilder<?> factoryBuilder,
       HttpClientSettings settings) {
-    return new RestClientTracker(node, () -> factoryBuilder.build(settings));
+    return new RestClientRouter(node, () -> factoryBuilder.build(settings));
+  }
+
+  @Bean
+  static ExternalCallDetector pulseExternalCallDetector(ObjectProvider<EmbeddedNode> node) {
+    return new ExternalCallDetector(node);
   }
 
   @Bean

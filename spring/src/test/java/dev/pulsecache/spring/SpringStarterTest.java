@@ -176,6 +176,13 @@ class SpringStarterTest {
     assertThat(getUncacheableCount(front, "front.callUrl", "external_call")).isPositive();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"built-template", "template-bean", "client-bean"})
+  void doesNotCacheCallOfAnotherClient(String client) {
+    assertThat(readUntracked(front, "/call/" + client + "?url=" + getUrl(back) + "/price"))
+        .isEqualTo("100");
+  }
+
   @Test
   void cachesAtCallerOnlyIfCalleeAllowsIt() {
     assertThat(readUntracked(front, "/call?url=http://back/unannotated")).startsWith("run");

@@ -17,7 +17,12 @@ import org.springframework.transaction.annotation.Transactional;
 @Configuration(proxyBeanMethods = false)
 @EnableAutoConfiguration
 @EnableMethodSecurity
-@Import({TestController.class, TestApplication.PriceWriter.class})
+@Import({
+  TestController.class,
+  OtherClientsController.class,
+  OtherClientsController.Clients.class,
+  TestApplication.PriceWriter.class
+})
 class TestApplication {
   @Bean
   SecurityFilterChain filterChain(HttpSecurity http) {
