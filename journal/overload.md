@@ -1,0 +1,37 @@
+# Admission control
+
+## Problem
+
+The first design shed locally: an entry service when its own queueing delay stayed above 5 ms, and any other service when its
+workers were 100 ms behind. `no-reuse` on a CPU-starved machine showed congestion collapse. The gateways are light and saw no
+delay, so 15,000 requests were in flight, deep services shed calls that had siblings, and for up to 10 s at a time **no** read
+succeeded while the cluster ran 120 to 240 handlers per success.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Local shedding only (`d429f5a`) | The collapse above. Its 5 ms threshold also refused 33,000 requests of a closed-loop client during JIT warm-up. |
+| Limit concurrency by end-to-end latency | Not built: a handler that waits 700 ms, or a write that waits out a lease, would look like overload. |
+| **A congested process notifies the entry service, per request** (`f607e82`) | Chosen. Only the entry service sheds, before any work is spent. |
+
+The notice is an interim response that each caller forwards at once, so it arrives before the slow response does. It belongs to a
+request and not to a link, so a cycle of services cannot keep it alive. The limit falls only if 30% of an endpoint's requests are
+reported, so that one slow instance among hundreds does not throttle every gateway.
+
+Successful requests per second of `no-reuse` with stepped rates, 11 processes on 4 cores of a quiet machine; ranges of 5 s
+intervals in one run each. The collapse was seen on another machine, so there is no like-for-like row for the first design.
+
+| Offered | 6,000 | 12,000 | Errors in the 5 s after a drop to 3,000 |
+|---|--:|--:|--:|
+| `off` | all | 6,100 to 6,500 (last 15 s) | 0.5% |
+| `strict` | all | 5,500 to 7,600 | 0.3% |
+
+`pullwick-peak` on a busy shared machine, where it got 10 to 15 cores, delivered 25,000 to 33,000 requests/s of about 40,000 offered,
+and 20,000 to 34,000 of 60,000. After every cache was dropped at 18,000 requests/s, errors fell to 8% within 20 s; other load
+then took the cores, so that run does not show a full recovery.
+
+## Open
+
+Throughput holds, but latency does not: admitted reads took 200 to 550 ms at the median at twice the capacity. The 20 ms threshold
+applies per hop, in both directions. A lower one refuses requests during warm-up and on noisy machines.
