@@ -19,6 +19,7 @@
     <module>postgres</module>
     <module>http</module>
     <module>sidecar</module>
+    <module>dashboard</module>
     <module>launcher</module>
     <module>examples/grocery</module>
     <module>workload</module>

@@ -18,6 +18,11 @@
     </dependency>
     <dependency>
       <groupId>dev.pulsecache</groupId>
+      <artifactId>pulse-dashboard</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.pulsecache</groupId>
       <artifactId>pulse-grocery</artifactId>
       <version>${project.version}</version>
     </dependency>

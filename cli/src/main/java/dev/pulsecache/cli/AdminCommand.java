@@ -5,6 +5,7 @@ import dev.pulsecache.config.ClusterFile;
 import dev.pulsecache.config.DnsConfig;
 import dev.pulsecache.config.InstanceConfig;
 import dev.pulsecache.config.InvalidInputException;
+import dev.pulsecache.config.ProcessConfig;
 import dev.pulsecache.config.ServiceConfig;
 import dev.pulsecache.http.AdminClient;
 import dev.pulsecache.launcher.local.LocalCluster;
@@ -40,13 +41,21 @@ abstract class AdminCommand implements Callable<Integer> {
     }
   }
 
-  private ClusterConfig readConfig() throws IOException {
+  final ClusterConfig readConfig() throws IOException {
     if (configFile != null) {
       return ClusterFile.read(configFile).getConfig();
     }
     try (LocalCluster cluster = LocalCluster.open(stateDirectory.path)) {
       return cluster.getConfig();
     }
+  }
+
+  /** Returns every service instance and store replica. */
+  static List<ProcessConfig> resolveProcesses(ClusterConfig config) throws IOException {
+    List<ProcessConfig> processes = new ArrayList<>();
+    config.store().shards().forEach(shard -> processes.addAll(shard.replicas()));
+    processes.addAll(resolveInstances(config, ""));
+    return processes;
   }
 
   /** Returns the instances of one service, or of all if {@code serviceName} is empty. */

@@ -52,8 +52,7 @@ final class ExplainCommand extends AdminCommand {
 
   @Override
   int execute(ClusterConfig config, AdminClient client) throws IOException {
-    config.getProcesses().forEach(process -> processesById.put(process.id(), process));
-    resolveInstances(config, "").forEach(instance -> processesById.put(instance.id(), instance));
+    resolveProcesses(config).forEach(process -> processesById.put(process.id(), process));
     if (call == null) {
       printAwaitedHolders(client);
       return ExitCode.OK;

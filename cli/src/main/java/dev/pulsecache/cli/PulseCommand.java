@@ -35,6 +35,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       RunCommand.class,
       CacheCommand.class,
       ExplainCommand.class,
+      DashboardCommand.class,
       PostgresCommand.class,
       BenchCommand.class,
       ReportCommand.class,

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -67,6 +68,37 @@ class GroceryClusterTest {
     await().atMost(TIMEOUT).until(() -> isCartCached(20));
     assertThat(pulse.runCommand("cache", "off", "promotions.missing").exitStatus()).isEqualTo(2);
     assertThat(pulse.runCommand("explain", "/gateway/get_cart?shop=x").exitStatus()).isEqualTo(2);
+  }
+
+  @Test
+  void servesDashboardWithCallGraphAndHotKeys() throws Exception {
+    fillCart(21, 10, 1);
+    Process dashboard = pulse.createCommand("dashboard", "--port", "0").start();
+    try {
+      String url = dashboard.inputReader().readLine().split(" ", -1)[1];
+      var priceCents = new AtomicInteger(100);
+      await()
+          .atMost(TIMEOUT)
+          .untilAsserted(
+              () -> {
+                assertThat(isCartCached(21)).isTrue();
+                sendWrite(
+                    "set_product?shop=21&sku=milk&name=Milk&priceCents="
+                        + priceCents.incrementAndGet());
+                JsonNode state = fetchJson("GET", url + "state");
+                assertThat(state.at("/services/gateway/callees/cart_view").isEmpty()).isFalse();
+                assertThat(state.at("/services/store_db/callees/$store").isEmpty()).isFalse();
+                assertThat(state.at("/services/$store/metrics/store_fan_out_sum").asDouble(0))
+                    .isPositive();
+                assertThat(state.get("hotKeys").values())
+                    .anyMatch(
+                        hotKey ->
+                            hotKey.get("key").asString().endsWith("[21, milk]")
+                                && hotKey.get("fanOut").asDouble() > 0);
+              });
+    } finally {
+      dashboard.destroy();
+    }
   }
 
   @Test

@@ -13,7 +13,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** The admin routes behind {@code pulse cache} and {@code pulse explain}. */
+/** The admin routes behind {@code pulse cache}, {@code explain} and {@code dashboard}. */
 public final class CacheRoutes {
   /** GET returns {@link EndpointStates}. POST takes a {@link ModeChange} and returns them too. */
   public static final String MODES_PATH = "/cache/modes";
@@ -23,6 +23,14 @@ public final class CacheRoutes {
 
   /** GET returns a list of {@link dev.pulsecache.runtime.diagnostics.AwaitedHolder}. */
   public static final String AWAITED_HOLDERS_PATH = "/cache/awaited-holders";
+
+  /** GET on a store replica returns a list of {@link HotKeyReport}, empty on a follower. */
+  public static final String HOT_KEYS_PATH = "/cache/hot-keys";
+
+  public static final int MAX_HOT_KEY_COUNT = 20;
+
+  /** A {@link dev.pulsecache.protocol.HotKey} with its key as text. */
+  public record HotKeyReport(String key, double barrierRate, double fanOut) {}
 
   /** A null {@code mode} removes the overrides and audit failures of {@code target}. */
   public record ModeChange(String target, @Nullable CacheMode mode) {}

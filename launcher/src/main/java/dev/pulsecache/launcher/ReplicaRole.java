@@ -1,10 +1,13 @@
 package dev.pulsecache.launcher;
 
+import dev.pulsecache.api.Key;
 import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.http.AdminServer;
 import dev.pulsecache.http.CacheRoutes;
+import dev.pulsecache.http.CacheRoutes.HotKeyReport;
 import dev.pulsecache.store.StoreNode;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** A store replica. */
@@ -17,6 +20,16 @@ record ReplicaRole(StoreNode node) implements ProcessRole {
   @Override
   public void addAdminRoutes(AdminServer server) {
     server.addQuery(CacheRoutes.AWAITED_HOLDERS_PATH, _ -> node.listAwaitedHolders().join());
+    server.addQuery(CacheRoutes.HOT_KEYS_PATH, _ -> listHotKeys());
+  }
+
+  private List<HotKeyReport> listHotKeys() {
+    return node.listHotKeys(CacheRoutes.MAX_HOT_KEY_COUNT).join().stream()
+        .map(
+            hotKey ->
+                new HotKeyReport(
+                    Key.formatEncoded(hotKey.key()), hotKey.barrierRate(), hotKey.fanOut()))
+        .toList();
   }
 
   @Override

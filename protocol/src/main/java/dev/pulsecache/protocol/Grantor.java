@@ -50,7 +50,7 @@ final class Grantor implements ResponseTable.Owner {
   private boolean isScanningTimeouts;
 
   /** A recent time that is not in the future. It spares a clock read per grant. */
-  private long lastTickNs;
+  long lastTickNs;
 
   Grantor(Manager manager) {
     this.manager = manager;

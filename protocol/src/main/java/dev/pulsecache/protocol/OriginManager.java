@@ -33,6 +33,7 @@ public final class OriginManager extends Manager {
   private final long ownWaitNs;
   private final long startNs;
   private final BitSet scannedPrefixLengths = new BitSet();
+  private final HotKeyTable hotKeys = new HotKeyTable();
   private final List<WriteBarrier> barriersAwaitingPredecessor = new ArrayList<>();
 
   private State state = State.STARTING;
@@ -168,12 +169,14 @@ public final class OriginManager extends Manager {
     barrier.addPrecondition(); // The predecessor's leases (R10).
     for (int index = 0; index < keys.size(); index++) {
       byte[] key = keys.get(index);
+      long initialGrantCount = getNotifiedGrantCount();
       settleFor(barrier, new CallKey(KEY, key), nextValues.apply(index));
       for (int length = scannedPrefixLengths.previousSetBit(key.length);
           length >= 0;
           length = scannedPrefixLengths.previousSetBit(length - 1)) {
         settleFor(barrier, new CallKey(PREFIX, Arrays.copyOf(key, length)), null);
       }
+      hotKeys.recordBarrier(key, getNotifiedGrantCount() - initialGrantCount, grantor.lastTickNs);
     }
     if (hasPredecessorLapsed) {
       barrier.satisfyPrecondition();
@@ -181,6 +184,16 @@ public final class OriginManager extends Manager {
       barriersAwaitingPredecessor.add(barrier);
     }
     return barrier;
+  }
+
+  /** Returns the number of invalidations and probes of grants in this term. */
+  public long getNotifiedGrantCount() {
+    return grantor.invalidatedGrantCount + grantor.settlements.probedGrantCount;
+  }
+
+  /** Returns an estimate of the most written keys, in descending order of rate. */
+  public List<HotKey> listHotKeys(int maxCount) {
+    return hotKeys.listHotKeys(maxCount, grantor.lastTickNs);
   }
 
   private void settleFor(WriteBarrier barrier, CallKey key, @Nullable OriginRead nextValue) {

@@ -23,6 +23,8 @@ final class Settlements {
     long probeDeadlineNs;
   }
 
+  long probedGrantCount;
+
   private final Manager manager;
   private final Grantor grantor;
   private final Int2ObjectMap<Settlement> settlementsByResult = new Int2ObjectLinkedOpenHashMap<>();
@@ -58,6 +60,7 @@ final class Settlements {
     var settlement = new Settlement();
     settlement.listeners.add(onSettled);
     settlement.unansweredCount = grantCount;
+    probedGrantCount += grantCount;
     settlement.probeDeadlineNs = manager.clock.getMonotonicNs() + PROBE_TIMEOUT_NS;
     settlementsByResult.put(result, settlement);
     for (int grant = grantor.grantsByResult.getFirst(result);

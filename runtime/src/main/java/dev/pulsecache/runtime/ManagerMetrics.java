@@ -56,6 +56,7 @@ public final class ManagerMetrics implements MeterBinder {
     meters.addGauge("downstream.links", read(ManagerStats::downstreamLinkCount));
     meters.addGauge("late.links", read(ManagerStats::lateLinkCount));
     meters.addCounter("revoked.results", read(ManagerStats::revokedResultCount));
+    meters.addCounter("unchanged.results", read(ManagerStats::unchangedResultCount));
     meters.addCounter("invalidated.grants", read(ManagerStats::invalidatedGrantCount));
     meters.addCounter("timed.out.grants", read(ManagerStats::timedOutGrantCount));
     meters.addCounter("evictions", read(ManagerStats::evictionCount));

@@ -3,6 +3,7 @@ package dev.pulsecache.store;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.pulsecache.api.Key;
+import dev.pulsecache.protocol.HotKey;
 import dev.pulsecache.protocol.ManagerStats;
 import dev.pulsecache.replication.ReplicatedLog;
 import dev.pulsecache.replication.StateMachine;
@@ -155,6 +156,10 @@ final class Replica implements StateMachine {
         ? List.of()
         : AwaitedHolder.listHolders(
             leaderTerm.manager, key -> Key.formatEncoded(key.getArgument()));
+  }
+
+  List<HotKey> listHotKeys(int maxCount) {
+    return leaderTerm == null ? List.of() : leaderTerm.manager.listHotKeys(maxCount);
   }
 
   @Nullable ManagerStats getManagerStats() {

@@ -1,6 +1,7 @@
 package dev.pulsecache.store;
 
 import dev.pulsecache.runtime.Meters;
+import io.micrometer.core.instrument.DistributionSummary;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import io.micrometer.core.instrument.binder.MeterBinder;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class StoreMetrics implements MeterBinder {
   private volatile @Nullable Timer barrierTimer;
   private volatile @Nullable Timer commitTimer;
+  private volatile @Nullable DistributionSummary fanOutSummary;
   private long readCount;
   private long writeCount;
   private long unchangedWriteCount;
@@ -35,6 +37,13 @@ final class StoreMetrics implements MeterBinder {
     recordDuration(barrierTimer, durationNs);
   }
 
+  void recordFanOut(long grantCount) {
+    DistributionSummary summary = fanOutSummary;
+    if (summary != null) {
+      summary.record((double) grantCount);
+    }
+  }
+
   void recordCommit(long durationNs) {
     recordDuration(commitTimer, durationNs);
   }
@@ -48,6 +57,10 @@ final class StoreMetrics implements MeterBinder {
     meters.addCounter("store.refused.writes", () -> refusedWriteCount);
     barrierTimer = createTimer(registry, "pulse.store.barrier");
     commitTimer = createTimer(registry, "pulse.store.commit");
+    fanOutSummary =
+        DistributionSummary.builder("pulse.store.fan.out")
+            .serviceLevelObjectives(1, 4, 16, 64, 256, 1024, 4096)
+            .register(registry);
   }
 
   private static Timer createTimer(MeterRegistry registry, String name) {

@@ -4,6 +4,7 @@ import dev.pulsecache.config.Address;
 import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.config.InvalidInputException;
 import dev.pulsecache.config.ReplicaConfig;
+import dev.pulsecache.protocol.HotKey;
 import dev.pulsecache.protocol.Manager;
 import dev.pulsecache.protocol.ManagerStats;
 import dev.pulsecache.replication.Member;
@@ -146,6 +147,11 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
   /** Returns the holders for which this replica's write barriers wait. */
   public CompletableFuture<List<AwaitedHolder>> listAwaitedHolders() {
     return loop.submit(replica::listAwaitedHolders);
+  }
+
+  /** Returns the most written keys of the current term, or none on a follower. */
+  public CompletableFuture<List<HotKey>> listHotKeys(int maxCount) {
+    return loop.submit(() -> replica.listHotKeys(maxCount));
   }
 
   /** Returns the statistics of the current term's origin manager, or null on a follower. */

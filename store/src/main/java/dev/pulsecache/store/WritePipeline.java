@@ -129,10 +129,12 @@ final class WritePipeline {
     List<byte[]> keys = new ArrayList<>(batch.changedRows.size());
     batch.changedRows.forEach(row -> keys.add(row.key()));
     batch.changedRows.forEach(row -> keys.addAll(ExternalBlocks.getBlockedKeys(row)));
+    long initialGrantCount = manager.getNotifiedGrantCount();
     batch.guard =
         context
             .writeOrder()
             .beginWrite(manager, keys, index -> findNextValue(batch, index), onReady);
+    context.metrics().recordFanOut(manager.getNotifiedGrantCount() - initialGrantCount);
   }
 
   /** Returns null for a blocked external key, whose value the store does not hold. */

@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.config.ClusterFile;
 import dev.pulsecache.config.InvalidInputException;
+import dev.pulsecache.dashboard.DashboardServer;
+import dev.pulsecache.dashboard.MetricSeries;
 import dev.pulsecache.grocery.GroceryApplication;
 import dev.pulsecache.http.AdminClient;
 import dev.pulsecache.launcher.local.LaunchOptions;
@@ -15,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.HdrHistogram.Histogram;
@@ -41,6 +44,11 @@ public final class DemoCommand implements Callable<Integer> {
   private int durationS = 10;
 
   @Option(
+      names = "--dashboard",
+      description = "Serves the dashboard and runs only with the cache, until interrupted.")
+  private boolean dashboardEnabled;
+
+  @Option(
       names = "--state-dir",
       paramLabel = "DIR",
       description = "A new directory that keeps the logs and data. Default: a temporary one")
@@ -51,19 +59,27 @@ public final class DemoCommand implements Callable<Integer> {
     if (durationS < 1) {
       throw new InvalidInputException("--duration: expected at least 1 (found " + durationS + ")");
     }
-    if (stateDirectory != null && Files.exists(stateDirectory.resolve("uncached"))) {
+    if (stateDirectory != null
+        && (Files.exists(stateDirectory.resolve("uncached"))
+            || Files.exists(stateDirectory.resolve("cached")))) {
       throw new InvalidInputException(
           "--state-dir: " + stateDirectory + " has an earlier demo's data");
     }
     System.out.println(
         "Call graph: gateway -> cart_view -> basket_pricing -> promotions -> stock -> store_db -> store");
+    if (dashboardEnabled) {
+      runDashboard();
+      return ExitCode.OK;
+    }
     DemoReport uncached = runCluster(false);
     DemoReport cached = runCluster(true);
     DemoReport.printComparison(uncached, cached);
+    System.out.println("\nTo watch the live call graph in a browser: pulse demo --dashboard");
     return uncached.isSuccessful() && cached.isSuccessful() ? ExitCode.OK : ExitCode.SOFTWARE;
   }
 
-  private DemoReport runCluster(boolean cachingEnabled) throws IOException, InterruptedException {
+  private LocalCluster startCluster(boolean cachingEnabled)
+      throws IOException, InterruptedException {
     System.out.printf(
         "%nStarting the cluster %s the cache...%n", cachingEnabled ? "with" : "without");
     ClusterFile file = readClusterFile().withField("caching", cachingEnabled);
@@ -71,7 +87,26 @@ public final class DemoCommand implements Callable<Integer> {
         stateDirectory == null
             ? null
             : stateDirectory.resolve(cachingEnabled ? "cached" : "uncached");
-    try (LocalCluster cluster = LocalCluster.startOwned(directory, file, LAUNCH_OPTIONS);
+    return LocalCluster.startOwned(directory, file, LAUNCH_OPTIONS);
+  }
+
+  private void runDashboard() throws IOException, InterruptedException {
+    try (LocalCluster cluster = startCluster(true);
+        var client = new GatewayClient(cluster.getConfig().getHttpAddresses());
+        var traffic = new Traffic(client);
+        var server =
+            new DashboardServer(
+                cluster.getConfig().name(),
+                cluster.getConfig()::getProcesses,
+                cluster.getAdminClient(),
+                0)) {
+      traffic.start();
+      server.serveUntilInterrupted(System.out);
+    }
+  }
+
+  private DemoReport runCluster(boolean cachingEnabled) throws IOException, InterruptedException {
+    try (LocalCluster cluster = startCluster(cachingEnabled);
         var client = new GatewayClient(cluster.getConfig().getHttpAddresses())) {
       System.out.printf(
           "%d processes, %d shoppers%n",
@@ -131,9 +166,9 @@ public final class DemoCommand implements Callable<Integer> {
           .map(process -> client.getText(process.adminAddress(), "/metrics"))
           .toList()
           .stream()
-          .flatMap(metrics -> metrics.join().lines())
-          .filter(line -> line.startsWith("pulse_handler_runs_total"))
-          .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
+          .flatMap(metrics -> MetricSeries.parseSamples(metrics.join()).entrySet().stream())
+          .filter(sample -> sample.getKey().name().equals("handler_runs_total"))
+          .mapToDouble(Map.Entry::getValue)
           .sum();
     }
   }
