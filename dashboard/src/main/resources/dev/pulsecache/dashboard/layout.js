@@ -4,6 +4,7 @@ const NODE_WIDTH = 124;
 const NODE_HEIGHT = 33;
 const COLUMN_WIDTH = 178;
 const ROW_HEIGHT = 40;
+const CURVE_OFFSET = (COLUMN_WIDTH - NODE_WIDTH) / 2;
 const MARGIN = 4;
 const MIN_ROW_COUNT = 5;
 const SWEEP_COUNT = 8;
@@ -35,9 +36,7 @@ function computeLayout(names, edges) {
   const positions = new Map();
   const positionLayer = (layer, depth) => layer.forEach((name, index) => {
     const rowHeight = height / layer.length;
-    // Staggered layers keep an edge that skips a layer from passing behind that layer's node.
-    const offset = (rowHeight - NODE_HEIGHT) * [0.5, 0.25, 0.75][depth % 3];
-    positions.set(name, {x: MARGIN + depth * COLUMN_WIDTH, y: index * rowHeight + offset});
+    positions.set(name, {x: MARGIN + depth * COLUMN_WIDTH, y: (index + 0.5) * rowHeight - NODE_HEIGHT / 2});
   });
   function getBarycenter(name) {
     const group = [name, ...listNeighbors(name, edges)];
@@ -50,8 +49,19 @@ function computeLayout(names, edges) {
   return {positions, height, width: Math.max(0, layers.length - 1) * COLUMN_WIDTH + NODE_WIDTH + 2 * MARGIN};
 }
 
-function createEdgePath(source, target) {
-  const [x1, y1, x2, y2] = [source.x + NODE_WIDTH, source.y + NODE_HEIGHT / 2, target.x, target.y + NODE_HEIGHT / 2];
-  const offset = Math.max(30, (x2 - x1) / 2);
-  return `M${x1},${y1} C${x1 + offset},${y1} ${x2 - offset},${y2} ${x2},${y2}`;
+/** Returns an SVG path that passes above or below the nodes of the layers that it skips. */
+function createEdgePath({caller, callee}, positions) {
+  const [source, target] = [positions.get(caller), positions.get(callee)];
+  const endY = target.y + NODE_HEIGHT / 2;
+  let [x, y] = [source.x + NODE_WIDTH, source.y + NODE_HEIGHT / 2];
+  const createCurve = (nextX, nextY) => ` C${x + CURVE_OFFSET},${y} ${nextX - CURVE_OFFSET},${nextY} ${nextX},${nextY}`;
+  let path = `M${x},${y}`;
+  for (let layerX = source.x + COLUMN_WIDTH; layerX < target.x; layerX += COLUMN_WIDTH) {
+    const node = [...positions.values()].find(position =>
+      position.x === layerX && Math.abs(position.y + NODE_HEIGHT / 2 - y) < ROW_HEIGHT / 2);
+    const nextY = node ? node.y + (NODE_HEIGHT + (endY < y ? -ROW_HEIGHT : ROW_HEIGHT)) / 2 : y;
+    path += `${createCurve(layerX, nextY)} h${NODE_WIDTH}`;
+    [x, y] = [layerX + NODE_WIDTH, nextY];
+  }
+  return path + createCurve(target.x, endY);
 }

@@ -108,7 +108,7 @@ function createEdge(edge, positions, maxRate) {
   const selectionClass = selectedName && (isEdgeSelected(edge) ? 'highlighted' : 'dimmed');
   return createSvg('path', {
     class: joinClasses('edge', getHitClass(edge), edge.callee === STORE && 'store', selectionClass),
-    d: createEdgePath(positions.get(edge.caller), positions.get(edge.callee)),
+    d: createEdgePath(edge, positions),
     'stroke-width': 1 + 5 * Math.sqrt(edge.rate / maxRate),
   }, createSvg('title', {}, `${formatEdge(edge)}: ${formatTraffic(edge)}`));
 }
