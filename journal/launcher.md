@@ -1,0 +1,38 @@
+# Cluster files and the local launcher
+
+## Reading YAML
+
+A user should see every mistake of a file at once, each with its line. Binding to records with Jackson stops at the first
+mistake and has no positions for checks that run after binding, so it was rejected without being built. The reader makes a tree
+with positions from SnakeYAML's events. A conversion that fails records the mistake and returns a placeholder, and any field that
+the decoder never requested is unknown. No separate schema can therefore disagree with the decoder.
+
+The launcher must also write cluster files. `ClusterFile` edits the document and decodes it again, so a new setting needs no
+writer. The cost is a second parse, which only the launcher pays.
+
+Sixty generated variants of a cluster file and a workload (encodings, line endings, indentation, scripts) found one wrong output:
+names printed as `?` in an ASCII locale, now fixed. One weak message remains: a no-break space after a key gives the parser's
+"mapping values are not allowed here" for the next line.
+
+## Ports
+
+All addresses must be in the cluster file before any process starts, and must stay free while a process restarts. Binding port 0
+and closing it fails both needs, because outgoing connections use the same range. Launchers instead share one cursor in a locked
+file and probe each port.
+
+The first version assumed Linux's default ephemeral range and allocated from 10000 to 32767. On machines whose range was 16384 to
+32767, six of eight starts of a 59-process cluster failed with "Address already in use". The allocator now reads the range
+(`6ca7ee8`), and none of the following starts on those machines failed.
+
+## Process identity and lifetime
+
+A pid file also holds the boot id and the start time in ticks, so a reused pid is never signalled. `ProcessHandle`'s start instant
+derives from the wall clock, which fault tests step.
+
+A shutdown hook cannot stop the processes of a benchmark that receives SIGKILL. Each owned process therefore halts when the pipe
+on its standard input closes. A stopped process cannot notice that, so the hook remains as well.
+
+## Building on demand
+
+Running from `target/` would let any Maven command replace the jars of a running cluster. `bin/build-cli` hashes the sources and
+builds a copy into a directory named by that hash. Every change then costs a full build rather than an incremental one.
