@@ -44,9 +44,13 @@ public final class JvmCommand {
           "-XX:FreqInlineSize=100",
           "-XX:InlineSmallCode=1000");
 
-  /** Without the interval, ZGC lets garbage grow toward the heap limit. */
+  /** An object that survives a young collection is usually cached, so it is promoted early. */
   private static final List<String> COLLECTOR_OPTIONS =
-      List.of("-XX:+UseZGC", "-XX:ZCollectionIntervalMinor=10");
+      List.of(
+          "-XX:+UseG1GC",
+          "-XX:MaxGCPauseMillis=10",
+          "-XX:MaxNewSize=48m",
+          "-XX:MaxTenuringThreshold=1");
 
   private JvmCommand() {}
 
