@@ -2,14 +2,18 @@ package dev.pulsecache.store;
 
 import dev.pulsecache.protocol.Frame;
 import dev.pulsecache.protocol.OriginManager;
+import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.protocol.UpstreamLink;
+import dev.pulsecache.runtime.call.Failures;
 import dev.pulsecache.runtime.store.WriteRequest;
 import java.util.function.Consumer;
 
 /** What a replica holds only while it leads, and discards as a whole when the term ends (R10). */
 final class LeaderTerm {
   private static final WriteReply NOT_LEADER = WriteReply.createError(Status.NOT_LEADER, "");
+  private static final Outcome READ_SHED =
+      Failures.create(Status.OVERLOADED, "the read waited too long in the shard's read queue");
 
   /** In the order of their transitions. */
   private enum State {
@@ -23,6 +27,7 @@ final class LeaderTerm {
 
   final OriginManager manager;
   final ExternalBlocks blocks;
+  final ReadQueue reads;
 
   private final StoreContext context;
   private final ShardState shardState;
@@ -43,10 +48,27 @@ final class LeaderTerm {
             log,
             shardState.getSuccessorWaitNs());
     this.blocks = new ExternalBlocks(manager, shardState.rows);
+    this.reads = new ReadQueue(context.clock());
     this.pipeline = new WritePipeline(context, shardState, manager, log, blocks);
   }
 
   void handleRead(UpstreamLink link, Frame.Request request, boolean isScan) {
+    reads.addRead(
+        new ReadQueue.Read() {
+          @Override
+          public void evaluateRead() {
+            answerRead(link, request, isScan);
+          }
+
+          @Override
+          public void shedRead() {
+            context.metrics().recordShedRead();
+            link.respond(request, READ_SHED);
+          }
+        });
+  }
+
+  private void answerRead(UpstreamLink link, Frame.Request request, boolean isScan) {
     byte[] key = request.key().getArgument();
     RowRead source =
         isScan
@@ -74,9 +96,10 @@ final class LeaderTerm {
   }
 
   /** Runs once per loop iteration, so writes that arrive together share a batch and an entry. */
-  boolean runPendingWork() {
+  boolean runPendingWork(boolean isCongested) {
+    boolean hasMoreWork = reads.runTimeSlice(isCongested);
     pipeline.startBatches();
-    boolean hasMoreWork = manager.runPendingWork();
+    hasMoreWork |= manager.runPendingWork();
     pipeline.proposeBatches();
     if (state == State.FINISHING_WRITES && pipeline.getPendingBytes() == 0) {
       state = State.TRANSFERRING;

@@ -128,11 +128,10 @@ final class Replica implements StateMachine {
 
   void tick() {
     long grantCount = readLeaderGauge(term -> term.manager.getStats().grantCount());
-    queueDelay.tick(context.clock().getMonotonicNs(), 0);
+    long nowNs = context.clock().getMonotonicNs();
+    queueDelay.tick(nowNs, leaderTerm == null ? 0 : leaderTerm.reads.getDelayNs(nowNs));
     boolean isHandoverDue =
-        log != null
-            && preference.pollHandover(
-                log.getReadyFollowerIds(), grantCount, context.clock().getMonotonicNs());
+        log != null && preference.pollHandover(log.getReadyFollowerIds(), grantCount, nowNs);
     if (leaderTerm != null) {
       leaderTerm.manager.tick();
       if (isHandoverDue) {
@@ -143,7 +142,7 @@ final class Replica implements StateMachine {
 
   /** Returns whether work remains for the next loop iteration. */
   boolean runPendingWork() {
-    return leaderTerm != null && leaderTerm.runPendingWork();
+    return leaderTerm != null && leaderTerm.runPendingWork(isCongested());
   }
 
   /** Returns the id of the last known leader, or an empty string. */

@@ -16,12 +16,17 @@ final class StoreMetrics implements MeterBinder {
   private volatile @Nullable Timer commitTimer;
   private volatile @Nullable DistributionSummary fanOutSummary;
   private long readCount;
+  private long shedReadCount;
   private long writeCount;
   private long unchangedWriteCount;
   private long refusedWriteCount;
 
   void recordRead() {
     readCount++;
+  }
+
+  void recordShedRead() {
+    shedReadCount++;
   }
 
   void recordRefusedWrite() {
@@ -52,6 +57,7 @@ final class StoreMetrics implements MeterBinder {
   public void bindTo(MeterRegistry registry) {
     var meters = new Meters(registry);
     meters.addCounter("store.reads", () -> readCount);
+    meters.addCounter("store.shed.reads", () -> shedReadCount);
     meters.addCounter("store.writes", () -> writeCount);
     meters.addCounter("store.unchanged.writes", () -> unchangedWriteCount);
     meters.addCounter("store.refused.writes", () -> refusedWriteCount);

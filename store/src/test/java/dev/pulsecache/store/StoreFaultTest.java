@@ -6,10 +6,12 @@ import static dev.pulsecache.store.TestApplication.BLOBS;
 import static dev.pulsecache.store.TestApplication.GET;
 import static dev.pulsecache.store.TestApplication.INCREMENT;
 import static dev.pulsecache.store.TestApplication.READER;
+import static dev.pulsecache.store.TestApplication.SLOW_ROWS;
 import static dev.pulsecache.store.TestApplication.WRITER;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.pulsecache.api.ServiceException;
 import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.Status;
 import java.nio.file.Path;
@@ -77,6 +79,20 @@ final class StoreFaultTest {
     assertThat(sums.stream().sorted())
         .isEqualTo(LongStream.rangeClosed(1, sums.size()).boxed().toList());
     assertThat(cluster.call(READER, GET, "key")).isEqualTo(sums.size());
+  }
+
+  @Test
+  void shedsAReadBacklogAndKeepsServing() {
+    cluster = TestApplication.startCluster(directory, 1, TestApplication.LONG_LEASE);
+    var keys = LongStream.range(0, 2000).mapToObj(index -> SLOW_ROWS.getKey(index)).toList();
+
+    assertThatThrownBy(() -> cluster.evaluate(READER, context -> context.getStore().getAll(keys)))
+        .isInstanceOfSatisfying(
+            ServiceException.class,
+            failure -> assertThat(failure.getKind()).isEqualTo(ServiceException.Kind.OVERLOADED));
+
+    assertThat(cluster.call(WRITER, INCREMENT, "key")).isOne();
+    assertThat(cluster.call(READER, GET, "key")).isOne();
   }
 
   @Test

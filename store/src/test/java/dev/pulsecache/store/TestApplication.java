@@ -11,6 +11,7 @@ import dev.pulsecache.api.UpdateFunction;
 import dev.pulsecache.api.WriteEndpoint;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
 
 /** The service {@code app}, with instances {@link #READER} and {@link #WRITER}. */
 final class TestApplication implements Application {
@@ -20,6 +21,7 @@ final class TestApplication implements Application {
   static final Table<Long> COUNTERS = Table.of("counters", Long.class);
   static final Table<Long> ACCOUNTS = Table.of("accounts", Long.class).withPartitionParts(1);
   static final Table<Long> SQUARES = Table.of("squares", Long.class);
+  static final Table<Long> SLOW_ROWS = Table.of("slow_rows", Long.class);
   static final Table<byte[]> BLOBS = Table.of("blobs", Codec.bytes());
 
   /** Returns the sum, which must not be negative or overflow. */
@@ -62,6 +64,12 @@ final class TestApplication implements Application {
   public void register(Registry registry) {
     registry.addUpdateFunction(ADD);
     registry.addInitialValues(SQUARES, key -> key.getLong(0) * key.getLong(0));
+    registry.addInitialValues(
+        SLOW_ROWS,
+        key -> {
+          LockSupport.parkNanos(ReadQueue.TIME_SLICE_NS);
+          return key.getLong(0);
+        });
     registry.addRead(
         GET, (context, name) -> context.getStore().get(COUNTERS.getKey(name)).orElse(0L));
     registry.addRead(
