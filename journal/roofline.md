@@ -50,10 +50,12 @@ Write p99 was 60 to 120 ms even when read p99 was 8 ms, so no rate met the goodp
 30 to 130 ms every few seconds.
 
 Wrong guess: all three replicas extend their log files at the same entry, and such a sync is slow. The period matched, but the
-stalls remained with the data on tmpfs. Their even spread up to about one heartbeat interval then pointed at a timer. MicroRaft
+stalls remained with random preallocation sizes (132 and 118 ms) and on tmpfs (116 ms).
+Their even spread up to about one heartbeat interval then pointed at a timer. MicroRaft
 holds back entries while a request is outstanding, and sends nothing after the response to an empty one, so an entry proposed
 during a leadership check waited for the next heartbeat.
 
-With the fix (`7ea86ae`), commits above 50 ms fell from 0.08 to 0.12% to none of 12,803, and write p99 at 20,000 requests/s from 79 to
+With the fix (`7ea86ae`), the slowest write of that `off` run fell from 133 to 12 ms. On `pullwick-peak`,
+commits above 50 ms fell from 0.08 to 0.12% to none of 12,803, and write p99 at 20,000 requests/s from 79 to
 44 ms. The second run also had a smaller young generation, which made G1's total pause time longer. Those pauses (median 14 ms at
 the gateways, 22 ms at the store) were the next cause of the tail.

@@ -115,6 +115,7 @@ public class HitBenchmark {
                 """
                 services: {pricing: {instances: [{id: pricing-0, link: "127.0.0.1:%d", admin: "127.0.0.1:1"}]}}
                 store: {shards: 0}
+                audit_sample_rate: 0
                 memory: {dependencies: 256MiB}
                 """
                     .formatted(socket.getLocalPort()))
