@@ -1,9 +1,11 @@
 package dev.pulsecache.launcher.local;
 
+import com.sun.management.OperatingSystemMXBean;
 import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.config.InstanceConfig;
 import dev.pulsecache.config.ProcessConfig;
 import dev.pulsecache.protocol.MemoryLimits;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,6 +17,10 @@ import java.util.List;
 public final class JvmCommand {
   /** Heap for everything outside the budgets: requests in flight, stacks and application data. */
   private static final long BASE_HEAP_BYTES = 256 << 20;
+
+  private static final long MIN_INITIAL_HEAP_BYTES = 32 << 20;
+  private static final long MAX_INITIAL_HEAP_BYTES = 256 << 20;
+  private static final int MAX_COLLECTOR_THREAD_COUNT = 4;
 
   private static final List<String> DEFAULT_OPTIONS =
       List.of(
@@ -29,9 +35,8 @@ public final class JvmCommand {
           "-XX:+UseCompactObjectHeaders",
           "-XX:-UsePerfData",
           "-XX:CICompilerCount=2",
-          "-XX:ParallelGCThreads=2",
           "-XX:ConcGCThreads=1",
-          "-Xms32m");
+          "-XX:+AlwaysPreTouch");
 
   /**
    * Smaller compilations, started sooner, for processes that outnumber the cores. They save a third
@@ -66,7 +71,15 @@ public final class JvmCommand {
     }
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(DEFAULT_OPTIONS);
-    if (countProcessesOnHost(config, process) > Runtime.getRuntime().availableProcessors()) {
+    int coreCount = Runtime.getRuntime().availableProcessors();
+    long processCount = Math.max(1, countProcessesOnHost(config, process));
+    command.add("-XX:ParallelGCThreads=" + Math.min(coreCount, MAX_COLLECTOR_THREAD_COUNT));
+    boolean hasHeapLimit =
+        userOptions.stream().anyMatch(option -> option.matches("-Xmx.*|-XX:Max(HeapSize|RAM).*"));
+    long initialHeapBytes =
+        hasHeapLimit ? MIN_INITIAL_HEAP_BYTES : getInitialHeapBytes(config.memory(), processCount);
+    command.add("-Xms" + (initialHeapBytes >> 20) + "m");
+    if (processCount > coreCount) {
       command.addAll(SHARED_CORE_OPTIONS);
     }
     if (userOptions.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
@@ -92,6 +105,20 @@ public final class JvmCommand {
     return config.getProcesses().stream()
         .filter(other -> other.linkAddress().host().equals(host))
         .count();
+  }
+
+  /**
+   * The initial heap is touched at start-up, which keeps its page faults out of collector pauses.
+   * The processes of a host take at most a quarter of its memory in this way.
+   */
+  private static long getInitialHeapBytes(MemoryLimits memory, long processCount) {
+    long hostBytes =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    long budgetBytes = memory.resultBytes() + memory.dependencyBytes();
+    return Math.clamp(
+        Math.min(budgetBytes, hostBytes / 4 / processCount),
+        MIN_INITIAL_HEAP_BYTES,
+        MAX_INITIAL_HEAP_BYTES);
   }
 
   private static long getHeapBytes(MemoryLimits memory) {
