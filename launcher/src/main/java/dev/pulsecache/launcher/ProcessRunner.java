@@ -61,6 +61,7 @@ public final class ProcessRunner {
     LauncherAttachment.applyToCurrentProcess();
     var stopRequest = new CountDownLatch(1);
     installSignalHandlers(stopRequest);
+    touchInitialHeap();
     var watcher = new ClusterFileWatcher(Path.of(arguments[1]));
     ClusterConfig config = watcher.getConfig();
     ProcessConfig processConfig = config.getProcess(arguments[3]);
@@ -76,6 +77,15 @@ public final class ProcessRunner {
       logger.info("Draining {}", processConfig.id());
       process.drain().get(DRAIN_TIMEOUT.toMillis(), MILLISECONDS);
     }
+  }
+
+  /**
+   * Zeroes most of the initial heap, so that its page faults do not occur in collector pauses.
+   * {@code -XX:+AlwaysPreTouch} would also touch each later expansion, inside a pause.
+   */
+  private static void touchInitialHeap() {
+    long sizeBytes = Math.min(Runtime.getRuntime().freeMemory() * 3 / 4, 1 << 30);
+    var _ = new byte[(int) sizeBytes];
   }
 
   /**

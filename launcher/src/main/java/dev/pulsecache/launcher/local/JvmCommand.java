@@ -35,8 +35,7 @@ public final class JvmCommand {
           "-XX:+UseCompactObjectHeaders",
           "-XX:-UsePerfData",
           "-XX:CICompilerCount=2",
-          "-XX:ConcGCThreads=1",
-          "-XX:+AlwaysPreTouch");
+          "-XX:ConcGCThreads=1");
 
   /**
    * Smaller compilations, started sooner, for processes that outnumber the cores. They save a third
