@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -19,9 +21,12 @@ class WorkloadFileTest {
   void readsEveryBundledFileAndItsMergedText() throws IOException {
     try (Stream<Path> files = Files.list(DIRECTORY)) {
       for (Path file : files.filter(path -> path.toString().endsWith(".yaml")).toList()) {
-        boolean isOverlay = !Files.readString(file).contains("\nservices:");
+        Matcher overlay =
+            Pattern.compile("# Overlay: pulse bench (\\S+)").matcher(Files.readString(file));
         var read =
-            WorkloadFile.read(isOverlay ? List.of(PEAK, file) : List.of(file), Overrides.NONE);
+            WorkloadFile.read(
+                overlay.find() ? List.of(DIRECTORY.resolve(overlay.group(1)), file) : List.of(file),
+                Overrides.NONE);
         Workload copy = WorkloadFile.parse(read.mergedText(), Overrides.NONE).workload();
         assertThat(copy.name() + ".yaml").isEqualTo(file.getFileName().toString());
         assertThat(copy.tables()).isEqualTo(read.workload().tables());
