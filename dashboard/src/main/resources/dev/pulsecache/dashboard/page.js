@@ -70,12 +70,12 @@ function buildGraph(state) {
   return {services, edges};
 }
 
-function listAlerts({name, unreachableIds, auditFailures, metrics}) {
+function listAlerts(services) {
   return [
-    unreachableIds.length > 0 && `unreachable: ${unreachableIds.join(', ')}`,
-    auditFailures.length > 0 && `audit failed, caching stopped: ${auditFailures.join(', ')}`,
-    metrics.late_links > 0 && `links with an overdue lease: ${metrics.late_links}`,
-  ].filter(Boolean).map(text => `${formatName(name)} – ${text}`);
+    ['Unreachable', services.flatMap(service => service.unreachableIds)],
+    ['Audit failed, caching stopped', services.flatMap(service => service.auditFailures)],
+    ['Lease from a callee overdue', services.filter(service => service.metrics.late_links > 0).map(service => service.name)],
+  ].filter(([, names]) => names.length > 0).map(([title, names]) => `${title}: ${names.join(', ')}`);
 }
 
 function renderAlerts(alerts) {
@@ -85,13 +85,12 @@ function renderAlerts(alerts) {
 function renderTotals() {
   const sums = sumMetrics(graph.services);
   const calls = getTraffic(sums, 'call');
-  const linkCount = sums.downstream_links ?? 0;
   const totals = [
     ['Calls saved', formatRate(calls.hitRate), `${formatShare(calls.hitShare)} of cacheable calls`],
     ['Store writes', formatRate(sums.store_writes_total),
       `mean barrier ${formatNumber(1000 * sums.store_barrier_seconds_sum / sums.store_barrier_seconds_count)} ms`],
     ['Invalidations', formatRate(sums.invalidated_grants_total), `${formatRate(sums.revoked_results_total)} results revoked`],
-    ['Current leases', `${linkCount - (sums.late_links ?? 0)} / ${linkCount}`,
+    ['Overdue leases', `${sums.late_links ?? 0} of ${sums.downstream_links ?? 0}`,
       `${formatRate(sums.timed_out_grants_total)} grants timed out`],
     ['Result memory', formatBytes(sums.result_bytes), `of ${formatBytes(sums.result_budget_bytes)}`],
     ['Dependency memory', formatBytes(sums.dependency_bytes), `of ${formatBytes(sums.dependency_budget_bytes)}`],
@@ -117,7 +116,7 @@ function createNode(service, {x, y}) {
   const name = formatName(service.name);
   const isDimmed = selectedName && ![selectedName, ...listNeighbors(selectedName, graph.edges)].includes(service.name);
   const attributes = {
-    class: joinClasses('node', getHitClass(service), isDimmed && 'dimmed', listAlerts(service).length > 0 && 'failed'),
+    class: joinClasses('node', getHitClass(service), isDimmed && 'dimmed', listAlerts([service]).length > 0 && 'failed'),
     transform: `translate(${x},${y})`,
     role: 'button',
     tabindex: 0,
@@ -170,7 +169,7 @@ function renderState(state) {
   const processCount = graph.services.reduce((sum, service) => sum + service.processCount, 0);
   getElement('summary').textContent =
     `${state.clusterName} · ${serviceCount} services · ${processCount} processes · ${new Date().toLocaleTimeString()}`;
-  renderAlerts(graph.services.flatMap(listAlerts));
+  renderAlerts(listAlerts(graph.services));
   renderTotals();
   renderSelection();
   renderTable('hot-keys', ['Key', 'Barriers/s', 'Fan-out'],

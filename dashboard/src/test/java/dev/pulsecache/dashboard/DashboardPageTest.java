@@ -106,7 +106,7 @@ class DashboardPageTest {
     addCalls(cluster.addService("gateway"), "prices.get_price");
     browser.get(cluster.getUrl());
 
-    waitUntil(() -> assertThat(getText("totals")).contains("3 / 5", "16 MiB", "of 64 MiB"));
+    waitUntil(() -> assertThat(getText("totals")).contains("2 of 5", "16 MiB", "of 64 MiB"));
     waitUntil(() -> assertThat(getText("services")).contains("25%"));
     waitUntil(() -> assertThat(getText("edges")).contains("gateway → prices"));
 
@@ -115,7 +115,7 @@ class DashboardPageTest {
     waitUntil(
         () ->
             assertThat(getText("alerts"))
-                .contains("unreachable: gateway-0", "prices.get_price", "overdue lease: 2"));
+                .contains("Unreachable: gateway-0", "prices.get_price", "overdue: prices"));
     assertThat(getText("edges")).contains("gateway → prices");
   }
 

@@ -133,6 +133,11 @@ public final class DownstreamLink extends ProtocolLink {
     return state == State.CURRENT;
   }
 
+  /** Unlike {@link #isLate}, false for a peer that never sent a lease, such as a store follower. */
+  boolean isRenewalOverdue() {
+    return state == State.REVOKING || state == State.LATE;
+  }
+
   boolean limitsHorizons() {
     return state == State.CURRENT || state == State.REVOKING;
   }

@@ -122,7 +122,7 @@ public abstract sealed class Manager permits CacheManager, OriginManager {
             ? 0
             : (int)
                 holder.links.values().stream()
-                    .filter(link -> !link.isClosed && link.isLate())
+                    .filter(link -> !link.isClosed && link.isRenewalOverdue())
                     .count(),
         grantor.revokedResultCount,
         unchangedResultCount,

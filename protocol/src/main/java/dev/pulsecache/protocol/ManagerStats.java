@@ -5,7 +5,7 @@ package dev.pulsecache.protocol;
  * on, are totals since its creation.
  *
  * @param revokingResultCount results that wait for acknowledgements
- * @param lateLinkCount open downstream links whose lease is overdue
+ * @param lateLinkCount open downstream links whose lease renewal is overdue
  * @param unchangedResultCount results that survived a write by early cutoff
  * @param timedOutGrantCount grants removed because their lease passed without an acknowledgement
  * @param linkTimeoutCount times that a downstream link ceased to be current by lateness
