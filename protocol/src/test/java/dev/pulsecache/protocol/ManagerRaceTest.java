@@ -137,6 +137,15 @@ class ManagerRaceTest {
   }
 
   @Test
+  void linkThatNeverHadALeaseIsNotCountedAsLate() {
+    manager.openDownstreamLink(new TestChain.Pipe(), "follower").requestLease();
+    advanceMs(600);
+
+    assertThat(manager.getStats().downstreamLinkCount()).isEqualTo(2);
+    assertThat(manager.getStats().lateLinkCount()).isEqualTo(1);
+  }
+
+  @Test
   void entryOfLateLinkIsNotSaved() {
     Outcome entry = manager.findEntry(createKey("row"));
     advanceMs(600);
