@@ -40,7 +40,7 @@ class BenchCommandTest {
             directory.resolve("faults.yaml"),
             """
         name: <b>faults</b>
-            duration_s: 9
+        duration_s: 9
         client: {timeout_ms: 3000, read_retries: 1}
         faults:
           - {at_s: 0.1, action: clock_step, offset_ms: -5000, target: {type: all_instances}}
