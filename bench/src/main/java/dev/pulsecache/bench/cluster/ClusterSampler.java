@@ -77,7 +77,8 @@ public final class ClusterSampler implements AutoCloseable {
 
   private void runSampling() {
     try (adminClient) {
-      for (int timeS = 0; ; timeS++) {
+      // Rounds that take over a second skip samples, so that none is attributed to an earlier time.
+      for (int timeS = 0; ; timeS = Math.max(timeS + 1, (int) clock.getTimeS())) {
         clock.sleepUntil(timeS);
         sampleProcesses(timeS);
       }
