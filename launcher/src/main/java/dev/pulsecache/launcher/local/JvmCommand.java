@@ -39,7 +39,7 @@ public final class JvmCommand {
 
   /**
    * Smaller compilations, started sooner, for processes that outnumber the cores. They save a third
-   * of the compiler's CPU time, and cost a saturated gateway 6% of its throughput.
+   * of the compiler's CPU time, and cost a saturated gateway 7% of its throughput.
    */
   private static final List<String> SHARED_CORE_OPTIONS =
       List.of(
