@@ -48,8 +48,8 @@ Successful requests per second, of 4,000 offered. The replicas are killed at 35 
 The first and last rows are three pairs; the machine's load rose steeply during the second and third. The other rows are single
 runs of throw-away builds. 3,926 is all that was offered in that second.
 
-With constant initial values the leader was not saturated for long, and the queue gained nothing measurable: full goodput returned
-at 50 s with it and at 51 s without (one pair). A read now costs two small allocations and two clock reads more.
+With constant initial values the leader was not saturated for long, and the queue gained little: full goodput returned
+at 50 / 48 s with it and at 51 / 51 s without. A read now costs two small allocations and two clock reads more.
 
 Not solved: while entry services throttle, they also refuse requests that would have hit one level down, and a single read
 that runs for a second still blocks the loop.
