@@ -129,14 +129,19 @@ def generate_load(gateway, tls_directory, worker_index, worker_count, stop_file)
 
 
 def read_final_state(gateway, tls_directory, operations):
-    """Reads every counter, and the apply count of every batch in operations."""
+    """Reads every counter, and the apply count of every batch in operations. Stops after failures."""
     client = Client(gateway, tls_directory)
     calls = iter([("get_row", key) for key in ALL_KEYS]
                  + [("get_apply_count", write.key, write.id) for write in operations
                     if write.is_write and write.endpoint != "increment"])
 
     async def read_calls():
-        return [await client.send_request("GET", *call) for call in calls]
+        reads = []
+        for call in calls:
+            reads.append(await client.send_request("GET", *call))
+            if reads[-1].status != 200:
+                break
+        return reads
 
     async def read_concurrently():
         return sum(await asyncio.gather(*(read_calls() for _ in range(8))), [])

@@ -1,6 +1,7 @@
 """Runs CounterApplication with the `pulse` command, and injects faults into its processes."""
 
 import concurrent.futures
+import http.client
 import json
 import os
 import pathlib
@@ -10,6 +11,9 @@ import shutil
 import signal
 import subprocess
 import time
+from urllib.parse import urlsplit
+
+from client import create_tls_context
 
 TOOL_DIRECTORY = pathlib.Path(__file__).resolve().parent
 ROOT_DIRECTORY = TOOL_DIRECTORY.parent.parent
@@ -51,24 +55,43 @@ class Cluster:
 
     def __enter__(self):
         self.run_pulse("up", "--config", self.directory / "cluster.yaml")
+        self.processes = json.loads(self.run_pulse("status", "--json"))["instances"]
+        self.tls_context = self.tls_directory and create_tls_context(self.tls_directory, self.tls_directory)
         return self
 
     def __exit__(self, *_):
-        self.kill_processes(self.list_processes())
+        # Unlike list_processes, `pulse status` includes paused processes.
+        processes = json.loads(self.run_pulse("status", "--json"))["instances"]
+        self.kill_processes([process for process in processes if process.get("pid")])
 
     def run_pulse(self, *arguments):
         return run_command(ROOT_DIRECTORY / "bin/pulse", *arguments, "--state-dir", self.state_directory)
 
     def list_processes(self, **fields):
         """Returns the running processes whose status has the given fields."""
-        return [process for process in json.loads(self.run_pulse("status", "--json"))["instances"]
-                if process.get("pid") and fields.items() <= process.items()]
+        with concurrent.futures.ThreadPoolExecutor(len(self.processes)) as executor:
+            return [process for process in executor.map(self.fetch_status, self.processes)
+                    if process and fields.items() <= process.items()]
+
+    def fetch_status(self, process):
+        """Queries the admin server, which is seconds faster than `pulse status`. Returns None on failure."""
+        url = urlsplit(process["admin_url"])
+        connection = (http.client.HTTPSConnection(url.netloc, timeout=10, context=self.tls_context)
+                      if self.tls_context else http.client.HTTPConnection(url.netloc, timeout=10))
+        try:
+            connection.request("GET", "/status")
+            return process | json.load(connection.getresponse())
+        except OSError:
+            return None
+        finally:
+            connection.close()
 
     def find_process(self, **fields):
         deadline_s = time.monotonic() + 60
         while time.monotonic() < deadline_s:
             if processes := self.list_processes(ready=True, **fields):
                 return processes[0]
+            time.sleep(0.1)
         raise TimeoutError(f"no ready process has {fields} after 60 s")
 
     def enable_unsafe_mode(self, mode):
@@ -92,7 +115,15 @@ class Cluster:
             os.close(descriptor)
 
     def crash_process(self, **fields):
-        self.kill_processes([self.find_process(**fields)])
+        """Kills a process while paused followers keep many writes in flight, then restarts it."""
+        process = self.find_process(**fields)
+        follower_pids = {replica["pid"] for replica in self.list_processes(leader=False, kind="store")}
+        for pid in follower_pids:
+            os.kill(pid, signal.SIGSTOP)
+        time.sleep(0.2)
+        self.kill_processes([process])
+        for pid in follower_pids - {process["pid"]}:
+            os.kill(pid, signal.SIGCONT)
         self.run_pulse("up")
 
     def crash_store(self):
@@ -111,7 +142,7 @@ class Cluster:
         self.run_pulse("start", process_id)
 
     def switch_cache_modes(self):
-        for arguments in ("shadow left", "off counters", "shadow", "on gateway", "off", "reset"):
+        for arguments in ("off counters", "shadow", "on gateway", "reset"):
             self.run_pulse("cache", *arguments.split())
 
     def replace_leader_disk(self, restores_copy):
