@@ -43,6 +43,10 @@ replies; 283 were undecided. With a 2 ms TTL, 130 of 200 such runs had a violati
 caught within 2 s of `pullwick-peak` at 4,000 requests/s, and the checker reported nothing; the test now uses the `ttl`
 mode's 1 s, which at 40,000 requests/s made 14% of replies stale.
 
+On real processes, 25 s of `diamond-race` in mode `async` gave 643 freshness and 3,762 step-order violations in 120,104 replies, and
+`strict` gave none. 60 s of `pullwick-peak` gave 60 stale replies in `async` and 381 in `ttl`. The only undecided replies came from
+overloaded clusters with 5 s requests: 22 of 10 million and 36 of 33 million. There, most of the second pass's time goes to snapshots.
+
 ## Several generators
 
 Widening every request by the clock uncertainty is sound, but on a 2 ms network it would hide the sharpest probe, a follow-up

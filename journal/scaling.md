@@ -1,0 +1,58 @@
+# Scaling to many machines
+
+All runs are `pullwick-peak.yaml` on virtual machines with a tunnelled network; see [Performance](../docs/performance.md#several-machines).
+Each configuration ran once, and other work landed between runs, so no gain below is isolated exactly.
+
+## 25 machines: the store's budget
+
+| Run | Shards | Handler runs per request | Read p99 | Errors |
+|---|--:|--:|--:|--:|
+| Scale 0.05, 100 cores | 3 | 2.8, then 7 from second 100 | 510 ms | 0.70% |
+| Scale 0.1, 200 cores, range routing | 3 | 7.4 | 1,319 ms | 1.35% |
+| Scale 0.1, 200 cores, eviction change, stores on all hosts | 9 | 2.5 | 151 ms | 0 |
+
+Three shards were a wrong guess, taken from the advice to batch Raft entries in few shards. Each leader's 128 MiB held 480,000 keys,
+and the collapse took two seconds. The likely cause of its suddenness: a key that one holder has cached is never requested again, so
+the most popular keys look idle at the origin, and as the oldest they leave probation first. An origin's results now skip probation
+until half its budget is used. The third run did not overflow, so only a unit test covers that change. Service instances have the
+same blind spot and no such rule.
+
+## Routing
+
+A random subset per caller bounds links, but every instance of a large service then receives every key. Aligned ranges keep affinity
+with few links and let placement keep chains on one host. Fibonacci hashing spreads 500 consecutive shop ids over 200 instances almost
+evenly, where a random hash gives the busiest about three times the mean. The cost is that one more instance moves half the keys, so
+small services keep rendezvous hashing. Jump hashing moves fewer keys, but its buckets do not line up between services; it was not
+built. The two schemes were not compared on real machines. [Simulation](routing-subset-size.md) favors a subset of 256; the default is
+64, the only large value that ran on them.
+
+## 100 machines: a retry storm
+
+With the file's 90 s ramp to 172,000 requests/s, goodput peaked at 129,000/s, fell to 19,000/s and did not recover. The tunnel processes
+were at 70 to 100% of a core. Counters showed 559 million retries for 10 million replies, over half from the two busiest store clients.
+
+- Every call on a stalled leader's link polled the followers every 100 ms. Now one call per shard does, and the others wait for its result.
+- Every read on a stalled service link was sent again, to an instance with a cold cache. Now 500 are, then 5% of new calls.
+- Admission control watched only event loops, and the queues were in the network. Two consecutive slow pings now count as congestion.
+
+With all three and a slower ramp, the same offered load gave 136,000/s with the rest refused, and 631,000 retries by second 258.
+
+## Full size: not reached
+
+On 100 machines the tunnel saturated while half of the cores were idle, so the full run used smaller machines and separate store hosts.
+Three of its 316 machines could not reach about half of the others from the start, and about a quarter of the requests failed even at
+66,000/s. A page reads dozens of rows, so two unreachable leaders among 100 would be enough; Raft does not replace a leader that its
+followers still hear. The start script checked readiness only from the coordinator. It should have checked connectivity between hosts.
+There was no budget for a second run.
+
+- Links grew to 484,000, twice the simulated count. Failover opens links to neighbors, and nothing closes an idle link.
+- The sampler needed over a second per round and fell behind, which made the run's CPU and handler figures wrong. It now skips rounds.
+
+Next steps: close idle links, let clients reach a leader through a follower, and share one connection per pair of hosts, because 56 million
+frames took 45 million socket writes on 25 machines.
+
+## Faults
+
+An earlier 12-machine run, on 4-core service machines and before the retry bounds and the present admission control, also had no
+violation (1,631,953 replies). Its errors were mostly timeouts instead of refusals. Pausing a service machine then failed no request for
+5 s and 1,120 in all, against 17,117 now. Whether the smaller machines, the retry bound or admission control causes that is unknown.
