@@ -40,7 +40,7 @@ With all three and a slower ramp, the same offered load gave 136,000/s with the 
 ## Full size: not reached
 
 On 100 machines the tunnel saturated while half of the cores were idle, so the full run used smaller machines and separate store hosts.
-Three of its 316 machines could not reach about half of the others from the start, and about a quarter of the requests failed even at
+Three of its 316 machines could not reach many of the others, and about a quarter of the requests failed even at
 66,000/s. A page reads dozens of rows, so two unreachable leaders among 100 would be enough; Raft does not replace a leader that its
 followers still hear. The start script checked readiness only from the coordinator. It should have checked connectivity between hosts.
 There was no budget for a second run.
@@ -54,5 +54,8 @@ frames took 45 million socket writes on 25 machines.
 ## Faults
 
 An earlier 12-machine run, on 4-core service machines and before the retry bounds and the present admission control, also had no
-violation (1,631,953 replies). Its errors were mostly timeouts instead of refusals. Pausing a service machine then failed no request for
-5 s and 1,120 in all, against 17,117 now. Whether the smaller machines, the retry bound or admission control causes that is unknown.
+violation (1,631,953 replies). Its errors were mostly timeouts instead of refusals. Pausing a service machine then failed
+1,313 requests, against 17,117 now. Whether the smaller machines, the retry bound or admission control causes that is unknown.
+
+A third run, after store reads were time-sliced, repeated a pause, both partitions and the power loss of all store machines: 674,688
+replies, all checked, no violation.
