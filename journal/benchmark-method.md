@@ -52,3 +52,11 @@ The comparison is fair only if the TTL cache is as fast as it can be. Its hit is
 read, it shares decoded values and coalesces misses through the same runtime code as the product, and it pays for no
 leases or dependency records. The live audit is off in `ttl` and `async`, because it would find their stale results and
 stop caching.
+
+## The goodput search
+
+Plain bisection assumes that capacity is constant, but dozens of JVMs keep getting faster for minutes. The search
+therefore probes the lowest failed rate again before accepting it as the bound. That was not enough: with TLS, the first
+three probes failed on cold JVMs, and the search spent all 24 probes bisecting towards each of those outdated failures in
+turn, stopping at 5,910 requests per second while still rising. A failed rate that later passes now discards all earlier
+failures. The figures in `docs/performance.md` predate this change, which has only a unit test.
