@@ -77,7 +77,10 @@ final class GoodputSearch {
     while (factor >= MIN_RATE_FACTOR && probes.size() < MAX_PROBE_COUNT) {
       if (passesProbe(factor, PROBE_DURATION_S)) {
         passedFactor = factor;
-        failureCounts.remove(factor);
+        if (failureCounts.containsKey(factor)) {
+          // The cluster has become faster, so its earlier failures no longer bound it.
+          failureCounts.clear();
+        }
       } else if (failureCounts.merge(factor, 1, Integer::sum) == 2) {
         break;
       }

@@ -34,6 +34,17 @@ class GoodputSearchTest {
   }
 
   @Test
+  void failuresDuringWarmupDoNotExhaustTheProbes() throws Exception {
+    var probeCount = new AtomicInteger();
+    GoodputResult result =
+        findGoodput(
+            (factor, durationS) ->
+                createFigures(durationS, probeCount.incrementAndGet() > 4 && factor <= 2, true));
+
+    assertThat(result.probes().getLast().rateFactor()).isBetween(1.8, 2.0);
+  }
+
+  @Test
   void confirmationLowersARateThatOnlyShortProbesSustain() throws Exception {
     GoodputResult result =
         findGoodput(
