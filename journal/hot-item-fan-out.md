@@ -32,6 +32,16 @@ costs grow with the number of keys beneath a response, and fall on every respons
 - Acknowledgements by key deadlock when services call each other in a cycle, unless keys are also indexed by height.
 - Early cutoff is impossible, because levels no longer depend on each other's outputs.
 
+On the storefront it lost. `pullwick-peak.yaml --scale 0.002 --min-instances 1 --rate-factor 6` offered 4,800 requests/s to six
+saturated cores (C1 only). Three of six alternating runs left no report, so there are two runs and one:
+
+| | Achieved/s | Handler runs per request | Server CPU, µs per request |
+|---|--:|--:|--:|
+| Per grant, with early cutoff | 4,504 and 4,294 | 2.07 and 2.05 | 1,197 and 1,268 |
+| Key versions | 3,372 | 2.72 | 1,621 |
+
+Much of that gap is the lost early cutoff, and overload widens it.
+
 ## Guards
 
 Key versions win only where one entry has very many dependents, and a manager can see that locally. So the idea is applied there
