@@ -31,6 +31,13 @@ intervals in one run each. The collapse was seen on another machine, so there is
 and 20,000 to 34,000 of 60,000. After every cache was dropped at 18,000 requests/s, errors fell to 8% within 20 s; other load
 then took the cores, so that run does not show a full recovery.
 
+## Cold processes
+
+With six new JVMs on one core, 40% of only 28 requests a second were refused, and four benchmark tests failed on a two-core
+machine. Class loading looks like congestion, and refusing requests does not relieve it. Each entry endpoint now admits its first
+200 requests regardless. A higher minimum limit would have had the same effect, but it multiplies by endpoints and gateways and
+would lengthen every queue under real overload.
+
 ## Open
 
 Throughput holds, but latency does not: admitted reads took 200 to 550 ms at the median at twice the capacity. The 20 ms threshold

@@ -32,6 +32,8 @@ import java.util.stream.Collectors;
 
 /** Applies each kind of fault to the processes of a local cluster. Thread-safe. */
 record FaultActions(Workload workload, LocalCluster cluster, ClusterInspector inspector) {
+  private static final double EXIT_TIMEOUT_S = 30;
+
   /** Reverts a fault. */
   interface Undo {
     Undo NOTHING = () -> {};
@@ -122,11 +124,24 @@ record FaultActions(Workload workload, LocalCluster cluster, ClusterInspector in
             inspector.postAction(process, route, FaultEffect.NONE, Object.class);
           } catch (IOException e) {
             // Otherwise the effect has ended with its process.
-            if (cluster.getPid(process.id()).equals(pids.get(process))) {
+            if (!waitUntilExited(process, Objects.requireNonNull(pids.get(process)))) {
               throw e;
             }
           }
         });
+  }
+
+  /** A process that another fault is stopping closes its admin server before it exits. */
+  private boolean waitUntilExited(ProcessConfig process, OptionalLong pid)
+      throws InterruptedException {
+    var clock = RunClock.startAfter(Duration.ZERO);
+    while (cluster.getPid(process.id()).equals(pid)) {
+      if (clock.getTimeS() > EXIT_TIMEOUT_S) {
+        return false;
+      }
+      Thread.sleep(100);
+    }
+    return true;
   }
 
   private void startProcess(ProcessConfig process) throws IOException, InterruptedException {

@@ -16,6 +16,10 @@ final class ConcurrencyLimit {
   private static final double INCREASE_FACTOR = 1.1;
   private static final double MAX_CONGESTED_SHARE = 0.3;
 
+  /** A cold JVM looks congested at any load, and only serving requests warms it up. */
+  private static final int WARM_UP_REQUEST_COUNT = 200;
+
+  private int remainingWarmUpCount = WARM_UP_REQUEST_COUNT;
   private double limit = MAX_LIMIT;
   private int requestCount;
 
@@ -25,7 +29,9 @@ final class ConcurrencyLimit {
   private int congestedCount;
 
   boolean tryAcquire() {
-    if (requestCount >= limit) {
+    if (remainingWarmUpCount > 0) {
+      remainingWarmUpCount--;
+    } else if (requestCount >= limit) {
       return false;
     }
     admittedCount++;
