@@ -25,4 +25,8 @@ service, under a write handler, and under a handler that is already unsaved.
 
 On 4 cores, the throughput of `strict` under overload rose from about 4,000 to about 6,000 requests/s.
 
+"A wrong verdict costs one miss per key" was false for long reuse distances. A sweep over 600,000 users overwrote each fingerprint
+before its key came back, and ran four handlers per request for five passes although everything fitted in the budgets. A second table
+now remembers one key in 32, which reaches about four million keys back, and its repeats count as reuse.
+
 Not covered: a key that repeats but is always invalidated before its next read is still saved.

@@ -13,6 +13,7 @@ public final class ReuseFilter {
   private static final int WINDOW_MISS_COUNT = 4096;
   private static final int MIN_WINDOW_HIT_COUNT = WINDOW_MISS_COUNT / 32;
   private static final int INDEX_BITS = 17;
+  private static final int SAMPLE_BITS = 5;
 
   private final CallCounters counters;
   private long windowStartHitCount;
@@ -20,6 +21,11 @@ public final class ReuseFilter {
 
   /** The remaining hash bits of recently missed keys, or null while every miss is saved. */
   private short @Nullable [] fingerprints;
+
+  /** The same for one key in 32, so that it detects reuse at 32 times the distance. */
+  private short @Nullable [] sampledFingerprints;
+
+  private int sampledRepeatCount;
 
   public ReuseFilter(CallCounters counters) {
     this.counters = counters;
@@ -30,9 +36,16 @@ public final class ReuseFilter {
     if (++missCount == WINDOW_MISS_COUNT) {
       finishWindow();
     }
-    if (fingerprints == null) {
-      return true;
+    if (sampledFingerprints != null
+        && (key.hashCode() >>> (Integer.SIZE - SAMPLE_BITS)) == 0
+        && recordKey(sampledFingerprints, key)) {
+      sampledRepeatCount++;
     }
+    return fingerprints == null || recordKey(fingerprints, key);
+  }
+
+  /** Returns whether {@code key} was already recorded. */
+  private static boolean recordKey(short[] fingerprints, CallKey key) {
     int index = key.hashCode() & (fingerprints.length - 1);
     short previous = fingerprints[index];
     fingerprints[index] = (short) ~(key.hashCode() >>> INDEX_BITS); // Never zero, the empty value.
@@ -41,12 +54,17 @@ public final class ReuseFilter {
 
   private void finishWindow() {
     long hitCount = counters.getHitCount();
-    if (hitCount - windowStartHitCount >= MIN_WINDOW_HIT_COUNT) {
+    long reuseCount = hitCount - windowStartHitCount + (sampledRepeatCount << SAMPLE_BITS);
+    if (reuseCount >= MIN_WINDOW_HIT_COUNT) {
       fingerprints = null;
     } else if (fingerprints == null) {
       fingerprints = new short[1 << INDEX_BITS];
+      if (sampledFingerprints == null) {
+        sampledFingerprints = new short[1 << INDEX_BITS];
+      }
     }
     windowStartHitCount = hitCount;
     missCount = 0;
+    sampledRepeatCount = 0;
   }
 }
