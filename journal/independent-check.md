@@ -31,11 +31,12 @@ errors in randomly appended drains, so the first lost requests showed only in it
 
 ## Findings
 
-Eight runs, five with TLS and one with a 1 MiB dependency budget, sent 14.9 million requests through 146 faults and mode
+Nine runs, six with TLS and one with a 1 MiB dependency budget, sent 16.2 million requests through 160 faults and mode
 switches. None showed a stale read, a lost or doubled write, an applied 503, an audit alarm or an accepted foreign certificate.
 
-The last run, on `5edc26e`, had 1,320,281 requests and no wrong answer, but **failed**: the restarted gateway refused 77
-reads, which is the open finding below. The check was not relaxed.
+The run on `5edc26e` had 1,320,281 requests and no wrong answer, but **failed**: the restarted gateway refused 77
+reads, which is the open finding below. The check was not relaxed. Admission then exempted the first 200 requests of each
+endpoint, and the last run, on `4f5c9b4`, passed with 1,289,521 requests. One pass does not close an intermittent failure.
 
 | Finding | Found by | Outcome |
 |---|---|---|
