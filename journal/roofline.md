@@ -59,3 +59,10 @@ With the fix (`7ea86ae`), the slowest write of that `off` run fell from 133 to 1
 commits above 50 ms fell from 0.08 to 0.12% to none of 12,803, and write p99 at 20,000 requests/s from 79 to
 44 ms. The second run also had a smaller young generation, which made G1's total pause time longer. Those pauses (median 14 ms at
 the gateways, 22 ms at the store) were the next cause of the tail.
+
+## The goodput ratio
+
+`strict` reached 7.5 times `off` and not 10. Its CPU per request is 8.8 times lower at goodput, and at saturation it delivers
+44,900 requests/s, 14.7 times `off`'s figure, though with 2.3% refused. The gap is that `off` is held only to the error limit, while
+`strict` stops at the 25 ms read p99 with a third of the cores idle. Young collections of 10 to 40 ms on a chain of seven processes
+are the likeliest cause. Moving response bodies off the heap is the next experiment; it was not tried.
