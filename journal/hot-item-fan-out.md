@@ -57,3 +57,9 @@ The price is garbage. Guarded responses stay in memory until they are replaced o
 guards remove, so there is none. What remains of the write's time includes the 512 unguarded dependents per hot entry and instance.
 
 When a holder evicts a guard, responses that name it go unsaved on that link until its `RELEASE` is sent, for up to a second.
+
+## Open: 600,000 dependents
+
+Guards should make this case cost the same, but it took 459 and 688 ms on six nearly saturated cores. Those runs also peaked at a
+million revoked results a second, so something revoked dependents one by one. A link that went late under CPU starvation would do
+that (R9), but the cause was not traced.

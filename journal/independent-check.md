@@ -57,3 +57,5 @@ reads one key twice, because two edges exclude a re-run. A re-run that branches 
 | `ReplicaRecoveryTest.assertNoElection` | Strict enough. It fails when a replica with an old disk asks only one peer, and when two lost disks are ignored. An election before it samples the term still fails its leadership check. |
 | The simulator's three relaxed recovery checks | Acceptable, by reading. All are bounded, so a permanent miss or leak still fails. Retrying reads does hide most intermittent lease lapses. |
 | The simulator's two excluded parameter combinations | The exclusion also removed their safety coverage. With both restored and mixed leases forced, 30,000 seeds gave 12 liveness failures and no stale read. |
+
+The check also passed on `6f0cf77`, the last change to product code: 1,288,867 requests with TLS and every hit eligible for audit.
