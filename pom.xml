@@ -9,26 +9,27 @@
   <description>A call-graph result cache for microservices that never serves a stale result</description>
 
   <modules>
-    <module>protocol</module>
-    <module>simulator</module>
-    <module>config</module>
-    <module>transport</module>
-    <module>runtime</module>
-    <module>replication</module>
-    <module>store</module>
-    <module>postgres</module>
-    <module>http</module>
-    <module>sidecar</module>
-    <module>dashboard</module>
-    <module>launcher</module>
+    <module>api</module>
+    <module>core/protocol</module>
+    <module>core/config</module>
+    <module>core/transport</module>
+    <module>core/runtime</module>
+    <module>core/http</module>
+    <module>store/replication</module>
+    <module>store/server</module>
+    <module>integrations/postgres</module>
+    <module>integrations/sidecar</module>
+    <module>integrations/spring</module>
+    <module>server/dashboard</module>
+    <module>server/launcher</module>
+    <module>server/cli</module>
+    <module>testing/simulator</module>
+    <module>benchmarks/workload-format</module>
+    <module>benchmarks/checker</module>
+    <module>benchmarks/harness</module>
+    <module>benchmarks/jmh</module>
     <module>examples/grocery</module>
-    <module>workload</module>
-    <module>checker</module>
-    <module>bench</module>
-    <module>cli</module>
-    <module>spring</module>
     <module>examples/spring-postgres</module>
-    <module>microbenchmarks</module>
     <module>bom</module>
   </modules>
 
