@@ -102,15 +102,15 @@ typedef Grant {
   unsigned entryValue : 2
 };
 typedef Link {
-  unsigned sentHorizon : 1;    /* at the grantor */
+  unsigned sentLimit : 1;    /* at the grantor */
   unsigned deadline : 1;       /* at the holder */
-  unsigned limitsHorizon : 1   /* the link is in R5's minimum, and its deadline is 0 */
+  unsigned limitsLimit : 1   /* the link is in R5's minimum, and its deadline is 0 */
 };
 
 Result results[RESULT_COUNT];
 Grant grants[GRANT_COUNT];
 Link links[LINK_COUNT];
-bit horizons[NODE_COUNT];
+bit limits[NODE_COUNT];
 /* Type, grant id and value. The frames after a CLOSE belong to the next connection. */
 chan frames[LINK_COUNT] = [3 * SLOTS + 3] of { mtype, byte, byte };
 unsigned keyValue : 2;
@@ -155,7 +155,7 @@ inline revokeResult(index) {
         frames[getLink(i)] ! INVALIDATE, i, 0;
         if
 #ifndef WEAKEN_R7_TIMEOUT
-        :: links[getLink(i)].sentHorizon -> grants[i].state = REVOKING
+        :: links[getLink(i)].sentLimit -> grants[i].state = REVOKING
 #endif
         :: else -> freeGrant(i)
         fi
@@ -245,7 +245,7 @@ inline checkInvariants() {
   }
   for (r : 1 .. RESULT_COUNT - 1) {
     isPending = isPending || results[r].needsRerun || results[r].hasClosedGrant;
-    isFresh = (results[r].state != VALID || !horizons[getNode(r)]
+    isFresh = (results[r].state != VALID || !limits[getNode(r)]
         || results[r].value == getFreshValue(getNode(r)));
     assert(isFresh)
   }
@@ -258,13 +258,13 @@ inline checkInvariants() {
 }
 
 inline sendLease(link) {
-  links[link].sentHorizon = 1;
+  links[link].sentLimit = 1;
   frames[link] ! LEASE, GRANT_COUNT, 0
 }
 
 inline handleLease(link) {
   links[link].deadline = 1;
-  links[link].limitsHorizon = false
+  links[link].limitsLimit = false
 }
 
 /* Ends each step: propagates answers from the gateway to the origin, then checks the new state. */
@@ -315,7 +315,7 @@ inline closeAtHolder(link) {
     setEntry(g, (grants[g].entryState == FREE -> FREE : REVOKING), 0)
   }
   links[link].deadline = 0;
-  links[link].limitsHorizon = false
+  links[link].limitsLimit = false
 }
 
 /* R7: a closed connection is not an acknowledgement. */
@@ -323,14 +323,14 @@ inline closeAtGrantor(link) {
   for (g : link * SLOTS .. link * SLOTS + SLOTS - 1) {
     if
 #ifndef WEAKEN_R7_CLOSE
-    :: grants[g].state != FREE && links[link].sentHorizon ->
+    :: grants[g].state != FREE && links[link].sentLimit ->
       results[grants[g].result].hasClosedGrant = true
 #endif
     :: else
     fi;
     freeGrant(g)
   }
-  links[link].sentHorizon = 0
+  links[link].sentLimit = 0
 }
 
 inline handleInvalidate(grant) {
@@ -374,18 +374,18 @@ end:
   :: d_step { frames[link] ?? [LEASE, _, _] -> handleLease(link); finishStep() }
 #endif
   :: d_step { /* R5: the origin, or the grantor of a new connection, sends a lease. */
-      horizons[getGrantor(link)] && !links[link].sentHorizon;
+      limits[getGrantor(link)] && !links[link].sentLimit;
       sendLease(link);
       finishStep()
     }
   :: d_step { /* R9: the link is late. With a deadline of 1, this is equivalent to evictions. */
-      links[link].limitsHorizon;
+      links[link].limitsLimit;
 #ifndef WEAKEN_R9_REVOKE
       for (g : link * SLOTS .. link * SLOTS + SLOTS - 1) {
         revokeDependents(g)
       }
 #endif
-      links[link].limitsHorizon = false;
+      links[link].limitsLimit = false;
       finishStep()
     }
   :: d_step { /* The connection is reset. The holder learns of it later. */
@@ -406,20 +406,20 @@ end:
   od
 }
 
-#define hasClosingUpstreamLink(node) \
+#define hasClosingGrantorLink(node) \
   ((node) == ORIGIN -> isClosing(0) || isClosing(1) : (node) != GATEWAY && isClosing((node) + 1))
 
 proctype NodeProcess(byte node) {
 end:
   do
-  :: d_step { /* R5: the horizon passes T. */
-      (node != GATEWAY && !horizons[node]
+  :: d_step { /* R5: the limit passes T. */
+      (node != GATEWAY && !limits[node]
 #ifndef WEAKEN_R5_NESTING
-          && (node == ORIGIN || !links[node - 1].limitsHorizon)
-          && (node != JOIN || !links[3].limitsHorizon)
+          && (node == ORIGIN || !links[node - 1].limitsLimit)
+          && (node != JOIN || !links[3].limitsLimit)
 #endif
       );
-      horizons[node] = 1;
+      limits[node] = 1;
       if
       :: node != ORIGIN && !isClosing(node + 1) -> sendLease(node + 1)
       :: else
@@ -427,7 +427,7 @@ end:
       finishStep()
     }
   :: d_step { /* The node crashes and restarts. For the origin, a new leader takes over. */
-      faultCount < FAULTS && !hasClosingUpstreamLink(node) && (node != ORIGIN || !isKeyBlocked);
+      faultCount < FAULTS && !hasClosingGrantorLink(node) && (node != ORIGIN || !isKeyBlocked);
       faultCount++;
       for (r : 0 .. RESULT_COUNT - 1) {
         if
@@ -438,7 +438,7 @@ end:
       for (j : 0 .. LINK_COUNT - 1) {
         if
         :: isLinkUsed(j) && getGrantor(j) == node ->
-          links[j].sentHorizon = 0;
+          links[j].sentLimit = 0;
           closeAtGrantor(j);
           frames[j] ! CLOSE, GRANT_COUNT, 0
         :: getHolder(j) == node ->
@@ -452,9 +452,9 @@ end:
         fi
       }
 #ifndef WEAKEN_R10_WAIT
-      isFenced = isFenced || (node == ORIGIN && horizons[ORIGIN]);
+      isFenced = isFenced || (node == ORIGIN && limits[ORIGIN]);
 #endif
-      horizons[node] = 0;
+      limits[node] = 0;
       finishStep()
     }
   od
@@ -499,7 +499,7 @@ end:
 #ifdef WEAKEN_R6
 #define passesR6(link) true
 #else
-#define passesR6(link) (links[link].deadline >= horizons[getHolder(link)])
+#define passesR6(link) (links[link].deadline >= limits[getHolder(link)])
 #endif
 #define canConsume(grant) (passesR1(grant) && passesR6(getLink(grant)))
 
@@ -509,8 +509,8 @@ end:
   do
   :: d_step { /* R1 and R6. A link becomes current at the latest possible step. */
       results[index].state == FREE && canConsume(first) && canConsume(second);
-      links[getLink(first)].limitsHorizon = !links[getLink(first)].deadline;
-      links[getLink(second)].limitsHorizon = !links[getLink(second)].deadline;
+      links[getLink(first)].limitsLimit = !links[getLink(first)].deadline;
+      links[getLink(second)].limitsLimit = !links[getLink(second)].deadline;
       results[index].state = VALID;
       results[index].edges = (1 << first) | (1 << second);
       results[index].value = (first == second -> runHandler(grants[first].entryValue)
@@ -610,8 +610,8 @@ init {
   atomic {
 #ifdef LEASED
     for (i : 0 .. LINK_COUNT - 1) {
-      horizons[getGrantor(i)] = 1;
-      links[i].sentHorizon = 1;
+      limits[getGrantor(i)] = 1;
+      links[i].sentLimit = 1;
       links[i].deadline = 1
     }
 #endif

@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
-/** The barriers that have not been lifted, by store key. */
+/** The barriers that have not been released, by store key. */
 final class BlockedKeys {
   private final NavigableMap<byte[], List<WriteBarrier>> barriersByKey =
       new TreeMap<>(Arrays::compareUnsigned);

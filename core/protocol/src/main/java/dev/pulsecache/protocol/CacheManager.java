@@ -13,11 +13,11 @@ import org.jspecify.annotations.Nullable;
  * results. See {@link Manager} for the threading contract.
  *
  * <p>A call tries {@link #findEntry}. On a miss it sends a request of the kind that {@link
- * DownstreamLink#prepareRead} returns, and passes the response to {@link DownstreamLink#install}.
- * Either outcome goes into the calling handler's {@link ReadSet}.
+ * HolderLink#prepareRead} returns, and passes the response to {@link HolderLink#install}. Either
+ * outcome goes into the calling handler's {@link ReadSet}.
  *
  * <p>An incoming read tries {@link #findResult}. On a miss it runs the handler and calls {@link
- * #save}. Either outcome goes to {@link UpstreamLink#respond}, or straight to a local client.
+ * #save}. Either outcome goes to {@link GrantorLink#respond}, or straight to a local client.
  */
 public final class CacheManager extends Manager {
   final Holder holder;
@@ -25,15 +25,15 @@ public final class CacheManager extends Manager {
 
   private final AtomicInteger clearCount = new AtomicInteger();
   private final long[] minDeadlinesNs = new long[Deadlines.HEIGHT_COUNT];
-  private final long[] minWaves = new long[Deadlines.HEIGHT_COUNT];
+  private final long[] minRounds = new long[Deadlines.HEIGHT_COUNT];
   private @Nullable Runnable onDrained;
 
   public CacheManager(Clock clock, LeaseSettings settings, MemoryLimits limits) {
     super(clock, settings, limits);
     this.holder = new Holder(this);
     this.earlyCutoff = new EarlyCutoff(this, holder);
-    horizons.addHeight(0);
-    updateHorizons(clock.getMonotonicNs());
+    leaseLimits.addHeight(0);
+    updateLeaseLimits(clock.getMonotonicNs());
   }
 
   /**
@@ -49,8 +49,8 @@ public final class CacheManager extends Manager {
   }
 
   /** Registers a connection, established or not, to the callee {@code peerName}. */
-  public DownstreamLink openDownstreamLink(FrameSink sink, String peerName) {
-    var link = new DownstreamLink(this, sink, peerName);
+  public HolderLink openHolderLink(FrameSink sink, String peerName) {
+    var link = new HolderLink(this, sink, peerName);
     holder.links.put(link.id, link);
     return link;
   }
@@ -86,7 +86,8 @@ public final class CacheManager extends Manager {
     // A guard must not take the room that was checked for the result.
     long guardBytes = Guards.MAX_PER_RESULT * Guards.RECORD_BYTES;
     CachedResponse[] guards =
-        budget.hasDependencyRoom(Grantor.getResultBytes(key, readSet.entries.size()) + guardBytes)
+        budget.hasDependencyCapacity(
+                Grantor.getResultBytes(key, readSet.entries.size()) + guardBytes)
             ? holder.guards.replaceHotEntries(readSet.entries)
             : Guards.NONE;
     return addResult(key, status, body, readSet, guards);
@@ -101,9 +102,9 @@ public final class CacheManager extends Manager {
 
   private CachedResponse addResult(
       CallKey key, Status status, byte[] body, ReadSet readSet, CachedResponse[] guards) {
-    if (!horizons.hasHeight(readSet.height)) {
-      horizons.addHeight(readSet.height);
-      updateHorizons(clock.getMonotonicNs());
+    if (!leaseLimits.hasHeight(readSet.height)) {
+      leaseLimits.addHeight(readSet.height);
+      updateLeaseLimits(clock.getMonotonicNs());
     }
     CachedResponse result =
         grantor.addResult(
@@ -126,19 +127,19 @@ public final class CacheManager extends Manager {
       return UnsavedReason.INVALIDATED;
     } else if (readSet.height > Deadlines.MAX_HEIGHT) {
       return UnsavedReason.TOO_HIGH;
-    } else if (!makeRoom(Grantor.getResultBytes(key, readSet.entries.size()), body.length)) {
+    } else if (!tryReserve(Grantor.getResultBytes(key, readSet.entries.size()), body.length)) {
       return UnsavedReason.OUT_OF_BUDGET;
     }
     // The entries are checked last, because making room may have evicted one.
-    long horizonNs = horizons.getNs(readSet.height);
+    long leaseLimitNs = leaseLimits.getNs(readSet.height);
     for (CachedResponse entry : readSet.entries) {
       if (!entry.table.equals(holder.entries)) {
         throw new IllegalArgumentException("readSet holds " + entry.key + ", which is no entry");
       } else if (!entry.isValid()) {
         return UnsavedReason.INVALIDATED;
       }
-      DownstreamLink link = holder.getLink(entry.slot);
-      if (!link.isCurrent() || link.deadlines.getNs(entry.height) < horizonNs) {
+      HolderLink link = holder.getLink(entry.slot);
+      if (!link.isCurrent() || link.deadlines.getNs(entry.height) < leaseLimitNs) {
         return UnsavedReason.LEASE_BEHIND; // R6
       }
     }
@@ -153,7 +154,7 @@ public final class CacheManager extends Manager {
   public void clear(Predicate<CallKey> filter, Runnable onCleared) {
     clearCount.incrementAndGet();
     grantor.revokeAll(filter);
-    for (DownstreamLink link : holder.links.values()) {
+    for (HolderLink link : holder.links.values()) {
       long[] grantIds =
           link.entriesByGrantId
               .keySet()
@@ -172,7 +173,7 @@ public final class CacheManager extends Manager {
    */
   public void drain(Runnable onDrained) {
     isDraining = true;
-    holder.links.values().forEach(DownstreamLink::flushReplies);
+    holder.links.values().forEach(HolderLink::flushReplies);
     clear(_ -> true, () -> {});
     this.onDrained = onDrained;
   }
@@ -192,34 +193,34 @@ public final class CacheManager extends Manager {
     super.tick();
     long nowNs = clock.getMonotonicNs();
     holder.links.values().removeIf(link -> link.isClosed && link.entriesByGrantId.isEmpty());
-    for (DownstreamLink link : holder.links.values()) {
+    for (HolderLink link : holder.links.values()) {
       link.tick(nowNs);
     }
   }
 
-  /** R5: the horizon of a height is the earliest deadline of any lower height. */
+  /** R5: the lease limit of a height is the earliest deadline of any lower height. */
   @Override
-  void updateHorizons(long nowNs) {
+  void updateLeaseLimits(long nowNs) {
     Arrays.fill(minDeadlinesNs, Long.MAX_VALUE);
-    Arrays.fill(minWaves, Long.MAX_VALUE);
-    for (DownstreamLink link : holder.links.values()) {
-      if (link.limitsHorizons()) {
+    Arrays.fill(minRounds, Long.MAX_VALUE);
+    for (HolderLink link : holder.links.values()) {
+      if (link.limitsLeaseLimits()) {
         for (int mask = link.deadlines.heightMask; mask != 0; mask &= mask - 1) {
           int height = Integer.numberOfTrailingZeros(mask);
           minDeadlinesNs[height] = Math.min(minDeadlinesNs[height], link.deadlines.getNs(height));
-          minWaves[height] = Math.min(minWaves[height], link.deadlines.waves[height]);
+          minRounds[height] = Math.min(minRounds[height], link.deadlines.rounds[height]);
         }
       }
     }
-    long localWave = getLocalWave();
-    long horizonNs = nowNs + settings.leaseDurationNs();
-    long wave = Long.MAX_VALUE;
+    long localRound = getLocalRound();
+    long leaseLimitNs = nowNs + settings.leaseDurationNs();
+    long round = Long.MAX_VALUE;
     for (int height = 0; height < Deadlines.HEIGHT_COUNT; height++) {
-      if (horizons.hasHeight(height)) {
-        horizons.raise(height, horizonNs, wave == Long.MAX_VALUE ? localWave : wave);
+      if (leaseLimits.hasHeight(height)) {
+        leaseLimits.raise(height, leaseLimitNs, round == Long.MAX_VALUE ? localRound : round);
       }
-      horizonNs = Math.min(horizonNs, minDeadlinesNs[height]);
-      wave = Math.min(wave, minWaves[height]);
+      leaseLimitNs = Math.min(leaseLimitNs, minDeadlinesNs[height]);
+      round = Math.min(round, minRounds[height]);
     }
   }
 

@@ -37,7 +37,7 @@ public final class CachedResponse implements Outcome {
   private final Status status;
   private final byte[] body;
 
-  /** The link's deadlines for an entry; the manager's horizons for a result. */
+  /** The link's deadlines for an entry; the manager's lease limits for a result. */
   private final AtomicLongArray deadlinesNs;
 
   private final int[] stampPage;
@@ -79,7 +79,7 @@ public final class CachedResponse implements Outcome {
     return body;
   }
 
-  /** Returns whether this response has never been invalidated or forgotten. */
+  /** Returns whether this response has never been invalidated or removed. */
   public boolean isValid() {
     for (CachedResponse guard : guards) {
       if (!guard.hasValidStamp()) {

@@ -3,8 +3,8 @@ package dev.pulsecache.protocol;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
- * A deadline and a wave number per height: the horizons of a manager, or the lease of a link (R5).
- * Deadlines start expired and never decrease.
+ * A deadline and a round number per height: the lease limits of a manager, or the lease of a link
+ * (R5). Deadlines start expired and never decrease.
  */
 final class Deadlines {
   static final int MAX_HEIGHT = 16;
@@ -14,7 +14,7 @@ final class Deadlines {
   /** Read by hits on any thread. */
   final AtomicLongArray timesNs = new AtomicLongArray(HEIGHT_COUNT);
 
-  final long[] waves = new long[HEIGHT_COUNT];
+  final long[] rounds = new long[HEIGHT_COUNT];
 
   /** Bit h is set if height h is in use. */
   int heightMask;
@@ -37,10 +37,10 @@ final class Deadlines {
     heightMask |= 1 << height;
   }
 
-  void raise(int height, long timeNs, long wave) {
+  void raise(int height, long timeNs, long round) {
     if (timeNs > getNs(height)) {
       timesNs.set(height, timeNs);
     }
-    waves[height] = wave;
+    rounds[height] = round;
   }
 }

@@ -50,7 +50,7 @@ public final class Diagnostics {
   /** Returns one element per link on which an acknowledgement is outstanding. */
   public static List<PendingInvalidations> listPendingInvalidations(Manager manager) {
     Grantor grantor = manager.grantor;
-    Map<UpstreamLink, List<CallKey>> keysByLink = new LinkedHashMap<>();
+    Map<GrantorLink, List<CallKey>> keysByLink = new LinkedHashMap<>();
     int slotLimit = grantor.revokingResultCount == 0 ? 0 : grantor.grants.getSlotLimit();
     for (int grant = 0; grant < slotLimit; grant++) {
       if (grantor.grants.isInvalidated(grant)) {

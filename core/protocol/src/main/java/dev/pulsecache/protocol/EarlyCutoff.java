@@ -19,23 +19,23 @@ final class EarlyCutoff {
 
   /** One probe that awaits its answer. */
   private final class PendingProbe {
-    final DownstreamLink link;
+    final HolderLink link;
     final long grantId;
-    int unsettledCount;
+    int unresolvedCount;
     boolean hasSurvivor;
 
-    PendingProbe(DownstreamLink link, long grantId, int dependentCount) {
+    PendingProbe(HolderLink link, long grantId, int dependentCount) {
       this.link = link;
       this.grantId = grantId;
-      this.unsettledCount = dependentCount;
+      this.unresolvedCount = dependentCount;
     }
 
-    void onSettled(CachedResponse result) {
+    void onResolved(CachedResponse result) {
       if (result.isAllocated() && grantor.isLive(result.slot)) {
         hasSurvivor = true;
         policy.recordSurvivor(result.key.getEndpoint());
       }
-      if (--unsettledCount > 0) {
+      if (--unresolvedCount > 0) {
         return;
       }
       int entry = link.entriesByGrantId.get(grantId);
@@ -64,7 +64,7 @@ final class EarlyCutoff {
     this.holder = holder;
   }
 
-  void handleProbe(DownstreamLink link, Frame.Probe probe) {
+  void handleProbe(HolderLink link, Frame.Probe probe) {
     int entry = link.entriesByGrantId.get(probe.grantId());
     RecordList dependents = holder.edges.edgesByEntry;
     int dependentCount =
@@ -80,7 +80,7 @@ final class EarlyCutoff {
     var pending = new PendingProbe(link, probe.grantId(), dependentCount);
     for (int edge = dependents.getFirst(entry); edge != NONE; edge = dependents.getNext(edge)) {
       CachedResponse result = grantor.results.getHandle(holder.edges.get(edge, EdgeTable.RESULT));
-      Runnable onSettled = () -> pending.onSettled(result);
+      Runnable onResolved = () -> pending.onResolved(result);
       Consumer<Rerun> rerunExecutor = executor;
       if (rerunExecutor != null
           && grantor.isLive(result.slot)
@@ -91,34 +91,34 @@ final class EarlyCutoff {
           && policy.tryAcquire(result.key.getEndpoint())) {
         var rerun =
             new Rerun(
-                result.key, entryKey, probe, output -> handleOutput(result, output, onSettled));
+                result.key, entryKey, probe, output -> handleOutput(result, output, onResolved));
         manager.runBeforeFlush(() -> rerunExecutor.accept(rerun));
       } else {
-        grantor.settlements.revoke(result.slot, onSettled);
+        grantor.awaitedResults.revoke(result.slot, onResolved);
       }
     }
   }
 
-  private void handleOutput(CachedResponse result, Outcome output, Runnable onSettled) {
+  private void handleOutput(CachedResponse result, Outcome output, Runnable onResolved) {
     if (!result.isAllocated()) {
-      manager.runBeforeFlush(onSettled);
+      manager.runBeforeFlush(onResolved);
     } else if (!grantor.isLive(result.slot)) {
-      grantor.settlements.revoke(result.slot, onSettled);
+      grantor.awaitedResults.revoke(result.slot, onResolved);
     } else if (result.isStored
         && result.status() == output.status()
         && Arrays.equals(result.body(), output.body())) {
       manager.unchangedResultCount++;
-      manager.runBeforeFlush(onSettled);
+      manager.runBeforeFlush(onResolved);
     } else {
       grantor.results.setState(result.slot, Grantor.SUPERSEDED);
       if (result.isStored) {
         grantor.results.dropBody(result);
       }
-      grantor.settlements.probe(result.slot, output.status(), output.body(), onSettled);
+      grantor.awaitedResults.probe(result.slot, output.status(), output.body(), onResolved);
     }
   }
 
-  private static void invalidate(DownstreamLink link, long grantId) {
+  private static void invalidate(HolderLink link, long grantId) {
     link.scheduleRevocation(new long[] {grantId}, RevocationTask.Mode.INVALIDATE);
   }
 }

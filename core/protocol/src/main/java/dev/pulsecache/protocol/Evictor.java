@@ -24,7 +24,7 @@ final class Evictor {
   private final ResponseQueue main = new ResponseQueue();
 
   /** Results that have grants but no body. */
-  private final ResponseQueue bodiless = new ResponseQueue();
+  private final ResponseQueue metadataOnly = new ResponseQueue();
 
   /** A direct-mapped table of the key hashes of recently evicted responses. */
   private final int[] ghosts;
@@ -52,8 +52,8 @@ final class Evictor {
     (wasEvicted || isWarmingUp ? main : probation).add(response);
   }
 
-  void addBodiless(CachedResponse result) {
-    bodiless.add(result);
+  void addMetadataOnly(CachedResponse result) {
+    metadataOnly.add(result);
   }
 
   void remove(CachedResponse response) {
@@ -64,7 +64,7 @@ final class Evictor {
   }
 
   /** Drops bodies until {@code byteCount} more fit. Refuses a body above half of the budget. */
-  boolean makeRoomForBody(int byteCount) {
+  boolean evictBodiesFor(int byteCount) {
     long limit = budget.limits.resultBytes();
     if (byteCount > limit / 2) {
       return false;
@@ -83,11 +83,11 @@ final class Evictor {
   boolean evictRecords(int stepLimit) {
     long initialCount = evictionCount;
     for (int step = 0; step < stepLimit && budget.needsEviction(); step++) {
-      // Bodiless results are examined in proportion to their share of all records.
-      int recordCount = bodiless.size() + probation.size() + main.size();
+      // Metadata-only results are examined in proportion to their share of all records.
+      int recordCount = metadataOnly.size() + probation.size() + main.size();
       CachedResponse victim =
-          (long) step * recordCount < (long) stepLimit * bodiless.size()
-              ? bodiless.peek()
+          (long) step * recordCount < (long) stepLimit * metadataOnly.size()
+              ? metadataOnly.peek()
               : pollVictim();
       if (victim == null) {
         continue;

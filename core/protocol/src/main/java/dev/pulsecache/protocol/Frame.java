@@ -54,7 +54,7 @@ public sealed interface Frame {
   /** Holder to grantor: nothing derived from these invalidated grants is servable (R3). */
   record Ack(long[] grantIds) implements Frame {}
 
-  /** Holder to grantor: these grants were forgotten, and nothing depends on them (R12). */
+  /** Holder to grantor: these grants were removed, and nothing depends on them (R12). */
   record Release(long[] grantIds) implements Frame {}
 
   /** Grantor to holder: a write is about to give this grant's call the given content (R14). */
@@ -71,8 +71,8 @@ public sealed interface Frame {
    *
    * @param heightMask bit h is set if height h is included
    * @param deadlinesNs on the holder's clock, one per set bit, in ascending order of height
-   * @param waves the wave number of each deadline (R13)
+   * @param rounds the round number of each deadline (R13)
    */
-  record Lease(long leaseDurationNs, int heightMask, long[] deadlinesNs, long[] waves)
+  record Lease(long leaseDurationNs, int heightMask, long[] deadlinesNs, long[] rounds)
       implements Frame {}
 }

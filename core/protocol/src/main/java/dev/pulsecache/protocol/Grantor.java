@@ -35,10 +35,10 @@ final class Grantor implements ResponseTable.Owner {
   final ResponseTable results;
   final GrantTable grants = new GrantTable();
   final RecordList grantsByResult;
-  final Settlements settlements;
+  final AwaitedResults awaitedResults;
 
   /** Open links, and closed links that still have grants. */
-  final Int2ObjectMap<UpstreamLink> links = new Int2ObjectLinkedOpenHashMap<>();
+  final Int2ObjectMap<GrantorLink> links = new Int2ObjectLinkedOpenHashMap<>();
 
   long revokedResultCount;
   long invalidatedGrantCount;
@@ -57,7 +57,7 @@ final class Grantor implements ResponseTable.Owner {
     this.results = new ResponseTable(WIDTH, this, manager.budget, manager.evictor);
     this.grantsByResult =
         new RecordList(results, FIRST_GRANT, grants, GrantTable.PREVIOUS, GrantTable.NEXT);
-    this.settlements = new Settlements(manager, this);
+    this.awaitedResults = new AwaitedResults(manager, this);
     this.lastTickNs = manager.clock.getMonotonicNs();
   }
 
@@ -83,13 +83,13 @@ final class Grantor implements ResponseTable.Owner {
     results.setState(slot, VALID);
     var result =
         new CachedResponse(
-            results, slot, key, status, body, height, expiry, guards, manager.horizons.timesNs);
+            results, slot, key, status, body, height, expiry, guards, manager.leaseLimits.timesNs);
     results.publish(result);
     return result;
   }
 
   /** Returns the id of a new grant of {@code result} on {@code link}. */
-  long addGrant(int result, UpstreamLink link) {
+  long addGrant(int result, GrantorLink link) {
     int grant = grants.allocate();
     grants.setState(grant, VALID);
     grants.set(grant, GrantTable.LINK, link.id);
@@ -101,7 +101,7 @@ final class Grantor implements ResponseTable.Owner {
   }
 
   /** Returns a grant of {@code result} on {@code link}, or {@code NONE}. */
-  int findGrant(int result, UpstreamLink link) {
+  int findGrant(int result, GrantorLink link) {
     int grant = grantsByResult.getFirst(result);
     while (grant != NONE && grants.get(grant, GrantTable.LINK) != link.id) {
       grant = grantsByResult.getNext(grant);
@@ -109,7 +109,7 @@ final class Grantor implements ResponseTable.Owner {
     return grant;
   }
 
-  UpstreamLink getLink(int grant) {
+  GrantorLink getLink(int grant) {
     return links.get(grants.get(grant, GrantTable.LINK));
   }
 
@@ -140,8 +140,8 @@ final class Grantor implements ResponseTable.Owner {
     for (int grant = grantsByResult.getFirst(result);
         grant != NONE;
         grant = grantsByResult.getNext(grant)) {
-      UpstreamLink link = getLink(grant);
-      grants.markInvalidated(grant, Math.max(lastTickNs, link.sentHorizons.getNs(height)));
+      GrantorLink link = getLink(grant);
+      grants.markInvalidated(grant, Math.max(lastTickNs, link.sentLimits.getNs(height)));
       link.enqueueInvalidation(grants.getId(grant));
       invalidatedGrantCount++;
     }
@@ -158,7 +158,7 @@ final class Grantor implements ResponseTable.Owner {
         });
   }
 
-  void removeGrants(UpstreamLink link, long[] grantIds) {
+  void removeGrants(GrantorLink link, long[] grantIds) {
     for (long grantId : grantIds) {
       int grant = grants.find(grantId, link.id);
       if (grant != NONE) {
@@ -167,10 +167,10 @@ final class Grantor implements ResponseTable.Owner {
     }
   }
 
-  private void removeGrant(int grant, UpstreamLink link) {
+  private void removeGrant(int grant, GrantorLink link) {
     int result = grants.get(grant, GrantTable.RESULT);
     if (grants.getState(grant) == GrantTable.PROBED) {
-      settlements.countAnswer(result);
+      awaitedResults.countAnswer(result);
     }
     grantsByResult.remove(result, grant);
     grants.free(grant);
@@ -190,7 +190,7 @@ final class Grantor implements ResponseTable.Owner {
   private void markDead(int result) {
     results.setState(result, DEAD);
     deadResults.add(result);
-    settlements.settle(result);
+    awaitedResults.resolve(result);
     manager.onResultFreed(result);
   }
 
@@ -199,7 +199,7 @@ final class Grantor implements ResponseTable.Owner {
     if (grantsByResult.isEmpty(result)) {
       revoke(result);
     } else if (!isRevoking(result)) {
-      manager.evictor.addBodiless(results.getHandle(result));
+      manager.evictor.addMetadataOnly(results.getHandle(result));
     }
   }
 
@@ -225,10 +225,10 @@ final class Grantor implements ResponseTable.Owner {
 
   void tick(long nowNs) {
     lastTickNs = nowNs;
-    settlements.tick(nowNs);
+    awaitedResults.tick(nowNs);
     links.values().removeIf(link -> link.isClosed && link.grantCount == 0);
     boolean hasLapsedGrants = grants.hasAnyTimedOut(nowNs);
-    for (UpstreamLink link : links.values()) {
+    for (GrantorLink link : links.values()) {
       link.tick(nowNs);
       hasLapsedGrants |= link.grantCount > 0 && link.hasLapsed(nowNs);
     }
@@ -243,7 +243,7 @@ final class Grantor implements ResponseTable.Owner {
   /** R7. */
   private void removeIfLapsed(int grant, long nowNs) {
     if (grants.getState(grant) != FREE) {
-      UpstreamLink link = getLink(grant);
+      GrantorLink link = getLink(grant);
       if (grants.hasTimedOut(grant, nowNs) || link.hasLapsed(nowNs)) {
         timedOutGrantCount++;
         removeGrant(grant, link);

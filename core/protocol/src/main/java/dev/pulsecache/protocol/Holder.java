@@ -40,7 +40,7 @@ final class Holder implements ResponseTable.Owner {
   final Guards guards;
 
   /** Open links, and closed links that still have entries. */
-  final Int2ObjectMap<DownstreamLink> links = new Int2ObjectLinkedOpenHashMap<>();
+  final Int2ObjectMap<HolderLink> links = new Int2ObjectLinkedOpenHashMap<>();
 
   private final Grantor grantor;
   private final IntArrayList deadEntries = new IntArrayList();
@@ -53,10 +53,7 @@ final class Holder implements ResponseTable.Owner {
   }
 
   CachedResponse addEntry(
-      DownstreamLink link,
-      CallKey key,
-      Frame.SavedResponse response,
-      CachedResponse[] entryGuards) {
+      HolderLink link, CallKey key, Frame.SavedResponse response, CachedResponse[] entryGuards) {
     int slot = entries.allocate();
     entries.set(slot, FIRST_EDGE, NONE);
     entries.set(slot, EDGE_COUNT, 0);
@@ -81,7 +78,7 @@ final class Holder implements ResponseTable.Owner {
     return entry;
   }
 
-  DownstreamLink getLink(int entry) {
+  HolderLink getLink(int entry) {
     return links.get(entries.get(entry, LINK));
   }
 
@@ -113,7 +110,7 @@ final class Holder implements ResponseTable.Owner {
         edge = edges.get(edge, EdgeTable.NEXT)) {
       int entry = edges.get(edge, EdgeTable.ENTRY);
       entries.add(entry, WAITING_EDGE_COUNT, -1);
-      forgetIfUnused(entry);
+      removeIfUnused(entry);
     }
   }
 
@@ -123,7 +120,7 @@ final class Holder implements ResponseTable.Owner {
     while (edgeCount < stepLimit && grantor.results.get(result, Grantor.FIRST_EDGE) != NONE) {
       int entry = edges.removeFirst(result);
       if (entry != NONE) {
-        forgetIfUnused(entry);
+        removeIfUnused(entry);
       }
       edgeCount++;
     }
@@ -145,15 +142,15 @@ final class Holder implements ResponseTable.Owner {
     return !edges.edgesByEntry.isEmpty(entry) || entries.get(entry, WAITING_EDGE_COUNT) > 0;
   }
 
-  /** Forgets {@code entry} if it can serve no hit and nothing depends on it. */
-  void forgetIfUnused(int entry) {
+  /** Removes {@code entry} if it can serve no hit and nothing depends on it. */
+  void removeIfUnused(int entry) {
     if (!hasDependents(entry)
         && (entries.getState(entry) != VALID || !entries.getHandle(entry).isStored)) {
-      forget(entry);
+      remove(entry);
     }
   }
 
-  private void forget(int entry) {
+  private void remove(int entry) {
     if (entries.getState(entry) == DEAD) {
       return;
     }
@@ -169,7 +166,7 @@ final class Holder implements ResponseTable.Owner {
 
   @Override
   public void onBodyDropped(int entry) {
-    forgetIfUnused(entry);
+    removeIfUnused(entry);
   }
 
   @Override
@@ -177,7 +174,7 @@ final class Holder implements ResponseTable.Owner {
     if (hasDependents(entry)) {
       return false;
     }
-    forget(entry);
+    remove(entry);
     return true;
   }
 

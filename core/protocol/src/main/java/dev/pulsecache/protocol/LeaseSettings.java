@@ -14,7 +14,7 @@ public record LeaseSettings(
   public static final LeaseSettings DEFAULT =
       new LeaseSettings(2_000_000_000L, 500_000_000L, 1_000_000_000L, 1_000_000_000L, 0.01);
 
-  /** Returns the time after which a lease is renewed although no new wave has arrived (R13). */
+  /** Returns the time after which a lease is renewed although no new round has arrived (R13). */
   long getRenewalTimeoutNs() {
     return leaseIntervalNs + leaseIntervalNs / 5;
   }

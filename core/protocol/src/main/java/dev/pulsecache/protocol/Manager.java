@@ -27,7 +27,7 @@ public abstract sealed class Manager permits CacheManager, OriginManager {
   final MemoryBudget budget;
   final Evictor evictor;
   final Grantor grantor;
-  final Deadlines horizons = new Deadlines();
+  final Deadlines leaseLimits = new Deadlines();
   final WorkQueue work = new WorkQueue();
 
   boolean isDraining;
@@ -52,8 +52,8 @@ public abstract sealed class Manager permits CacheManager, OriginManager {
   }
 
   /** Registers a connection from the caller {@code peerName}. */
-  public final UpstreamLink openUpstreamLink(FrameSink sink, String peerName) {
-    var link = new UpstreamLink(this, sink, peerName);
+  public final GrantorLink openGrantorLink(FrameSink sink, String peerName) {
+    var link = new GrantorLink(this, sink, peerName);
     grantor.links.put(link.id, link);
     return link;
   }
@@ -85,14 +85,14 @@ public abstract sealed class Manager permits CacheManager, OriginManager {
     boolean hasMoreWork = evictor.evictRecords(cleanupSteps);
     // Acknowledgements come first, unless memory is short.
     boolean isFanningOut = !work.isEmpty() || grantor.revokingResultCount > DEFAULT_SLICE_STEPS / 4;
-    if (!isFanningOut || !budget.hasDependencyRoom(budget.limits.dependencyBytes() / 16)) {
+    if (!isFanningOut || !budget.hasDependencyCapacity(budget.limits.dependencyBytes() / 16)) {
       hasMoreWork |= reclaim(cleanupSteps);
     }
     if (isRenewalRequested) {
       isRenewalRequested = false;
       long nowNs = clock.getMonotonicNs();
-      updateHorizons(nowNs);
-      for (UpstreamLink link : grantor.links.values()) {
+      updateLeaseLimits(nowNs);
+      for (GrantorLink link : grantor.links.values()) {
         link.renewLeaseIfDue(nowNs);
       }
     }
@@ -150,15 +150,15 @@ public abstract sealed class Manager permits CacheManager, OriginManager {
     return grantor.reclaim(stepLimit);
   }
 
-  /** Raises the horizons that follow from the clock and from downstream leases. */
-  void updateHorizons(long nowNs) {}
+  /** Raises the lease limits that follow from the clock and from downstream leases. */
+  void updateLeaseLimits(long nowNs) {}
 
   /** Returns whether a record and its body fit, after dropping other bodies if necessary. */
-  final boolean makeRoom(long recordBytes, int bodyBytes) {
+  final boolean tryReserve(long recordBytes, int bodyBytes) {
     allocatedBytes += recordBytes;
     return recordBytes <= Integer.MAX_VALUE
-        && budget.hasDependencyRoom(recordBytes)
-        && evictor.makeRoomForBody(bodyBytes);
+        && budget.hasDependencyCapacity(recordBytes)
+        && evictor.evictBodiesFor(bodyBytes);
   }
 
   /** Runs {@code action} at the end of the slice, when no table is being modified. */
@@ -170,7 +170,7 @@ public abstract sealed class Manager permits CacheManager, OriginManager {
     isRenewalRequested = true;
   }
 
-  final long getLocalWave() {
+  final long getLocalRound() {
     return Math.floorDiv(clock.getEpochMs(), Math.max(1, settings.leaseIntervalNs() / 1_000_000));
   }
 

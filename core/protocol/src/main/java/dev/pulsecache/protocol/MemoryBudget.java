@@ -14,12 +14,12 @@ final class MemoryBudget {
     this.limits = limits;
   }
 
-  boolean hasDependencyRoom(long byteCount) {
+  boolean hasDependencyCapacity(long byteCount) {
     return dependencyBytes + byteCount <= limits.dependencyBytes();
   }
 
   /** Revocation takes a round trip, so eviction starts before the budget is full. */
   boolean needsEviction() {
-    return !hasDependencyRoom(limits.dependencyBytes() / 16 - reclaimableBytes);
+    return !hasDependencyCapacity(limits.dependencyBytes() / 16 - reclaimableBytes);
   }
 }

@@ -39,7 +39,7 @@ public final class OriginManager extends Manager {
   private State state = State.STARTING;
   private boolean hasPredecessorLapsed;
   private long lastCheckNs;
-  private long lastCheckWave;
+  private long lastCheckRound;
   private @Nullable Runnable onHandedOver;
 
   /**
@@ -71,12 +71,12 @@ public final class OriginManager extends Manager {
 
   private void checkLeadership() {
     long checkStartNs = clock.getMonotonicNs();
-    long wave = getLocalWave();
+    long round = getLocalRound();
     lastCheckNs = checkStartNs;
-    lastCheckWave = wave;
+    lastCheckRound = round;
     log.checkLeadership(
         () -> {
-          horizons.raise(0, checkStartNs + settings.leaseDurationNs(), wave);
+          leaseLimits.raise(0, checkStartNs + settings.leaseDurationNs(), round);
           requestLeaseRenewal();
         });
   }
@@ -86,7 +86,7 @@ public final class OriginManager extends Manager {
    * applied state before this call, with no proposal on its key outstanding, is then current.
    */
   public boolean canServeReads() {
-    return state == State.SERVING && clock.getMonotonicNs() < horizons.getNs(0);
+    return state == State.SERVING && clock.getMonotonicNs() < leaseLimits.getNs(0);
   }
 
   /**
@@ -95,12 +95,12 @@ public final class OriginManager extends Manager {
    * an empty body. Only {@link RequestKind#READ} causes bookkeeping.
    */
   public void read(
-      UpstreamLink link, Frame.Request request, byte[] key, boolean isPrefix, OriginRead source) {
+      GrantorLink link, Frame.Request request, byte[] key, boolean isPrefix, OriginRead source) {
     Runnable answer = () -> link.respond(request, evaluate(request.kind(), key, isPrefix, source));
     for (WriteBarrier barrier : blockedKeys.find(key, isPrefix)) {
       if (barrier.state == WriteBarrier.State.PROPOSED) {
         Runnable next = answer;
-        answer = () -> barrier.runWhenLifted(next);
+        answer = () -> barrier.runWhenReleased(next);
       }
     }
     answer.run();
@@ -137,7 +137,7 @@ public final class OriginManager extends Manager {
     } else if (result != null && grantor.isRevoking(result.slot)) {
       // A new result would displace this one from the index, where a barrier must find it.
       return new Outcome.Unsaved(status, body, UnsavedReason.INVALIDATED);
-    } else if (makeRoom(Grantor.getResultBytes(key, 0), 0)) {
+    } else if (tryReserve(Grantor.getResultBytes(key, 0), 0)) {
       result = grantor.addResult(key, Status.OK, NO_BYTES, 0, null, Guards.NONE, 0);
     } else {
       return new Outcome.Unsaved(status, body, UnsavedReason.OUT_OF_BUDGET);
@@ -170,11 +170,11 @@ public final class OriginManager extends Manager {
     for (int index = 0; index < keys.size(); index++) {
       byte[] key = keys.get(index);
       long initialGrantCount = getNotifiedGrantCount();
-      settleFor(barrier, new CallKey(KEY, key), nextValues.apply(index));
+      resolveFor(barrier, new CallKey(KEY, key), nextValues.apply(index));
       for (int length = scannedPrefixLengths.previousSetBit(key.length);
           length >= 0;
           length = scannedPrefixLengths.previousSetBit(length - 1)) {
-        settleFor(barrier, new CallKey(PREFIX, Arrays.copyOf(key, length)), null);
+        resolveFor(barrier, new CallKey(PREFIX, Arrays.copyOf(key, length)), null);
       }
       hotKeys.recordBarrier(key, getNotifiedGrantCount() - initialGrantCount, grantor.lastTickNs);
     }
@@ -188,7 +188,7 @@ public final class OriginManager extends Manager {
 
   /** Returns the number of invalidations and probes of grants in this term. */
   public long getNotifiedGrantCount() {
-    return grantor.invalidatedGrantCount + grantor.settlements.probedGrantCount;
+    return grantor.invalidatedGrantCount + grantor.awaitedResults.probedGrantCount;
   }
 
   /** Returns an estimate of the most written keys, in descending order of rate. */
@@ -196,17 +196,17 @@ public final class OriginManager extends Manager {
     return hotKeys.listHotKeys(maxCount, grantor.lastTickNs);
   }
 
-  private void settleFor(WriteBarrier barrier, CallKey key, @Nullable OriginRead nextValue) {
+  private void resolveFor(WriteBarrier barrier, CallKey key, @Nullable OriginRead nextValue) {
     CachedResponse result = grantor.results.find(key);
     if (result == null) {
       return;
     }
     barrier.addPrecondition();
     if (nextValue == null) {
-      grantor.settlements.revoke(result.slot, barrier::satisfyPrecondition);
+      grantor.awaitedResults.revoke(result.slot, barrier::satisfyPrecondition);
     } else {
       byte[] body = nextValue.readBody();
-      grantor.settlements.probe(
+      grantor.awaitedResults.probe(
           result.slot, nextValue.getStatus(), body, barrier::satisfyPrecondition);
     }
   }
@@ -227,7 +227,7 @@ public final class OriginManager extends Manager {
       }
     }
     if (state == State.SERVING
-        && (getLocalWave() != lastCheckWave
+        && (getLocalRound() != lastCheckRound
             || nowNs - lastCheckNs >= settings.getRenewalTimeoutNs())) {
       checkLeadership();
     }
@@ -261,7 +261,7 @@ public final class OriginManager extends Manager {
    */
   public void close() {
     state = State.CLOSED;
-    for (UpstreamLink link : grantor.links.values()) {
+    for (GrantorLink link : grantor.links.values()) {
       if (!link.isClosed) {
         link.close("the store replica stopped leading");
       }

@@ -4,7 +4,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.function.Function;
 
 /** One end of a link. Confined to the manager's thread. */
-public abstract sealed class ProtocolLink permits UpstreamLink, DownstreamLink {
+public abstract sealed class ProtocolLink permits GrantorLink, HolderLink {
   private static final int RETAINED_BATCH_CAPACITY = 512;
 
   final int id;

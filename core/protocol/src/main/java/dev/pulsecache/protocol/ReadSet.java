@@ -24,7 +24,7 @@ public final class ReadSet {
     this.clearCount = clearCount;
   }
 
-  /** Records an outcome of {@link CacheManager#findEntry} or {@link DownstreamLink#install}. */
+  /** Records an outcome of {@link CacheManager#findEntry} or {@link HolderLink#install}. */
   public void add(Outcome outcome) {
     if (outcome instanceof CachedResponse entry) {
       entries.add(entry);

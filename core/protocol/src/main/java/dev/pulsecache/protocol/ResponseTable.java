@@ -19,7 +19,7 @@ final class ResponseTable extends StampedTable {
   interface Owner {
     void onBodyDropped(int slot);
 
-    /** Starts forgetting the record, or returns false if others depend on it. */
+    /** Starts removing the record, or returns false if others depend on it. */
     boolean tryEvict(int slot);
   }
 

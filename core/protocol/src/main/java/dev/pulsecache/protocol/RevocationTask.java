@@ -16,12 +16,12 @@ final class RevocationTask implements WorkQueue.Task {
   }
 
   private final Holder holder;
-  private final DownstreamLink link;
+  private final HolderLink link;
   private final long[] grantIds;
   private final Mode mode;
   private int nextIndex;
 
-  RevocationTask(Holder holder, DownstreamLink link, long[] grantIds, Mode mode) {
+  RevocationTask(Holder holder, HolderLink link, long[] grantIds, Mode mode) {
     this.holder = holder;
     this.link = link;
     this.grantIds = grantIds;
@@ -39,7 +39,7 @@ final class RevocationTask implements WorkQueue.Task {
 
   /** Returns the steps taken, and advances to the next grant if this one has no dependents left. */
   private int processGrant(long grantId, int stepLimit) {
-    // The lookup is repeated in every slice, because the entry may be forgotten in between.
+    // The lookup is repeated in every slice, because the entry may be removed in between.
     int entry = link.entriesByGrantId.get(grantId);
     int state = entry == NONE ? DEAD : holder.entries.getState(entry);
     if (state == DEAD) {
@@ -56,7 +56,7 @@ final class RevocationTask implements WorkQueue.Task {
     // Another task may have started on this entry. Leases wait for this one, so it continues too.
     for (int stepCount = 1; stepCount <= stepLimit; stepCount++) {
       if (!holder.revokeNextDependent(entry)) {
-        holder.forgetIfUnused(entry);
+        holder.removeIfUnused(entry);
         nextIndex++;
         return stepCount;
       }

@@ -14,7 +14,7 @@ public enum UnsavedReason {
   INVALIDATED,
   /** A write barrier blocks a store key (R4). */
   WRITE_IN_PROGRESS,
-  /** A dependency's link is late, or its lease is behind the horizon (R6, R9). */
+  /** A dependency's link is late, or its lease is behind the lease limit (R6, R9). */
   LEASE_BEHIND,
   /** The result is above {@code max_height}. */
   TOO_HIGH,

@@ -6,14 +6,14 @@ import java.util.List;
 /**
  * Blocks the saves of some store keys for one write or batch (R4). Obtain it from {@link
  * OriginManager#beginWrite}; once it is ready, call {@link #markProposed}, propose the write, and
- * call {@link #lift} when the outcome is known.
+ * call {@link #release} when the outcome is known.
  */
 public final class WriteBarrier {
   enum State {
     REVOKING,
     READY,
     PROPOSED,
-    LIFTED
+    RELEASED
   }
 
   final List<byte[]> keys;
@@ -43,16 +43,16 @@ public final class WriteBarrier {
    * Unblocks the keys and answers the waiting reads. Call it after the write was applied, or if it
    * is certain that it never will be. A timeout is no such certainty. Idempotent.
    */
-  public void lift() {
-    if (state != State.LIFTED) {
-      state = State.LIFTED;
+  public void release() {
+    if (state != State.RELEASED) {
+      state = State.RELEASED;
       manager.blockedKeys.remove(this);
       waitingReads.forEach(Runnable::run);
     }
   }
 
-  void runWhenLifted(Runnable read) {
-    if (state == State.LIFTED) {
+  void runWhenReleased(Runnable read) {
+    if (state == State.RELEASED) {
       read.run();
     } else {
       waitingReads.add(read);

@@ -27,7 +27,7 @@ class GuardRaceTest {
   }
 
   @Test
-  void responseWhoseGuardWasForgottenIsNotInstalled() {
+  void responseWhoseGuardWasRemovedIsNotInstalled() {
     callee.receiveLease(2000, 2000);
     callee.link.receive(new Frame.Guard(1, 1));
     manager.clear(_ -> true, () -> {});

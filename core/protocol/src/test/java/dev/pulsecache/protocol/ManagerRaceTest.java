@@ -22,7 +22,7 @@ class ManagerRaceTest {
       new CacheManager(clock, LeaseSettings.DEFAULT, new MemoryLimits(1 << 14, 1 << 14));
   private final ScriptedLink callee = new ScriptedLink(manager);
   private final TestChain.Pipe toCaller = new TestChain.Pipe();
-  private final UpstreamLink caller = manager.openUpstreamLink(toCaller, "caller");
+  private final GrantorLink caller = manager.openGrantorLink(toCaller, "caller");
   private final List<Rerun> reruns = new ArrayList<>();
   private CachedResponse result;
   private long resultGrantId;
@@ -106,7 +106,7 @@ class ManagerRaceTest {
   }
 
   @Test
-  void linkLimitsTheHorizonAtEachOfItsHeights() {
+  void linkLimitsTheLeaseLimitAtEachOfItsHeights() {
     callee.receiveLease(1500, 1500);
     callee.installEntry("higher", 8, 1, "value");
 
@@ -126,7 +126,7 @@ class ManagerRaceTest {
   }
 
   @Test
-  void lateLinkLimitsTheHorizonUntilItsDependentsAreRevoked() {
+  void lateLinkLimitsTheLeaseLimitUntilItsDependentsAreRevoked() {
     saveResult(createKey("revoked first"), manager.findEntry(createKey("row")));
     advanceMs(1600);
 
@@ -138,10 +138,10 @@ class ManagerRaceTest {
 
   @Test
   void linkThatNeverHadALeaseIsNotCountedAsLate() {
-    manager.openDownstreamLink(new TestChain.Pipe(), "follower").requestLease();
+    manager.openHolderLink(new TestChain.Pipe(), "follower").requestLease();
     advanceMs(600);
 
-    assertThat(manager.getStats().downstreamLinkCount()).isEqualTo(2);
+    assertThat(manager.getStats().holderLinkCount()).isEqualTo(2);
     assertThat(manager.getStats().lateLinkCount()).isEqualTo(1);
   }
 
@@ -154,7 +154,7 @@ class ManagerRaceTest {
   }
 
   @Test
-  void entryOfLinkBehindTheHorizonIsNotSaved() {
+  void entryOfLinkBehindTheLeaseLimitIsNotSaved() {
     var newCallee = new ScriptedLink(manager);
     newCallee.receiveLease(1400);
     Outcome entry = newCallee.installEntry("new", 1, 0, "value");

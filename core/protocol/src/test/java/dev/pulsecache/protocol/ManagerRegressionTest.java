@@ -85,7 +85,7 @@ class ManagerRegressionTest {
     long[] bytesByRound = new long[100];
     for (int round = 0; round < bytesByRound.length; round++) {
       for (int holder = 0; holder < 100; holder++) {
-        UpstreamLink link = chain.origin.openUpstreamLink(new TestChain.Pipe(), "holder");
+        GrantorLink link = chain.origin.openGrantorLink(new TestChain.Pipe(), "holder");
         link.receive(new Frame.ClockSample(0));
         List.of("a", "b", "c").forEach(row -> readAtOrigin(link, createKey(row)));
         link.onClosed();
@@ -97,7 +97,7 @@ class ManagerRegressionTest {
     assertThat(bytesByRound[99]).isGreaterThan(initialBytes).isEqualTo(bytesByRound[9]);
     chain.advanceMs(2100);
     assertThat(chain.origin.getStats().dependencyBytes()).isEqualTo(initialBytes);
-    assertThat(chain.origin.getStats().upstreamLinkCount()).isEqualTo(1);
+    assertThat(chain.origin.getStats().grantorLinkCount()).isEqualTo(1);
   }
 
   /** Regression case 13. */
@@ -122,7 +122,7 @@ class ManagerRegressionTest {
     assertThat(chain.isCachedAtGateway("outer")).isFalse();
   }
 
-  private void readAtOrigin(UpstreamLink link, CallKey key) {
+  private void readAtOrigin(GrantorLink link, CallKey key) {
     chain.origin.read(link, createRequest(key), key.getArgument(), false, () -> new byte[1]);
   }
 }

@@ -17,7 +17,7 @@ class OriginRaceTest implements OriginLog {
   private final ArrayDeque<Runnable> quorumAnswers = new ArrayDeque<>();
   private final TestChain.Pipe toHolder = new TestChain.Pipe();
   private OriginManager origin;
-  private UpstreamLink holder;
+  private GrantorLink holder;
   private long successorWaitNs;
 
   @Override
@@ -37,7 +37,7 @@ class OriginRaceTest implements OriginLog {
   private void startTerm(long inheritedWaitNs) {
     origin =
         new OriginManager(clock, LeaseSettings.DEFAULT, TestChain.LARGE, this, inheritedWaitNs);
-    holder = origin.openUpstreamLink(toHolder, "holder");
+    holder = origin.openGrantorLink(toHolder, "holder");
     holder.receive(new Frame.ClockSample(clock.nowNs));
   }
 
@@ -153,7 +153,7 @@ class OriginRaceTest implements OriginLog {
   void barrierJoinsTheRevocationOfAnAbortedWrite() {
     startServing(0);
     readRow();
-    origin.beginWrite(STORE_KEYS, () -> {}).lift();
+    origin.beginWrite(STORE_KEYS, () -> {}).release();
     if (readRow() instanceof Frame.SavedResponse secondResponse) {
       holder.receive(new Frame.Release(new long[] {secondResponse.grantId()}));
     }

@@ -8,13 +8,13 @@ import java.util.stream.LongStream;
 /** A downstream link whose grantor is the test. No method runs the manager's pending work. */
 final class ScriptedLink {
   final TestChain.Pipe output = new TestChain.Pipe();
-  final DownstreamLink link;
+  final HolderLink link;
 
   private final Clock clock;
 
   ScriptedLink(CacheManager holder) {
     this.clock = holder.clock;
-    this.link = holder.openDownstreamLink(output, "grantor");
+    this.link = holder.openHolderLink(output, "grantor");
     link.requestLease();
   }
 

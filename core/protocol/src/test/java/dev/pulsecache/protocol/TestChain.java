@@ -43,12 +43,12 @@ final class TestChain {
   final class Connection {
     final Pipe toHolder = new Pipe();
     final Pipe toGrantor = new Pipe();
-    final UpstreamLink upstream;
-    final DownstreamLink downstream;
+    final GrantorLink upstream;
+    final HolderLink downstream;
 
     Connection(CacheManager holder, Manager grantor) {
-      upstream = grantor.openUpstreamLink(toHolder, "holder");
-      downstream = holder.openDownstreamLink(toGrantor, "grantor");
+      upstream = grantor.openGrantorLink(toHolder, "holder");
+      downstream = holder.openHolderLink(toGrantor, "grantor");
       toHolder.receiver = downstream;
       toGrantor.receiver = upstream;
       pipes.addAll(List.of(toHolder, toGrantor));

@@ -52,8 +52,8 @@ public final class ManagerMetrics implements MeterBinder {
     meters.addGauge("results", read(ManagerStats::resultCount));
     meters.addGauge("grants", read(ManagerStats::grantCount));
     meters.addGauge("revoking.results", read(ManagerStats::revokingResultCount));
-    meters.addGauge("upstream.links", read(ManagerStats::upstreamLinkCount));
-    meters.addGauge("downstream.links", read(ManagerStats::downstreamLinkCount));
+    meters.addGauge("upstream.links", read(ManagerStats::grantorLinkCount));
+    meters.addGauge("downstream.links", read(ManagerStats::holderLinkCount));
     meters.addGauge("late.links", read(ManagerStats::lateLinkCount));
     meters.addCounter("revoked.results", read(ManagerStats::revokedResultCount));
     meters.addCounter("unchanged.results", read(ManagerStats::unchangedResultCount));

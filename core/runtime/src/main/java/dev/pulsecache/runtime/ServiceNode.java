@@ -201,7 +201,7 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
   public CompletableFuture<@Nullable Void> overrideCacheMode(
       String target, @Nullable CacheMode mode) {
     if (mode == null) {
-      caller.getAuditor().forgetFailures(endpoint -> CacheModes.covers(target, endpoint));
+      caller.getAuditor().clearFailures(endpoint -> CacheModes.covers(target, endpoint));
     }
     var applied = new CompletableFuture<@Nullable Void>();
     loop.execute(

@@ -119,7 +119,7 @@ final class FrameEncoder {
     writeVarint(output, lease.leaseDurationNs());
     output.writeInt(lease.heightMask());
     writeDeltas(output, lease.deadlinesNs());
-    writeDeltas(output, lease.waves());
+    writeDeltas(output, lease.rounds());
     finishFrame(output, headerIndex, FrameHeader.LEASE);
   }
 

@@ -1,9 +1,9 @@
 package dev.pulsecache.store;
 
 import dev.pulsecache.protocol.Frame;
+import dev.pulsecache.protocol.GrantorLink;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.protocol.UnsavedReason;
-import dev.pulsecache.protocol.UpstreamLink;
 import dev.pulsecache.runtime.call.LinkSignals;
 import dev.pulsecache.runtime.store.Shard;
 import dev.pulsecache.transport.Link;
@@ -23,7 +23,7 @@ final class ClientLink implements LinkListener {
   /** A holder sends no second sample before its first lease, so a follower keeps the first. */
   private Frame.@Nullable ClockSample clockSample;
 
-  private record Attachment(LeaderTerm term, UpstreamLink protocolLink) {}
+  private record Attachment(LeaderTerm term, GrantorLink protocolLink) {}
 
   ClientLink(Replica replica, Shard shard, Link link) {
     this.replica = replica;
@@ -33,7 +33,7 @@ final class ClientLink implements LinkListener {
 
   void attachToTerm(LeaderTerm term) {
     if (attachment == null) {
-      attachment = new Attachment(term, term.manager.openUpstreamLink(link, link.getPeerId()));
+      attachment = new Attachment(term, term.manager.openGrantorLink(link, link.getPeerId()));
       if (clockSample != null) {
         // Like a sample that was delayed in the network, it can only shorten a lease.
         attachment.protocolLink.receive(clockSample);

@@ -38,7 +38,7 @@ final class ExternalBlocks {
               ? barriers.remove(key)
               : barriers.put(key, manager.beginWrite(getBlockedKeys(row), () -> {}));
       if (previous != null) {
-        previous.lift();
+        previous.release();
       }
     }
   }

@@ -1,10 +1,10 @@
 package dev.pulsecache.store;
 
 import dev.pulsecache.protocol.Frame;
+import dev.pulsecache.protocol.GrantorLink;
 import dev.pulsecache.protocol.OriginManager;
 import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.Status;
-import dev.pulsecache.protocol.UpstreamLink;
 import dev.pulsecache.runtime.call.Failures;
 import dev.pulsecache.runtime.store.WriteRequest;
 import java.util.function.Consumer;
@@ -52,7 +52,7 @@ final class LeaderTerm {
     this.pipeline = new WritePipeline(context, shardState, manager, log, blocks);
   }
 
-  void handleRead(UpstreamLink link, Frame.Request request, boolean isScan) {
+  void handleRead(GrantorLink link, Frame.Request request, boolean isScan) {
     reads.addRead(
         new ReadQueue.Read() {
           @Override
@@ -68,7 +68,7 @@ final class LeaderTerm {
         });
   }
 
-  private void answerRead(UpstreamLink link, Frame.Request request, boolean isScan) {
+  private void answerRead(GrantorLink link, Frame.Request request, boolean isScan) {
     byte[] key = request.key().getArgument();
     RowRead source =
         isScan

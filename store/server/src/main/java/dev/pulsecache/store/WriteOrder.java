@@ -23,8 +23,8 @@ public interface WriteOrder {
           }
 
           @Override
-          public void lift() {
-            barrier.lift();
+          public void release() {
+            barrier.release();
           }
         };
       };
@@ -46,6 +46,6 @@ public interface WriteOrder {
     void markProposed();
 
     /** Called after the batch was applied and its replies were enqueued. */
-    void lift();
+    void release();
   }
 }

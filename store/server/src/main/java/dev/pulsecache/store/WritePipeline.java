@@ -188,12 +188,12 @@ final class WritePipeline {
       batch.changedRows.forEach(blocks::handleAppliedRow);
       batch.locks.unlockKeys();
     }
-    // Before the lift, so that a key with queued writes issues no grant that it must revoke at
+    // Before the release, so that a key with queued writes issues no grant that it must revoke at
     // once.
     startBatches();
     for (WriteBatch batch : batches) {
       if (batch.guard != null) {
-        batch.guard.lift();
+        batch.guard.release();
       }
     }
   }

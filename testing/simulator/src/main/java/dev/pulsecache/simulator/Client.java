@@ -4,8 +4,8 @@ import static dev.pulsecache.simulator.environment.Scheduler.MILLISECOND_NS;
 
 import dev.pulsecache.protocol.CacheManager;
 import dev.pulsecache.protocol.CachedResponse;
-import dev.pulsecache.protocol.DownstreamLink;
 import dev.pulsecache.protocol.Frame;
+import dev.pulsecache.protocol.HolderLink;
 import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.protocol.UnsavedReason;
@@ -24,11 +24,11 @@ final class Client {
   private static final long MIN_TIMEOUT_NS = 300 * MILLISECOND_NS;
   private static final long MAX_TIMEOUT_NS = 4000 * MILLISECOND_NS;
 
-  private record Connection(SimulatedSocket socket, DownstreamLink link) {}
+  private record Connection(SimulatedSocket socket, HolderLink link) {}
 
   private record PendingRequest(
       long id,
-      DownstreamLink link,
+      HolderLink link,
       Call call,
       int startVersion,
       long deadlineNs,
@@ -49,7 +49,7 @@ final class Client {
 
   void sendRequest(Call call, Consumer<Outcome> listener) {
     Connection connection = connections.computeIfAbsent(selectServer(call), this::openConnection);
-    DownstreamLink link = connection.link();
+    HolderLink link = connection.link();
     long id = nextRequestId++;
     long timeoutNs = cluster.random.nextLong(MIN_TIMEOUT_NS, MAX_TIMEOUT_NS);
     long deadlineNs = cluster.scheduler.getNowNs() + timeoutNs;
@@ -74,14 +74,14 @@ final class Client {
   private Connection openConnection(Server server) {
     SimulatedSocket socket =
         cluster.network.connect(loop.process, server.getProcess(), server::acceptConnection);
-    DownstreamLink link = manager.openDownstreamLink(socket, socket.getPeerName());
+    HolderLink link = manager.openHolderLink(socket, socket.getPeerName());
     socket.setListeners(
         frame -> loop.execute(() -> handleFrame(link, frame)),
         () -> loop.execute(() -> handleClose(server, link)));
     return new Connection(socket, link);
   }
 
-  private void handleFrame(DownstreamLink link, Frame frame) {
+  private void handleFrame(HolderLink link, Frame frame) {
     if (!(frame instanceof Frame.Response response)) {
       link.receive(frame);
       return;
@@ -108,7 +108,7 @@ final class Client {
     request.listener().accept(outcome);
   }
 
-  private void handleClose(Server server, DownstreamLink link) {
+  private void handleClose(Server server, HolderLink link) {
     connections.remove(server);
     link.onClosed();
     failRequests(request -> request.link().equals(link));

@@ -72,7 +72,7 @@ final class Leadership implements OriginLog {
 
     private void liftBarrier() {
       pendingWriteCount--;
-      barrier.lift();
+      barrier.release();
     }
   }
 

@@ -1,11 +1,11 @@
 package dev.pulsecache.simulator;
 
 import dev.pulsecache.protocol.Frame;
+import dev.pulsecache.protocol.GrantorLink;
 import dev.pulsecache.protocol.LeaseSettings;
 import dev.pulsecache.protocol.Manager;
 import dev.pulsecache.protocol.ManagerStats;
 import dev.pulsecache.protocol.MemoryLimits;
-import dev.pulsecache.protocol.UpstreamLink;
 import dev.pulsecache.simulator.Coverage.Path;
 import dev.pulsecache.simulator.environment.SimulatedProcess;
 import dev.pulsecache.simulator.environment.SimulatedSocket;
@@ -104,8 +104,8 @@ final class ManagerLoop {
   }
 
   /** Opens the grantor's end of a link on {@code socket}. */
-  void acceptLink(SimulatedSocket socket, BiConsumer<UpstreamLink, Frame.Request> onRequest) {
-    UpstreamLink link = manager.openUpstreamLink(socket, socket.getPeerName());
+  void acceptLink(SimulatedSocket socket, BiConsumer<GrantorLink, Frame.Request> onRequest) {
+    GrantorLink link = manager.openGrantorLink(socket, socket.getPeerName());
     socket.setListeners(
         frame ->
             execute(

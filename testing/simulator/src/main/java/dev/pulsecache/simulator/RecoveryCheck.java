@@ -43,19 +43,19 @@ final class RecoveryCheck {
     cluster.profile = faultProfile.toHealed();
     cluster.getProcesses().forEach(process -> process.getClock().setWallClockErrorNs(0));
     cluster.scheduler.runFor(RECOVERY_TIME_NS);
-    checkBarriersLifted();
+    checkBarriersReleased();
     checkPeersAgree("grants", ManagerStats::grantCount, "entries", ManagerStats::entryCount);
     checkPeersAgree(
         "upstream links",
-        ManagerStats::upstreamLinkCount,
+        ManagerStats::grantorLinkCount,
         "downstream links",
-        ManagerStats::downstreamLinkCount);
+        ManagerStats::holderLinkCount);
     checkHitsResume();
     checkWriteCompletes(cluster.random.nextElement(cluster.graph.getRows()));
     checkDrainFreesEverything();
   }
 
-  private void checkBarriersLifted() {
+  private void checkBarriersReleased() {
     for (Shard shard : cluster.shards) {
       int pendingWriteCount = getLeadership(shard).getPendingWriteCount();
       if (pendingWriteCount > 0) {

@@ -21,8 +21,8 @@ final class AsyncWriteOrder implements WriteOrder {
       public void markProposed() {}
 
       @Override
-      public void lift() {
-        manager.beginWrite(keys, () -> {}).lift();
+      public void release() {
+        manager.beginWrite(keys, () -> {}).release();
       }
     };
   }

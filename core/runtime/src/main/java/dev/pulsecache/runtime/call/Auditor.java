@@ -59,7 +59,7 @@ public final class Auditor {
   }
 
   /** Lets the matching endpoints be cached again. Thread-safe. */
-  public void forgetFailures(Predicate<String> endpointFilter) {
+  public void clearFailures(Predicate<String> endpointFilter) {
     failedEndpoints.removeIf(endpointFilter);
   }
 

@@ -114,7 +114,7 @@ public final class Caller {
 
   void dispatch(Call<?> call) {
     RequestKind kind = call.kind;
-    if (kind == RequestKind.READ && !isWorthSaving(call)) {
+    if (kind == RequestKind.READ && !shouldSave(call)) {
       kind = RequestKind.READ_UNSAVED;
     }
     if (kind == RequestKind.READ) {
@@ -125,7 +125,7 @@ public final class Caller {
     }
   }
 
-  private boolean isWorthSaving(Call<?> call) {
+  private boolean shouldSave(Call<?> call) {
     return untrackedCache != null
         || call.scope.isSaveable()
         || call.callee.reuseFilter.admitMiss(call.key);

@@ -1,8 +1,8 @@
 package dev.pulsecache.runtime.call;
 
 import dev.pulsecache.config.Address;
-import dev.pulsecache.protocol.DownstreamLink;
 import dev.pulsecache.protocol.Frame;
+import dev.pulsecache.protocol.HolderLink;
 import dev.pulsecache.protocol.RequestKind;
 import dev.pulsecache.transport.Link;
 import dev.pulsecache.transport.LinkListener;
@@ -25,7 +25,7 @@ final class Connection implements LinkListener {
   private static final long NO_PING = -1;
 
   final Peer peer;
-  final DownstreamLink protocolLink;
+  final HolderLink protocolLink;
 
   private final Caller caller;
   private final Link link;
@@ -52,7 +52,7 @@ final class Connection implements LinkListener {
     this.link =
         caller.transport.connect(
             InetSocketAddress.createUnresolved(address.host(), address.port()), peer.getId(), this);
-    this.protocolLink = caller.manager.openDownstreamLink(link, peer.toString());
+    this.protocolLink = caller.manager.openHolderLink(link, peer.toString());
     this.lastCheckNs = caller.clock.getMonotonicNs();
     caller.connections.add(this);
   }

@@ -13,12 +13,12 @@ import dev.pulsecache.protocol.Coalescer;
 import dev.pulsecache.protocol.Expiry;
 import dev.pulsecache.protocol.Frame;
 import dev.pulsecache.protocol.FrameSink;
+import dev.pulsecache.protocol.GrantorLink;
 import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.RequestKind;
 import dev.pulsecache.protocol.Rerun;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.protocol.UnsavedReason;
-import dev.pulsecache.protocol.UpstreamLink;
 import dev.pulsecache.runtime.call.Auditor;
 import dev.pulsecache.runtime.call.CallPolicy;
 import dev.pulsecache.runtime.call.Caller;
@@ -146,7 +146,7 @@ public final class Dispatcher {
         });
   }
 
-  void handleLinkRequest(UpstreamLink link, FrameSink sink, Frame.Request frame) {
+  void handleLinkRequest(GrantorLink link, FrameSink sink, Frame.Request frame) {
     HostedEndpoint endpoint = endpoints.get(frame.key().getEndpoint());
     if (endpoint == null) {
       // This also answers a ping.
@@ -189,7 +189,7 @@ public final class Dispatcher {
       return;
     }
     deadlines.add(request);
-    if (mayUseCache(frame) && savesResults(endpoint) && request.isWorthSaving()) {
+    if (mayUseCache(frame) && savesResults(endpoint) && request.shouldSave()) {
       coalescer.submit(frame.key(), request);
     } else {
       startHandler(

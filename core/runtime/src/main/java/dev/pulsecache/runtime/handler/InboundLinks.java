@@ -2,7 +2,7 @@ package dev.pulsecache.runtime.handler;
 
 import dev.pulsecache.protocol.CacheManager;
 import dev.pulsecache.protocol.Frame;
-import dev.pulsecache.protocol.UpstreamLink;
+import dev.pulsecache.protocol.GrantorLink;
 import dev.pulsecache.runtime.call.LinkSignals;
 import dev.pulsecache.transport.Link;
 import dev.pulsecache.transport.LinkListener;
@@ -23,7 +23,7 @@ public final class InboundLinks {
 
   /** Registers an established link and returns its listener. */
   public LinkListener acceptLink(Link link) {
-    UpstreamLink protocolLink = manager.openUpstreamLink(link, link.getPeerId());
+    GrantorLink protocolLink = manager.openGrantorLink(link, link.getPeerId());
     openLinks.add(link);
     if (isGoingAway) {
       link.send(LinkSignals.GO_AWAY);

@@ -40,7 +40,7 @@ final class IncomingRequest implements DeadlineList.Operation {
   }
 
   /** Returns whether the caller asks for a save, or else the result is likely to be reused. */
-  boolean isWorthSaving() {
+  boolean shouldSave() {
     return (sink != null && frame.kind() == RequestKind.READ)
         || endpoint.reuseFilter.admitMiss(frame.key());
   }

@@ -6,8 +6,9 @@ import static dev.pulsecache.simulator.environment.Scheduler.SECOND_NS;
 import dev.pulsecache.protocol.CacheManager;
 import dev.pulsecache.protocol.CachedResponse;
 import dev.pulsecache.protocol.CallKey;
-import dev.pulsecache.protocol.DownstreamLink;
 import dev.pulsecache.protocol.Frame;
+import dev.pulsecache.protocol.GrantorLink;
+import dev.pulsecache.protocol.HolderLink;
 import dev.pulsecache.protocol.LeaseSettings;
 import dev.pulsecache.protocol.Manager;
 import dev.pulsecache.protocol.MemoryLimits;
@@ -17,7 +18,6 @@ import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.ProtocolLink;
 import dev.pulsecache.protocol.ReadSet;
 import dev.pulsecache.protocol.Status;
-import dev.pulsecache.protocol.UpstreamLink;
 import dev.pulsecache.simulator.environment.Network;
 import dev.pulsecache.simulator.environment.Scheduler;
 import dev.pulsecache.simulator.environment.SeededRandom;
@@ -50,7 +50,7 @@ final class LeaseSimulation {
    */
   record Measurement(long controlFramesPerSecond, long lapsedEntryCount) {}
 
-  private record Connection(SimulatedSocket socket, DownstreamLink link, int heightMask) {
+  private record Connection(SimulatedSocket socket, HolderLink link, int heightMask) {
     /** The request id is the height that the response is to have. */
     Frame.Request createRequest(long height) {
       var key = new CallKey(socket.getPeerName(), new byte[] {(byte) height});
@@ -94,8 +94,7 @@ final class LeaseSimulation {
 
     Connection connect(Node grantor, int heightMask) {
       SimulatedSocket socket = network.connect(process, grantor.process, grantor::acceptConnection);
-      DownstreamLink link =
-          ((CacheManager) manager).openDownstreamLink(socket, socket.getPeerName());
+      HolderLink link = ((CacheManager) manager).openHolderLink(socket, socket.getPeerName());
       var connection = new Connection(socket, link, heightMask);
       receiveFrames(
           socket,
@@ -112,11 +111,11 @@ final class LeaseSimulation {
     }
 
     private void acceptConnection(SimulatedSocket socket) {
-      UpstreamLink link = manager.openUpstreamLink(socket, socket.getPeerName());
+      GrantorLink link = manager.openGrantorLink(socket, socket.getPeerName());
       receiveFrames(socket, link, Frame.Request.class, request -> serveRequest(link, request));
     }
 
-    private void serveRequest(UpstreamLink link, Frame.Request request) {
+    private void serveRequest(GrantorLink link, Frame.Request request) {
       switch (manager) {
         case OriginManager origin -> origin.read(link, request, BODY, false, () -> BODY);
         case CacheManager cache -> {

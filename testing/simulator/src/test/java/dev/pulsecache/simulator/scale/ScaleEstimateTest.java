@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 
 class ScaleEstimateTest {
   @Test
-  void leaseWavesKeepEveryEntryServableWithThreeFramesPerLinkAndSecond() {
+  void leaseRoundsKeepEveryEntryServableWithThreeFramesPerLinkAndSecond() {
     Workload workload = readWorkload(0.01);
 
     try (var deployment = new Deployment(workload, 1, 8)) {

@@ -3,9 +3,9 @@ package dev.pulsecache.protocol;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 
 /** The grantor's end of a link: it sends invalidations and leases (R2, R5, R13). */
-public final class UpstreamLink extends ProtocolLink {
-  /** The last horizons sent, on the grantor's clock, and the heights of all saved responses. */
-  final Deadlines sentHorizons = new Deadlines();
+public final class GrantorLink extends ProtocolLink {
+  /** The last lease limits sent, on the grantor's clock, and the heights of all saved responses. */
+  final Deadlines sentLimits = new Deadlines();
 
   int grantCount;
 
@@ -15,7 +15,7 @@ public final class UpstreamLink extends ProtocolLink {
   private long sampleReceivedNs;
   private long lastLeaseNs;
 
-  UpstreamLink(Manager manager, FrameSink sink, String peerName) {
+  GrantorLink(Manager manager, FrameSink sink, String peerName) {
     super(manager, sink, peerName);
   }
 
@@ -31,7 +31,7 @@ public final class UpstreamLink extends ProtocolLink {
       reason = UnsavedReason.NOT_REQUESTED;
     } else if (!result.isValid()) {
       reason = UnsavedReason.INVALIDATED;
-    } else if (!manager.budget.hasDependencyRoom(
+    } else if (!manager.budget.hasDependencyCapacity(
         (1L + result.guards.length) * GrantTable.RECORD_BYTES)) {
       reason = UnsavedReason.OUT_OF_BUDGET;
     } else {
@@ -43,8 +43,8 @@ public final class UpstreamLink extends ProtocolLink {
   }
 
   private long addGrant(CachedResponse result) {
-    if (!sentHorizons.hasHeight(result.height)) {
-      sentHorizons.addHeight(result.height);
+    if (!sentLimits.hasHeight(result.height)) {
+      sentLimits.addHeight(result.height);
       sendLease(manager.clock.getMonotonicNs());
     }
     return manager.grantor.addGrant(result.slot, this);
@@ -81,7 +81,7 @@ public final class UpstreamLink extends ProtocolLink {
     switch (frame) {
       case Frame.Ack ack -> manager.grantor.removeGrants(this, ack.grantIds());
       case Frame.Release release -> manager.grantor.removeGrants(this, release.grantIds());
-      case Frame.Keep keep -> manager.grantor.settlements.handleKeep(this, keep.grantId());
+      case Frame.Keep keep -> manager.grantor.awaitedResults.handleKeep(this, keep.grantId());
       case Frame.ClockSample sample -> handleClockSample(sample.timestampNs(), nowNs);
       default -> rejectFrame(frame);
     }
@@ -135,8 +135,8 @@ public final class UpstreamLink extends ProtocolLink {
   }
 
   /**
-   * R13: renews when the wave of one of the link's heights has changed, or when overdue. It also
-   * renews when that would double the holder's remaining lease, because the waves of a shorter
+   * R13: renews when the round of one of the link's heights has changed, or when overdue. It also
+   * renews when that would double the holder's remaining lease, because the rounds of a shorter
    * lease downstream do not show in a minimum with those of a longer one.
    */
   void renewLeaseIfDue(long nowNs) {
@@ -144,12 +144,12 @@ public final class UpstreamLink extends ProtocolLink {
       return;
     }
     boolean isDue = nowNs - lastLeaseNs >= manager.settings.getRenewalTimeoutNs();
-    for (int mask = sentHorizons.heightMask; mask != 0 && !isDue; mask &= mask - 1) {
+    for (int mask = sentLimits.heightMask; mask != 0 && !isDue; mask &= mask - 1) {
       int height = Integer.numberOfTrailingZeros(mask);
-      long remainingNs = Math.max(sentHorizons.getNs(height), nowNs) - nowNs;
+      long remainingNs = Math.max(sentLimits.getNs(height), nowNs) - nowNs;
       isDue =
-          manager.horizons.waves[height] != sentHorizons.waves[height]
-              || manager.horizons.getNs(height) > nowNs + 2 * remainingNs;
+          manager.leaseLimits.rounds[height] != sentLimits.rounds[height]
+              || manager.leaseLimits.getNs(height) > nowNs + 2 * remainingNs;
     }
     if (isDue) {
       sendLease(nowNs);
@@ -158,24 +158,24 @@ public final class UpstreamLink extends ProtocolLink {
 
   private void sendLease(long nowNs) {
     flushInvalidations(); // A lease covers only what was not invalidated before it.
-    int heightMask = sentHorizons.heightMask | 1;
+    int heightMask = sentLimits.heightMask | 1;
     long[] deadlinesNs = new long[Integer.bitCount(heightMask)];
-    long[] waves = new long[deadlinesNs.length];
+    long[] rounds = new long[deadlinesNs.length];
     for (int mask = heightMask, index = 0; mask != 0; mask &= mask - 1, index++) {
       int height = Integer.numberOfTrailingZeros(mask);
-      long horizonNs = manager.horizons.getNs(height);
-      waves[index] = manager.horizons.waves[height];
-      deadlinesNs[index] = toHolderClock(horizonNs);
-      sentHorizons.raise(height, horizonNs, waves[index]);
+      long leaseLimitNs = manager.leaseLimits.getNs(height);
+      rounds[index] = manager.leaseLimits.rounds[height];
+      deadlinesNs[index] = toHolderClock(leaseLimitNs);
+      sentLimits.raise(height, leaseLimitNs, rounds[index]);
     }
     lastLeaseNs = nowNs;
     manager.leaseFrameCount++;
-    sink.send(new Frame.Lease(manager.settings.leaseDurationNs(), heightMask, deadlinesNs, waves));
+    sink.send(new Frame.Lease(manager.settings.leaseDurationNs(), heightMask, deadlinesNs, rounds));
   }
 
-  /** Returns whether the link is closed and every horizon sent on it has passed. */
+  /** Returns whether the link is closed and every lease limit sent on it has passed. */
   boolean hasLapsed(long nowNs) {
-    // No horizon is later than the one at height 0.
-    return isClosed && nowNs > sentHorizons.getNs(0);
+    // No lease limit is later than the one at height 0.
+    return isClosed && nowNs > sentLimits.getNs(0);
   }
 }

@@ -9,15 +9,15 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The results for which a write waits. A result is settled when it is freed, or when every one of
+ * The results for which a write waits. A result is resolved when it is freed, or when every one of
  * its grants has answered a probe with {@code KEEP} or is gone (R14).
  */
-final class Settlements {
+final class AwaitedResults {
   private static final long PROBE_TIMEOUT_NS = 100_000_000;
   private static final int MAX_PROBE_BYTES = 16 << 10;
   private static final int MAX_PROBED_GRANTS = 256;
 
-  private static final class Settlement {
+  private static final class Waiters {
     final List<Runnable> listeners = new ArrayList<>(1);
     int unansweredCount;
     long probeDeadlineNs;
@@ -27,42 +27,42 @@ final class Settlements {
 
   private final Manager manager;
   private final Grantor grantor;
-  private final Int2ObjectMap<Settlement> settlementsByResult = new Int2ObjectLinkedOpenHashMap<>();
+  private final Int2ObjectMap<Waiters> waitersByResult = new Int2ObjectLinkedOpenHashMap<>();
 
-  Settlements(Manager manager, Grantor grantor) {
+  AwaitedResults(Manager manager, Grantor grantor) {
     this.manager = manager;
     this.grantor = grantor;
   }
 
-  /** Revokes {@code result}, and runs {@code onSettled} in the slice in which it is freed. */
-  void revoke(int result, Runnable onSettled) {
+  /** Revokes {@code result}, and runs {@code onResolved} in the slice in which it is freed. */
+  void revoke(int result, Runnable onResolved) {
     grantor.revoke(result);
     if (grantor.isRevoking(result)) {
-      settlementsByResult.computeIfAbsent(result, _ -> new Settlement()).listeners.add(onSettled);
+      waitersByResult.computeIfAbsent(result, _ -> new Waiters()).listeners.add(onResolved);
     } else {
-      manager.runBeforeFlush(onSettled);
+      manager.runBeforeFlush(onResolved);
     }
   }
 
   /** Asks the holders of {@code result} whether their results also hold for this new content. */
-  void probe(int result, Status status, byte[] body, Runnable onSettled) {
+  void probe(int result, Status status, byte[] body, Runnable onResolved) {
     int grantCount = grantor.grantsByResult.count(result, MAX_PROBED_GRANTS + 1);
     // Probes of one grant never overlap, because KEEP does not say which one it answers.
-    if (settlementsByResult.containsKey(result)
+    if (waitersByResult.containsKey(result)
         || !grantor.isLive(result)
         || grantCount == 0
         || grantCount > MAX_PROBED_GRANTS
         || body.length > MAX_PROBE_BYTES
         || !status.isCacheable()) {
-      revoke(result, onSettled);
+      revoke(result, onResolved);
       return;
     }
-    var settlement = new Settlement();
-    settlement.listeners.add(onSettled);
-    settlement.unansweredCount = grantCount;
+    var waiters = new Waiters();
+    waiters.listeners.add(onResolved);
+    waiters.unansweredCount = grantCount;
     probedGrantCount += grantCount;
-    settlement.probeDeadlineNs = manager.clock.getMonotonicNs() + PROBE_TIMEOUT_NS;
-    settlementsByResult.put(result, settlement);
+    waiters.probeDeadlineNs = manager.clock.getMonotonicNs() + PROBE_TIMEOUT_NS;
+    waitersByResult.put(result, waiters);
     for (int grant = grantor.grantsByResult.getFirst(result);
         grant != NONE;
         grant = grantor.grantsByResult.getNext(grant)) {
@@ -71,7 +71,7 @@ final class Settlements {
     }
   }
 
-  void handleKeep(UpstreamLink link, long grantId) {
+  void handleKeep(GrantorLink link, long grantId) {
     int grant = grantor.grants.find(grantId, link.id);
     // The grants of a revoking result are no longer PROBED, so it ignores KEEP.
     if (grant != NONE && grantor.grants.getState(grant) == GrantTable.PROBED) {
@@ -81,21 +81,21 @@ final class Settlements {
   }
 
   void countAnswer(int result) {
-    if (--settlementsByResult.get(result).unansweredCount == 0) {
-      settle(result);
+    if (--waitersByResult.get(result).unansweredCount == 0) {
+      resolve(result);
     }
   }
 
-  void settle(int result) {
-    Settlement settlement = settlementsByResult.remove(result);
-    if (settlement != null) {
-      settlement.listeners.forEach(manager::runBeforeFlush);
+  void resolve(int result) {
+    Waiters waiters = waitersByResult.remove(result);
+    if (waiters != null) {
+      waiters.listeners.forEach(manager::runBeforeFlush);
     }
   }
 
   /** No lease times out a probe, so an overdue one becomes a revocation. */
   void tick(long nowNs) {
-    for (Int2ObjectMap.Entry<Settlement> pending : settlementsByResult.int2ObjectEntrySet()) {
+    for (Int2ObjectMap.Entry<Waiters> pending : waitersByResult.int2ObjectEntrySet()) {
       if (nowNs >= pending.getValue().probeDeadlineNs) {
         grantor.revoke(pending.getIntKey());
       }

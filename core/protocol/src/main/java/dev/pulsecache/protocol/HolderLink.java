@@ -5,7 +5,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** The holder's end of a link: it installs entries, tracks the lease and acknowledges. */
-public final class DownstreamLink extends ProtocolLink {
+public final class HolderLink extends ProtocolLink {
   private static final int RELEASE_BATCH_SIZE = 256;
 
   /** The lease states of R9, in the order of their transitions. LATE may return to CURRENT. */
@@ -14,7 +14,7 @@ public final class DownstreamLink extends ProtocolLink {
     UNLEASED,
     AWAITING_LEASE,
     CURRENT,
-    /** No longer current, but it limits the horizons until its dependents are revoked. */
+    /** No longer current, but it limits the lease limits until its dependents are revoked. */
     REVOKING,
     LATE
   }
@@ -30,7 +30,7 @@ public final class DownstreamLink extends ProtocolLink {
   private long grantorLeaseDurationNs;
   private long lastSampleNs;
 
-  DownstreamLink(CacheManager manager, FrameSink sink, String peerName) {
+  HolderLink(CacheManager manager, FrameSink sink, String peerName) {
     super(manager, sink, peerName);
     this.holder = manager.holder;
     this.earlyCutoff = manager.earlyCutoff;
@@ -80,7 +80,7 @@ public final class DownstreamLink extends ProtocolLink {
       reason = UnsavedReason.ERROR;
     } else if (isClosed || manager.isDraining) {
       reason = UnsavedReason.DISABLED;
-    } else if (!manager.makeRoom(ResponseTable.getRecordBytes(key), saved.body().length)) {
+    } else if (!manager.tryReserve(ResponseTable.getRecordBytes(key), saved.body().length)) {
       reason = UnsavedReason.OUT_OF_BUDGET;
     } else {
       CachedResponse[] guards = findGuards(saved.guardIds());
@@ -94,7 +94,7 @@ public final class DownstreamLink extends ProtocolLink {
     return new Outcome.Unsaved(response.status(), response.body(), reason);
   }
 
-  /** Returns the entries of {@code guardIds}, or null if one has been forgotten. */
+  /** Returns the entries of {@code guardIds}, or null if one has been removed. */
   private CachedResponse @Nullable [] findGuards(long[] guardIds) {
     CachedResponse[] guards =
         guardIds.length == 0 ? Guards.NONE : new CachedResponse[guardIds.length];
@@ -138,7 +138,7 @@ public final class DownstreamLink extends ProtocolLink {
     return state == State.REVOKING || state == State.LATE;
   }
 
-  boolean limitsHorizons() {
+  boolean limitsLeaseLimits() {
     return state == State.CURRENT || state == State.REVOKING;
   }
 
@@ -160,7 +160,7 @@ public final class DownstreamLink extends ProtocolLink {
     return (lease.heightMask() >>> Deadlines.HEIGHT_COUNT) == 0
         && lease.leaseDurationNs() > 0
         && lease.deadlinesNs().length == Integer.bitCount(lease.heightMask())
-        && lease.waves().length == lease.deadlinesNs().length;
+        && lease.rounds().length == lease.deadlinesNs().length;
   }
 
   private void applyLease(Frame.Lease lease) {
@@ -170,9 +170,9 @@ public final class DownstreamLink extends ProtocolLink {
     grantorLeaseDurationNs = lease.leaseDurationNs();
     for (int mask = lease.heightMask(), index = 0; mask != 0; mask &= mask - 1, index++) {
       int height = Integer.numberOfTrailingZeros(mask);
-      deadlines.raise(height, lease.deadlinesNs()[index], lease.waves()[index]);
+      deadlines.raise(height, lease.deadlinesNs()[index], lease.rounds()[index]);
     }
-    if (!limitsHorizons()) {
+    if (!limitsLeaseLimits()) {
       state = isLeaseOnTime(manager.clock.getMonotonicNs()) ? State.CURRENT : State.LATE;
       // The previous sample may have waited for the connection, which shortens every deadline.
       sendClockSample();
@@ -194,7 +194,7 @@ public final class DownstreamLink extends ProtocolLink {
     revokeDependents(RevocationTask.Mode.RELEASE);
   }
 
-  /** R9: revokes what depends on this link, and only then leaves it out of the horizons. */
+  /** R9: revokes what depends on this link, and only then leaves it out of the lease limits. */
   private void revokeDependents(RevocationTask.Mode mode) {
     scheduleRevocation(entriesByGrantId.keySet().toLongArray(), mode);
     if (state == State.CURRENT) {
