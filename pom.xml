@@ -17,6 +17,7 @@
     <module>core/http</module>
     <module>store/replication</module>
     <module>store/server</module>
+    <module>integrations/http-bridge</module>
     <module>integrations/postgres</module>
     <module>integrations/sidecar</module>
     <module>integrations/spring</module>

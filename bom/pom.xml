@@ -53,6 +53,11 @@
       </dependency>
       <dependency>
         <groupId>dev.pulsecache</groupId>
+        <artifactId>pulse-http-bridge</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.pulsecache</groupId>
         <artifactId>pulse-sidecar</artifactId>
         <version>${project.version}</version>
       </dependency>

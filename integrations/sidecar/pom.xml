@@ -14,7 +14,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.pulsecache</groupId>
-      <artifactId>pulse-http</artifactId>
+      <artifactId>pulse-http-bridge</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

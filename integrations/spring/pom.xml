@@ -19,8 +19,18 @@
   <dependencies>
     <dependency>
       <groupId>dev.pulsecache</groupId>
-      <artifactId>pulse-sidecar</artifactId>
+      <artifactId>pulse-http-bridge</artifactId>
       <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.pulsecache</groupId>
+      <artifactId>pulse-postgres</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.postgresql</groupId>
+      <artifactId>postgresql</artifactId>
+      <scope>runtime</scope>
     </dependency>
     <dependency>
       <groupId>com.github.ben-manes.caffeine</groupId>

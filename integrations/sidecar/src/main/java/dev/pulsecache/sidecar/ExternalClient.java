@@ -1,5 +1,7 @@
 package dev.pulsecache.sidecar;
 
+import dev.pulsecache.bridge.ApplicationClient;
+import dev.pulsecache.bridge.Messages;
 import dev.pulsecache.http.server.HttpExchange;
 import dev.pulsecache.http.server.ProblemException;
 import dev.pulsecache.sidecar.api.HttpMessage;

@@ -1,5 +1,6 @@
 package dev.pulsecache.sidecar;
 
+import dev.pulsecache.bridge.Messages;
 import dev.pulsecache.http.Outcomes;
 import dev.pulsecache.http.server.HttpExchange;
 import dev.pulsecache.protocol.CallKey;

@@ -1,13 +1,15 @@
 package dev.pulsecache.sidecar;
 
 import dev.pulsecache.api.ServiceException;
+import dev.pulsecache.bridge.Messages;
+import dev.pulsecache.bridge.RequestContexts;
+import dev.pulsecache.bridge.RequestContexts.RequestContext;
 import dev.pulsecache.http.Outcomes;
 import dev.pulsecache.http.server.HttpExchange;
 import dev.pulsecache.http.server.ProblemException;
 import dev.pulsecache.http.server.RequestTarget;
 import dev.pulsecache.runtime.ServiceNode;
 import dev.pulsecache.runtime.call.Failures;
-import dev.pulsecache.sidecar.RequestContexts.RequestContext;
 import dev.pulsecache.sidecar.api.HttpMessage;
 import dev.pulsecache.transport.IoLoop;
 import java.util.concurrent.CompletableFuture;

@@ -3,13 +3,14 @@ package dev.pulsecache.sidecar;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.zaxxer.hikari.HikariDataSource;
+import dev.pulsecache.bridge.Messages;
+import dev.pulsecache.bridge.RequestContexts.RequestContext;
 import dev.pulsecache.config.InvalidInputException;
 import dev.pulsecache.http.server.HttpExchange;
 import dev.pulsecache.http.server.ProblemException;
 import dev.pulsecache.postgres.CommitBarrier;
 import dev.pulsecache.postgres.Dependency;
 import dev.pulsecache.postgres.PostgresTracker;
-import dev.pulsecache.sidecar.RequestContexts.RequestContext;
 import dev.pulsecache.sidecar.api.HttpMessage;
 import dev.pulsecache.transport.IoLoop;
 import java.sql.SQLException;

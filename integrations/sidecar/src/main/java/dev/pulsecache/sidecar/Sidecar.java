@@ -2,6 +2,10 @@ package dev.pulsecache.sidecar;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.pulsecache.bridge.ApplicationClient;
+import dev.pulsecache.bridge.ApplicationHandler;
+import dev.pulsecache.bridge.CachePolicy;
+import dev.pulsecache.bridge.RequestContexts;
 import dev.pulsecache.config.Address;
 import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.config.InstanceConfig;

@@ -1,8 +1,8 @@
 package dev.pulsecache.spring;
 
 import dev.pulsecache.api.ServiceException;
+import dev.pulsecache.bridge.ApplicationBridge;
 import dev.pulsecache.runtime.handler.HandlerContext;
-import dev.pulsecache.sidecar.ApplicationBridge;
 import dev.pulsecache.sidecar.api.HttpMessage;
 import dev.pulsecache.sidecar.api.HttpService;
 import java.io.ByteArrayInputStream;

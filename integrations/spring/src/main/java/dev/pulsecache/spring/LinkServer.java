@@ -2,11 +2,11 @@ package dev.pulsecache.spring;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.pulsecache.bridge.ApplicationBridge;
 import dev.pulsecache.config.Address;
 import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.runtime.handler.HandlerContext;
 import dev.pulsecache.runtime.handler.Registration;
-import dev.pulsecache.sidecar.ApplicationBridge;
 import dev.pulsecache.sidecar.api.HttpMessage;
 import dev.pulsecache.sidecar.api.HttpService;
 import java.io.IOException;

@@ -1,6 +1,6 @@
 package dev.pulsecache.spring;
 
-import dev.pulsecache.sidecar.ApplicationBridge;
+import dev.pulsecache.bridge.ApplicationBridge;
 import jakarta.servlet.Filter;
 import jakarta.servlet.FilterChain;
 import jakarta.servlet.ServletException;

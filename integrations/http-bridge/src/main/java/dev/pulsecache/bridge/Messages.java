@@ -1,4 +1,4 @@
-package dev.pulsecache.sidecar;
+package dev.pulsecache.bridge;
 
 import dev.pulsecache.http.server.HttpExchange;
 import dev.pulsecache.http.server.ProblemException;
@@ -16,8 +16,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Converts between HTTP exchanges and the messages that travel on links. */
-final class Messages {
-  static final String CONTEXT_HEADER = "Pulse-Context";
+public final class Messages {
+  public static final String CONTEXT_HEADER = "Pulse-Context";
 
   /** Headers that each hop generates for itself. */
   private static final List<AsciiString> HOP_HEADERS =
@@ -49,7 +49,7 @@ final class Messages {
   private Messages() {}
 
   /** Returns the request as the application will see it. Modifies the exchange's headers. */
-  static HttpMessage createRequest(
+  public static HttpMessage createRequest(
       HttpExchange exchange, String target, List<String> ignoredHeaders) {
     HttpHeaders headers = exchange.getRequest().headers();
     removeHopHeaders(headers);
@@ -64,11 +64,11 @@ final class Messages {
   }
 
   /** Returns the method to forward. HEAD becomes GET; the server omits the response's body. */
-  static String getMethod(HttpExchange exchange) {
+  public static String getMethod(HttpExchange exchange) {
     return exchange.isSafe() ? "GET" : exchange.getRequest().method().name();
   }
 
-  static HttpMessage createJsonResponse(byte[] json) {
+  public static HttpMessage createJsonResponse(byte[] json) {
     return HttpMessage.createResponse(
         200,
         List.of(
@@ -77,14 +77,14 @@ final class Messages {
   }
 
   /** Sends {@code response} with the additional, CRLF-terminated {@code headerLines}. */
-  static void sendResponse(HttpExchange exchange, HttpMessage response, String headerLines) {
+  public static void sendResponse(HttpExchange exchange, HttpMessage response, String headerLines) {
     exchange.sendResponse(
         new ResponseHead(response.getHead() + headerLines),
         HttpMessage.CODEC.encode(response),
         response.getBodyOffset());
   }
 
-  static void removeHopHeaders(HttpHeaders headers) {
+  public static void removeHopHeaders(HttpHeaders headers) {
     for (String options : headers.getAll(HttpHeaderNames.CONNECTION)) {
       for (String name : options.split(",", -1)) {
         headers.remove(name.strip());
@@ -102,7 +102,7 @@ final class Messages {
    * Returns a call's trace context: the {@code traceparent} value, if any, then CRLF and a header
    * line for each other tracing header that fits.
    */
-  static @Nullable String encodeTraceContext(HttpExchange exchange) {
+  public static @Nullable String encodeTraceContext(HttpExchange exchange) {
     String context = Objects.requireNonNullElse(exchange.getTraceparent(), "");
     for (AsciiString name : OTHER_TRACING_HEADERS) {
       String value = exchange.getRequest().headers().get(name);

@@ -1,4 +1,4 @@
-package dev.pulsecache.sidecar;
+package dev.pulsecache.bridge;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
@@ -30,9 +30,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A pool of HTTP/1.1 connections to the application, confined to the event loop. */
 @SuppressWarnings("FutureReturnValueIgnored") // Netty reports these failures through the channel.
-final class ApplicationClient {
+public final class ApplicationClient {
   private static final int MAX_HEADER_BYTES = 64 * 1024;
-  static final int MAX_BODY_BYTES = WireLimits.MAX_PAYLOAD_BYTES - 2 * MAX_HEADER_BYTES;
+  public static final int MAX_BODY_BYTES = WireLimits.MAX_PAYLOAD_BYTES - 2 * MAX_HEADER_BYTES;
 
   /** Below the keep-alive timeouts of common servers, so a write does not race with their close. */
   private static final long IDLE_TIMEOUT_NS = 1_000_000_000;
@@ -68,7 +68,7 @@ final class ApplicationClient {
   private final Deque<Connection> idleConnections = new ArrayDeque<>();
   private final IoLoop.Timer timer;
 
-  ApplicationClient(IoLoop loop, InetSocketAddress address) {
+  public ApplicationClient(IoLoop loop, InetSocketAddress address) {
     this.loop = loop;
     this.address = address;
     this.timer = loop.scheduleWithFixedDelay(this::closeOverdueConnections, TIMER_INTERVAL_NS);
@@ -95,7 +95,7 @@ final class ApplicationClient {
         });
   }
 
-  void close() {
+  public void close() {
     timer.cancel();
     List.copyOf(connections)
         .forEach(connection -> connection.abort(new IOException("the sidecar is stopping")));

@@ -1,9 +1,9 @@
-package dev.pulsecache.sidecar;
+package dev.pulsecache.bridge;
 
 import dev.pulsecache.api.ServiceException;
+import dev.pulsecache.bridge.RequestContexts.RequestContext;
 import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.runtime.handler.HandlerContext;
-import dev.pulsecache.sidecar.RequestContexts.RequestContext;
 import dev.pulsecache.sidecar.api.HttpMessage;
 import dev.pulsecache.transport.IoLoop;
 import io.netty.handler.codec.TooLongFrameException;
@@ -14,15 +14,15 @@ import java.util.concurrent.locks.LockSupport;
 
 /**
  * The handlers of a sidecar's two endpoints. Each forwards its request to the application with a
- * context token, by which the {@link OutboundProxy} attributes dependencies to that handler run.
+ * context token, by which dependencies are attributed to that handler run.
  */
-record ApplicationHandler(
+public record ApplicationHandler(
     IoLoop loop,
     ApplicationClient client,
     RequestContexts contexts,
     CachePolicy policy,
     long timeoutNs) {
-  HttpMessage handleRead(HandlerContext context, HttpMessage request) {
+  public HttpMessage handleRead(HandlerContext context, HttpMessage request) {
     if (!request.getMethod().equals("GET")) {
       throw new ServiceException(
           ServiceException.Kind.FAILED, "the read endpoint takes GET, not " + request.getMethod());
@@ -38,7 +38,7 @@ record ApplicationHandler(
     return consumeResponse(response);
   }
 
-  HttpMessage handleWrite(HandlerContext context, HttpMessage request) {
+  public HttpMessage handleWrite(HandlerContext context, HttpMessage request) {
     return consumeResponse(forwardRequest(new RequestContext(context, true), request));
   }
 

@@ -1,4 +1,4 @@
-package dev.pulsecache.sidecar;
+package dev.pulsecache.bridge;
 
 import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.runtime.handler.HandlerContext;
@@ -13,7 +13,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which of the application's responses to GET requests are cached, and until when. */
-final class CachePolicy {
+public final class CachePolicy {
   /** An application may normalize such a path to one that is not cacheable. */
   private static final Pattern AMBIGUOUS_PATH = Pattern.compile("(?i)/\\.|/%2e|%2f|%5c|\\\\");
 
@@ -22,7 +22,7 @@ final class CachePolicy {
 
   private final Pattern cacheablePaths;
 
-  CachePolicy(List<String> pathPatterns) {
+  public CachePolicy(List<String> pathPatterns) {
     cacheablePaths =
         Pattern.compile(
             pathPatterns.stream()

@@ -1,4 +1,4 @@
-package dev.pulsecache.sidecar;
+package dev.pulsecache.bridge;
 
 import dev.pulsecache.api.CallFuture;
 import dev.pulsecache.http.server.ProblemException;
@@ -12,7 +12,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 
 /** The requests that the application is handling, by context header. Confined to the event loop. */
-final class RequestContexts {
+public final class RequestContexts {
   /** Keeps a token of another process, or of an earlier run, from naming a request here. */
   private final String tokenPrefix = UUID.randomUUID() + ".";
 
@@ -20,37 +20,37 @@ final class RequestContexts {
   private long nextSequence;
 
   /** The state of the outbound operations of one request. */
-  static final class RequestContext {
-    final HandlerContext handlerContext;
+  public static final class RequestContext {
+    public final HandlerContext handlerContext;
     final boolean allowsWrites;
 
     /** Run when the application has responded. */
-    final List<Runnable> closeActions = new ArrayList<>();
+    public final List<Runnable> closeActions = new ArrayList<>();
 
-    int pendingOperationCount;
+    public int pendingOperationCount;
 
     /** The only field that the handler's thread reads while the loop may write it. */
-    volatile boolean isClosed;
+    public volatile boolean isClosed;
 
-    RequestContext(HandlerContext handlerContext, boolean allowsWrites) {
+    public RequestContext(HandlerContext handlerContext, boolean allowsWrites) {
       this.handlerContext = handlerContext;
       this.allowsWrites = allowsWrites;
     }
 
     /** Records that the application may substitute a fallback for an operation's result. */
-    void markFailed() {
+    public void markFailed() {
       if (!isClosed) {
         handlerContext.getScope().markUnsaved(UnsavedReason.ERROR);
       }
     }
 
     /** Returns a future that the event loop completes with the outcome of {@code call}. */
-    <T> CompletableFuture<T> adaptCall(CallFuture<T> call) {
+    public <T> CompletableFuture<T> adaptCall(CallFuture<T> call) {
       return CompletableFuture.supplyAsync(
           call::join, task -> handlerContext.getScope().whenDone(call, task));
     }
 
-    void checkWritable() {
+    public void checkWritable() {
       if (!allowsWrites) {
         throw new ProblemException(
             403,
@@ -66,7 +66,7 @@ final class RequestContexts {
     return token;
   }
 
-  RequestContext getContext(String token) {
+  public RequestContext getContext(String token) {
     RequestContext context = contextsByToken.get(token);
     if (context == null) {
       throw new ProblemException(
@@ -86,7 +86,7 @@ final class RequestContexts {
   }
 
   /** Accounts for an operation that any request in progress may have made. */
-  void markAllUncacheable() {
+  public void markAllUncacheable() {
     contextsByToken.values().forEach(context -> context.handlerContext.markUncacheable());
   }
 }

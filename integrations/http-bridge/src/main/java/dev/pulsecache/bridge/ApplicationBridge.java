@@ -1,4 +1,4 @@
-package dev.pulsecache.sidecar;
+package dev.pulsecache.bridge;
 
 import dev.pulsecache.runtime.handler.HandlerContext;
 import dev.pulsecache.sidecar.api.HttpMessage;
