@@ -1,4 +1,5 @@
 import dev.pulsecache.config.Address;
+import dev.pulsecache.transport.EpollLoop;
 import dev.pulsecache.config.ClusterFile;
 import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Frame;
@@ -55,10 +56,10 @@ final class LinkBenchmark {
   private static void measureCase(
       ChannelFactory factory, String name, int inFlightCount, Frame request, Frame response)
       throws Exception {
-    try (var clientLoop = new IoLoop("client");
-        var serverLoop = new IoLoop("server");
-        var client = new Transport(clientLoop, factory, "pulse", "client", LinkSettings.DEFAULT);
-        var server = new Transport(serverLoop, factory, "pulse", "server", LinkSettings.DEFAULT)) {
+    try (var clientLoop = new EpollLoop("client");
+        var serverLoop = new EpollLoop("server");
+        var client = factory.createTransport(clientLoop, "pulse", "client", LinkSettings.DEFAULT);
+        var server = factory.createTransport(serverLoop, "pulse", "server", LinkSettings.DEFAULT)) {
       var address =
           server.listen(
               Address.ofLoopback(0).toSocketAddress(),

@@ -15,6 +15,7 @@ import dev.pulsecache.runtime.ApplicationRegistry;
 import dev.pulsecache.runtime.NodeOptions;
 import dev.pulsecache.runtime.ServiceNode;
 import dev.pulsecache.runtime.handler.HostedEndpoint;
+import dev.pulsecache.transport.EpollLoop;
 import dev.pulsecache.transport.IoLoop;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -86,7 +87,7 @@ public class HitBenchmark {
         Caffeine.newBuilder().maximumSize(1_000_000).build();
     private final Map<Integer, OpenHandler> openHandlers = new ConcurrentHashMap<>();
     private final AtomicInteger nextHandlerId = new AtomicInteger();
-    private final IoLoop loop = new IoLoop("benchmark-loop");
+    private final IoLoop loop = new EpollLoop("benchmark-loop");
     private ServiceNode node;
 
     @Setup

@@ -10,6 +10,7 @@ import dev.pulsecache.http.server.ProblemException;
 import dev.pulsecache.http.server.RequestTarget;
 import dev.pulsecache.http.server.ResponseHead;
 import dev.pulsecache.transport.ChannelFactory;
+import dev.pulsecache.transport.EpollLoop;
 import dev.pulsecache.transport.IoLoop;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
@@ -52,7 +53,7 @@ public final class AdminServer implements AutoCloseable {
   /** By path, then by method. */
   private final Map<String, Map<String, Route>> routes = new ConcurrentHashMap<>();
 
-  private final IoLoop loop = new IoLoop("pulse-admin");
+  private final IoLoop loop = new EpollLoop("pulse-admin");
   private final ExecutorService workers =
       new ThreadPoolExecutor(
           0,

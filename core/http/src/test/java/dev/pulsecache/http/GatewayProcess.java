@@ -15,6 +15,7 @@ import dev.pulsecache.runtime.NodeOptions;
 import dev.pulsecache.runtime.ServiceNode;
 import dev.pulsecache.transport.ChannelCustomizer;
 import dev.pulsecache.transport.ChannelFactory;
+import dev.pulsecache.transport.EpollLoop;
 import dev.pulsecache.transport.IoLoop;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
@@ -27,7 +28,7 @@ final class GatewayProcess implements AutoCloseable {
 
   record Item(String name, int count) {}
 
-  final IoLoop loop = new IoLoop("shop-0");
+  final IoLoop loop = new EpollLoop("shop-0");
   final PrometheusMeterRegistry meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
   final ClusterConfig config;
   final ServiceNode node;

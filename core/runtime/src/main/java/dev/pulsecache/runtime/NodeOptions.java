@@ -5,31 +5,64 @@ import dev.pulsecache.runtime.call.UntrackedCache;
 import dev.pulsecache.runtime.routing.NameResolver;
 import dev.pulsecache.transport.ChannelFactory;
 import dev.pulsecache.transport.SystemClock;
+import dev.pulsecache.transport.TransportFactory;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** The dependencies of a {@link ServiceNode} that only code can replace. */
+/**
+ * The dependencies of a {@link ServiceNode} that only code can replace. A node takes time,
+ * randomness, threads and links only from here and from its loop, so that it can be simulated.
+ *
+ * @param random thread-safe, and not for secrets or globally unique ids
+ * @param channelFactory opens the sockets that are not links
+ * @param handlerCarrier runs every slice of every handler's virtual thread; if null, slices run on
+ *     the event loop and on the JDK's carrier pool
+ */
 public record NodeOptions(
     Clock clock,
+    RandomGenerator random,
     ChannelFactory channelFactory,
+    TransportFactory transportFactory,
+    @Nullable Executor handlerCarrier,
     NameResolver nameResolver,
     @Nullable UntrackedCache untrackedCache) {
   /** The system's clock and resolver, and plaintext on loopback. */
   public static final NodeOptions DEFAULT =
-      new NodeOptions(SystemClock.INSTANCE, ChannelFactory.LOOPBACK, NameResolver.SYSTEM, null);
+      new NodeOptions(
+          SystemClock.INSTANCE,
+          () -> ThreadLocalRandom.current().nextLong(),
+          ChannelFactory.LOOPBACK,
+          ChannelFactory.LOOPBACK,
+          null,
+          NameResolver.SYSTEM,
+          null);
 
   public NodeOptions withClock(Clock newClock) {
-    return new NodeOptions(newClock, channelFactory, nameResolver, untrackedCache);
+    return new NodeOptions(
+        newClock,
+        random,
+        channelFactory,
+        transportFactory,
+        handlerCarrier,
+        nameResolver,
+        untrackedCache);
   }
 
+  /** Also makes {@code factory} the transport factory. */
   public NodeOptions withChannelFactory(ChannelFactory factory) {
-    return new NodeOptions(clock, factory, nameResolver, untrackedCache);
+    return new NodeOptions(
+        clock, random, factory, factory, handlerCarrier, nameResolver, untrackedCache);
   }
 
   public NodeOptions withNameResolver(NameResolver resolver) {
-    return new NodeOptions(clock, channelFactory, resolver, untrackedCache);
+    return new NodeOptions(
+        clock, random, channelFactory, transportFactory, handlerCarrier, resolver, untrackedCache);
   }
 
   public NodeOptions withUntrackedCache(@Nullable UntrackedCache cache) {
-    return new NodeOptions(clock, channelFactory, nameResolver, cache);
+    return new NodeOptions(
+        clock, random, channelFactory, transportFactory, handlerCarrier, nameResolver, cache);
   }
 }

@@ -71,11 +71,12 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
     this.config = config;
     this.clock = options.clock();
     this.transport =
-        new Transport(
-            loop, options.channelFactory(), config.name(), instanceId, LinkSettings.DEFAULT);
+        options
+            .transportFactory()
+            .createTransport(loop, config.name(), instanceId, LinkSettings.DEFAULT);
     this.manager = new CacheManager(clock, config.lease(), config.memory());
-    this.scheduler = new HandlerScheduler(loop);
-    this.caller = new Caller(transport, manager, clock, options.untrackedCache());
+    this.scheduler = new HandlerScheduler(loop, options.handlerCarrier());
+    this.caller = new Caller(transport, manager, clock, options.random(), options.untrackedCache());
     this.membership = new Membership(loop, caller, instanceId, options.nameResolver(), config);
     this.storeClient = new StoreClient(caller, clock, config.store());
     this.services =

@@ -20,6 +20,7 @@ import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.runtime.call.UntrackedCache;
 import dev.pulsecache.runtime.handler.HostedEndpoint;
+import dev.pulsecache.transport.EpollLoop;
 import dev.pulsecache.transport.IoLoop;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -118,7 +119,7 @@ final class TestCluster implements AutoCloseable {
             target -> applications.forEach(part -> part.register(target)), Map.of());
     for (String id : ids) {
       var address = new Address(hostsById.get(id), port);
-      var loop = new IoLoop(id);
+      var loop = new EpollLoop(id);
       try {
         var instance = new InstanceConfig(id, getService(id), address, address, null);
         instances.put(

@@ -34,7 +34,7 @@ import org.slf4j.LoggerFactory;
  * loopback addresses only, unless plaintext is explicitly allowed. Thread-safe.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Netty reports these failures through the channel.
-public final class ChannelFactory {
+public final class ChannelFactory implements TransportFactory {
   /** No TLS and no customizer. */
   public static final ChannelFactory LOOPBACK =
       new ChannelFactory(null, ClientAuth.REQUIRE, false, ChannelCustomizer.NONE);
@@ -84,6 +84,12 @@ public final class ChannelFactory {
         customizer);
   }
 
+  @Override
+  public Transport createTransport(
+      IoLoop loop, String clusterName, String instanceId, LinkSettings settings) {
+    return new SocketTransport(loop, this, clusterName, instanceId, settings);
+  }
+
   /** Returns the admin server's variant: no customizer, and an optional client certificate. */
   public ChannelFactory createAdminFactory() {
     return new ChannelFactory(
@@ -114,7 +120,7 @@ public final class ChannelFactory {
       throws IOException {
     ChannelFuture binding =
         new ServerBootstrap()
-            .group(loop.getNettyLoop())
+            .group(EpollLoop.getNettyLoop(loop))
             .channel(EpollServerSocketChannel.class)
             .childHandler(new Acceptor(maxConnectionCount, initializer))
             .bind(resolveAddress(address))
@@ -177,7 +183,7 @@ public final class ChannelFactory {
                 initializer.accept(channel);
               }
             });
-    loop.getNettyLoop().register(channel);
+    EpollLoop.getNettyLoop(loop).register(channel);
     ChannelPromise connection = channel.newPromise();
     connection.addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
     boolean needsLookup =

@@ -2,14 +2,20 @@ package dev.pulsecache.transport;
 
 /** Totals over all links of a process. The event loop writes them; other threads may lag. */
 public final class LinkStatistics {
-  long sentFrameCount;
-  int openLinkCount;
+  private long sentFrameCount;
+  private int openLinkCount;
   private long sentByteCount;
   private long writeCount;
 
-  LinkStatistics() {}
+  public void addOpenLinks(int linkCount) {
+    openLinkCount += linkCount;
+  }
 
-  void recordWrite(int byteCount) {
+  public void recordFrame() {
+    sentFrameCount++;
+  }
+
+  public void recordWrite(int byteCount) {
     writeCount++;
     sentByteCount += byteCount;
   }

@@ -33,7 +33,7 @@ final class SocketLink extends ByteToMessageDecoder implements Link {
   private static final int INITIAL_BUFFER_BYTES = 4 * 1024;
   private static final int EAGER_FLUSH_BYTES = 60 * 1024;
 
-  private final Transport transport;
+  private final SocketTransport transport;
   private final IoLoop loop;
   private final int maxQueuedBytes;
   private final @Nullable String expectedPeerId;
@@ -54,7 +54,7 @@ final class SocketLink extends ByteToMessageDecoder implements Link {
   private boolean open = true;
 
   private SocketLink(
-      Transport transport, String address, @Nullable String expectedPeerId, long timeoutNs) {
+      SocketTransport transport, String address, @Nullable String expectedPeerId, long timeoutNs) {
     this.transport = transport;
     this.loop = transport.getLoop();
     this.maxQueuedBytes = transport.getSettings().maxQueuedBytes();
@@ -67,7 +67,10 @@ final class SocketLink extends ByteToMessageDecoder implements Link {
   }
 
   static SocketLink createOutbound(
-      Transport transport, String address, @Nullable String expectedPeerId, LinkListener listener) {
+      SocketTransport transport,
+      String address,
+      @Nullable String expectedPeerId,
+      LinkListener listener) {
     var link =
         new SocketLink(
             transport, address, expectedPeerId, transport.getSettings().connectTimeoutNs());
@@ -76,7 +79,7 @@ final class SocketLink extends ByteToMessageDecoder implements Link {
   }
 
   static SocketLink createInbound(
-      Transport transport, String address, Function<Link, LinkListener> acceptor) {
+      SocketTransport transport, String address, Function<Link, LinkListener> acceptor) {
     // The connecting side times out first, so it never sends frames to a side that has given up.
     var link =
         new SocketLink(transport, address, null, 2 * transport.getSettings().connectTimeoutNs());
@@ -125,7 +128,7 @@ final class SocketLink extends ByteToMessageDecoder implements Link {
         output = ByteBufAllocator.DEFAULT.directBuffer(INITIAL_BUFFER_BYTES);
       }
       encoder.encode(frame, output);
-      transport.getStatistics().sentFrameCount++;
+      transport.getStatistics().recordFrame();
       if (output.readableBytes() >= EAGER_FLUSH_BYTES) {
         flushOutput();
       }

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
 class IoLoopTest {
-  @AutoClose private final IoLoop loop = new IoLoop("test-loop");
+  @AutoClose private final IoLoop loop = new EpollLoop("test-loop");
 
   @Test
   void runsHooksThenBeforeFlushTasksThenFlushesDespiteAFailure() {

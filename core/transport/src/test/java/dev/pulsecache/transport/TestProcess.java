@@ -40,8 +40,8 @@ final class TestProcess implements AutoCloseable {
 
   TestProcess(ChannelFactory factory, String clusterName, String instanceId, LinkSettings settings)
       throws IOException {
-    loop = new IoLoop(instanceId);
-    transport = new Transport(loop, factory, clusterName, instanceId, settings);
+    loop = new EpollLoop(instanceId);
+    transport = factory.createTransport(loop, clusterName, instanceId, settings);
     address =
         transport.listen(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),

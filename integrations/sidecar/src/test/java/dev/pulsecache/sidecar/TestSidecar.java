@@ -12,6 +12,7 @@ import dev.pulsecache.config.InstanceConfig;
 import dev.pulsecache.config.ProcessConfig;
 import dev.pulsecache.runtime.NodeOptions;
 import dev.pulsecache.store.StoreCluster;
+import dev.pulsecache.transport.EpollLoop;
 import dev.pulsecache.transport.IoLoop;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -33,7 +34,7 @@ final class TestSidecar implements AutoCloseable {
   private final Address httpAddress = allocateAddress();
   private final HttpClient client =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
-  private final IoLoop loop = new IoLoop("shop-0");
+  private final IoLoop loop = new EpollLoop("shop-0");
   private final Sidecar sidecar;
 
   TestSidecar(StoreCluster store, Map<String, ?> extraSettings) throws IOException {

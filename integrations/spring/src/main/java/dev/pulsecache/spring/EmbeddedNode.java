@@ -12,6 +12,7 @@ import dev.pulsecache.runtime.NodeOptions;
 import dev.pulsecache.runtime.ServiceNode;
 import dev.pulsecache.transport.ChannelCustomizer;
 import dev.pulsecache.transport.ChannelFactory;
+import dev.pulsecache.transport.EpollLoop;
 import dev.pulsecache.transport.IoLoop;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.MeterBinder;
@@ -48,7 +49,7 @@ final class EmbeddedNode implements MeterBinder, AutoCloseable {
     ChannelFactory channelFactory = ChannelFactory.create(config, ChannelCustomizer.NONE);
     instance = instanceConfig;
     monitor = new InputMonitor(registries);
-    loop = new IoLoop("pulse-main");
+    loop = new EpollLoop("pulse-main");
     closeActions.push(loop::close);
     try {
       serviceNode =

@@ -11,7 +11,7 @@ import dev.pulsecache.runtime.NodeOptions;
 import dev.pulsecache.runtime.ServiceNode;
 import dev.pulsecache.transport.ChannelCustomizer;
 import dev.pulsecache.transport.ChannelFactory;
-import dev.pulsecache.transport.IoLoop;
+import dev.pulsecache.transport.EpollLoop;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -115,7 +115,7 @@ final class PostgresCommand {
     NodeOptions options =
         NodeOptions.DEFAULT.withChannelFactory(
             ChannelFactory.create(config, ChannelCustomizer.NONE));
-    try (var loop = new IoLoop("pulse-main");
+    try (var loop = new EpollLoop("pulse-main");
         var node = ServiceNode.startClient(loop, config, "postgres-exec", options);
         var tracker = new PostgresTracker(dataSource)) {
       long rowCount = tracker.runTransaction(node, connection -> runStatements(connection, sql));

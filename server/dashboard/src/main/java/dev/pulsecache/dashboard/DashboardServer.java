@@ -12,6 +12,7 @@ import dev.pulsecache.http.server.ProblemException;
 import dev.pulsecache.http.server.RequestTarget;
 import dev.pulsecache.http.server.ResponseHead;
 import dev.pulsecache.transport.ChannelFactory;
+import dev.pulsecache.transport.EpollLoop;
 import dev.pulsecache.transport.IoLoop;
 import java.io.IOException;
 import java.io.InputStream;
@@ -47,7 +48,7 @@ public final class DashboardServer implements AutoCloseable {
                   + "'; connect-src 'self'; img-src data:; frame-ancestors 'none'");
 
   private final byte[] page = assemblePage();
-  private final IoLoop loop = new IoLoop("pulse-dashboard");
+  private final IoLoop loop = new EpollLoop("pulse-dashboard");
   private final ExecutorService pollerExecutor = Executors.newSingleThreadExecutor();
   private final ClusterPoller poller;
   private final HttpServer server;

@@ -12,6 +12,7 @@ import dev.pulsecache.runtime.ServiceNode;
 import dev.pulsecache.sidecar.Sidecar;
 import dev.pulsecache.store.StoreNode;
 import dev.pulsecache.transport.ChannelFactory;
+import dev.pulsecache.transport.EpollLoop;
 import dev.pulsecache.transport.IoLoop;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
@@ -61,7 +62,7 @@ public final class PulseProcess implements AutoCloseable {
             .withUntrackedCache(options.untrackedCache());
     Deque<Runnable> rollbackActions = new ArrayDeque<>();
     try {
-      var loop = new IoLoop("pulse-main");
+      var loop = new EpollLoop("pulse-main");
       rollbackActions.push(loop::close);
       ProcessRole role =
           switch (processConfig) {

@@ -20,6 +20,16 @@ public interface ReplicatedLog extends AutoCloseable {
   /** The largest entry that {@link #proposeEntry} accepts. */
   int MAX_ENTRY_BYTES = 32 << 20;
 
+  /** {@link ReplicatedLog#open}, or a simulation of it. */
+  interface Factory {
+    ReplicatedLog open(
+        ReplicaSettings settings,
+        IoLoop loop,
+        ChannelFactory channelFactory,
+        StateMachine stateMachine)
+        throws IOException;
+  }
+
   /**
    * Locks and reads the data directory, creating it if necessary, and listens on the local member's
    * address. The replica takes part in its group once it has heard from every other member. Blocks,

@@ -3,6 +3,7 @@ package dev.pulsecache.replication;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.pulsecache.transport.ChannelFactory;
+import dev.pulsecache.transport.EpollLoop;
 import dev.pulsecache.transport.IoLoop;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
@@ -23,7 +24,7 @@ public final class TestReplica implements AutoCloseable {
       throws IOException {
     this.stateMachine = stateMachine;
     id = settings.localId();
-    loop = new IoLoop(id);
+    loop = new EpollLoop(id);
     try {
       log = ReplicatedLog.open(settings, loop, channelFactory, stateMachine);
     } catch (IOException e) {

@@ -41,7 +41,12 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
   private final CompletableFuture<@Nullable Void> drained = new CompletableFuture<>();
   private volatile boolean isStopping;
 
-  private StoreNode(IoLoop loop, StoreContext context, ReplicaConfig local, NodeOptions options)
+  private StoreNode(
+      IoLoop loop,
+      StoreContext context,
+      ReplicaConfig local,
+      NodeOptions options,
+      ReplicatedLog.Factory logFactory)
       throws IOException {
     ClusterConfig config = context.config();
     this.loop = loop;
@@ -56,10 +61,11 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
     String groupId = context.shard() + " of cluster " + config.name();
     var settings =
         new ReplicaSettings(groupId, local.id(), getMembers(config), local.dataDirectory());
-    this.log = ReplicatedLog.open(settings, loop, options.channelFactory(), replica);
+    this.log = logFactory.open(settings, loop, options.channelFactory(), replica);
     this.transport =
-        new Transport(
-            loop, options.channelFactory(), config.name(), local.id(), LinkSettings.DEFAULT);
+        options
+            .transportFactory()
+            .createTransport(loop, config.name(), local.id(), LinkSettings.DEFAULT);
     this.tickTimer = loop.scheduleWithFixedDelay(replica::tick, Manager.TICK_INTERVAL_NS);
     loop.addIterationHook(this::finishIteration);
     this.shardCountCheck =
@@ -83,11 +89,24 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
       NodeOptions options,
       WriteOrder writeOrder)
       throws IOException {
+    return start(loop, config, local, registry, options, writeOrder, ReplicatedLog::open);
+  }
+
+  /** Starts a replica whose log comes from {@code logFactory}, such as a simulated one. */
+  public static StoreNode start(
+      IoLoop loop,
+      ClusterConfig config,
+      ReplicaConfig local,
+      ApplicationRegistry registry,
+      NodeOptions options,
+      WriteOrder writeOrder,
+      ReplicatedLog.Factory logFactory)
+      throws IOException {
     var shard = new Shard(local.shardIndex(), config.store().shardCount());
     var context =
         new StoreContext(
             loop, config, shard, registry, options.clock(), writeOrder, new StoreMetrics());
-    var node = new StoreNode(loop, context, local, options);
+    var node = new StoreNode(loop, context, local, options, logFactory);
     try {
       node.transport.listen(local.linkAddress().toSocketAddress(), node.replica::acceptLink);
       return node;

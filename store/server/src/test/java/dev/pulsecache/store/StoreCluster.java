@@ -22,6 +22,7 @@ import dev.pulsecache.runtime.call.Failures;
 import dev.pulsecache.runtime.handler.HostedEndpoint;
 import dev.pulsecache.runtime.handler.Registration;
 import dev.pulsecache.transport.ChannelFactory;
+import dev.pulsecache.transport.EpollLoop;
 import dev.pulsecache.transport.IoLoop;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -151,7 +152,7 @@ public final class StoreCluster implements AutoCloseable {
 
   /** Starts a process with another cluster file. */
   void startProcess(String id, ClusterConfig config) {
-    var loop = new IoLoop(id);
+    var loop = new EpollLoop(id);
     loops.put(id, loop);
     NodeOptions options =
         NodeOptions.DEFAULT.withChannelFactory(

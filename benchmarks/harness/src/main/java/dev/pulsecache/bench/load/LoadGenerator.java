@@ -10,7 +10,7 @@ import dev.pulsecache.config.InvalidInputException;
 import dev.pulsecache.launcher.local.ConcurrentTasks;
 import dev.pulsecache.transport.ChannelCustomizer;
 import dev.pulsecache.transport.ChannelFactory;
-import dev.pulsecache.transport.IoLoop;
+import dev.pulsecache.transport.EpollLoop;
 import dev.pulsecache.workload.StreamSpec;
 import dev.pulsecache.workload.Workload;
 import java.io.IOException;
@@ -59,7 +59,7 @@ public final class LoadGenerator implements AutoCloseable {
     for (int index = 0; index < threadCount; index++) {
       var client =
           new GatewayClient(
-              new IoLoop("load-" + index),
+              new EpollLoop("load-" + index),
               clock,
               channels,
               balancer,

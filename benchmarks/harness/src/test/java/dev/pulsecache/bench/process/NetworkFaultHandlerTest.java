@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.pulsecache.config.ClusterFile;
 import dev.pulsecache.transport.ChannelFactory;
+import dev.pulsecache.transport.EpollLoop;
 import dev.pulsecache.transport.IoLoop;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -30,7 +31,7 @@ import org.junit.jupiter.api.Test;
 class NetworkFaultHandlerTest {
   private static final int SILENCE_MS = 300;
 
-  private final IoLoop loop = new IoLoop("fault-test");
+  private final IoLoop loop = new EpollLoop("fault-test");
   private final ActiveFaults faults = new ActiveFaults();
   private final AtomicInteger receivedBytes = new AtomicInteger();
   private Channel target;

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.pulsecache.transport.ChannelFactory;
+import dev.pulsecache.transport.EpollLoop;
 import dev.pulsecache.transport.IoLoop;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -29,7 +30,7 @@ class HttpServerTest {
   private static final String LARGE_TEXT = "0123456".repeat(500_000);
   private static final ResponseHead OK = ResponseHead.of(200, "text/plain");
 
-  @AutoClose private final IoLoop loop = new IoLoop("http-test");
+  @AutoClose private final IoLoop loop = new EpollLoop("http-test");
   private final BlockingQueue<HttpExchange> deferredExchanges = new LinkedBlockingQueue<>();
   private final HttpServer server = startServer(Duration.ofMinutes(2));
   @AutoClose private final RawHttpClient client = new RawHttpClient(server.getAddress());

@@ -8,9 +8,9 @@ import dev.pulsecache.protocol.UnsavedReason;
 import java.util.Arrays;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,13 +28,15 @@ public final class Auditor {
 
   private final CacheManager manager;
   private final Clock clock;
+  private final RandomGenerator random;
   private final Set<String> failedEndpoints = ConcurrentHashMap.newKeySet();
   private final AtomicLong nextSampleNs = new AtomicLong(Long.MIN_VALUE);
   private volatile double sampleRate;
   private long comparisonCount;
   private long mismatchCount;
 
-  Auditor(CacheManager manager, Clock clock) {
+  Auditor(CacheManager manager, Clock clock, RandomGenerator random) {
+    this.random = random;
     this.manager = manager;
     this.clock = clock;
   }
@@ -45,7 +47,7 @@ public final class Auditor {
 
   /** Returns whether to audit the current hit. Thread-safe. */
   public boolean shouldSample() {
-    if (ThreadLocalRandom.current().nextDouble() >= sampleRate) {
+    if (random.nextDouble() >= sampleRate) {
       return false;
     }
     long nowNs = clock.getMonotonicNs();

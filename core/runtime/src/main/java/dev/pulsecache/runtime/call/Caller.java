@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,12 +44,13 @@ public final class Caller {
       Transport transport,
       CacheManager manager,
       Clock clock,
+      RandomGenerator random,
       @Nullable UntrackedCache untrackedCache) {
     this.loop = transport.getLoop();
     this.transport = transport;
     this.manager = manager;
     this.clock = clock;
-    this.auditor = new Auditor(manager, clock);
+    this.auditor = new Auditor(manager, clock, random);
     this.untrackedCache = untrackedCache;
     this.coalescer = new Coalescer<>(clock, new CoalescerDriver());
   }

@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 import dev.pulsecache.transport.IoLoop;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the carrier of each slice of a handler's virtual thread.
@@ -27,6 +29,9 @@ public final class HandlerScheduler {
 
   final IoLoop loop;
 
+  /** If not null, it runs every slice, and this class measures no time and uses no thread. */
+  final @Nullable Executor fixedCarrier;
+
   private final AtomicInteger workerQueueLength = new AtomicInteger();
   private final LongAdder workerSliceCount = new LongAdder();
   private volatile long lastWorkerDelayNs;
@@ -38,7 +43,8 @@ public final class HandlerScheduler {
   private long elapsedNs;
   private long inlineSliceCount;
 
-  public HandlerScheduler(IoLoop loop) {
+  public HandlerScheduler(IoLoop loop, @Nullable Executor fixedCarrier) {
+    this.fixedCarrier = fixedCarrier;
     this.loop = loop;
   }
 

@@ -45,7 +45,9 @@ public final class HandlerThread implements Executor {
   /** Called by the JDK when this thread, or a virtual thread that it created, becomes runnable. */
   @Override
   public void execute(Runnable runnableContinuation) {
-    if (scheduler.loop.inEventLoop() && isSubmittedByLoop) {
+    if (scheduler.fixedCarrier != null) {
+      scheduler.fixedCarrier.execute(runnableContinuation);
+    } else if (scheduler.loop.inEventLoop() && isSubmittedByLoop) {
       continuation = runnableContinuation;
       scheduler.enqueueInline(this);
     } else {

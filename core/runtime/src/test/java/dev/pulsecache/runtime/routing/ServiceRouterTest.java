@@ -13,12 +13,13 @@ import dev.pulsecache.runtime.call.Failures;
 import dev.pulsecache.runtime.call.Peer;
 import dev.pulsecache.runtime.call.Route;
 import dev.pulsecache.transport.ChannelFactory;
+import dev.pulsecache.transport.EpollLoop;
 import dev.pulsecache.transport.IoLoop;
 import dev.pulsecache.transport.LinkSettings;
 import dev.pulsecache.transport.SystemClock;
-import dev.pulsecache.transport.Transport;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -28,13 +29,14 @@ import org.junit.jupiter.api.Test;
 class ServiceRouterTest {
   private static final int KEY_COUNT = 4_000;
 
-  @AutoClose private final IoLoop loop = new IoLoop("unused");
+  @AutoClose private final IoLoop loop = new EpollLoop("unused");
   private final Caller caller =
       new Caller(
-          new Transport(loop, ChannelFactory.LOOPBACK, "test", "caller", LinkSettings.DEFAULT),
+          ChannelFactory.LOOPBACK.createTransport(loop, "test", "caller", LinkSettings.DEFAULT),
           new CacheManager(
               SystemClock.INSTANCE, LeaseSettings.DEFAULT, new MemoryLimits(1 << 20, 1 << 20)),
           SystemClock.INSTANCE,
+          new Random(0),
           null);
 
   private ServiceRouter createRouter(String callerId, int instanceCount, int subsetSize) {

@@ -2,6 +2,7 @@ package dev.pulsecache.runtime.scheduler;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pulsecache.transport.EpollLoop;
 import dev.pulsecache.transport.IoLoop;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -11,8 +12,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 class HandlerSchedulerTest {
-  @AutoClose private final IoLoop loop = new IoLoop("test-loop");
-  private final HandlerScheduler scheduler = new HandlerScheduler(loop);
+  @AutoClose private final IoLoop loop = new EpollLoop("test-loop");
+  private final HandlerScheduler scheduler = new HandlerScheduler(loop, null);
   private final SliceProfile profile = new SliceProfile();
 
   @BeforeEach

@@ -6,6 +6,7 @@ import dev.pulsecache.replication.ReplicaSettings;
 import dev.pulsecache.replication.TestGroup;
 import dev.pulsecache.replication.network.PeerNetwork;
 import dev.pulsecache.transport.ChannelFactory;
+import dev.pulsecache.transport.EpollLoop;
 import dev.pulsecache.transport.IoLoop;
 import io.microraft.model.message.VoteRequest;
 import io.microraft.model.message.VoteResponse;
@@ -25,7 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 class VotingTest {
   private static final long RETRY_INTERVAL_NS = 10_000_000;
 
-  private final IoLoop loop = new IoLoop("peers");
+  private final IoLoop loop = new EpollLoop("peers");
   private TestGroup group;
   private ScriptedPeer peerA;
   private ScriptedPeer peerC;

@@ -13,15 +13,16 @@ import dev.pulsecache.runtime.call.Router;
 import dev.pulsecache.runtime.routing.Membership;
 import dev.pulsecache.runtime.routing.NameResolver;
 import dev.pulsecache.transport.ChannelFactory;
+import dev.pulsecache.transport.EpollLoop;
 import dev.pulsecache.transport.IoLoop;
 import dev.pulsecache.transport.LinkSettings;
 import dev.pulsecache.transport.SystemClock;
-import dev.pulsecache.transport.Transport;
 import dev.pulsecache.workload.Workload;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 
 /** The service instances of a workload, each with production routers. It opens no socket. */
 final class Deployment implements AutoCloseable {
@@ -29,7 +30,7 @@ final class Deployment implements AutoCloseable {
 
   private record Instance(Membership membership, Map<String, Router> routersByService) {}
 
-  private final IoLoop loop = new IoLoop("routing");
+  private final IoLoop loop = new EpollLoop("routing");
   private final List<Instance> instances = new ArrayList<>();
   private final Map<String, Integer> indexesById = new HashMap<>();
   private final List<Integer> entryInstances = new ArrayList<>();
@@ -57,9 +58,10 @@ final class Deployment implements AutoCloseable {
             .getConfig();
     var caller =
         new Caller(
-            new Transport(loop, ChannelFactory.LOOPBACK, "unused", "unused", LinkSettings.DEFAULT),
+            ChannelFactory.LOOPBACK.createTransport(loop, "unused", "unused", LinkSettings.DEFAULT),
             new CacheManager(SystemClock.INSTANCE, LeaseSettings.DEFAULT, new MemoryLimits(0, 0)),
             SystemClock.INSTANCE,
+            new Random(0),
             null);
     for (String id : ids) {
       instances.add(

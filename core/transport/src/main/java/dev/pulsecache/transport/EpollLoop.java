@@ -1,0 +1,142 @@
+package dev.pulsecache.transport;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.util.concurrent.FastThreadLocalThread;
+import io.netty.util.concurrent.RejectedExecutionHandlers;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * An {@link IoLoop} on epoll and one daemon thread. An iteration runs tasks and timers for about
+ * one millisecond at most, and {@link #execute} makes no system call while the loop is awake.
+ */
+public final class EpollLoop implements IoLoop {
+  private static final Logger logger = LoggerFactory.getLogger(EpollLoop.class);
+  private static final long TASK_QUANTUM_MS = 1;
+  private static final long SHUTDOWN_TIMEOUT_S = 5;
+
+  private final List<Runnable> iterationHooks = new CopyOnWriteArrayList<>();
+  private final Queue<Runnable> beforeFlushTasks = new ArrayDeque<>();
+  private final Queue<Runnable> flushTasks = new ArrayDeque<>();
+  private final NettyLoop nettyLoop;
+
+  public EpollLoop(String threadName) {
+    nettyLoop = new NettyLoop(task -> new LoopThread(task, threadName));
+  }
+
+  @Override
+  public boolean inEventLoop() {
+    return nettyLoop.inEventLoop();
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    nettyLoop.execute(task);
+  }
+
+  @Override
+  public void runUnlessStopped(Runnable task) {
+    if (inEventLoop()) {
+      task.run();
+    } else if (!nettyLoop.isShuttingDown()) {
+      CompletableFuture.runAsync(task, this).join();
+    }
+  }
+
+  @Override
+  public Timer schedule(Runnable task, long delayNs) {
+    Future<?> future = nettyLoop.schedule(() -> runTask(task), delayNs, TimeUnit.NANOSECONDS);
+    return () -> future.cancel(false);
+  }
+
+  @Override
+  public Timer scheduleWithFixedDelay(Runnable task, long delayNs) {
+    Future<?> future =
+        nettyLoop.scheduleWithFixedDelay(
+            () -> runTask(task), delayNs, delayNs, TimeUnit.NANOSECONDS);
+    return () -> future.cancel(false);
+  }
+
+  @Override
+  public void addIterationHook(Runnable hook) {
+    iterationHooks.add(hook);
+  }
+
+  @Override
+  public void executeBeforeFlush(Runnable task) {
+    checkInEventLoop();
+    beforeFlushTasks.add(task);
+  }
+
+  @Override
+  public void requestFlush(Runnable flushTask) {
+    checkInEventLoop();
+    flushTasks.add(flushTask);
+  }
+
+  /** Returns the Netty loop of {@code loop}, which must be an {@code EpollLoop} to own sockets. */
+  static EventLoop getNettyLoop(IoLoop loop) {
+    return ((EpollLoop) loop).nettyLoop;
+  }
+
+  @Override
+  public void close() {
+    var termination = nettyLoop.shutdownGracefully(0, SHUTDOWN_TIMEOUT_S, TimeUnit.SECONDS);
+    if (!inEventLoop()) {
+      termination.awaitUninterruptibly(SHUTDOWN_TIMEOUT_S, TimeUnit.SECONDS);
+    }
+  }
+
+  private void finishIteration() {
+    iterationHooks.forEach(EpollLoop::runTask);
+    while (!beforeFlushTasks.isEmpty() || !flushTasks.isEmpty()) {
+      runTask(beforeFlushTasks.isEmpty() ? flushTasks.remove() : beforeFlushTasks.remove());
+    }
+  }
+
+  private static void runTask(Runnable task) {
+    try {
+      task.run();
+    } catch (Throwable e) {
+      logger.error("Event loop task failed", e);
+    }
+  }
+
+  private final class NettyLoop extends SingleThreadIoEventLoop {
+    NettyLoop(ThreadFactory threadFactory) {
+      super(
+          null,
+          threadFactory,
+          executor -> new NonEmptyMaskIoHandler(EpollIoHandler.newFactory().newHandler(executor)),
+          Integer.MAX_VALUE,
+          RejectedExecutionHandlers.reject(),
+          TASK_QUANTUM_MS);
+    }
+
+    @Override
+    protected void afterRunningAllTasks() {
+      super.afterRunningAllTasks();
+      finishIteration();
+    }
+  }
+
+  static final class LoopThread extends FastThreadLocalThread {
+    /** The output buffer of {@link SystemClock} on this thread. */
+    final long[] timespec = new long[2];
+
+    LoopThread(Runnable task, String name) {
+      super(task, name);
+      setDaemon(true);
+    }
+  }
+}
