@@ -18,6 +18,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RoutingTest {
   @AutoClose private final TestCluster cluster = new TestCluster();
@@ -90,6 +92,46 @@ class RoutingTest {
   void discoversInstanceFromDns() {
     cluster.useDns("leaf");
     verifyNewInstanceGetsCalls();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void outputOfRemovedInstanceIsDroppedAlthoughItKeepsRunning(boolean usesDns) {
+    if (usesDns) {
+      cluster.useDns("leaf");
+    }
+    cluster.start("front-0", "leaf-0");
+    cluster.call(FRONT, 1);
+    cluster.start("leaf-1");
+
+    cluster.removeMember("leaf-0");
+
+    waitUntil(() -> cluster.call(FRONT, 1) == 1 && cluster.getRunCount("leaf-1", LEAF) == 1);
+  }
+
+  @Test
+  void writeInProgressOnRemovedInstanceSucceeds() {
+    var started = new CompletableFuture<Void>();
+    var released = new CompletableFuture<Integer>();
+    var slow = WriteEndpoint.of("leaf.set_slowly", Integer.class, Integer.class);
+    var front = WriteEndpoint.of("front.set_slowly", Integer.class, Integer.class);
+    cluster.addWrite(front, (context, key) -> context.call(slow, key));
+    cluster.addWrite(
+        slow,
+        (_, _) -> {
+          started.complete(null);
+          return released.join();
+        });
+    cluster.start("front-0", "leaf-0");
+    cluster.call(FRONT, 1);
+    var write = cluster.invoke(front, 1);
+    started.join();
+
+    cluster.removeMember("leaf-0");
+    released.complete(7);
+
+    assertThat(TestCluster.decodeResponse(front, write)).isEqualTo(7);
+    waitUntil(() -> cluster.getStatus(FRONT, 1) == Status.UNAVAILABLE);
   }
 
   @Test

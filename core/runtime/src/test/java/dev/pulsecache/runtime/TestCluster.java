@@ -55,6 +55,7 @@ final class TestCluster implements AutoCloseable {
   private final Map<String, Instance> instances = new ConcurrentHashMap<>();
   private final Map<String, Object> fields = new HashMap<>();
   private final Set<String> dnsServices = new HashSet<>();
+  private final Set<String> removedIds = ConcurrentHashMap.newKeySet();
   private final List<Application> applications = new ArrayList<>();
   private final List<Semaphore> pauses = new ArrayList<>();
   private final String subnet =
@@ -137,6 +138,12 @@ final class TestCluster implements AutoCloseable {
     Instance instance = instances.remove(id);
     instance.node.close();
     instance.loop.close();
+  }
+
+  /** Removes an instance from the cluster file and from DNS, and leaves it running. */
+  void removeMember(String id) {
+    removedIds.add(id);
+    publishConfig();
   }
 
   /** Blocks the instance's event loop, as a stopped process would, until the result is run. */
@@ -234,7 +241,9 @@ final class TestCluster implements AutoCloseable {
 
   private ClusterConfig createConfig() {
     Map<String, List<Object>> members = new HashMap<>();
-    hostsById.forEach(
+    Map<String, String> memberHostsById = new LinkedHashMap<>(hostsById);
+    memberHostsById.keySet().removeAll(removedIds);
+    memberHostsById.forEach(
         (id, host) ->
             members
                 .computeIfAbsent(getService(id), _ -> new ArrayList<>())
@@ -254,7 +263,7 @@ final class TestCluster implements AutoCloseable {
   /** Lists the running instances, as a headless service does. */
   private synchronized List<InetAddress> resolveName(String service) {
     return instances.keySet().stream()
-        .filter(id -> getService(id).equals(service))
+        .filter(id -> getService(id).equals(service) && !removedIds.contains(id))
         .map(id -> InetAddress.ofLiteral(hostsById.get(id)))
         .toList();
   }

@@ -204,7 +204,7 @@ public final class ChannelFactory implements TransportFactory {
   private InetSocketAddress resolveAddress(InetSocketAddress address) throws IOException {
     InetAddress host =
         address.isUnresolved()
-            ? InetAddress.getAllByName(address.getHostString())[0]
+            ? SystemResolver.resolveHost(address.getHostString())
             : address.getAddress();
     if (credentials == null && !allowPlaintext && !host.isLoopbackAddress()) {
       throw new IOException(

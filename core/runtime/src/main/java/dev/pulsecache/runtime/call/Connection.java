@@ -44,6 +44,7 @@ final class Connection implements LinkListener {
   private boolean isPingOverdue;
   private boolean isStalled;
   private boolean isGoingAway;
+  private boolean isPeerRemoved;
 
   Connection(Caller caller, Peer peer) {
     this.caller = caller;
@@ -86,6 +87,15 @@ final class Connection implements LinkListener {
             timeoutNs,
             exchange.policy.traceContext()));
     return true;
+  }
+
+  /** Closing earlier would leave the outcome of a write unknown. Retried at every tick. */
+  void closeAfterWrites() {
+    isPeerRemoved = true;
+    if (exchangesByRequestId.values().stream()
+        .noneMatch(exchange -> exchange.kind == RequestKind.WRITE && !exchange.isDone())) {
+      link.close("the peer is no longer a member");
+    }
   }
 
   void sendPing() {
@@ -143,6 +153,9 @@ final class Connection implements LinkListener {
   }
 
   void tick(long nowNs) {
+    if (isPeerRemoved) {
+      closeAfterWrites();
+    }
     if (nowNs - lastCheckNs >= PING_DELAY_NS) {
       boolean hasOldRequest =
           exchangesByRequestId.containsKey(watchedRequestId)

@@ -55,6 +55,16 @@ public final class Peer {
     return connection == null ? 0 : connection.getPendingCount();
   }
 
+  /**
+   * Closes the link, which drops the responses that came over it, as soon as no write is
+   * outstanding on it. Outstanding reads fail over. For a peer that is no longer a member.
+   */
+  public void closeLink() {
+    if (connection != null) {
+      connection.closeAfterWrites();
+    }
+  }
+
   Connection getConnection() {
     if (connection == null) {
       connection = new Connection(caller, this);

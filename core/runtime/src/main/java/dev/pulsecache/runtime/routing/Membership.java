@@ -9,7 +9,7 @@ import dev.pulsecache.runtime.call.Caller;
 import dev.pulsecache.runtime.call.Peer;
 import dev.pulsecache.runtime.call.Router;
 import dev.pulsecache.transport.IoLoop;
-import java.net.UnknownHostException;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -28,6 +28,9 @@ import org.slf4j.LoggerFactory;
 public final class Membership implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(Membership.class);
   private static final Duration DNS_INTERVAL = Duration.ofSeconds(1);
+
+  /** A name server that is starting may briefly deny a name, which must not stop all traffic. */
+  private static final int EMPTY_LOOKUPS_BEFORE_REMOVAL = 5;
 
   private final IoLoop loop;
   private final Caller caller;
@@ -86,6 +89,7 @@ public final class Membership implements AutoCloseable {
   /** A failed lookup keeps the previous addresses, so a DNS outage does not stop traffic. */
   private void pollDns(String service, ServiceRouter router) {
     boolean hasFailed = false;
+    int emptyLookupCount = 0;
     while (!isClosed) {
       DnsConfig dns = findDnsConfig(service);
       try {
@@ -99,15 +103,21 @@ public final class Membership implements AutoCloseable {
                               caller, new Address(host.getHostAddress(), dns.linkPort()), null))
                   .sorted(Comparator.comparing(Peer::toString)) // All callers need the same order.
                   .toList();
+          emptyLookupCount = peers.isEmpty() ? emptyLookupCount + 1 : 0;
+          boolean isConfirmed =
+              !peers.isEmpty() || emptyLookupCount >= EMPTY_LOOKUPS_BEFORE_REMOVAL;
+          if (emptyLookupCount == 1) {
+            logger.warn("The name {} of service {} has no address", dns.name(), service);
+          }
           loop.execute(
               () -> {
-                if (dns.equals(findDnsConfig(service))) {
+                if (isConfirmed && dns.equals(findDnsConfig(service))) {
                   router.setPeers(peers, config.routingSubsetSize());
                 }
               });
         }
         hasFailed = false;
-      } catch (UnknownHostException e) {
+      } catch (IOException e) {
         if (!hasFailed) {
           logger.warn("Cannot resolve the instances of service {}: {}", service, e.getMessage());
         }

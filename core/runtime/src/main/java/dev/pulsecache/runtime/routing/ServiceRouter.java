@@ -7,7 +7,7 @@ import dev.pulsecache.runtime.call.Peer;
 import dev.pulsecache.runtime.call.Route;
 import dev.pulsecache.runtime.call.Router;
 import java.util.Arrays;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -54,9 +54,13 @@ final class ServiceRouter implements Router {
     this.callerHash = RoutingHash.hashName(callerId);
   }
 
-  /** Replaces the instances. One with an unchanged id and address keeps its link. */
+  /**
+   * Replaces the instances. One with an unchanged id and address keeps its link. The link of a
+   * removed one is closed, because it may still run, and renew the leases of what old code
+   * returned.
+   */
   void setPeers(List<Peer> peers, int newSubsetSize) {
-    Map<Address, Peer> previous = new HashMap<>();
+    Map<Address, Peer> previous = new LinkedHashMap<>();
     members.forEach(member -> previous.put(member.getAddress(), member));
     if (peers.size() <= Math.min(newSubsetSize, MAX_RENDEZVOUS_INSTANCE_COUNT)) {
       assignment = new RendezvousAssignment(peers.stream().map(Peer::toString).toList());
@@ -70,10 +74,11 @@ final class ServiceRouter implements Router {
                 peer -> {
                   Peer member = previous.get(peer.getAddress());
                   return member != null && Objects.equals(member.getId(), peer.getId())
-                      ? member
+                      ? previous.remove(peer.getAddress())
                       : peer;
                 })
             .toList();
+    previous.values().forEach(Peer::closeLink);
   }
 
   @Override

@@ -29,8 +29,6 @@ public final class JvmCommand {
           "--sun-misc-unsafe-memory-access=allow",
           "-Dio.netty.leakDetection.level=disabled",
           "-Djdk.trackAllThreads=false",
-          "-Dsun.net.inetaddr.ttl=1",
-          "-Dsun.net.inetaddr.negative.ttl=1",
           "-XX:+ExitOnOutOfMemoryError",
           "-XX:+UseCompactObjectHeaders",
           "-XX:-UsePerfData",
