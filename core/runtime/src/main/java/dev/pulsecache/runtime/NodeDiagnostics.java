@@ -54,6 +54,9 @@ public final class NodeDiagnostics {
     if (node.caller.getAuditor().hasFailed(endpoint.getName())) {
       return "not cached: the audit found that the handler has an untracked input";
     }
+    if (endpoint.getEmbeddedOptions() != null) {
+      return endpoint.getEmbeddedOptions().missExplainer().apply(key.getArgument());
+    }
     var future = new CompletableFuture<Outcome>();
     node.invoke(endpoint, key, node.getConfig().requestTimeout().toNanos(), null, future::complete);
     if (!(future.join() instanceof Outcome.Unsaved unsaved)) {
@@ -67,7 +70,8 @@ public final class NodeDiagnostics {
             : unsaved.status() + ", " + new String(unsaved.body(), UTF_8));
   }
 
-  private static String describeReason(UnsavedReason reason) {
+  /** Returns the phrase that {@code pulse explain} prints for {@code reason}. */
+  public static String describeReason(UnsavedReason reason) {
     return switch (reason) {
       case NOT_REQUESTED -> "results of this endpoint are rarely reused, so few are saved";
       case NONDETERMINISTIC -> "this handler or one below it calls markUncacheable()";

@@ -1,6 +1,8 @@
 package dev.pulsecache.runtime;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.pulsecache.api.ReadEndpoint;
+import dev.pulsecache.api.RejectedException;
 import dev.pulsecache.config.Address;
 import dev.pulsecache.config.CacheMode;
 import dev.pulsecache.config.CacheModes;
@@ -17,6 +19,7 @@ import dev.pulsecache.protocol.RequestKind;
 import dev.pulsecache.runtime.call.CallPolicy;
 import dev.pulsecache.runtime.call.Caller;
 import dev.pulsecache.runtime.handler.Dispatcher;
+import dev.pulsecache.runtime.handler.EmbeddedEndpoint;
 import dev.pulsecache.runtime.handler.HandlerContext;
 import dev.pulsecache.runtime.handler.HandlerServices;
 import dev.pulsecache.runtime.handler.HostedEndpoint;
@@ -140,6 +143,18 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
   @CanIgnoreReturnValue
   public HostedEndpoint addEndpoint(Registration<?, ?> registration) {
     return dispatcher.addEndpoint(registration);
+  }
+
+  /** Adds an endpoint whose handler the caller runs. Requests for it on a link are rejected. */
+  public <Q> EmbeddedEndpoint addEmbeddedEndpoint(
+      ReadEndpoint<Q, byte[]> endpoint, EmbeddedEndpoint.Options options) {
+    var registration =
+        new Registration<Q, byte[]>(
+            endpoint,
+            (_, _) -> {
+              throw new RejectedException(endpoint.getName() + " serves only its own process");
+            });
+    return new EmbeddedEndpoint(addEndpoint(registration), options, services, manager, clock);
   }
 
   /** Returns this instance's endpoint named {@code service.method}, or null. */

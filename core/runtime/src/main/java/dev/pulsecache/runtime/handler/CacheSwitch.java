@@ -54,6 +54,9 @@ public final class CacheSwitch {
       if (mode != endpoint.mode) {
         endpoint.mode = mode;
         changedNames.add(endpoint.getName());
+        if (endpoint.embeddedOptions != null) {
+          changedNames.add(endpoint.embeddedOptions.enclosingEndpoint());
+        }
       }
     }
     if (changedNames.isEmpty()) {

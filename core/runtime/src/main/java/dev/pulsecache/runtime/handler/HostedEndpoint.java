@@ -9,6 +9,7 @@ import dev.pulsecache.runtime.call.ReuseFilter;
 import dev.pulsecache.runtime.scheduler.SliceProfile;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** An endpoint with its handler, as one instance serves it. Public methods are thread-safe. */
 public final class HostedEndpoint {
@@ -26,6 +27,9 @@ public final class HostedEndpoint {
 
   volatile CacheMode mode;
 
+  /** Null unless this is an {@link EmbeddedEndpoint}. */
+  volatile EmbeddedEndpoint.@Nullable Options embeddedOptions;
+
   HostedEndpoint(Registration<?, ?> registration, CacheMode mode) {
     this.mode = mode;
     this.registration = registration;
@@ -41,6 +45,10 @@ public final class HostedEndpoint {
 
   public CacheMode getMode() {
     return mode;
+  }
+
+  public EmbeddedEndpoint.@Nullable Options getEmbeddedOptions() {
+    return embeddedOptions;
   }
 
   public boolean isWrite() {
