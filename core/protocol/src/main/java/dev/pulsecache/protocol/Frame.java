@@ -75,4 +75,21 @@ public sealed interface Frame {
    */
   record Lease(long leaseDurationNs, int heightMask, long[] deadlinesNs, long[] rounds)
       implements Frame {}
+
+  /** Asks the peer's event loop to answer at once. */
+  record Ping() implements Frame {}
+
+  /** The answer to the oldest unanswered {@link Ping}. */
+  record Pong() implements Frame {}
+
+  /** Grantor to holder: the grantor is draining. Send no more requests, and close the link. */
+  record GoAway() implements Frame {}
+
+  /**
+   * Grantor to holder: an outstanding request has met a congested process. Each caller passes it on
+   * at once, so that the entry service admits less.
+   *
+   * @param sourceId distinguishes that process from others
+   */
+  record Congestion(long requestId, int sourceId) implements Frame {}
 }

@@ -77,6 +77,10 @@ final class FrameDecoder {
       case FrameHeader.GUARD ->
           new Frame.Guard(input.readLong(), readBoundedVarint(input, "height", MAX_HEIGHT));
       case FrameHeader.KEEP -> new Frame.Keep(input.readLong());
+      case FrameHeader.PING -> new Frame.Ping();
+      case FrameHeader.PONG -> new Frame.Pong();
+      case FrameHeader.GO_AWAY -> new Frame.GoAway();
+      case FrameHeader.CONGESTION -> new Frame.Congestion(input.readLong(), input.readInt());
       default -> throw new WireFormatException("frame type " + type + " is unknown");
     };
   }

@@ -39,6 +39,14 @@ final class FrameEncoder {
       case Frame.Probe probe -> writeProbe(output, probe);
       case Frame.Keep(long grantId) ->
           output.writeInt(FrameHeader.encode(FrameHeader.KEEP, Long.BYTES)).writeLong(grantId);
+      case Frame.Ping _ -> output.writeInt(FrameHeader.encode(FrameHeader.PING, 0));
+      case Frame.Pong _ -> output.writeInt(FrameHeader.encode(FrameHeader.PONG, 0));
+      case Frame.GoAway _ -> output.writeInt(FrameHeader.encode(FrameHeader.GO_AWAY, 0));
+      case Frame.Congestion(long requestId, int sourceId) ->
+          output
+              .writeInt(FrameHeader.encode(FrameHeader.CONGESTION, Long.BYTES + Integer.BYTES))
+              .writeLong(requestId)
+              .writeInt(sourceId);
     }
   }
 

@@ -15,6 +15,10 @@ final class FrameHeader {
   static final int PROBE = 9;
   static final int KEEP = 10;
   static final int GUARD = 11;
+  static final int PING = 12;
+  static final int PONG = 13;
+  static final int GO_AWAY = 14;
+  static final int CONGESTION = 15;
 
   private FrameHeader() {}
 

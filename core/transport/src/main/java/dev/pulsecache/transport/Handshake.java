@@ -8,11 +8,14 @@ record Handshake(String clusterName, String instanceId) {
   /** "PULS" in ASCII. */
   private static final int MAGIC = 0x50554C53;
 
-  private static final int WIRE_VERSION = 1;
+  // A link uses the highest wire version that both sides support.
+  private static final int MIN_VERSION = 2;
+  private static final int MAX_VERSION = 2;
+
   private static final int HEADER_BYTES = 8;
 
   void encode(ByteBuf output) {
-    output.writeInt(MAGIC).writeShort(WIRE_VERSION).writeShort(0);
+    output.writeInt(MAGIC).writeByte(MIN_VERSION).writeByte(MAX_VERSION).writeShort(0);
     int startIndex = output.writerIndex();
     WirePrimitives.writeString(output, clusterName);
     WirePrimitives.writeString(output, instanceId);
@@ -31,9 +34,12 @@ record Handshake(String clusterName, String instanceId) {
           "magic number is 0x%08X, expected 0x%08X; the peer uses another protocol or TLS setting"
               .formatted(magic, MAGIC));
     }
-    int version = header.readUnsignedShort();
-    if (version != WIRE_VERSION) {
-      throw new WireFormatException("wire version is " + version + ", expected " + WIRE_VERSION);
+    int minVersion = header.readUnsignedByte();
+    int maxVersion = header.readUnsignedByte();
+    if (minVersion > MAX_VERSION || maxVersion < MIN_VERSION) {
+      throw new WireFormatException(
+          "the peer supports wire versions %d to %d, and this process %d to %d"
+              .formatted(minVersion, maxVersion, MIN_VERSION, MAX_VERSION));
     }
     int length =
         WirePrimitives.checkLimit(

@@ -45,6 +45,10 @@ class FrameCodecTest {
           new Frame.Release(new long[] {9, 3, (1L << 32) | 3}),
           new Frame.Probe(6, Status.OK, new byte[] {9}),
           new Frame.Keep(6),
+          new Frame.Ping(),
+          new Frame.Pong(),
+          new Frame.GoAway(),
+          new Frame.Congestion(7, -3),
           new Frame.ClockSample(-42),
           new Frame.Lease(
               2_000_000_000L, 0x8001_000F, EXTREME_VALUES, new long[] {5, 5, 4, 5, 6, 0}));
@@ -122,6 +126,20 @@ class FrameCodecTest {
     assertThatThrownBy(() -> decodeFrames(input))
         .isInstanceOf(WireFormatException.class)
         .hasMessageContaining(expectedMessage);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 2, true", "1, 2, true", "2, 9, true", "3, 9, false", "1, 1, false"})
+  void acceptsPeerThatSharesAWireVersion(int minVersion, int maxVersion, boolean isAccepted) {
+    ByteBuf handshake = Unpooled.buffer();
+    new Handshake("shop", "cart-0").encode(handshake);
+    handshake.setByte(4, minVersion).setByte(5, maxVersion);
+    if (isAccepted) {
+      assertThat(Handshake.decode(handshake)).isEqualTo(new Handshake("shop", "cart-0"));
+    } else {
+      assertThatThrownBy(() -> Handshake.decode(handshake))
+          .hasMessageContaining("wire versions %d to %d".formatted(minVersion, maxVersion));
+    }
   }
 
   /** Any input is either rejected with {@link WireFormatException} or survives a round trip. */

@@ -4,7 +4,6 @@ import dev.pulsecache.protocol.Frame;
 import dev.pulsecache.protocol.GrantorLink;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.protocol.UnsavedReason;
-import dev.pulsecache.runtime.call.LinkSignals;
 import dev.pulsecache.runtime.store.Shard;
 import dev.pulsecache.transport.Link;
 import dev.pulsecache.transport.LinkListener;
@@ -45,9 +44,11 @@ final class ClientLink implements LinkListener {
   public void onFrame(Frame frame) {
     if (frame instanceof Frame.Request request) {
       if (replica.isCongested()) {
-        link.send(LinkSignals.createCongestionNotice(request));
+        link.send(new Frame.Congestion(request.requestId(), 0));
       }
       handleRequest(request);
+    } else if (frame instanceof Frame.Ping) {
+      link.send(new Frame.Pong());
     } else if (attachment != null) {
       attachment.protocolLink.receive(frame);
     } else if (frame instanceof Frame.ClockSample sample) {

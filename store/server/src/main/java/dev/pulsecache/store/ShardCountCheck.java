@@ -67,8 +67,10 @@ final class ShardCountCheck {
 
     @Override
     public void onFrame(Frame frame) {
-      if (frame instanceof Frame.Response response
-          && response.status() != Status.UNKNOWN_ENDPOINT) {
+      if (!(frame instanceof Frame.Response response)) {
+        return;
+      }
+      if (response.status() != Status.UNKNOWN_ENDPOINT) {
         close();
         onConfirmed.run();
         return;

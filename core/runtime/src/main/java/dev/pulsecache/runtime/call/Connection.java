@@ -22,7 +22,6 @@ final class Connection implements LinkListener {
   private static final long PING_DELAY_NS = 100_000_000;
   private static final long STALL_TIMEOUT_NS = 300_000_000;
   private static final long CLOSE_TIMEOUT_NS = 5_000_000_000L;
-  private static final long NO_PING = -1;
 
   final Peer peer;
   final HolderLink protocolLink;
@@ -32,14 +31,14 @@ final class Connection implements LinkListener {
   private final LinkCongestion congestion = new LinkCongestion();
   private final Long2ObjectOpenHashMap<Exchange> exchangesByRequestId =
       new Long2ObjectOpenHashMap<>();
-  private long lastRequestId = LinkSignals.GO_AWAY.requestId();
+  private long lastRequestId;
 
   /** The newest request at {@link #lastCheckNs}. If it outlasts the ping delay, a ping follows. */
   private long watchedRequestId;
 
   private long lastCheckNs;
   private boolean hasProgressSinceCheck = true;
-  private long pingRequestId = NO_PING;
+  private boolean isPingOutstanding;
   private long pingSentNs;
   private boolean isPingOverdue;
   private boolean isStalled;
@@ -99,37 +98,30 @@ final class Connection implements LinkListener {
   }
 
   void sendPing() {
-    pingRequestId = ++lastRequestId;
+    isPingOutstanding = true;
     pingSentNs = caller.clock.getMonotonicNs();
-    link.send(
-        new Frame.Request(
-            pingRequestId, RequestKind.READ_UNCACHED, LinkSignals.PING, CLOSE_TIMEOUT_NS, null));
+    link.send(new Frame.Ping());
   }
 
   @Override
   public void onFrame(Frame frame) {
-    if (!(frame instanceof Frame.Response response)) {
-      protocolLink.receive(frame);
-      return;
-    }
-    if (response.requestId() < 0) {
-      Exchange congested = exchangesByRequestId.get(-response.requestId());
-      if (congested != null) {
-        congested.policy.onCongestion().run();
+    switch (frame) {
+      case Frame.Response response -> handleResponse(response);
+      case Frame.Pong _ -> handlePong();
+      case Frame.Congestion notice -> handleCongestion(notice);
+      case Frame.GoAway _ -> {
+        isGoingAway = true;
+        peer.detachConnection(this);
       }
-      return;
+      default -> protocolLink.receive(frame);
     }
-    hasProgressSinceCheck = true;
-    if (response.requestId() == pingRequestId) {
-      pingRequestId = NO_PING;
-      long roundTripNs = caller.clock.getMonotonicNs() - pingSentNs;
-      isPingOverdue &= roundTripNs >= STALL_TIMEOUT_NS;
-      congestion.recordPing(roundTripNs);
-    } else if (response.requestId() == LinkSignals.GO_AWAY.requestId()) {
-      isGoingAway = true;
-      peer.detachConnection(this);
+    if (isGoingAway && exchangesByRequestId.isEmpty()) {
+      link.close("the peer is draining");
     }
-    peer.recordResponse(this);
+  }
+
+  private void handleResponse(Frame.Response response) {
+    recordProgress();
     congestion.recordResponse(response.requestId(), caller.clock);
     Exchange exchange = exchangesByRequestId.remove(response.requestId());
     if (exchange == null) {
@@ -137,8 +129,25 @@ final class Connection implements LinkListener {
     } else {
       exchange.handleResponse(this, response);
     }
-    if (isGoingAway && exchangesByRequestId.isEmpty()) {
-      link.close("the peer is draining");
+  }
+
+  private void handlePong() {
+    recordProgress();
+    isPingOutstanding = false;
+    long roundTripNs = caller.clock.getMonotonicNs() - pingSentNs;
+    isPingOverdue &= roundTripNs >= STALL_TIMEOUT_NS;
+    congestion.recordPing(roundTripNs);
+  }
+
+  private void recordProgress() {
+    hasProgressSinceCheck = true;
+    peer.recordResponse(this);
+  }
+
+  private void handleCongestion(Frame.Congestion notice) {
+    Exchange exchange = exchangesByRequestId.get(notice.requestId());
+    if (exchange != null) {
+      exchange.policy.onCongestion().run();
     }
   }
 
@@ -160,14 +169,14 @@ final class Connection implements LinkListener {
       boolean hasOldRequest =
           exchangesByRequestId.containsKey(watchedRequestId)
               || (!hasProgressSinceCheck && !exchangesByRequestId.isEmpty());
-      if (pingRequestId == NO_PING && (hasOldRequest || isPingOverdue || congestion.needsPing())) {
+      if (!isPingOutstanding && (hasOldRequest || isPingOverdue || congestion.needsPing())) {
         sendPing();
       }
       lastCheckNs = nowNs;
       watchedRequestId = lastRequestId;
       hasProgressSinceCheck = exchangesByRequestId.isEmpty();
     }
-    long pingAgeNs = pingRequestId == NO_PING ? 0 : nowNs - pingSentNs;
+    long pingAgeNs = isPingOutstanding ? nowNs - pingSentNs : 0;
     isPingOverdue |= pingAgeNs >= STALL_TIMEOUT_NS;
     isStalled = isPingOverdue || protocolLink.isLate();
     if (pingAgeNs >= CLOSE_TIMEOUT_NS) {

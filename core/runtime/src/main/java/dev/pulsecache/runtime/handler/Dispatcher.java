@@ -149,7 +149,6 @@ public final class Dispatcher {
   void handleLinkRequest(GrantorLink link, FrameSink sink, Frame.Request frame) {
     HostedEndpoint endpoint = endpoints.get(frame.key().getEndpoint());
     if (endpoint == null) {
-      // This also answers a ping.
       link.respond(
           frame, Failures.create(Status.UNKNOWN_ENDPOINT, "the service has no such endpoint"));
       return;

@@ -3,7 +3,6 @@ package dev.pulsecache.runtime.handler;
 import dev.pulsecache.protocol.CacheManager;
 import dev.pulsecache.protocol.Frame;
 import dev.pulsecache.protocol.GrantorLink;
-import dev.pulsecache.runtime.call.LinkSignals;
 import dev.pulsecache.transport.Link;
 import dev.pulsecache.transport.LinkListener;
 import java.util.HashSet;
@@ -26,13 +25,15 @@ public final class InboundLinks {
     GrantorLink protocolLink = manager.openGrantorLink(link, link.getPeerId());
     openLinks.add(link);
     if (isGoingAway) {
-      link.send(LinkSignals.GO_AWAY);
+      link.send(new Frame.GoAway());
     }
     return new LinkListener() {
       @Override
       public void onFrame(Frame frame) {
         if (frame instanceof Frame.Request request) {
           dispatcher.handleLinkRequest(protocolLink, link, request);
+        } else if (frame instanceof Frame.Ping) {
+          link.send(new Frame.Pong());
         } else {
           protocolLink.receive(frame);
         }
@@ -49,7 +50,7 @@ public final class InboundLinks {
   /** Asks every caller to close its link once its requests are answered. */
   public void sendGoAway() {
     isGoingAway = true;
-    openLinks.forEach(link -> link.send(LinkSignals.GO_AWAY));
+    openLinks.forEach(link -> link.send(new Frame.GoAway()));
   }
 
   public boolean isEmpty() {

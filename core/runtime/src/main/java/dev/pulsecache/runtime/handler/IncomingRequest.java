@@ -8,7 +8,6 @@ import dev.pulsecache.protocol.ReadSet;
 import dev.pulsecache.protocol.RequestKind;
 import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.runtime.call.DeadlineList;
-import dev.pulsecache.runtime.call.LinkSignals;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -63,7 +62,7 @@ final class IncomingRequest implements DeadlineList.Operation {
     if (sink == null) {
       endpoint.entryLimit.recordCongestion();
     } else {
-      sink.send(LinkSignals.createCongestionNotice(frame));
+      sink.send(new Frame.Congestion(frame.requestId(), 0));
     }
   }
 
