@@ -40,6 +40,7 @@ final class NodeMetrics {
     meters.addCounter("call.retries", node.caller::getRetryCount);
     meters.addCounter("handler.slices", node.scheduler::getInlineSliceCount, "carrier", "loop");
     meters.addCounter("handler.slices", node.scheduler::getWorkerSliceCount, "carrier", "worker");
+    meters.addCounter("handler.preemptions", node.scheduler::getPreemptedSliceCount);
     refresh();
   }
 

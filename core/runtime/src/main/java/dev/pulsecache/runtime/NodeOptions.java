@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param random thread-safe, and not for secrets or globally unique ids
  * @param channelFactory opens the sockets that are not links
  * @param handlerCarrier runs every slice of every handler's virtual thread; if null, slices run on
- *     the event loop and on the JDK's carrier pool
+ *     the event loop and on worker threads
  */
 public record NodeOptions(
     Clock clock,

@@ -9,7 +9,9 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPromise;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.unix.Socket;
@@ -51,6 +53,9 @@ public final class ChannelFactory implements TransportFactory {
   private static final int MAX_READ_BYTES = 256 * 1024;
 
   private static final int MAX_SOCKET_ADDRESS_BYTES = 128;
+
+  /** Netty's default of one makes new connections wait for seconds behind a busy loop. */
+  private static final int MAX_ACCEPTS_PER_ITERATION = 1024;
 
   private final @Nullable TlsCredentials credentials;
   private final @Nullable SslContext serverContext;
@@ -122,6 +127,10 @@ public final class ChannelFactory implements TransportFactory {
         new ServerBootstrap()
             .group(EpollLoop.getNettyLoop(loop))
             .channel(EpollServerSocketChannel.class)
+            .option(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new ServerChannelRecvByteBufAllocator()
+                    .maxMessagesPerRead(MAX_ACCEPTS_PER_ITERATION))
             .childHandler(new Acceptor(maxConnectionCount, initializer))
             .bind(resolveAddress(address))
             .awaitUninterruptibly();

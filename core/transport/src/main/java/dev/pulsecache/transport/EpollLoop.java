@@ -1,28 +1,24 @@
 package dev.pulsecache.transport;
 
 import io.netty.channel.EventLoop;
-import io.netty.channel.SingleThreadIoEventLoop;
-import io.netty.channel.epoll.EpollIoHandler;
-import io.netty.util.concurrent.FastThreadLocalThread;
-import io.netty.util.concurrent.RejectedExecutionHandlers;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
-import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * An {@link IoLoop} on epoll and one daemon thread. An iteration runs tasks and timers for about
- * one millisecond at most, and {@link #execute} makes no system call while the loop is awake.
+ * An {@link IoLoop} on epoll and one daemon thread at a time. An iteration runs tasks and timers
+ * for about one millisecond at most, and {@link #execute} makes no system call while the loop is
+ * awake.
  */
 public final class EpollLoop implements IoLoop {
   private static final Logger logger = LoggerFactory.getLogger(EpollLoop.class);
-  private static final long TASK_QUANTUM_MS = 1;
+
   private static final long SHUTDOWN_TIMEOUT_S = 5;
 
   private final List<Runnable> iterationHooks = new CopyOnWriteArrayList<>();
@@ -31,7 +27,7 @@ public final class EpollLoop implements IoLoop {
   private final NettyLoop nettyLoop;
 
   public EpollLoop(String threadName) {
-    nettyLoop = new NettyLoop(task -> new LoopThread(task, threadName));
+    nettyLoop = new NettyLoop(threadName, this::finishIteration, EpollLoop::runTask);
   }
 
   @Override
@@ -73,6 +69,12 @@ public final class EpollLoop implements IoLoop {
   }
 
   @Override
+  public void executePreemptibly(PreemptibleTask task) {
+    checkInEventLoop();
+    nettyLoop.addPreemptibleTask(task);
+  }
+
+  @Override
   public void executeBeforeFlush(Runnable task) {
     checkInEventLoop();
     beforeFlushTasks.add(task);
@@ -109,34 +111,6 @@ public final class EpollLoop implements IoLoop {
       task.run();
     } catch (Throwable e) {
       logger.error("Event loop task failed", e);
-    }
-  }
-
-  private final class NettyLoop extends SingleThreadIoEventLoop {
-    NettyLoop(ThreadFactory threadFactory) {
-      super(
-          null,
-          threadFactory,
-          executor -> new NonEmptyMaskIoHandler(EpollIoHandler.newFactory().newHandler(executor)),
-          Integer.MAX_VALUE,
-          RejectedExecutionHandlers.reject(),
-          TASK_QUANTUM_MS);
-    }
-
-    @Override
-    protected void afterRunningAllTasks() {
-      super.afterRunningAllTasks();
-      finishIteration();
-    }
-  }
-
-  static final class LoopThread extends FastThreadLocalThread {
-    /** The output buffer of {@link SystemClock} on this thread. */
-    final long[] timespec = new long[2];
-
-    LoopThread(Runnable task, String name) {
-      super(task, name);
-      setDaemon(true);
     }
   }
 }

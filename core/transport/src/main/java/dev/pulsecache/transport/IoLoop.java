@@ -56,6 +56,18 @@ public interface IoLoop extends Executor, AutoCloseable {
    */
   void addIterationHook(Runnable hook);
 
+  /** Runs {@code task} before this iteration's hooks, or in the next one. Event loop only. */
+  default void executePreemptibly(PreemptibleTask task) {
+    execute(
+        () -> {
+          Runnable code = task.prepareRun();
+          if (code != null) {
+            code.run();
+            task.finishRun();
+          }
+        });
+  }
+
   /** Runs {@code task} once, before this iteration's flush. Event loop only. */
   void executeBeforeFlush(Runnable task);
 

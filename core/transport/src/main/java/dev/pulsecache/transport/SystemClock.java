@@ -43,9 +43,7 @@ public final class SystemClock implements Clock {
 
   private static long readClockNs(int clockId) {
     long[] timespec =
-        Thread.currentThread() instanceof EpollLoop.LoopThread thread
-            ? thread.timespec
-            : new long[2];
+        Thread.currentThread() instanceof LoopThread thread ? thread.timespec : new long[2];
     int returnCode;
     try {
       returnCode = (int) CLOCK_GETTIME.invokeExact(clockId, MemorySegment.ofArray(timespec));

@@ -156,17 +156,24 @@ final class HttpConnection {
     try {
       encodeResponses();
       writer.flush();
-      HttpExchange next = blockedExchange;
-      if (next != null && canStart(next)) {
-        blockedExchange = null;
-        startExchange(next);
-        reader.resumeInput();
+      if (blockedExchange != null && canStart(blockedExchange)) {
+        // In the next iteration, so that a pipelining client cannot monopolize this one.
+        server.getLoop().execute(this::startBlockedExchange);
       }
       if ((inputEnded || reader.isDiscarding()) && isIdle()) {
         endOutput();
       }
     } catch (RuntimeException | Error e) {
       closeOnFailure(e);
+    }
+  }
+
+  private void startBlockedExchange() {
+    HttpExchange next = blockedExchange;
+    if (next != null && canStart(next)) {
+      blockedExchange = null;
+      startExchange(next);
+      reader.resumeInput();
     }
   }
 

@@ -278,7 +278,12 @@ public final class Dispatcher {
   public void tick(long nowNs) {
     deadlines.expireOverdue(nowNs);
     coalescer.tick();
-    queueDelay.tick(nowNs, services.scheduler().getWorkerDelayNs());
+    queueDelay.tick(
+        nowNs,
+        endpoints.values().stream()
+            .mapToLong(endpoint -> endpoint.schedule.checkWorkerDelayNs())
+            .max()
+            .orElse(0));
     if (nowNs >= limitIntervalEndNs) {
       limitIntervalEndNs = nowNs + ConcurrencyLimit.INTERVAL_NS;
       endpoints.values().forEach(endpoint -> endpoint.entryLimit.finishInterval());

@@ -52,7 +52,7 @@ final class HandlerRun implements Runnable {
     this.key = key;
     this.listener = listener;
     this.thread =
-        new HandlerThread(services.scheduler(), endpoint.sliceProfile, endpoint.getName(), this);
+        new HandlerThread(services.scheduler(), endpoint.schedule, endpoint.getName(), this);
     this.scope = new CallScope(services.caller(), thread, policy);
     this.context = new HandlerContext(services, scope);
   }

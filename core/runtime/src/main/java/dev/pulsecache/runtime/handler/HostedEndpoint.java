@@ -6,7 +6,7 @@ import dev.pulsecache.config.CacheMode;
 import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.runtime.call.CallCounters;
 import dev.pulsecache.runtime.call.ReuseFilter;
-import dev.pulsecache.runtime.scheduler.SliceProfile;
+import dev.pulsecache.runtime.scheduler.EndpointSchedule;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** An endpoint with its handler, as one instance serves it. Public methods are thread-safe. */
 public final class HostedEndpoint {
   final Registration<?, ?> registration;
-  final SliceProfile sliceProfile = new SliceProfile();
+  final EndpointSchedule schedule = new EndpointSchedule();
   final CallCounters counters = new CallCounters();
   final ReuseFilter reuseFilter = new ReuseFilter(counters);
   final ConcurrencyLimit entryLimit = new ConcurrencyLimit();

@@ -1,45 +1,56 @@
 package dev.pulsecache.runtime.scheduler;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.pulsecache.transport.PreemptibleTask;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /** The virtual thread of one handler run. It is also that thread's scheduler. */
-public final class HandlerThread implements Executor {
-  final SliceProfile profile;
-
-  /** Set while this thread is in the scheduler's inline queue. Confined to the event loop. */
-  @Nullable Runnable continuation;
-
+public final class HandlerThread implements Executor, PreemptibleTask {
   private final HandlerScheduler scheduler;
+  private final EndpointSchedule schedule;
   private final Thread thread;
 
-  /** Whether {@link #start} or {@link #resume} is on the stack. Confined to the event loop. */
-  private boolean isSubmittedByLoop;
+  /** The next slice, while it waits for the event loop. Confined to the event loop. */
+  private @Nullable Runnable continuation;
+
+  /** The loop's thread while it is in {@link #start} or {@link #resume}. Others read it racily. */
+  private @Nullable Thread submitter;
 
   public HandlerThread(
-      HandlerScheduler scheduler, SliceProfile profile, String name, Runnable task) {
+      HandlerScheduler scheduler, EndpointSchedule schedule, String name, Runnable task) {
     this.scheduler = scheduler;
-    this.profile = profile;
+    this.schedule = schedule;
     this.thread = VirtualThreads.createThread(this, name, task);
   }
 
   /** Starts the thread. Event loop only. */
   public void start() {
-    isSubmittedByLoop = true;
+    submitter = Thread.currentThread();
     thread.start();
-    isSubmittedByLoop = false;
+    submitter = null;
   }
 
   /** Unparks the thread. Event loop only. */
   public void resume() {
-    isSubmittedByLoop = true;
+    submitter = Thread.currentThread();
     LockSupport.unpark(thread);
-    isSubmittedByLoop = false;
+    submitter = null;
   }
 
   public boolean isCurrentThread() {
     return thread.equals(Thread.currentThread());
+  }
+
+  /** Returns whether the thread is computing or waiting for a carrier, and not blocked. */
+  public boolean isRunnable() {
+    return thread.getState() == Thread.State.RUNNABLE;
+  }
+
+  public StackTraceElement[] getStackTrace() {
+    return thread.getStackTrace();
   }
 
   /** Called by the JDK when this thread, or a virtual thread that it created, becomes runnable. */
@@ -47,11 +58,30 @@ public final class HandlerThread implements Executor {
   public void execute(Runnable runnableContinuation) {
     if (scheduler.fixedCarrier != null) {
       scheduler.fixedCarrier.execute(runnableContinuation);
-    } else if (scheduler.loop.inEventLoop() && isSubmittedByLoop) {
+    } else if (Thread.currentThread().equals(submitter)) {
       continuation = runnableContinuation;
-      scheduler.enqueueInline(this);
+      scheduler.loop.executePreemptibly(this);
     } else {
-      scheduler.submitToWorker(runnableContinuation, profile);
+      scheduler.submitToWorker(runnableContinuation, schedule);
     }
+  }
+
+  @Override
+  public @Nullable Runnable prepareRun() {
+    if (scheduler.tryStartInlineSlice(schedule.profile)) {
+      return continuation;
+    }
+    scheduler.submitToWorker(requireNonNull(continuation), schedule);
+    return null;
+  }
+
+  @Override
+  public void finishRun() {
+    scheduler.finishInlineSlice(schedule.profile);
+  }
+
+  @Override
+  public void handlePreemption() {
+    scheduler.recordPreemption(schedule.profile);
   }
 }

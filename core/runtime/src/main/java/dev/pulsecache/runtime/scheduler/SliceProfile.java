@@ -6,7 +6,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
  * Predicts whether an endpoint's next slice (a run from one blocking point to the next) is short
  * enough for the event loop. Updates from different carriers race; a lost sample is harmless.
  */
-public final class SliceProfile {
+final class SliceProfile {
   private static final int MAX_INLINE_MEAN_NS = 1_000_000;
   private static final int SMOOTHING_DIVISOR = 32;
 
@@ -19,14 +19,15 @@ public final class SliceProfile {
   private static final int MIN_SAMPLE_CAP_NS = 100_000;
   private static final int MAX_SAMPLE_CAP_NS = 8 * MAX_INLINE_MEAN_NS;
 
-  private static final long STALL_NS = 100_000_000;
-  private static final long STALL_PENALTY_NS = 10_000_000_000L;
+  private static final long MIN_PENALTY_NS = 100_000_000;
+  private static final long MAX_PENALTY_NS = 10_000_000_000L;
 
   /** Starts above the limit, so that an unmeasured handler runs on a worker. */
   private int meanNs = 2 * MAX_INLINE_MEAN_NS;
 
-  /** Confined to the event loop. */
+  // Confined to the event loop.
   private long penaltyEndNs = Long.MIN_VALUE;
+  private long penaltyNs = MIN_PENALTY_NS;
 
   boolean isShort(long nowNs) {
     return meanNs <= MAX_INLINE_MEAN_NS && nowNs >= penaltyEndNs;
@@ -41,11 +42,13 @@ public final class SliceProfile {
     return sampleNs;
   }
 
-  /** Also keeps a handler with rare but very long slices, which the mean hides, off the loop. */
-  int recordInlineSlice(long startNs, long endNs) {
-    if (endNs - startNs > STALL_NS) {
-      penaltyEndNs = endNs + STALL_PENALTY_NS;
-    }
-    return recordSlice(endNs - startNs);
+  /**
+   * Keeps a handler with rare but very long slices, which the mean hides, off the loop. The first
+   * penalty is short, because a busy machine also causes preemptions.
+   */
+  void recordPreemption(long nowNs) {
+    boolean isRepeated = nowNs < penaltyEndNs + MAX_PENALTY_NS;
+    penaltyNs = isRepeated ? Math.min(4 * penaltyNs, MAX_PENALTY_NS) : MIN_PENALTY_NS;
+    penaltyEndNs = nowNs + penaltyNs;
   }
 }

@@ -1,7 +1,5 @@
 package dev.pulsecache.runtime.scheduler;
 
-import static java.util.Objects.requireNonNull;
-
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
@@ -24,10 +22,6 @@ final class VirtualThreads {
           MethodType.methodType(
               Thread.class, Executor.class, String.class, int.class, Runnable.class));
 
-  private static final @Nullable MethodHandle DEFAULT_SCHEDULER =
-      findMethod(
-          "java.lang.VirtualThread", "defaultScheduler", MethodType.methodType(Executor.class));
-
   private VirtualThreads() {}
 
   static Thread createThread(Executor scheduler, String name, Runnable task) {
@@ -38,15 +32,6 @@ final class VirtualThreads {
       return (Thread) NEW_VIRTUAL_THREAD.invokeExact(scheduler, name, 0, task);
     } catch (Throwable e) {
       throw new IllegalStateException("cannot create virtual thread " + name, e);
-    }
-  }
-
-  /** Returns the JDK's pool of carrier threads. Only a custom scheduler may call it. */
-  static Executor getDefaultScheduler() {
-    try {
-      return (Executor) requireNonNull(DEFAULT_SCHEDULER).invokeExact();
-    } catch (Throwable e) {
-      throw new IllegalStateException("cannot access the default virtual thread scheduler", e);
     }
   }
 

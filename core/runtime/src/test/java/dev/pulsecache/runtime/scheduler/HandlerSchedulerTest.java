@@ -2,10 +2,14 @@ package dev.pulsecache.runtime.scheduler;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pulsecache.protocol.Manager;
 import dev.pulsecache.transport.EpollLoop;
 import dev.pulsecache.transport.IoLoop;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -14,7 +18,8 @@ import org.junit.jupiter.api.Timeout;
 class HandlerSchedulerTest {
   @AutoClose private final IoLoop loop = new EpollLoop("test-loop");
   private final HandlerScheduler scheduler = new HandlerScheduler(loop, null);
-  private final SliceProfile profile = new SliceProfile();
+  private final EndpointSchedule schedule = new EndpointSchedule();
+  private final SliceProfile profile = schedule.profile;
 
   @BeforeEach
   void renewBudgetInEachIteration() {
@@ -29,7 +34,7 @@ class HandlerSchedulerTest {
           body.run();
           description.complete(Thread.currentThread().toString());
         };
-    loop.execute(() -> new HandlerThread(scheduler, profile, "handler", task).start());
+    loop.execute(() -> new HandlerThread(scheduler, schedule, "handler", task).start());
     return description.join().endsWith("@test-loop");
   }
 
@@ -61,11 +66,39 @@ class HandlerSchedulerTest {
     IntStream.range(0, 200).forEach(_ -> profile.recordSlice(10_000));
     assertThat(profile.isShort(0)).isTrue();
 
-    profile.recordInlineSlice(0, 1_000_000_000);
+    IntStream.range(0, 5).forEach(_ -> profile.recordPreemption(0));
     assertThat(profile.isShort(2_000_000_000)).isFalse();
     assertThat(profile.isShort(Long.MAX_VALUE)).isTrue();
 
     IntStream.range(0, 100).forEach(_ -> profile.recordSlice(5_000_000));
     assertThat(profile.isShort(Long.MAX_VALUE)).isFalse();
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void keepsLoopAndEndpointRunningWhileSlicesNeverYield() {
+    var isReleased = new AtomicBoolean();
+    int sliceCount = Runtime.getRuntime().availableProcessors() + 2;
+    var startedCount = new AtomicInteger();
+    Runnable spin =
+        () -> {
+          startedCount.incrementAndGet();
+          while (!isReleased.get()) {
+            Thread.onSpinWait();
+          }
+        };
+    loop.scheduleWithFixedDelay(schedule::checkWorkerDelayNs, Manager.TICK_INTERVAL_NS);
+    runUntilInline();
+    try {
+      for (int index = 1; index <= sliceCount; index++) {
+        loop.execute(() -> new HandlerThread(scheduler, schedule, "spin", spin).start());
+      }
+      Awaitility.await().forever().until(() -> startedCount.get() == sliceCount);
+      assertThat(loop.submit(scheduler::getPreemptedSliceCount).join()).isPositive();
+      var _ = endsOnLoop(Thread::yield);
+    } finally {
+      isReleased.set(true);
+    }
+    runUntilInline();
   }
 }

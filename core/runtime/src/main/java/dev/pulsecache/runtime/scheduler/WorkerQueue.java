@@ -1,0 +1,130 @@
+package dev.pulsecache.runtime.scheduler;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one endpoint's slices on worker threads, in arrival order. Thread-safe.
+ *
+ * <p>Endpoints share idle threads but no queue, so the operating system divides the cores among
+ * them and none waits for another's slices. One endpoint uses one thread per core. A thread whose
+ * slice runs long is not counted, up to a limit, so a few requests that never yield delay no
+ * others.
+ */
+final class WorkerQueue {
+  private static final int PARALLELISM = Runtime.getRuntime().availableProcessors();
+  private static final int MAX_WORKER_COUNT = PARALLELISM + 16;
+  private static final long LONG_SLICE_NS = 100_000_000;
+  private static final Executor THREADS =
+      Executors.newCachedThreadPool(
+          Thread.ofPlatform().name("pulse-worker-", 0).daemon().factory());
+
+  private record Slice(Runnable continuation, long submitNs) {}
+
+  private final SliceProfile profile;
+
+  @GuardedBy("this")
+  private final Queue<Slice> slices = new ArrayDeque<>();
+
+  @GuardedBy("this")
+  private final List<Worker> workers = new ArrayList<>();
+
+  /** Lets the event loop skip the lock. */
+  private volatile boolean hasSlices;
+
+  WorkerQueue(SliceProfile profile) {
+    this.profile = profile;
+  }
+
+  void addSlice(Runnable continuation) {
+    long nowNs = System.nanoTime();
+    Worker worker;
+    synchronized (this) {
+      slices.add(new Slice(continuation, nowNs));
+      hasSlices = true;
+      worker = addWorkerIfAllowed(nowNs);
+    }
+    if (worker != null) {
+      THREADS.execute(worker);
+    }
+  }
+
+  /** Replaces a worker whose slice runs long, and returns how long the oldest slice has waited. */
+  long checkDelayNs() {
+    if (!hasSlices) {
+      return 0;
+    }
+    long nowNs = System.nanoTime();
+    Worker worker;
+    long delayNs;
+    synchronized (this) {
+      delayNs = slices.isEmpty() ? 0 : nowNs - slices.element().submitNs;
+      worker = addWorkerIfAllowed(nowNs);
+    }
+    if (worker != null) {
+      THREADS.execute(worker);
+    }
+    return delayNs;
+  }
+
+  @GuardedBy("this")
+  private @Nullable Worker addWorkerIfAllowed(long nowNs) {
+    if (slices.isEmpty()
+        || workers.size() >= MAX_WORKER_COUNT
+        || (workers.size() >= PARALLELISM && countActiveWorkers(nowNs) >= PARALLELISM)) {
+      return null;
+    }
+    var worker = new Worker(nowNs);
+    workers.add(worker);
+    return worker;
+  }
+
+  @GuardedBy("this")
+  private int countActiveWorkers(long nowNs) {
+    int count = 0;
+    for (Worker worker : workers) {
+      count += nowNs - worker.sliceStartNs < LONG_SLICE_NS ? 1 : 0;
+    }
+    return count;
+  }
+
+  /** Returns the next slice, or removes {@code worker} and returns null. */
+  private synchronized @Nullable Slice takeSlice(Worker worker, long nowNs) {
+    worker.sliceStartNs = nowNs;
+    boolean isSurplus = workers.size() > PARALLELISM && countActiveWorkers(nowNs) > PARALLELISM;
+    Slice slice = isSurplus ? null : slices.poll();
+    hasSlices = !slices.isEmpty();
+    if (slice == null) {
+      workers.remove(worker);
+    }
+    return slice;
+  }
+
+  private final class Worker implements Runnable {
+    /** Guarded by the queue's lock. */
+    long sliceStartNs;
+
+    Worker(long nowNs) {
+      this.sliceStartNs = nowNs;
+    }
+
+    @Override
+    public void run() {
+      long startNs = System.nanoTime();
+      for (Slice slice = takeSlice(this, startNs);
+          slice != null;
+          slice = takeSlice(this, startNs)) {
+        slice.continuation.run();
+        long endNs = System.nanoTime();
+        profile.recordSlice(endNs - startNs);
+        startNs = endNs;
+      }
+    }
+  }
+}

@@ -1,0 +1,159 @@
+package dev.pulsecache.transport;
+
+import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.util.concurrent.RejectedExecutionHandlers;
+import io.netty.util.internal.ThreadExecutorMap;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Netty's event loop, with an owner thread that can change.
+ *
+ * <p>The thread that Netty starts runs the iterations until the first {@link PreemptibleTask}
+ * arrives. From then on it is the {@link LoopWatchdog}: it starts a thread for the iterations, and
+ * another whenever a task overruns. Tasks run outside Netty's own frames, so a preempted thread
+ * returns without touching the loop. The first thread takes the loop back to shut it down.
+ */
+final class NettyLoop extends SingleThreadIoEventLoop {
+  private static final long TASK_QUANTUM_MS = 1;
+  private static final long TASK_QUANTUM_NS = TimeUnit.MILLISECONDS.toNanos(TASK_QUANTUM_MS);
+
+  private final String threadName;
+  private final Runnable iterationFinisher;
+  private final Consumer<Runnable> taskRunner;
+  private volatile @Nullable Thread owner;
+
+  // Confined to the owner.
+  private final Queue<PreemptibleTask> preemptibleTasks = new ArrayDeque<>();
+  private @Nullable PreemptibleTask currentTask;
+  private boolean isTerminating;
+
+  /**
+   * Creates the loop.
+   *
+   * @param iterationFinisher runs last in each iteration
+   * @param taskRunner runs a task and handles its exception
+   */
+  NettyLoop(String threadName, Runnable iterationFinisher, Consumer<Runnable> taskRunner) {
+    super(
+        null,
+        (ThreadFactory) task -> new LoopThread(task, threadName),
+        executor -> new NonEmptyMaskIoHandler(EpollIoHandler.newFactory().newHandler(executor)),
+        Integer.MAX_VALUE,
+        RejectedExecutionHandlers.reject(),
+        TASK_QUANTUM_MS);
+    this.threadName = threadName;
+    this.iterationFinisher = iterationFinisher;
+    this.taskRunner = taskRunner;
+  }
+
+  @Override
+  @SuppressWarnings("ReferenceEquality") // Threads have identity.
+  public boolean inEventLoop(Thread thread) {
+    return thread == owner;
+  }
+
+  void addPreemptibleTask(PreemptibleTask task) {
+    preemptibleTasks.add(task);
+  }
+
+  @Override
+  protected void run() {
+    owner = Thread.currentThread();
+    while (preemptibleTasks.isEmpty() && !isShuttingDown()) {
+      runIo();
+      runAllTasks(TASK_QUANTUM_NS);
+      iterationFinisher.run();
+    }
+    if (!isShuttingDown()) {
+      runWatchdog();
+    }
+    isTerminating = true;
+    execute(() -> {}); // Keeps the next poll from blocking.
+    super.run();
+  }
+
+  private void runWatchdog() {
+    Thread.currentThread().setName("watchdog-" + threadName);
+    var watchdog = new LoopWatchdog();
+    do {
+      var thread =
+          new LoopThread(ThreadExecutorMap.apply(new OwnerTerm(watchdog), this), threadName);
+      owner = thread;
+      thread.start();
+    } while (watchdog.awaitOverrun());
+    owner = Thread.currentThread();
+  }
+
+  /** One thread's period as the owner. */
+  private final class OwnerTerm implements Runnable {
+    private final LoopWatchdog watchdog;
+    private boolean isPreempted;
+
+    OwnerTerm(LoopWatchdog watchdog) {
+      this.watchdog = watchdog;
+    }
+
+    @Override
+    public void run() {
+      if (currentTask != null) {
+        taskRunner.accept(currentTask::handlePreemption);
+      }
+      Runnable iteration = this::runIteration;
+      while (!isPreempted && !isShuttingDown()) {
+        taskRunner.accept(iteration);
+      }
+      if (!isPreempted) {
+        watchdog.stop();
+      }
+    }
+
+    private void runIteration() {
+      if (!preemptibleTasks.isEmpty()) {
+        execute(() -> {}); // Keeps the next poll from blocking.
+      }
+      runIo();
+      runAllTasks(TASK_QUANTUM_NS);
+      while (!preemptibleTasks.isEmpty()) {
+        runPreemptibleTask(preemptibleTasks.remove());
+        if (isPreempted) {
+          return;
+        } else if (preemptibleTasks.isEmpty()) {
+          runAllTasks(TASK_QUANTUM_NS);
+        }
+      }
+      iterationFinisher.run();
+    }
+
+    private void runPreemptibleTask(PreemptibleTask task) {
+      Runnable code = task.prepareRun();
+      if (code == null) {
+        return;
+      }
+      currentTask = task;
+      long run = watchdog.beginRun();
+      try {
+        code.run();
+      } finally {
+        isPreempted = !watchdog.tryEndRun(run);
+      }
+      if (!isPreempted) {
+        currentTask = null;
+        task.finishRun();
+      }
+    }
+  }
+
+  @Override
+  protected void afterRunningAllTasks() {
+    super.afterRunningAllTasks();
+    if (isTerminating) {
+      iterationFinisher.run();
+    }
+  }
+}
