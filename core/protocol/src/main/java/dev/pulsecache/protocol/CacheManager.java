@@ -167,6 +167,10 @@ public final class CacheManager extends Manager {
     work.runAfterEarlierTasks(() -> runBeforeFlush(onCleared));
   }
 
+  public LeaseSettings getSettings() {
+    return settings;
+  }
+
   /**
    * R12: stops saving for good, revokes every result and releases every entry. Calls still work,
    * uncached. {@code onDrained} runs once the last release is enqueued.

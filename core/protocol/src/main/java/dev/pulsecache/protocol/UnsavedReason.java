@@ -21,10 +21,37 @@ public enum UnsavedReason {
   /** A memory budget has no room (R12). */
   OUT_OF_BUDGET,
   /** The instance is draining, or caching is switched off. */
-  DISABLED;
+  DISABLED,
+  /** The store did not answer, so a database was read without grants. */
+  STORE_UNAVAILABLE,
+  /** A SQL statement read a table that is not tracked. */
+  UNTRACKED_TABLE,
+  /** A SQL statement called a function that may read more than its arguments. */
+  UNTRACKED_FUNCTION,
+  /** A SQL statement was a write, or its dependencies cannot be derived. */
+  UNTRACKED_STATEMENT,
+  /** Grants do not protect the database session, such as one on a standby. */
+  UNTRACKED_SESSION,
+  /** The database is detached, belongs to another cluster, or lacks the current schema. */
+  DATABASE_DETACHED;
 
   /** Returns whether several callers may share an outcome with this reason. */
   public boolean isShareable() {
-    return this != NONDETERMINISTIC && this != UNTRACKED_INPUT;
+    return this != NONDETERMINISTIC && !isUntrackedInput();
+  }
+
+  /** Returns whether this is {@link #UNTRACKED_INPUT} or a more specific form of it. */
+  public boolean isUntrackedInput() {
+    return switch (this) {
+      case UNTRACKED_INPUT,
+          STORE_UNAVAILABLE,
+          UNTRACKED_TABLE,
+          UNTRACKED_FUNCTION,
+          UNTRACKED_STATEMENT,
+          UNTRACKED_SESSION,
+          DATABASE_DETACHED ->
+          true;
+      default -> false;
+    };
   }
 }

@@ -7,6 +7,7 @@ import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Diagnostics;
 import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.UnsavedReason;
+import dev.pulsecache.runtime.call.ExternalReads;
 import dev.pulsecache.runtime.diagnostics.AwaitedHolder;
 import dev.pulsecache.runtime.diagnostics.CallExplanation;
 import dev.pulsecache.runtime.handler.HostedEndpoint;
@@ -21,10 +22,12 @@ import java.util.concurrent.CompletableFuture;
 public final class NodeDiagnostics {
   private final ServiceNode node;
   private final IoLoop loop;
+  private final ExternalReads externalReads;
 
   public NodeDiagnostics(ServiceNode node) {
     this.node = node;
     this.loop = node.transport.getLoop();
+    this.externalReads = node.caller.getExternalReads();
   }
 
   public List<AwaitedHolder> listAwaitedHolders() {
@@ -42,7 +45,8 @@ public final class NodeDiagnostics {
                     new CallExplanation.Dependency(
                         dependency.key().getEndpoint(),
                         Base64.getEncoder().encodeToString(dependency.key().getArgument()),
-                        dependency.grantorName()))
+                        dependency.grantorName(),
+                        externalReads.findLabel(dependency.key())))
             .distinct()
             .toList();
     String requestText =
@@ -58,7 +62,13 @@ public final class NodeDiagnostics {
       return endpoint.getEmbeddedOptions().missExplainer().apply(key.getArgument());
     }
     var future = new CompletableFuture<Outcome>();
-    node.invoke(endpoint, key, node.getConfig().requestTimeout().toNanos(), null, future::complete);
+    long timeoutNs = node.getConfig().requestTimeout().toNanos();
+    String detail =
+        externalReads.captureDetail(
+            traceContext -> {
+              node.invoke(endpoint, key, timeoutNs, traceContext, future::complete);
+              future.join();
+            });
     if (!(future.join() instanceof Outcome.Unsaved unsaved)) {
       return endpoint.getMode() == CacheMode.SHADOW || node.manager.findResult(key) == null
           ? "tracked but not served: shadow mode or a passed expiry, here or below"
@@ -66,7 +76,7 @@ public final class NodeDiagnostics {
     }
     return "not cached: "
         + (unsaved.status().isCacheable()
-            ? describeReason(unsaved.reason())
+            ? describeReason(unsaved.reason()) + (detail.isEmpty() ? "" : ": " + detail)
             : unsaved.status() + ", " + new String(unsaved.body(), UTF_8));
   }
 
@@ -83,6 +93,12 @@ public final class NodeDiagnostics {
       case TOO_HIGH -> "its chain of calls is too deep";
       case OUT_OF_BUDGET -> "it does not fit in a memory budget";
       case DISABLED -> "caching is off, or an instance is draining, here or below";
+      case STORE_UNAVAILABLE -> "the store does not answer, so the database is read uncached";
+      case UNTRACKED_TABLE -> "a query, here or below, reads a table that is not tracked";
+      case UNTRACKED_FUNCTION -> "a query, here or below, calls a function that is not tracked";
+      case UNTRACKED_STATEMENT -> "a SQL statement, here or below, is not a trackable query";
+      case UNTRACKED_SESSION -> "a database session, here or below, is not protected by grants";
+      case DATABASE_DETACHED -> "a database, here or below, is not attached to this cluster";
     };
   }
 }

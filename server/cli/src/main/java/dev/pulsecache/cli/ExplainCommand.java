@@ -101,7 +101,12 @@ final class ExplainCommand extends AdminCommand {
     switch (processesById.get(processId)) {
       case ReplicaConfig _ -> {
         String key = Key.formatEncoded(Base64.getDecoder().decode(dependency.argument()));
-        printLine(indent, dependency.endpoint() + " " + key, processId, "cached");
+        String label = dependency.label();
+        printLine(
+            indent,
+            label.isEmpty() ? dependency.endpoint() + " " + key : label,
+            processId,
+            "cached");
       }
       case InstanceConfig instance -> {
         var request = new ExplainRequest(dependency.endpoint(), dependency.argument(), "");

@@ -47,7 +47,8 @@ final class Coverage {
   static List<Enum<?>> getCounters() {
     return Stream.<Enum<?>[]>of(Path.values(), FaultInjector.Fault.values(), UnsavedReason.values())
         .flatMap(Stream::of)
-        .filter(counter -> counter != UnsavedReason.UNTRACKED_INPUT) // Set only by integrations.
+        // Only integrations report untracked inputs.
+        .filter(counter -> !(counter instanceof UnsavedReason reason && reason.isUntrackedInput()))
         .toList();
   }
 

@@ -34,9 +34,10 @@ public final class Caller {
   final List<Connection> connections = new CopyOnWriteArrayList<>();
 
   long retryCount;
-  boolean isClosed;
+  volatile boolean isClosed;
 
   private final Map<String, Callee> callees = new ConcurrentHashMap<>();
+  private final ExternalReads externalReads = new ExternalReads(this);
   private final DeadlineList deadlines = new DeadlineList();
   private final Coalescer<Call<?>> coalescer;
 
@@ -72,6 +73,10 @@ public final class Caller {
 
   public Auditor getAuditor() {
     return auditor;
+  }
+
+  public ExternalReads getExternalReads() {
+    return externalReads;
   }
 
   public long getRetryCount() {

@@ -14,6 +14,7 @@ public record CallExplanation(String call, String state, List<Dependency> depend
    *
    * @param argument the encoded request or store key, in Base64
    * @param processId the process that answered it
+   * @param label the data of another database for which the key stands, or empty
    */
-  public record Dependency(String endpoint, String argument, String processId) {}
+  public record Dependency(String endpoint, String argument, String processId, String label) {}
 }

@@ -10,6 +10,7 @@ import dev.pulsecache.runtime.call.CallPolicy;
 import dev.pulsecache.runtime.call.CallScope;
 import dev.pulsecache.runtime.call.Callee;
 import dev.pulsecache.runtime.call.Caller;
+import dev.pulsecache.runtime.call.ExternalReads;
 import java.util.ArrayList;
 import java.util.List;
 import org.slf4j.Logger;
@@ -53,6 +54,10 @@ public final class StoreClient {
   /** Returns the client of the instance that runs the handler of {@code context}. */
   public static StoreClient fromContext(ReadContext context) {
     return ((ScopedStore) context.getStore()).client;
+  }
+
+  public ExternalReads getExternalReads() {
+    return caller.getExternalReads();
   }
 
   /** Returns an uncached store for work outside a handler. Its calls share one deadline. */
