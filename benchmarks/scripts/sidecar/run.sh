@@ -15,7 +15,7 @@ cat >cluster.yaml <<END
 services:
   shop:
     entry: true
-    sidecar: {application_port: $FIRST_PORT, proxy_port: $((FIRST_PORT + 3)), cacheable: [/*]}
+    sidecar: {application_port: $FIRST_PORT, proxy_port: $((FIRST_PORT + 3)), constant: [/*]}
 store: {shards: 0}
 END
 "$bin/pulse" up --config cluster.yaml >/dev/null

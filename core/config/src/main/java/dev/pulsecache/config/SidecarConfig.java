@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param applicationPort the loopback port on which the application listens
  * @param proxyPort the loopback port of the outbound proxy, store and PostgreSQL operations
  * @param cacheablePaths path patterns in which {@code *} is one segment and {@code **} any suffix
+ * @param constantPaths path patterns whose responses are cached even with no tracked input
  * @param ignoredHeaders request headers that neither the key nor the application gets
  * @param partitionPartCounts by store table, the number of key parts that select the shard
  */
@@ -19,6 +20,7 @@ public record SidecarConfig(
     int applicationPort,
     int proxyPort,
     List<String> cacheablePaths,
+    List<String> constantPaths,
     List<String> ignoredHeaders,
     boolean allowMissingContext,
     Map<String, Integer> partitionPartCounts,
@@ -34,13 +36,17 @@ public record SidecarConfig(
     return new SidecarConfig(
         node.get("application_port").asInt(1, Address.MAX_PORT),
         node.get("proxy_port").asInt(1, Address.MAX_PORT),
-        node.get("cacheable")
-            .asList(path -> decodeMatching(path, "/[!-~&&[^?#]]*", "a path such as /products/*")),
+        node.get("cacheable").asList(SidecarConfig::decodePathPattern),
+        node.get("constant").asList(SidecarConfig::decodePathPattern),
         node.get("ignored_headers")
             .asList(name -> decodeMatching(name, "[\\w-]+", "a header name")),
         node.get("allow_missing_context").orDefault(false).asBoolean(),
         Map.copyOf(partCounts),
         url.isPresent() ? url.asString() : null);
+  }
+
+  private static String decodePathPattern(YamlNode node) {
+    return decodeMatching(node, "/[!-~&&[^?#]]*", "a path such as /products/*");
   }
 
   private static String decodeMatching(YamlNode node, String pattern, String description) {

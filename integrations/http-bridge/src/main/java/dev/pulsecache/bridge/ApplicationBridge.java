@@ -1,5 +1,6 @@
 package dev.pulsecache.bridge;
 
+import dev.pulsecache.bridge.RequestContexts.RequestContext;
 import dev.pulsecache.runtime.handler.HandlerContext;
 import dev.pulsecache.sidecar.api.HttpMessage;
 import dev.pulsecache.sidecar.api.HttpService;
@@ -8,6 +9,7 @@ import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +30,6 @@ public final class ApplicationBridge implements AutoCloseable {
             loop,
             new ApplicationClient(loop, serverAddress),
             new RequestContexts(),
-            new CachePolicy(List.of("/**")),
             timeout.toNanos());
   }
 
@@ -45,13 +46,22 @@ public final class ApplicationBridge implements AutoCloseable {
    * Limits the caching of a handler's result as the status and headers of {@code response} require.
    */
   public static void applyCachePolicy(HandlerContext context, HttpMessage response) {
-    CachePolicy.restrictCaching(
-        context, response.getStatusCode(), copyHeaders(response.getHeaders()));
+    new CachePolicy(response.getStatusCode(), copyHeaders(response.getHeaders()), Instant.now())
+        .restrictCaching(context);
   }
 
   /** The handler of {@link HttpService#readEndpoint}. */
   public HttpMessage forwardRead(HandlerContext context, HttpMessage request) {
-    return handler.handleRead(context, request);
+    Instant requestTime = Instant.now();
+    return handler.forwardRequest(
+        new RequestContext(context, false),
+        request,
+        response -> {
+          new CachePolicy(response.status().code(), response.headers(), requestTime)
+              .restrictCaching(context);
+          Messages.removeTracingHeaders(response.headers());
+          CachePolicy.prohibitDownstreamCaching(response.headers());
+        });
   }
 
   /** The handler of {@link HttpService#writeEndpoint}. */

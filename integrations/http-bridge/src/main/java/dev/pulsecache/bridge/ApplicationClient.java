@@ -95,6 +95,13 @@ public final class ApplicationClient {
         });
   }
 
+  /** Makes later requests use new connections. Requests in progress continue. */
+  public void retireConnections() {
+    connections.forEach(connection -> connection.isRetired = true);
+    List.copyOf(idleConnections)
+        .forEach(connection -> connection.abort(new IOException("retired")));
+  }
+
   public void close() {
     timer.cancel();
     List.copyOf(connections)
@@ -118,6 +125,7 @@ public final class ApplicationClient {
     private long deadlineNs;
 
     private boolean wasReused;
+    private boolean isRetired;
 
     Connection(Channel channel) {
       this.channel = channel;
@@ -159,7 +167,7 @@ public final class ApplicationClient {
         abort(new IOException("the response is malformed or truncated"));
       } else if (response.status().code() >= 200) {
         exchange = null;
-        if (HttpUtil.isKeepAlive(response) && channel.isActive()) {
+        if (HttpUtil.isKeepAlive(response) && channel.isActive() && !isRetired) {
           wasReused = true;
           deadlineNs = System.nanoTime() + IDLE_TIMEOUT_NS;
           idleConnections.addLast(this);

@@ -9,40 +9,39 @@ import dev.pulsecache.transport.IoLoop;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpResponse;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 
 /**
- * The handlers of a sidecar's two endpoints. Each forwards its request to the application with a
- * context token, by which dependencies are attributed to that handler run.
+ * Forwards a handler's request to the application with a context token, by which dependencies are
+ * attributed to that handler run. Thread-safe.
  */
 public record ApplicationHandler(
-    IoLoop loop,
-    ApplicationClient client,
-    RequestContexts contexts,
-    CachePolicy policy,
-    long timeoutNs) {
-  public HttpMessage handleRead(HandlerContext context, HttpMessage request) {
-    if (!request.getMethod().equals("GET")) {
+    IoLoop loop, ApplicationClient client, RequestContexts contexts, long timeoutNs) {
+  public HttpMessage handleWrite(HandlerContext context, HttpMessage request) {
+    return forwardRequest(new RequestContext(context, true), request, _ -> {});
+  }
+
+  /** Returns the response, after {@code filter} has read and possibly modified its headers. */
+  public HttpMessage forwardRequest(
+      RequestContext context, HttpMessage request, Consumer<HttpResponse> filter) {
+    if (!context.allowsWrites && !request.getMethod().equals("GET")) {
       throw new ServiceException(
           ServiceException.Kind.FAILED, "the read endpoint takes GET, not " + request.getMethod());
     }
-    boolean isCacheable = policy.isCacheableTarget(request.getTarget());
-    if (!isCacheable) {
-      context.getScope().markUnsaved(UnsavedReason.UNTRACKED_INPUT);
+    FullHttpResponse response = fetchResponse(context, request);
+    try {
+      filter.accept(response);
+      Messages.removeHopHeaders(response.headers().remove(HttpHeaderNames.DATE));
+      return HttpMessage.createResponse(
+          response.status().code(), response.headers(), response.content().nioBuffers());
+    } finally {
+      response.release();
     }
-    FullHttpResponse response = forwardRequest(new RequestContext(context, false), request);
-    if (isCacheable) {
-      applyCachePolicy(context, response);
-    }
-    return consumeResponse(response);
   }
 
-  public HttpMessage handleWrite(HandlerContext context, HttpMessage request) {
-    return consumeResponse(forwardRequest(new RequestContext(context, true), request));
-  }
-
-  private FullHttpResponse forwardRequest(RequestContext context, HttpMessage request) {
+  private FullHttpResponse fetchResponse(RequestContext context, HttpMessage request) {
     var scope = context.handlerContext.getScope();
     var exchange = new ApplicationClient.Exchange(request, timeoutNs);
     loop.execute(
@@ -85,22 +84,5 @@ public record ApplicationHandler(
         : new ServiceException(
             ServiceException.Kind.UNAVAILABLE,
             "the application did not respond: " + failure.getMessage());
-  }
-
-  private static void applyCachePolicy(HandlerContext context, FullHttpResponse response) {
-    HttpHeaders headers = response.headers();
-    CachePolicy.restrictCaching(context, response.status().code(), headers);
-    Messages.removeTracingHeaders(headers);
-    headers.set("Cache-Control", "no-store");
-  }
-
-  private static HttpMessage consumeResponse(FullHttpResponse response) {
-    try {
-      Messages.removeHopHeaders(response.headers().remove(HttpHeaderNames.DATE));
-      return HttpMessage.createResponse(
-          response.status().code(), response.headers(), response.content().nioBuffers());
-    } finally {
-      response.release();
-    }
   }
 }

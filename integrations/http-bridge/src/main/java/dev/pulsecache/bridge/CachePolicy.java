@@ -1,93 +1,94 @@
 package dev.pulsecache.bridge;
 
-import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.runtime.handler.HandlerContext;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.time.Instant;
-import java.time.format.DateTimeParseException;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Decides which of the application's responses to GET requests are cached, and until when. */
+/** What RFC 9111 permits a shared cache to do with one response, and until when. Immutable. */
 public final class CachePolicy {
-  /** An application may normalize such a path to one that is not cacheable. */
-  private static final Pattern AMBIGUOUS_PATH = Pattern.compile("(?i)/\\.|/%2e|%2f|%5c|\\\\");
+  /** RFC 9110, section 15.1, and 304, which is safe because the key includes the validators. */
+  private static final Set<Integer> DEFAULT_CACHEABLE_STATUS_CODES =
+      Set.of(200, 203, 204, 206, 300, 301, 304, 308, 404, 410);
 
-  private static final Pattern PROHIBITION = Pattern.compile("(?i)no-store|no-cache|private");
-  private static final Pattern MAX_AGE = Pattern.compile("(?i)(?:max-age|s-maxage)=\"?(\\d{1,10})");
+  /** The standard headers, RFC 9213's targeted ones, and those of Fastly, Akamai and nginx. */
+  private static final Pattern CACHING_HEADER_NAME =
+      Pattern.compile(
+          "(?i)(.+-)?Cache-Control|Expires|Age|Surrogate-Control|Edge-Control|X-Accel-Expires|"
+              + Freshness.EXPIRY_HEADER);
 
-  private final Pattern cacheablePaths;
+  private final CacheDirectives directives;
+  private final @Nullable Instant expiryTime;
+  private final boolean hasPulseExpiry;
+  private final @Nullable UncachedReason uncachedReason;
 
-  public CachePolicy(List<String> pathPatterns) {
-    cacheablePaths =
-        Pattern.compile(
-            pathPatterns.stream()
-                .map(CachePolicy::convertToRegex)
-                .collect(Collectors.joining("|")));
+  /** {@code requestTime} is when the request was sent. */
+  public CachePolicy(int statusCode, HttpHeaders headers, Instant requestTime) {
+    directives = new CacheDirectives(headers.getAll(HttpHeaderNames.CACHE_CONTROL));
+    expiryTime = Freshness.findExpiryTime(headers, directives, requestTime);
+    hasPulseExpiry = headers.contains(Freshness.EXPIRY_HEADER);
+    uncachedReason = findUncachedReason(statusCode, headers);
   }
 
-  boolean isCacheableTarget(String target) {
-    int queryIndex = target.indexOf('?');
-    String path = queryIndex < 0 ? target : target.substring(0, queryIndex);
-    return cacheablePaths.matcher(path).matches()
-        && path.indexOf('#') < 0
-        && !AMBIGUOUS_PATH.matcher(path).find();
+  /** Returns why the response must not be cached, or null. */
+  public @Nullable UncachedReason getUncachedReason() {
+    return uncachedReason;
   }
 
-  /** Marks the result of {@code context} as unsaved or expiring, as its response requires. */
-  static void restrictCaching(HandlerContext context, int statusCode, HttpHeaders headers) {
-    UnsavedReason reason = findUnsavedReason(statusCode, headers);
-    if (reason != null) {
-      context.getScope().markUnsaved(reason);
+  public @Nullable Instant getExpiryTime() {
+    return expiryTime;
+  }
+
+  /** Returns whether it may be stored for a request with {@code Authorization} (section 3.5). */
+  public boolean permitsAuthorization() {
+    return hasPulseExpiry
+        || directives.containsAny("public", "s-maxage")
+        || (directives.containsAny("must-revalidate") && expiryTime != null);
+  }
+
+  /** Returns whether the application has stated how long, or for whom, the response is valid. */
+  public boolean isExplicitlyCacheable() {
+    return expiryTime != null || directives.containsAny("public");
+  }
+
+  /** Marks the result of {@code context} as unsaved or expiring, as the response requires. */
+  public void restrictCaching(HandlerContext context) {
+    if (uncachedReason != null) {
+      context.getScope().markUnsaved(uncachedReason.getUnsavedReason());
+    } else if (expiryTime != null) {
+      context.expireAt(expiryTime);
     }
-    findExpiryTimes(headers).forEach(context::expireAt);
   }
 
-  /** Returns why a response on a cacheable route must not be cached, or null. */
-  static @Nullable UnsavedReason findUnsavedReason(int statusCode, HttpHeaders headers) {
-    if (headers.contains(HttpHeaderNames.SET_COOKIE)
-        || headers.containsValue(HttpHeaderNames.VARY, "*", false)
-        || PROHIBITION.matcher(getCacheControl(headers)).find()) {
-      return UnsavedReason.NONDETERMINISTIC;
+  /** Returns whether the header {@code name} tells some cache how long to keep a response. */
+  public static boolean isCachingHeader(String name) {
+    return CACHING_HEADER_NAME.matcher(name).matches();
+  }
+
+  /** Tells browsers and CDNs not to cache a response, since no invalidation reaches them. */
+  public static void prohibitDownstreamCaching(HttpHeaders headers) {
+    headers.names().stream().filter(CachePolicy::isCachingHeader).toList().forEach(headers::remove);
+    headers.set("Cache-Control", "no-store");
+  }
+
+  private @Nullable UncachedReason findUncachedReason(int statusCode, HttpHeaders headers) {
+    boolean isCacheableByDefault = DEFAULT_CACHEABLE_STATUS_CODES.contains(statusCode);
+    if (headers.contains(HttpHeaderNames.SET_COOKIE)) {
+      return UncachedReason.SET_COOKIE;
+    } else if (directives.containsAny("no-store", "no-cache", "private")
+        || headers.containsValue(HttpHeaderNames.VARY, "*", false)) {
+      return UncachedReason.RESPONSE_DIRECTIVE;
+    } else if (!isCacheableByDefault && statusCode >= 400) {
+      return UncachedReason.ERROR_STATUS_CODE;
+    } else if (!isCacheableByDefault
+        && (!isExplicitlyCacheable() || directives.containsAny("must-understand"))) {
+      return UncachedReason.STATUS_CODE;
+    } else if (expiryTime != null && !expiryTime.isAfter(Instant.now())) {
+      return UncachedReason.EXPIRED;
     }
-    return statusCode < 400 || statusCode == 404 || statusCode == 410 ? null : UnsavedReason.ERROR;
-  }
-
-  /** Returns the expiry times that the headers declare. A malformed one has already passed. */
-  static List<Instant> findExpiryTimes(HttpHeaders headers) {
-    List<Instant> times = new ArrayList<>();
-    MAX_AGE
-        .matcher(getCacheControl(headers))
-        .results()
-        .forEach(age -> times.add(Instant.now().plusSeconds(Long.parseLong(age.group(1)))));
-    for (String value : headers.getAll("Pulse-Expires")) {
-      try {
-        times.add(Instant.parse(value));
-      } catch (DateTimeParseException _) {
-        times.add(Instant.EPOCH);
-      }
-    }
-    return times;
-  }
-
-  private static String getCacheControl(HttpHeaders headers) {
-    return String.join(",", headers.getAll(HttpHeaderNames.CACHE_CONTROL));
-  }
-
-  private static String convertToRegex(String pathPattern) {
-    var regex = new StringBuilder();
-    for (String part : pathPattern.splitWithDelimiters("\\*\\*?", -1)) {
-      regex.append(
-          switch (part) {
-            case "**" -> ".*";
-            case "*" -> "[^/]+";
-            default -> Pattern.quote(part);
-          });
-    }
-    return regex.toString();
+    return null;
   }
 }

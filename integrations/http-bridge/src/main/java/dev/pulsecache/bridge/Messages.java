@@ -93,7 +93,7 @@ public final class Messages {
     HOP_HEADERS.forEach(headers::remove);
   }
 
-  static void removeTracingHeaders(HttpHeaders headers) {
+  public static void removeTracingHeaders(HttpHeaders headers) {
     headers.remove(TRACEPARENT);
     OTHER_TRACING_HEADERS.forEach(headers::remove);
   }

@@ -29,6 +29,9 @@ public final class RequestContexts {
 
     public int pendingOperationCount;
 
+    /** Whether the application has started an operation in this context. */
+    public boolean hasInput;
+
     /** The only field that the handler's thread reads while the loop may write it. */
     public volatile boolean isClosed;
 
@@ -85,8 +88,14 @@ public final class RequestContexts {
     context.closeActions.forEach(Runnable::run);
   }
 
-  /** Accounts for an operation that any request in progress may have made. */
+  /**
+   * Accounts for an operation, or a refusal of one, that any request in progress may have caused.
+   */
   public void markAllUncacheable() {
-    contextsByToken.values().forEach(context -> context.handlerContext.markUncacheable());
+    contextsByToken
+        .values()
+        .forEach(
+            context ->
+                context.handlerContext.getScope().markUnsaved(UnsavedReason.UNTRACKED_INPUT));
   }
 }

@@ -37,23 +37,15 @@ record OutboundProxy(
   private static final String DETACHED_TOKEN = "none";
 
   void handleExchange(HttpExchange exchange) {
-    if (exchange.getRequest().uri().startsWith("/")) {
-      exchange.checkLoopbackHost();
-    }
     String token = exchange.getRequest().headers().get(Messages.CONTEXT_HEADER);
-    if (token == null) {
-      // A page of another origin cannot set the header without a CORS preflight.
-      if (!allowMissingContext || exchange.isCrossOrigin()) {
-        throw new ProblemException(
-            428,
-            "Forward the Pulse-Context header of the request being handled; outside a request, send Pulse-Context: none");
-      }
-      contexts.markAllUncacheable();
+    RequestContext context;
+    try {
+      context = resolveContext(exchange, token);
+    } catch (ProblemException refusal) {
+      contexts.markAllUncacheable(); // The application may answer with a fallback.
+      throw refusal;
     }
-    RequestContext context =
-        token == null || token.equals(DETACHED_TOKEN)
-            ? new RequestContext(node.createDetachedContext(), true)
-            : contexts.getContext(token);
+    context.hasInput = true;
     context.pendingOperationCount++;
     CompletableFuture<HttpMessage> operation =
         CompletableFuture.completedFuture(context)
@@ -75,6 +67,24 @@ record OutboundProxy(
               }
             },
             this::runOnLoop);
+  }
+
+  private RequestContext resolveContext(HttpExchange exchange, @Nullable String token) {
+    if (exchange.getRequest().uri().startsWith("/")) {
+      exchange.checkLoopbackHost();
+    }
+    if (token == null) {
+      // A page of another origin cannot set the header without a CORS preflight.
+      if (!allowMissingContext || exchange.isCrossOrigin()) {
+        throw new ProblemException(
+            428,
+            "Forward the Pulse-Context header of the request being handled; outside a request, send Pulse-Context: none");
+      }
+      contexts.markAllUncacheable();
+    }
+    return token == null || token.equals(DETACHED_TOKEN)
+        ? new RequestContext(node.createDetachedContext(), true)
+        : contexts.getContext(token);
   }
 
   private CompletableFuture<HttpMessage> startOperation(

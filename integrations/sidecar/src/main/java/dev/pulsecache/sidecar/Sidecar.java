@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.pulsecache.bridge.ApplicationClient;
 import dev.pulsecache.bridge.ApplicationHandler;
-import dev.pulsecache.bridge.CachePolicy;
 import dev.pulsecache.bridge.RequestContexts;
 import dev.pulsecache.config.Address;
 import dev.pulsecache.config.ClusterConfig;
@@ -20,6 +19,8 @@ import dev.pulsecache.runtime.handler.Registration;
 import dev.pulsecache.sidecar.api.HttpService;
 import dev.pulsecache.transport.ChannelFactory;
 import dev.pulsecache.transport.IoLoop;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.binder.MeterBinder;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
@@ -31,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * A service instance whose handlers run in a separate HTTP application. All of its sockets share
  * the node's event loop. Public methods are thread-safe.
  */
-public final class Sidecar implements AutoCloseable {
+public final class Sidecar implements MeterBinder, AutoCloseable {
   private final IoLoop loop;
   private final InstanceConfig instance;
   private final ServiceConfig service;
@@ -39,6 +40,7 @@ public final class Sidecar implements AutoCloseable {
   private final ServiceNode node;
   private final RequestContexts contexts = new RequestContexts();
   private final Deque<Runnable> closeActions = new ArrayDeque<>();
+  private final RouteHandlers handlers;
   private final @Nullable HttpServer inboundServer;
 
   /** Binds the instance's addresses. Blocks, so it must not be called on {@code loop}. */
@@ -52,6 +54,14 @@ public final class Sidecar implements AutoCloseable {
     closeActions.push(node::close);
     try {
       startOutboundProxy();
+      InetSocketAddress applicationAddress = getLocalAddress(settings.applicationPort());
+      var client = new ApplicationClient(loop, applicationAddress);
+      closeActions.push(() -> loop.runUnlessStopped(client::close));
+      var monitor = new ApplicationMonitor(loop, node, client, applicationAddress);
+      closeActions.push(monitor::close);
+      var application =
+          new ApplicationHandler(loop, client, contexts, config.requestTimeout().toNanos());
+      handlers = new RouteHandlers(node, application, monitor, settings);
       InboundProxy inboundProxy = addEndpoints();
       node.listen(instance.linkAddress());
       inboundServer = startInboundServer(inboundProxy, options.channelFactory());
@@ -68,6 +78,12 @@ public final class Sidecar implements AutoCloseable {
 
   public ServiceNode getNode() {
     return node;
+  }
+
+  @Override
+  public void bindTo(MeterRegistry registry) {
+    node.bindTo(registry);
+    handlers.bindTo(registry);
   }
 
   /** Completes when {@link #close} would fail no request. The outbound proxy serves until then. */
@@ -98,21 +114,16 @@ public final class Sidecar implements AutoCloseable {
     var server =
         new HttpServer(
             loop, ChannelFactory.LOOPBACK, address, HttpLimits.DEFAULT, proxy::handleExchange);
+    server.setRejectionListener(contexts::markAllUncacheable);
     closeActions.push(server::close);
   }
 
   private InboundProxy addEndpoints() {
-    var client = new ApplicationClient(loop, getLocalAddress(settings.applicationPort()));
-    closeActions.push(() -> loop.runUnlessStopped(client::close));
-    long timeoutNs = node.getConfig().requestTimeout().toNanos();
-    var handler =
-        new ApplicationHandler(
-            loop, client, contexts, new CachePolicy(settings.cacheablePaths()), timeoutNs);
     HttpService endpoints = HttpService.of(service.name());
     return new InboundProxy(
         node,
-        node.addEndpoint(new Registration<>(endpoints.readEndpoint(), handler::handleRead)),
-        node.addEndpoint(new Registration<>(endpoints.writeEndpoint(), handler::handleWrite)),
+        node.addEndpoint(new Registration<>(endpoints.readEndpoint(), handlers::handleRead)),
+        node.addEndpoint(new Registration<>(endpoints.writeEndpoint(), handlers::handleWrite)),
         settings.ignoredHeaders());
   }
 

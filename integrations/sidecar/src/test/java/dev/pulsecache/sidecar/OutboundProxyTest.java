@@ -86,6 +86,23 @@ class OutboundProxyTest extends SidecarTestBase {
     assertThat(shop.sendInbound("POST /cached/writer").body()).startsWith("200");
   }
 
+  @ParameterizedTest
+  @CsvSource({", 1, 428", "ended, 1, 410", "none, 20000, 414"})
+  void fallbackAfterARefusedOperationIsNotCached(
+      String token, int keyLength, String expectedStatusCode) throws Exception {
+    String refusedRequest = "GET /store/cart?key=[\"" + "a".repeat(keyLength) + "\"]";
+    shop.addRoute(
+        "/cached/fallback",
+        exchange -> {
+          shop.sendOutbound("GET /store/cart?key=[3]", "", getToken(exchange));
+          int statusCode = shop.sendOutbound(refusedRequest, "", token).statusCode();
+          sendResponse(exchange, 200, String.valueOf(statusCode));
+        });
+    var response = shop.sendInbound("GET /cached/fallback");
+    assertThat(response.body()).isEqualTo(expectedStatusCode);
+    assertThat(getCacheStatus(response)).endsWith("detail=untracked_input");
+  }
+
   @Test
   void allowedMissingContextMakesRequestsInProgressUncacheable() throws Exception {
     try (var lenient = new TestSidecar(store, Map.of("allow_missing_context", true))) {
@@ -96,7 +113,7 @@ class OutboundProxyTest extends SidecarTestBase {
                   exchange, 200, lenient.sendOutbound("GET /store/cart?key=[2]", "", null).body()));
       var response = lenient.sendInbound("GET /cached/lost");
       assertThat(response.body()).isEqualTo("null");
-      assertThat(getCacheStatus(response)).endsWith("detail=nondeterministic");
+      assertThat(getCacheStatus(response)).endsWith("detail=untracked_input");
     }
   }
 

@@ -15,6 +15,7 @@ import dev.pulsecache.store.StoreCluster;
 import dev.pulsecache.transport.EpollLoop;
 import dev.pulsecache.transport.IoLoop;
 import java.io.IOException;
+import java.net.BindException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.URI;
@@ -26,10 +27,16 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** The entry service "shop": a sidecar, and an application whose routes the test adds. */
 final class TestSidecar implements AutoCloseable {
-  final HttpServer application = HttpServer.create(Address.ofLoopback(0).toSocketAddress(), 0);
+  /** Below the ephemeral range, so that no outbound connection takes an allocated port. */
+  private static final AtomicInteger nextPort =
+      new AtomicInteger(new Random().nextInt(10_000, 19_000));
+
+  HttpServer application = HttpServer.create(allocateAddress().toSocketAddress(), 0);
   final Address proxyAddress = allocateAddress();
   private final Address httpAddress = allocateAddress();
   private final HttpClient client =
@@ -44,6 +51,7 @@ final class TestSidecar implements AutoCloseable {
     settings.putIfAbsent("application_port", application.getAddress().getPort());
     settings.put("proxy_port", proxyAddress.port());
     settings.put("cacheable", List.of("/cached/**"));
+    settings.put("constant", List.of("/constant/**"));
     var instance =
         new InstanceConfig("shop-0", "shop", allocateAddress(), allocateAddress(), httpAddress);
     List<ProcessConfig> processes = new ArrayList<>(store.getConfig().getProcesses());
@@ -63,6 +71,14 @@ final class TestSidecar implements AutoCloseable {
 
   void addRoute(String path, HttpHandler handler) {
     application.createContext(path, handler);
+  }
+
+  /** Replaces the application by one with no routes, on the same port. */
+  void restartApplication() throws IOException {
+    application.stop(0);
+    application = HttpServer.create(application.getAddress(), 0);
+    application.setExecutor(Thread::startVirtualThread);
+    application.start();
   }
 
   /** Adds a route that responds with 200, and the status and body of one outbound operation. */
@@ -130,8 +146,11 @@ final class TestSidecar implements AutoCloseable {
   }
 
   private static Address allocateAddress() throws IOException {
-    try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+    try (var socket =
+        new ServerSocket(nextPort.getAndIncrement(), 1, InetAddress.getLoopbackAddress())) {
       return Address.ofLoopback(socket.getLocalPort());
+    } catch (BindException _) {
+      return allocateAddress();
     }
   }
 

@@ -16,7 +16,7 @@ record SidecarRole(Sidecar sidecar) implements ProcessRole {
 
   @Override
   public void bindTo(MeterRegistry registry) {
-    sidecar.getNode().bindTo(registry);
+    sidecar.bindTo(registry);
   }
 
   @Override

@@ -32,6 +32,7 @@ public final class HttpServer implements AutoCloseable {
   private final CompletableFuture<Void> drained = new CompletableFuture<>();
   private final Channel serverChannel;
   private final IoLoop.Timer timer;
+  private volatile Runnable rejectionListener = () -> {};
   private byte[] dateHeader = formatDateHeader();
   private long reservedBodyBytes;
   private boolean draining;
@@ -61,6 +62,15 @@ public final class HttpServer implements AutoCloseable {
 
   public InetSocketAddress getAddress() {
     return (InetSocketAddress) serverChannel.localAddress();
+  }
+
+  /** Sets what runs on the loop when a malformed or oversized request bypasses the handler. */
+  public void setRejectionListener(Runnable listener) {
+    rejectionListener = listener;
+  }
+
+  void reportRejection() {
+    rejectionListener.run();
   }
 
   /**

@@ -87,6 +87,7 @@ final class RequestReader extends HttpRequestDecoder {
         }
       } catch (ProblemException problem) {
         var exchange = new HttpExchange(connection, requireNonNull(request), EMPTY_BODY);
+        server.reportRejection();
         exchange.sendProblem(problem);
         discardInput();
         connection.addExchange(exchange);

@@ -1,0 +1,113 @@
+package dev.pulsecache.sidecar;
+
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+
+import io.netty.channel.unix.FileDescriptor;
+import java.io.IOException;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.HashSet;
+import java.util.Set;
+
+/**
+ * Asks the kernel which sockets listen on an address, through sock_diag(7). It needs no privilege,
+ * works across the containers of a pod, and sends nothing to the listener. Not thread-safe.
+ */
+final class ListeningSockets implements AutoCloseable {
+  private static final byte AF_INET = 2;
+  private static final byte AF_INET6 = 10;
+  private static final int AF_NETLINK = 16;
+  private static final int SOCK_DGRAM_CLOEXEC = 0x80002;
+  private static final int NETLINK_SOCK_DIAG = 4;
+  private static final short SOCK_DIAG_BY_FAMILY = 20;
+  private static final short NLM_F_REQUEST_DUMP = 0x301;
+  private static final byte IPPROTO_TCP = 6;
+  private static final int TCPF_LISTEN = 1 << 10;
+
+  // Sizes and offsets in a message: nlmsghdr, then inet_diag_req_v2 or inet_diag_msg.
+  private static final int REQUEST_BYTES = 72;
+  private static final int TYPE_OFFSET = 4;
+  private static final int PAYLOAD_OFFSET = 16;
+  private static final int SOURCE_ADDRESS_OFFSET = 24;
+  private static final int COOKIE_OFFSET = 60;
+
+  private final InetSocketAddress address;
+  private final FileDescriptor socket = openNetlinkSocket();
+  private final ByteBuffer buffer =
+      ByteBuffer.allocateDirect(32 * 1024).order(ByteOrder.nativeOrder());
+
+  ListeningSockets(InetSocketAddress address) throws IOException {
+    this.address = address;
+  }
+
+  /** Returns the cookies of the listening sockets. The kernel never reuses a cookie. */
+  Set<Long> listCookies() throws IOException {
+    Set<Long> cookies = new HashSet<>();
+    for (byte family : new byte[] {AF_INET, AF_INET6}) {
+      sendRequest(family);
+      while (readMessages(cookies)) {}
+    }
+    return cookies;
+  }
+
+  @Override
+  public void close() throws IOException {
+    socket.close();
+  }
+
+  private void sendRequest(byte family) throws IOException {
+    buffer.clear().put(0, new byte[REQUEST_BYTES]);
+    buffer.putInt(REQUEST_BYTES).putShort(SOCK_DIAG_BY_FAMILY).putShort(NLM_F_REQUEST_DUMP);
+    buffer.position(PAYLOAD_OFFSET).put(family).put(IPPROTO_TCP).putShort((short) 0);
+    buffer.putInt(TCPF_LISTEN).put((byte) (address.getPort() >> 8)).put((byte) address.getPort());
+    socket.write(buffer, 0, REQUEST_BYTES);
+  }
+
+  /** Adds the matching sockets of one datagram, and returns whether another datagram follows. */
+  private boolean readMessages(Set<Long> cookies) throws IOException {
+    int length = socket.read(buffer, 0, buffer.capacity());
+    for (int offset = 0; offset < length; offset += (buffer.getInt(offset) + 3) & ~3) {
+      if (buffer.getShort(offset + TYPE_OFFSET) != SOCK_DIAG_BY_FAMILY) {
+        // NLMSG_DONE and NLMSG_ERROR both start with 0 or a negated errno.
+        int errorCode = -buffer.getInt(offset + PAYLOAD_OFFSET);
+        if (errorCode != 0) {
+          throw new IOException("sock_diag failed with errno " + errorCode + " for " + address);
+        }
+        return false;
+      }
+      var addressBytes = new byte[buffer.get(offset + PAYLOAD_OFFSET) == AF_INET ? 4 : 16];
+      buffer.get(offset + SOURCE_ADDRESS_OFFSET, addressBytes);
+      InetAddress boundAddress = InetAddress.getByAddress(addressBytes);
+      if (boundAddress.isAnyLocalAddress() || boundAddress.equals(address.getAddress())) {
+        cookies.add(buffer.getLong(offset + COOKIE_OFFSET));
+      }
+    }
+    return true;
+  }
+
+  private static FileDescriptor openNetlinkSocket() throws IOException {
+    Linker linker = Linker.nativeLinker();
+    int descriptor;
+    try {
+      descriptor =
+          (int)
+              linker
+                  .downcallHandle(
+                      linker.defaultLookup().findOrThrow("socket"),
+                      FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT))
+                  .invokeExact(AF_NETLINK, SOCK_DGRAM_CLOEXEC, NETLINK_SOCK_DIAG);
+    } catch (Throwable e) {
+      throw new IOException("Cannot call socket(2)", e);
+    }
+    if (descriptor < 0) {
+      throw new IOException(
+          "socket(AF_NETLINK, SOCK_DGRAM, NETLINK_SOCK_DIAG) failed; the sidecar needs it to"
+              + " detect a restart of its application");
+    }
+    return new FileDescriptor(descriptor);
+  }
+}

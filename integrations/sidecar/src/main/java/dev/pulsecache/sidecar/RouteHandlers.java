@@ -1,0 +1,162 @@
+package dev.pulsecache.sidecar;
+
+import dev.pulsecache.bridge.ApplicationHandler;
+import dev.pulsecache.bridge.CacheDirectives;
+import dev.pulsecache.bridge.CachePolicy;
+import dev.pulsecache.bridge.Messages;
+import dev.pulsecache.bridge.RequestContexts.RequestContext;
+import dev.pulsecache.bridge.UncachedReason;
+import dev.pulsecache.config.SidecarConfig;
+import dev.pulsecache.runtime.ServiceNode;
+import dev.pulsecache.runtime.handler.HandlerContext;
+import dev.pulsecache.sidecar.api.HttpMessage;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.binder.MeterBinder;
+import io.netty.handler.codec.http.HttpResponse;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.EnumMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The handlers of the two endpoints. A response is cached only if the route, the request, the
+ * tracked inputs and the response's own {@link CachePolicy} all permit it. Thread-safe.
+ */
+final class RouteHandlers implements MeterBinder {
+  private static final Logger logger = LoggerFactory.getLogger(RouteHandlers.class);
+
+  private final ServiceNode node;
+  private final ApplicationHandler application;
+  private final ApplicationMonitor monitor;
+  private final PathPatterns cacheablePaths;
+  private final PathPatterns constantPaths;
+  private final Map<UncachedReason, AtomicLong> uncachedCounts =
+      new EnumMap<>(UncachedReason.class);
+
+  RouteHandlers(
+      ServiceNode node,
+      ApplicationHandler application,
+      ApplicationMonitor monitor,
+      SidecarConfig settings) {
+    this.node = node;
+    this.monitor = monitor;
+    this.application = application;
+    this.cacheablePaths = new PathPatterns(settings.cacheablePaths());
+    this.constantPaths = new PathPatterns(settings.constantPaths());
+    for (UncachedReason reason : UncachedReason.values()) {
+      uncachedCounts.put(reason, new AtomicLong());
+    }
+  }
+
+  HttpMessage handleRead(HandlerContext handlerContext, HttpMessage request) {
+    var context = new RequestContext(handlerContext, false);
+    boolean isConstant = constantPaths.matchesTarget(request.getTarget());
+    if (!isConstant && !cacheablePaths.matchesTarget(request.getTarget())) {
+      // Marked first, so that the calls of this request ask for no save.
+      markUncached(handlerContext, request, UncachedReason.ROUTE);
+      return application.forwardRequest(context, request, _ -> {});
+    }
+    Instant requestTime = Instant.now();
+    return application.forwardRequest(
+        context,
+        request,
+        response ->
+            applyPolicy(
+                handlerContext, request, response, requestTime, isConstant || context.hasInput));
+  }
+
+  /**
+   * A successful write drops the responses for its own target (RFC 9111, section 4.4). Only those
+   * of a constant path need that, since tracking invalidates the others.
+   */
+  HttpMessage handleWrite(HandlerContext context, HttpMessage request) {
+    HttpMessage response = application.handleWrite(context, request);
+    String target = request.getTarget();
+    if (constantPaths.matchesTarget(target) && response.getStatusCode() < 400) {
+      node.clearCache(
+              key ->
+                  node.findEndpoint(key.getEndpoint()) != null
+                      && HttpMessage.CODEC.decode(key.getArgument()).getTarget().equals(target))
+          .join();
+    }
+    return response;
+  }
+
+  private void applyPolicy(
+      HandlerContext context,
+      HttpMessage request,
+      HttpResponse response,
+      Instant requestTime,
+      boolean hasKnownInputs) {
+    var policy = new CachePolicy(response.status().code(), response.headers(), requestTime);
+    var directives = new CacheDirectives(request.getHeaderValues("Cache-Control"));
+    UncachedReason reason = findUncachedReason(request, directives, policy, hasKnownInputs);
+    if (reason != null) {
+      markUncached(context, request, reason);
+    } else {
+      // The key includes the request's directives, so they can limit the stored response.
+      Duration maxAge = directives.findDuration("max-age");
+      if (maxAge != null) {
+        context.expireAt(requestTime.plus(maxAge));
+      }
+      Duration minFresh = directives.findDuration("min-fresh");
+      Instant expiryTime = policy.getExpiryTime();
+      if (expiryTime != null) {
+        context.expireAt(minFresh == null ? expiryTime : expiryTime.minus(minFresh));
+      }
+    }
+    Messages.removeTracingHeaders(response.headers());
+    CachePolicy.prohibitDownstreamCaching(response.headers());
+  }
+
+  private @Nullable UncachedReason findUncachedReason(
+      HttpMessage request, CacheDirectives directives, CachePolicy policy, boolean hasKnownInputs) {
+    if (policy.getUncachedReason() != null) {
+      return policy.getUncachedReason();
+    } else if (!monitor.isListening()) {
+      return UncachedReason.NO_LISTENER;
+    } else if (!hasKnownInputs) {
+      return UncachedReason.NO_TRACKED_INPUT;
+    } else if (directives.containsAny("no-store", "no-cache")) {
+      return UncachedReason.REQUEST_DIRECTIVE;
+    }
+    // Credentials expire with no write, so only the application knows how long they are valid.
+    boolean isPermitted =
+        request.getHeaderValues("Authorization").isEmpty()
+            ? policy.isExplicitlyCacheable() || request.getHeaderValues("Cookie").isEmpty()
+            : policy.permitsAuthorization();
+    return isPermitted ? null : UncachedReason.CREDENTIALS;
+  }
+
+  private void markUncached(HandlerContext context, HttpMessage request, UncachedReason reason) {
+    context.getScope().markUnsaved(reason.getUnsavedReason());
+    AtomicLong count = uncachedCounts.get(reason);
+    if (count != null && count.getAndIncrement() == 0) {
+      // The query may hold private data.
+      logger.info(
+          "First response that is not cached for reason {}: {}",
+          formatReason(reason),
+          request.getTarget().split("\\?", 2)[0]);
+    }
+  }
+
+  @Override
+  public void bindTo(MeterRegistry registry) {
+    uncachedCounts.forEach(
+        (reason, count) ->
+            FunctionCounter.builder("pulse.sidecar.uncached.responses", count, AtomicLong::get)
+                .description("Responses to reads that an HTTP rule or a route kept from the cache")
+                .tag("reason", formatReason(reason))
+                .register(registry));
+  }
+
+  private static String formatReason(UncachedReason reason) {
+    return reason.name().toLowerCase(Locale.ROOT);
+  }
+}
