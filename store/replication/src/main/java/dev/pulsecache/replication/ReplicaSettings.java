@@ -11,6 +11,7 @@ import java.util.List;
  * @param members all replicas of the shard, this one included; an odd number
  * @param leaderTimeout the silence after which followers replace a leader that is still connected
  * @param snapshotThresholdBytes the least growth of the log between two snapshots
+ * @param maxLogHeapBytes the heap that the entries since the last snapshot may occupy
  */
 public record ReplicaSettings(
     String groupId,
@@ -18,9 +19,11 @@ public record ReplicaSettings(
     List<Member> members,
     Path dataDirectory,
     Duration leaderTimeout,
-    long snapshotThresholdBytes) {
+    long snapshotThresholdBytes,
+    long maxLogHeapBytes) {
   public static final Duration DEFAULT_LEADER_TIMEOUT = Duration.ofMillis(1200);
   public static final long DEFAULT_SNAPSHOT_THRESHOLD_BYTES = 8 << 20;
+  public static final long DEFAULT_MAX_LOG_HEAP_BYTES = Runtime.getRuntime().maxMemory() / 4;
 
   public ReplicaSettings {
     members = List.copyOf(members);
@@ -32,10 +35,10 @@ public record ReplicaSettings(
           "members %s must be an odd number of distinct ids that include localId %s"
               .formatted(ids, localId));
     }
-    if (!leaderTimeout.isPositive() || snapshotThresholdBytes <= 0) {
+    if (!leaderTimeout.isPositive() || snapshotThresholdBytes <= 0 || maxLogHeapBytes <= 0) {
       throw new IllegalArgumentException(
-          "leaderTimeout %s and snapshotThresholdBytes %d must be positive"
-              .formatted(leaderTimeout, snapshotThresholdBytes));
+          "leaderTimeout %s, snapshotThresholdBytes %d and maxLogHeapBytes %d must be positive"
+              .formatted(leaderTimeout, snapshotThresholdBytes, maxLogHeapBytes));
     }
   }
 
@@ -46,7 +49,8 @@ public record ReplicaSettings(
         members,
         dataDirectory,
         DEFAULT_LEADER_TIMEOUT,
-        DEFAULT_SNAPSHOT_THRESHOLD_BYTES);
+        DEFAULT_SNAPSHOT_THRESHOLD_BYTES,
+        DEFAULT_MAX_LOG_HEAP_BYTES);
   }
 
   /** Returns the ids of all members, sorted. */

@@ -47,7 +47,8 @@ public interface ReplicatedLog extends AutoCloseable {
   /**
    * Appends {@code data}, which must not be empty, nor be modified afterwards. An entry has a fixed
    * cost far above that of its bytes, so batch writes into entries. Proposals are logged in call
-   * order, and are never forwarded to another replica or retried.
+   * order, and are never forwarded to another replica or retried. A large one waits while the log
+   * outgrows a running snapshot.
    *
    * @return completes after this replica has applied the entry. {@link NotLeaderException} means
    *     that the entry was not logged. After any other failure the outcome is unknown, and {@link
@@ -97,6 +98,9 @@ public interface ReplicatedLog extends AutoCloseable {
    * after a disk or state machine error; the process should then exit. Thread-safe.
    */
   CompletableFuture<Void> getTermination();
+
+  /** Stops the replica as a state machine error does, because its owner's state is in doubt. */
+  void stopAfterFailure(Throwable cause);
 
   /** Stops the replica and unlocks its data directory. Blocks; call it off the event loop. */
   @Override

@@ -1,14 +1,22 @@
 package dev.pulsecache.replication;
 
+import static dev.pulsecache.replication.TestGroup.createWait;
 import static dev.pulsecache.replication.TestGroup.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SnapshotTest extends GroupTestBase {
+  private final CompletableFuture<Void> snapshotStarted = new CompletableFuture<>();
+  private final CompletableFuture<Void> snapshotAllowed = new CompletableFuture<>();
+
   @Test
   void emptyReplicaCatchesUpFromASnapshotUnderLoad() throws IOException {
     group.snapshotThresholdBytes = 64 << 10;
@@ -33,23 +41,8 @@ class SnapshotTest extends GroupTestBase {
   @Test
   void commitsGoOnWhileASnapshotIsWritten() throws IOException {
     group.snapshotThresholdBytes = 256;
-    var snapshotStarted = new CompletableFuture<Void>();
-    var snapshotAllowed = new CompletableFuture<Void>();
-    for (Member member : group.getMembers()) {
-      group.startReplica(
-          member.id(),
-          new RecordingStateMachine() {
-            @Override
-            public Snapshot captureSnapshot() {
-              Snapshot snapshot = super.captureSnapshot();
-              return output -> {
-                snapshotStarted.complete(null);
-                snapshotAllowed.join();
-                snapshot.writeTo(output);
-              };
-            }
-          });
-    }
+    startReplicasWithBlockedSnapshots("a", "b", "c");
+
     try (var writer = new BackgroundWriter(group)) {
       waitUntil(snapshotStarted::isDone);
       writer.waitForProgress();
@@ -63,6 +56,68 @@ class SnapshotTest extends GroupTestBase {
     } finally {
       snapshotAllowed.complete(null);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "b,c"})
+  void largeEntryWaitsWhileTheLogOutgrowsASnapshot(String blockedIds) throws IOException {
+    group.maxLogHeapBytes = 30_000;
+    startReplicasWithBlockedSnapshots(blockedIds.split(",", -1));
+    String[] values = {"x".repeat(20_000), "y".repeat(10_000), "small", "z".repeat(5000)};
+    try {
+      group.makeLeader("a");
+      group.writeValues(values[0]);
+      group.waitForValues(values[0]);
+      group.writeValues(values[1], values[2]);
+
+      CompletableFuture<Void> proposal = group.getReplica("a").proposeValue(values[3]);
+
+      createWait().during(Duration.ofMillis(500)).failFast(proposal::isDone).until(() -> true);
+    } finally {
+      snapshotAllowed.complete(null);
+    }
+    group.waitForValues(values);
+  }
+
+  @Test
+  void leaderReplacesADamagedSnapshotInsteadOfSendingIt() throws IOException {
+    group.snapshotThresholdBytes = 64 << 10;
+    group.startAll();
+    group.stopReplica("c");
+    group.eraseDisk("c");
+    String value = "x".repeat(3 << 20);
+    group.writeValues(value);
+    for (String id : group.getIdsExcept("c")) {
+      waitUntil(() -> isFirstSegmentDeleted(id));
+      Path snapshot = group.getDataDirectory(id).resolve("snapshot-0000000001");
+      byte[] bytes = Files.readAllBytes(snapshot);
+      bytes[2 << 20] ^= 1;
+      Files.write(snapshot, bytes);
+    }
+
+    TestReplica follower = group.startReplica("c");
+
+    createWait().failFast(follower.log.getTermination()::isDone).until(follower.log::isReady);
+    group.waitForValues(value);
+  }
+
+  private void startReplicasWithBlockedSnapshots(String... blockedIds) throws IOException {
+    for (String id : blockedIds) {
+      group.startReplica(
+          id,
+          new RecordingStateMachine() {
+            @Override
+            public Snapshot captureSnapshot() {
+              Snapshot snapshot = super.captureSnapshot();
+              return output -> {
+                snapshotStarted.complete(null);
+                snapshotAllowed.join();
+                snapshot.writeTo(output);
+              };
+            }
+          });
+    }
+    group.startAll();
   }
 
   private boolean isFirstSegmentDeleted(String id) {

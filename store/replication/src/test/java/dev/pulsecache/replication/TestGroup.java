@@ -40,6 +40,7 @@ public final class TestGroup implements AutoCloseable {
   private final Set<String> isolatedIds = ConcurrentHashMap.newKeySet();
 
   long snapshotThresholdBytes = ReplicaSettings.DEFAULT_SNAPSHOT_THRESHOLD_BYTES;
+  long maxLogHeapBytes = ReplicaSettings.DEFAULT_MAX_LOG_HEAP_BYTES;
   Duration leaderTimeout = ReplicaSettings.DEFAULT_LEADER_TIMEOUT;
 
   public TestGroup(Path directory, String... ids) throws IOException {
@@ -88,7 +89,13 @@ public final class TestGroup implements AutoCloseable {
 
   public ReplicaSettings getSettings(String id) {
     return new ReplicaSettings(
-        "shard", id, getMembers(), getDataDirectory(id), leaderTimeout, snapshotThresholdBytes);
+        "shard",
+        id,
+        getMembers(),
+        getDataDirectory(id),
+        leaderTimeout,
+        snapshotThresholdBytes,
+        maxLogHeapBytes);
   }
 
   public TestReplica startReplica(String id) throws IOException {
@@ -159,6 +166,17 @@ public final class TestGroup implements AutoCloseable {
                     .findAny(),
             Optional::isPresent)
         .orElseThrow();
+  }
+
+  void makeLeader(String id) {
+    waitUntil(
+        () -> {
+          TestReplica leader = waitForLeader();
+          if (!leader.id.equals(id)) {
+            leader.callLog(log -> log.transferLeadership(id)).exceptionally(_ -> null).join();
+          }
+          return getReplica(id).isLeader();
+        });
   }
 
   /** Commits each value at least once, retrying after a change of leader. */

@@ -1,9 +1,13 @@
 package dev.pulsecache.store;
 
+import static dev.pulsecache.store.StoredValues.unpackValue;
+
 import dev.pulsecache.runtime.store.KeyValue;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Stream;
@@ -19,54 +23,67 @@ import org.jspecify.annotations.Nullable;
 final class RowTable {
   private static final long ROW_OVERHEAD_BYTES = 72;
 
-  private final ConcurrentNavigableMap<byte[], byte[]> values =
+  /** Holds {@link StoredValues}. */
+  private final ConcurrentNavigableMap<byte[], Object> values =
       new ConcurrentSkipListMap<>(Arrays::compareUnsigned);
 
-  /** Non-null while a snapshot is open. */
-  private @Nullable Map<byte[], KeyValue> undoRecords;
+  private final List<Snapshot> openSnapshots = new ArrayList<>();
 
   private long dataBytes;
 
-  /**
-   * The rows at one instant: {@code liveRows}, overridden by {@code undoRecords} read afterwards.
-   */
-  record Snapshot(Iterable<Map.Entry<byte[], byte[]>> liveRows, Iterable<KeyValue> undoRecords) {}
+  /** The rows at one instant. */
+  final class Snapshot {
+    private final Map<byte[], Optional<Object>> undoRecords =
+        new ConcurrentSkipListMap<>(Arrays::compareUnsigned);
+
+    /** Returns the changes that, in this order, rebuild the rows. Any thread may iterate them. */
+    List<Iterable<KeyValue>> getChanges() {
+      // Each stream is created only when its iteration starts, so undo records are read last.
+      return List.of(
+          () -> values.entrySet().stream().map(RowTable::unpackRow).iterator(),
+          () ->
+              undoRecords.entrySet().stream()
+                  .map(row -> new KeyValue(row.getKey(), unpackValue(row.getValue().orElse(null))))
+                  .iterator());
+    }
+
+    void close() {
+      openSnapshots.remove(this);
+    }
+  }
 
   byte @Nullable [] getValue(byte[] key) {
-    return values.get(key);
+    return unpackValue(values.get(key));
   }
 
   Stream<KeyValue> scanPrefix(byte[] prefix) {
     return values.tailMap(prefix).entrySet().stream()
         .takeWhile(row -> hasPrefix(row.getKey(), prefix))
-        .map(row -> new KeyValue(row.getKey(), row.getValue()));
+        .map(RowTable::unpackRow);
   }
 
   List<KeyValue> listRows(byte[] afterKey, int maxCount) {
     return values.tailMap(afterKey, false).entrySet().stream()
         .limit(maxCount)
-        .map(row -> new KeyValue(row.getKey(), row.getValue()))
+        .map(RowTable::unpackRow)
         .toList();
   }
 
   void setRow(KeyValue row) {
     byte[] key = row.key();
     byte[] value = row.value();
-    if (undoRecords != null) {
+    for (Snapshot snapshot : openSnapshots) {
       // Before the change, so that a thread that sees the change also sees its undo record.
-      undoRecords.computeIfAbsent(key, _ -> new KeyValue(key, values.get(key)));
+      snapshot.undoRecords.computeIfAbsent(key, _ -> Optional.ofNullable(values.get(key)));
     }
-    byte[] previous = value == null ? values.remove(key) : values.put(key, value);
-    dataBytes += getSizeBytes(key, value) - getSizeBytes(key, previous);
+    Object stored = value == null ? null : StoredValues.packValue(value);
+    Object previous = stored == null ? values.remove(key) : values.put(key, stored);
+    dataBytes += getSizeBytes(key, stored) - getSizeBytes(key, previous);
   }
 
   Snapshot openSnapshot() {
-    undoRecords = new ConcurrentSkipListMap<>(Arrays::compareUnsigned);
-    return new Snapshot(values.entrySet(), undoRecords.values());
-  }
-
-  void closeSnapshot() {
-    undoRecords = null;
+    openSnapshots.add(new Snapshot());
+    return openSnapshots.getLast();
   }
 
   int getRowCount() {
@@ -88,7 +105,11 @@ final class RowTable {
         && Arrays.equals(key, 0, prefix.length, prefix, 0, prefix.length);
   }
 
-  private static int getSizeBytes(byte[] key, byte @Nullable [] value) {
-    return value == null ? 0 : key.length + value.length;
+  private static KeyValue unpackRow(Map.Entry<byte[], Object> row) {
+    return new KeyValue(row.getKey(), unpackValue(row.getValue()));
+  }
+
+  private static int getSizeBytes(byte[] key, @Nullable Object stored) {
+    return stored == null ? 0 : key.length + StoredValues.getLength(stored);
   }
 }

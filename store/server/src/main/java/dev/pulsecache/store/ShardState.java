@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.List;
-import java.util.Map;
 
 /** The replicated state of one shard: a deterministic function of the log. */
 final class ShardState {
@@ -54,18 +53,17 @@ final class ShardState {
         for (Command command : sessionCommands) {
           writer.writeCommand(command);
         }
-        for (Map.Entry<byte[], byte[]> row : rowSnapshot.liveRows()) {
-          writer.writeCommand(new Command.SetRow(new KeyValue(row.getKey(), row.getValue())));
-        }
-        for (KeyValue undoRecord : rowSnapshot.undoRecords()) {
-          writer.writeCommand(new Command.SetRow(undoRecord));
+        for (Iterable<KeyValue> changes : rowSnapshot.getChanges()) {
+          for (KeyValue row : changes) {
+            writer.writeCommand(new Command.SetRow(row));
+          }
         }
         writer.writeEnd();
       }
 
       @Override
       public void release() {
-        rows.closeSnapshot();
+        rowSnapshot.close();
       }
     };
   }

@@ -16,7 +16,9 @@ import org.jspecify.annotations.Nullable;
  * is no deadlock and no starvation.
  */
 final class WriteQueues {
-  static final long MAX_TOTAL_BYTES = 64 << 20;
+  /** Large queued values occupy up to twice their length. The minimum admits the largest write. */
+  static final long MAX_TOTAL_BYTES =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 16, 16 << 20, 64 << 20);
 
   /** A key whose barrier is stuck leaves room for the others. */
   static final long MAX_KEY_BYTES = MAX_TOTAL_BYTES / 4;

@@ -84,7 +84,7 @@ public final class DataDirectory implements Closeable {
   public SnapshotFile publishSnapshot(SnapshotFile snapshot, long generation) throws IOException {
     Path target = getPath(SNAPSHOT_PREFIX, generation);
     renameDurably(snapshot.path(), target);
-    return new SnapshotFile(target, snapshot.term(), snapshot.index(), snapshot.sizeBytes());
+    return snapshot.withPath(target);
   }
 
   /** Deletes the files that the snapshot of {@code generation} has superseded. */

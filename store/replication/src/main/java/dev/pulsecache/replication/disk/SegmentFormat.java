@@ -4,13 +4,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.netty.util.ByteProcessor;
 import java.io.IOException;
-import java.nio.file.Files;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes and decodes log segments: a sequence of checksummed batches, followed by zeros.
@@ -25,14 +29,23 @@ final class SegmentFormat {
   private static final int HEADER_BYTES = 16;
   private static final byte ENTRY = 1;
   private static final byte VOTE = 2;
+  private static final ValueLayout.OfInt INT =
+      ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
+  private static final ValueLayout.OfLong LONG =
+      ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
 
   /**
-   * A decoded segment.
+   * The extent of a segment's batches.
    *
    * @param validBytes the length of the valid batches
    * @param torn whether anything but zeros follows them
    */
-  record Contents(List<LogRecord> records, int validBytes, boolean torn) {}
+  record Extent(long validBytes, boolean torn) {}
+
+  /** Receives the records of a segment in order. */
+  interface RecordConsumer {
+    void acceptRecord(LogRecord record) throws CorruptDataException;
+  }
 
   private SegmentFormat() {}
 
@@ -48,50 +61,69 @@ final class SegmentFormat {
       }
     }
     output.setInt(LENGTH_OFFSET, output.writerIndex());
-    output.setInt(0, computeChecksum(output, 0, output.writerIndex()));
+    output.setInt(
+        0, computeChecksum(output.nioBuffer(LENGTH_OFFSET, output.writerIndex() - LENGTH_OFFSET)));
   }
 
-  static Contents readSegment(Path file) throws IOException {
-    ByteBuf input = Unpooled.wrappedBuffer(Files.readAllBytes(file));
-    List<LogRecord> records = new ArrayList<>();
-    while (isValidBatch(input, input.readerIndex())) {
-      int length = input.getInt(input.readerIndex() + LENGTH_OFFSET);
-      ByteBuf batch = input.readSlice(length).skipBytes(HEADER_BYTES);
-      while (batch.isReadable()) {
-        byte type = batch.readByte();
-        records.add(
-            switch (type) {
-              case ENTRY ->
-                  new LogRecord.Entry(batch.readInt(), batch.readLong(), readArray(batch));
-              case VOTE -> new LogRecord.Vote(batch.readInt(), new String(readArray(batch), UTF_8));
-              default -> throw new CorruptDataException(file, "unknown record type " + type);
-            });
+  /** Maps {@code file}, so its size is bounded neither by the heap nor by an array's length. */
+  static Extent readSegment(Path file, RecordConsumer consumer) throws IOException {
+    try (var channel = FileChannel.open(file);
+        var arena = Arena.ofConfined()) {
+      MemorySegment input = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
+      long validBytes = 0;
+      for (ByteBuf batch; (batch = findBatch(input, validBytes)) != null; ) {
+        validBytes += batch.readableBytes();
+        batch.skipBytes(HEADER_BYTES);
+        while (batch.isReadable()) {
+          consumer.acceptRecord(readRecord(file, batch));
+        }
       }
-    }
-    int validBytes = input.readerIndex();
-    boolean torn = input.forEachByte(ByteProcessor.FIND_NON_NUL) >= 0;
-    for (int position = validBytes; torn && position < input.writerIndex(); position++) {
-      if (isValidBatch(input, position)) {
-        throw new CorruptDataException(file, "invalid batch at offset " + validBytes);
+      boolean torn = hasNonZeroByte(input.asSlice(validBytes));
+      for (long position = validBytes; torn && position < input.byteSize(); position++) {
+        if (findBatch(input, position) != null) {
+          throw new CorruptDataException(file, "invalid batch at offset " + validBytes);
+        }
       }
+      return new Extent(validBytes, torn);
     }
-    return new Contents(records, validBytes, torn);
   }
 
-  private static boolean isValidBatch(ByteBuf input, int position) {
-    int remainingBytes = input.writerIndex() - position;
-    if (remainingBytes < HEADER_BYTES || input.getLong(position + POSITION_OFFSET) != position) {
-      return false;
-    }
-    int length = input.getInt(position + LENGTH_OFFSET);
-    return length >= HEADER_BYTES
-        && length <= remainingBytes
-        && input.getInt(position) == computeChecksum(input, position, length);
+  private static LogRecord readRecord(Path file, ByteBuf batch) throws CorruptDataException {
+    byte type = batch.readByte();
+    return switch (type) {
+      case ENTRY -> new LogRecord.Entry(batch.readInt(), batch.readLong(), readArray(batch));
+      case VOTE -> new LogRecord.Vote(batch.readInt(), new String(readArray(batch), UTF_8));
+      default -> throw new CorruptDataException(file, "unknown record type " + type);
+    };
   }
 
-  private static int computeChecksum(ByteBuf buffer, int position, int length) {
+  /** Returns a copy of the valid batch at {@code position}, or null if there is none. */
+  private static @Nullable ByteBuf findBatch(MemorySegment input, long position) {
+    long remainingBytes = input.byteSize() - position;
+    if (remainingBytes < HEADER_BYTES || input.get(LONG, position + POSITION_OFFSET) != position) {
+      return null;
+    }
+    int length = input.get(INT, position + LENGTH_OFFSET);
+    if (length < HEADER_BYTES || length > remainingBytes) {
+      return null;
+    }
+    ByteBuffer batch = input.asSlice(position, length).asByteBuffer();
+    return batch.getInt() == computeChecksum(batch.duplicate())
+        ? Unpooled.copiedBuffer(batch.rewind())
+        : null;
+  }
+
+  private static boolean hasNonZeroByte(MemorySegment input) {
+    long length = input.byteSize();
+    // The vectorized comparison finds the first byte that differs from its successor.
+    return length > 0
+        && (input.get(ValueLayout.JAVA_BYTE, 0) != 0
+            || input.asSlice(0, length - 1).mismatch(input.asSlice(1)) >= 0);
+  }
+
+  private static int computeChecksum(ByteBuffer bytes) {
     var checksum = new CRC32C();
-    checksum.update(buffer.nioBuffer(position + LENGTH_OFFSET, length - LENGTH_OFFSET));
+    checksum.update(bytes);
     return (int) checksum.getValue();
   }
 

@@ -8,20 +8,26 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import dev.pulsecache.replication.StateMachine;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
-import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.zip.CRC32C;
-import java.util.zip.CheckedInputStream;
 import java.util.zip.CheckedOutputStream;
 
-/** A checksummed file that holds the state after the entry at {@code index} of {@code term}. */
-public record SnapshotFile(Path path, int term, long index, long sizeBytes) {
+/**
+ * A checksummed file that holds the state after the entry at {@code index} of {@code term}.
+ *
+ * @param chunkChecksums computed when the whole file was verified, to detect later damage
+ */
+public record SnapshotFile(
+    Path path, int term, long index, long sizeBytes, List<Integer> chunkChecksums) {
   /** The unit in which snapshots are written and transferred. */
   private static final int CHUNK_BYTES = 1 << 20;
 
@@ -44,8 +50,8 @@ public record SnapshotFile(Path path, int term, long index, long sizeBytes) {
     }
     try (var file = new RandomAccessFile(path.toFile(), "rw")) {
       file.writeInt((int) checksum.getValue());
-      return new SnapshotFile(path, term, index, file.length());
     }
+    return verifySnapshot(path);
   }
 
   /** Reads the header of {@code path} and verifies the checksum of the whole file. */
@@ -54,16 +60,22 @@ public record SnapshotFile(Path path, int term, long index, long sizeBytes) {
     if (sizeBytes < HEADER_BYTES) {
       throw new CorruptDataException(path, "truncated to " + sizeBytes + " bytes");
     }
-    try (InputStream file = openStream(path)) {
-      int expectedChecksum = new DataInputStream(file).readInt();
+    try (InputStream input = openStream(path)) {
+      input.mark(HEADER_BYTES);
+      ByteBuffer header = ByteBuffer.wrap(input.readNBytes(HEADER_BYTES));
+      input.reset();
       var checksum = new CRC32C();
-      var input = new DataInputStream(new CheckedInputStream(file, checksum));
-      var snapshot = new SnapshotFile(path, input.readInt(), input.readLong(), sizeBytes);
-      input.transferTo(OutputStream.nullOutputStream());
-      if ((int) checksum.getValue() != expectedChecksum) {
+      List<Integer> chunkChecksums = new ArrayList<>();
+      var chunk = new byte[CHUNK_BYTES];
+      for (int length; (length = input.readNBytes(chunk, 0, CHUNK_BYTES)) > 0; ) {
+        int offset = chunkChecksums.isEmpty() ? Integer.BYTES : 0;
+        checksum.update(chunk, offset, length - offset);
+        chunkChecksums.add(computeChecksum(chunk, length));
+      }
+      if ((int) checksum.getValue() != header.getInt()) {
         throw new CorruptDataException(path, "checksum mismatch");
       }
-      return snapshot;
+      return new SnapshotFile(path, header.getInt(), header.getLong(), sizeBytes, chunkChecksums);
     }
   }
 
@@ -76,15 +88,19 @@ public record SnapshotFile(Path path, int term, long index, long sizeBytes) {
   }
 
   public int getChunkCount() {
-    return Math.toIntExact(Math.ceilDiv(sizeBytes, CHUNK_BYTES));
+    return chunkChecksums.size();
   }
 
+  /** Throws if the chunk has changed since the file was verified. */
   public byte[] readChunk(int chunkIndex) throws IOException {
     long position = (long) chunkIndex * CHUNK_BYTES;
     var chunk = new byte[(int) Math.min(CHUNK_BYTES, sizeBytes - position)];
     try (var file = new RandomAccessFile(path.toFile(), "r")) {
       file.seek(position);
       file.readFully(chunk);
+    }
+    if (computeChecksum(chunk, chunk.length) != chunkChecksums.get(chunkIndex)) {
+      throw new CorruptDataException(path, "checksum mismatch in chunk " + chunkIndex);
     }
     return chunk;
   }
@@ -94,6 +110,16 @@ public record SnapshotFile(Path path, int term, long index, long sizeBytes) {
       input.skipNBytes(HEADER_BYTES);
       stateMachine.restoreSnapshot(input);
     }
+  }
+
+  SnapshotFile withPath(Path newPath) {
+    return new SnapshotFile(newPath, term, index, sizeBytes, chunkChecksums);
+  }
+
+  private static int computeChecksum(byte[] chunk, int length) {
+    var checksum = new CRC32C();
+    checksum.update(chunk, 0, length);
+    return (int) checksum.getValue();
   }
 
   private static InputStream openStream(Path path) throws IOException {

@@ -53,10 +53,8 @@ public record StoredState(
         firstGeneration == 0
             ? null
             : SnapshotFile.verifySnapshot(directory.getPath(SNAPSHOT_PREFIX, firstGeneration));
-    long firstIndex = snapshot == null ? 1 : snapshot.index() + 1;
-    LogRecord.Vote lastVote = EMPTY.vote();
-    List<LogRecord.Entry> entries = new ArrayList<>();
-    int validBytes = 0;
+    var replay = new Replay(snapshot == null ? 1 : snapshot.index() + 1);
+    long validBytes = 0;
     for (long generation = firstGeneration; generation <= lastGeneration; generation++) {
       Path file = directory.getPath(LOG_PREFIX, generation);
       if (Files.notExists(file)) {
@@ -65,35 +63,20 @@ public record StoredState(
         }
         throw new CorruptDataException(file, "file is missing");
       }
-      SegmentFormat.Contents contents = SegmentFormat.readSegment(file);
-      validBytes = contents.validBytes();
-      if (contents.torn()) {
+      SegmentFormat.Extent extent =
+          SegmentFormat.readSegment(file, record -> replay.addRecord(file, record));
+      validBytes = extent.validBytes();
+      if (extent.torn()) {
         if (generation < lastGeneration) {
           throw new CorruptDataException(file, "invalid batch at offset " + validBytes);
         }
         saveTornTail(file, validBytes);
       }
-      for (LogRecord record : contents.records()) {
-        switch (record) {
-          case LogRecord.Vote vote -> lastVote = vote;
-          case LogRecord.Entry entry -> {
-            long offset = entry.index() - firstIndex;
-            if (offset < 0 || offset > entries.size()) {
-              throw new CorruptDataException(
-                  file,
-                  "entry %d follows entry %d"
-                      .formatted(entry.index(), firstIndex + entries.size() - 1));
-            }
-            entries.subList((int) offset, entries.size()).clear();
-            entries.add(entry);
-          }
-        }
-      }
     }
-    return new StoredState(lastVote, snapshot, entries, lastGeneration, validBytes);
+    return new StoredState(replay.lastVote, snapshot, replay.entries, lastGeneration, validBytes);
   }
 
-  private static void saveTornTail(Path file, int offset) throws IOException {
+  private static void saveTornTail(Path file, long offset) throws IOException {
     Path copy = file.resolveSibling("torn-" + file.getFileName() + "-" + offset);
     try (InputStream input = Files.newInputStream(file)) {
       input.skipNBytes(offset);
@@ -101,5 +84,33 @@ public record StoredState(
     }
     logger.warn(
         "{} ends with an incomplete batch at offset {}; moved it to {}", file, offset, copy);
+  }
+
+  /** The vote and the entries that the records read so far leave in effect. */
+  private static final class Replay {
+    final long firstIndex;
+    final List<LogRecord.Entry> entries = new ArrayList<>();
+    LogRecord.Vote lastVote = EMPTY.vote();
+
+    Replay(long firstIndex) {
+      this.firstIndex = firstIndex;
+    }
+
+    void addRecord(Path file, LogRecord record) throws CorruptDataException {
+      switch (record) {
+        case LogRecord.Vote vote -> lastVote = vote;
+        case LogRecord.Entry entry -> {
+          long offset = entry.index() - firstIndex;
+          if (offset < 0 || offset > entries.size()) {
+            throw new CorruptDataException(
+                file,
+                "entry %d follows entry %d"
+                    .formatted(entry.index(), firstIndex + entries.size() - 1));
+          }
+          entries.subList((int) offset, entries.size()).clear();
+          entries.add(entry);
+        }
+      }
+    }
   }
 }

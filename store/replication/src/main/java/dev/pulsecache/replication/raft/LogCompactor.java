@@ -2,18 +2,22 @@ package dev.pulsecache.replication.raft;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.pulsecache.replication.ReplicaSettings;
 import dev.pulsecache.replication.StateMachine;
 import dev.pulsecache.replication.disk.SnapshotFile;
 import io.microraft.impl.log.RaftLog;
 import io.microraft.model.log.LogEntry;
 import io.microraft.model.log.SnapshotChunk;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the log by taking snapshots in the background. Confined to the event loop.
  *
  * <p>A snapshot is due when the log has grown by the threshold, or by half of the last snapshot's
- * size if that is more, so the cost per logged byte is constant.
+ * size if that is more, so the cost per logged byte is constant. The log is on the heap, so it may
+ * take at most two thirds of {@link ReplicaSettings#maxLogHeapBytes} before a snapshot, and the
+ * rest while that is written; see {@link #isFull}.
  *
  * <p>MicroRaft's own snapshots block, count entries instead of bytes, and cannot be disabled. They
  * get a placeholder, which only truncates the log in memory and makes a real snapshot due.
@@ -22,19 +26,28 @@ final class LogCompactor {
   /** The approximate heap size of an entry without its data. */
   private static final int ENTRY_OVERHEAD_BYTES = 64;
 
+  /** A collector may give a larger array whole regions or pages, at most twice its length. */
+  private static final int MAX_PACKED_ARRAY_BYTES = 256 << 10;
+
+  /** Entries of this size grow the log too slowly to matter, so a full log accepts them. */
+  private static final int MAX_EXEMPT_BYTES = 4096;
+
   private final StateMachine stateMachine;
   private final RaftStorage storage;
   private final RaftModels models;
   private final long thresholdBytes;
+  private final long maxHeapBytes;
   private long appliedBytes;
   private boolean saving;
+  private @Nullable SnapshotFile damagedSnapshot;
 
   LogCompactor(
-      StateMachine stateMachine, RaftStorage storage, RaftModels models, long thresholdBytes) {
+      StateMachine stateMachine, RaftStorage storage, RaftModels models, ReplicaSettings settings) {
     this.stateMachine = stateMachine;
     this.storage = storage;
     this.models = models;
-    this.thresholdBytes = thresholdBytes;
+    this.thresholdBytes = settings.snapshotThresholdBytes();
+    this.maxHeapBytes = settings.maxLogHeapBytes();
   }
 
   /** Returns the entry count between placeholders, for which MicroRaft allocates an array. */
@@ -43,7 +56,19 @@ final class LogCompactor {
   }
 
   void countAppliedEntry(byte[] data) {
-    appliedBytes += data.length + ENTRY_OVERHEAD_BYTES;
+    appliedBytes += getHeapBytes(data);
+  }
+
+  /** Returns whether {@code byteCount} more bytes must wait until the running snapshot ends. */
+  boolean isFull(long byteCount) {
+    return saving && appliedBytes >= maxHeapBytes / 3 && byteCount > MAX_EXEMPT_BYTES;
+  }
+
+  /** Makes a new snapshot due. Returns false if {@code snapshot} was already reported. */
+  boolean markDamaged(SnapshotFile snapshot) {
+    boolean isFirstReport = !snapshot.equals(damagedSnapshot);
+    damagedSnapshot = snapshot;
+    return isFirstReport;
   }
 
   /** Starts a snapshot if one is due. The state machine must be at {@code lastApplied}. */
@@ -51,7 +76,10 @@ final class LogCompactor {
     SnapshotFile snapshot = storage.getSnapshot();
     long snapshotIndex = snapshot == null ? 0 : snapshot.index();
     long limitBytes = Math.max(thresholdBytes, snapshot == null ? 0 : snapshot.sizeBytes() / 2);
-    boolean due = appliedBytes >= limitBytes || snapshotIndex < log.snapshotIndex();
+    boolean due =
+        appliedBytes >= Math.min(limitBytes, maxHeapBytes / 3 * 2)
+            || snapshotIndex < log.snapshotIndex()
+            || (damagedSnapshot != null && damagedSnapshot.index() == snapshotIndex);
     if (saving || !due || lastApplied.index() <= snapshotIndex) {
       return;
     }
@@ -93,8 +121,12 @@ final class LogCompactor {
     long index = snapshotIndex;
     long retainedBytes = 0;
     while (retainedBytes < thresholdBytes / 4 && log.containsLogEntry(index)) {
-      retainedBytes += RaftModels.getData(log.getLogEntry(index--)).length + ENTRY_OVERHEAD_BYTES;
+      retainedBytes += getHeapBytes(RaftModels.getData(log.getLogEntry(index--)));
     }
     return index;
+  }
+
+  private static long getHeapBytes(byte[] data) {
+    return ENTRY_OVERHEAD_BYTES + (data.length > MAX_PACKED_ARRAY_BYTES ? 2L : 1L) * data.length;
   }
 }

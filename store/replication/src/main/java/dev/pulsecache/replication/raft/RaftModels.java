@@ -11,6 +11,7 @@ import io.microraft.model.log.LogEntry;
 import io.microraft.model.log.RaftGroupMembersView;
 import io.microraft.model.log.SnapshotChunk;
 import io.microraft.model.log.SnapshotEntry;
+import io.microraft.model.message.AppendEntriesRequest;
 import io.microraft.persistence.RestoredRaftState;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -44,6 +45,24 @@ final class RaftModels {
 
   static byte[] getData(LogEntry entry) {
     return (byte[]) entry.getOperation();
+  }
+
+  /**
+   * Returns {@code request} without its entries. It has no flow control number either, so the
+   * leader repeats the entries only after its backoff.
+   */
+  static AppendEntriesRequest createHeartbeat(AppendEntriesRequest request) {
+    return FACTORY
+        .createAppendEntriesRequestBuilder()
+        .setGroupId(request.getGroupId())
+        .setSender(request.getSender())
+        .setTerm(request.getTerm())
+        .setPreviousLogIndex(request.getPreviousLogIndex())
+        .setPreviousLogTerm(request.getPreviousLogTerm())
+        .setCommitIndex(request.getCommitIndex())
+        .setQuerySequenceNumber(request.getQuerySequenceNumber())
+        .setLogEntries(List.of())
+        .build();
   }
 
   RaftGroupMembersView getMembersView() {

@@ -1,5 +1,7 @@
 package dev.pulsecache.replication.raft;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.pulsecache.replication.Member;
 import dev.pulsecache.replication.NotLeaderException;
 import dev.pulsecache.replication.ReplicaSettings;
@@ -22,11 +24,14 @@ import io.microraft.impl.statemachine.NoOp;
 import io.microraft.report.RaftNodeReport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -55,8 +60,15 @@ public final class RaftReplica implements ReplicatedLog {
   private final RaftNodeImpl node;
   private final Set<CompletableFuture<?>> pendingResults = new HashSet<>();
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
+
+  /** The proposals that wait until the log is not full, in call order. */
+  private final Queue<Proposal> proposals = new ArrayDeque<>();
+
   private boolean syncing;
   private long commitIndexAtTick;
+
+  @SuppressWarnings("ArrayRecordComponent") // Proposals are neither copied nor compared.
+  private record Proposal(int term, byte[] data, CompletableFuture<Boolean> isAdmitted) {}
 
   private RaftReplica(
       ReplicaSettings settings,
@@ -73,11 +85,19 @@ public final class RaftReplica implements ReplicatedLog {
     runner = new TaskRunner(loop, this::handleFailure);
     scheduler = new RaftScheduler(loop, runner, settings.leaderTimeout(), this::syncLeaderLog);
     storage = new RaftStorage(directory, state, runner);
-    compactor = new LogCompactor(stateMachine, storage, models, settings.snapshotThresholdBytes());
+    compactor = new LogCompactor(stateMachine, storage, models, settings);
     driver = new StateMachineDriver(stateMachine, this::getNode, runner, storage, compactor);
     transport =
         new RaftTransport(
-            settings, loop, channelFactory, directory, this::getNode, runner, scheduler, storage);
+            settings,
+            loop,
+            channelFactory,
+            directory,
+            this::getNode,
+            runner,
+            scheduler,
+            storage,
+            compactor);
     RaftConfig config =
         RaftConfig.newBuilder()
             .setLeaderHeartbeatPeriodSecs(1)
@@ -133,7 +153,7 @@ public final class RaftReplica implements ReplicatedLog {
       throw new IllegalArgumentException(
           "data.length %d must be between 1 and %d".formatted(data.length, MAX_ENTRY_BYTES));
     }
-    return callAsLeader(() -> node.replicate(data), () -> null, this::handleProposalFailure);
+    return callAsLeader(() -> enqueueProposal(data), () -> null, this::handleProposalFailure);
   }
 
   @Override
@@ -199,6 +219,11 @@ public final class RaftReplica implements ReplicatedLog {
   }
 
   @Override
+  public void stopAfterFailure(Throwable cause) {
+    runner.reportFailure(cause);
+  }
+
+  @Override
   public CompletableFuture<Void> getTermination() {
     return termination;
   }
@@ -253,6 +278,28 @@ public final class RaftReplica implements ReplicatedLog {
     transport.getNetwork().connectPeers();
     transport.getGate().handleTick();
     compactor.compactIfDue(node.state().log(), driver.getLastApplied());
+    admitProposals();
+  }
+
+  private CompletableFuture<?> enqueueProposal(byte[] data) {
+    var proposal = new Proposal(driver.getLeadershipTerm(), data, new CompletableFuture<>());
+    proposals.add(proposal);
+    admitProposals();
+    return proposal.isAdmitted.thenCompose(
+        isAdmitted ->
+            isAdmitted
+                ? node.replicate(data)
+                : CompletableFuture.failedFuture(node.newCannotReplicateException()));
+  }
+
+  private void admitProposals() {
+    while (!proposals.isEmpty()) {
+      boolean isCurrent = proposals.element().term == driver.getLeadershipTerm();
+      if (isCurrent && compactor.isFull(proposals.element().data.length)) {
+        return;
+      }
+      proposals.remove().isAdmitted.complete(isCurrent);
+    }
   }
 
   /** MicroRaft calls this as part of each change of its role or status. */
@@ -295,7 +342,9 @@ public final class RaftReplica implements ReplicatedLog {
     return result;
   }
 
-  private Throwable handleProposalFailure(Throwable cause) {
+  private Throwable handleProposalFailure(Throwable failure) {
+    Throwable cause =
+        failure instanceof CompletionException ? requireNonNull(failure.getCause()) : failure;
     if (cause instanceof CannotReplicateException) {
       return createNotLeaderException();
     }

@@ -12,6 +12,7 @@ import io.microraft.RaftEndpoint;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.FollowerState;
 import io.microraft.impl.state.LeaderState;
+import io.microraft.model.log.LogEntry;
 import io.microraft.model.log.SnapshotChunk;
 import io.microraft.model.message.AppendEntriesFailureResponse;
 import io.microraft.model.message.AppendEntriesRequest;
@@ -26,12 +27,15 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Carries messages between MicroRaft and the {@link PeerNetwork}, through the {@link RecoveryGate}.
  * Confined to the event loop.
  */
 final class RaftTransport implements Transport, PeerNetwork.Listener {
+  private static final Logger logger = LoggerFactory.getLogger(RaftTransport.class);
   private static final byte[] NO_CHUNK = {};
 
   /** What this replica, as leader, last sent to a peer. */
@@ -45,6 +49,7 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
   private final TaskRunner runner;
   private final RaftScheduler scheduler;
   private final RaftStorage storage;
+  private final LogCompactor compactor;
   private final MessageCodec codec;
   private final PeerNetwork network;
   private final RecoveryGate gate;
@@ -58,12 +63,14 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
       Supplier<RaftNodeImpl> node,
       TaskRunner runner,
       RaftScheduler scheduler,
-      RaftStorage storage)
+      RaftStorage storage,
+      LogCompactor compactor)
       throws IOException {
     this.node = node;
     this.runner = runner;
     this.scheduler = scheduler;
     this.storage = storage;
+    this.compactor = compactor;
     codec = new MessageCodec(settings.groupId(), new RaftModels(settings));
     network = new PeerNetwork(settings, loop, channelFactory, this);
     gate = new RecoveryGate(settings, node, directory, this::sendMessage, network::formatMembers);
@@ -149,6 +156,8 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
       follower.nextIndex(senderLastIndex + 1);
       follower.resetRequestBackoff();
       raft.sendAppendEntriesRequest(message.getSender());
+    } else if (message instanceof AppendEntriesRequest request && isLogFull(request)) {
+      raft.handle(RaftModels.createHeartbeat(request));
     } else {
       raft.handle(message);
     }
@@ -158,6 +167,14 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
       }
       gate.checkProgress();
     }
+  }
+
+  private boolean isLogFull(AppendEntriesRequest request) {
+    long byteCount = 0;
+    for (LogEntry entry : request.getLogEntries()) {
+      byteCount += RaftModels.getData(entry).length;
+    }
+    return compactor.isFull(byteCount);
   }
 
   /**
@@ -202,8 +219,7 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
     }
   }
 
-  private void sendSnapshotRequest(String peerId, InstallSnapshotRequest request)
-      throws IOException {
+  private void sendSnapshotRequest(String peerId, InstallSnapshotRequest request) {
     SnapshotFile snapshot = storage.getSnapshot();
     if (snapshot == null
         || snapshot.index() != request.getSnapshotIndex()
@@ -217,7 +233,26 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
       SendState sent = getSendState(peerId);
       sent.chunkTerm = request.getTerm();
       sent.chunkSequenceNumber = request.getFlowControlSequenceNumber();
-      sendRaftMessage(peerId, request, snapshot.readChunk(chunk.getSnapshotChunkIndex()));
+      try {
+        sendRaftMessage(peerId, request, snapshot.readChunk(chunk.getSnapshotChunkIndex()));
+      } catch (IOException e) {
+        replaceSnapshot(snapshot, e);
+      }
+    }
+  }
+
+  /**
+   * The state in memory is intact, so it replaces the file. An empty entry gives the new snapshot a
+   * higher index, which makes the follower discard the chunks of the damaged one.
+   */
+  private void replaceSnapshot(SnapshotFile snapshot, IOException cause) {
+    if (compactor.markDamaged(snapshot)) {
+      logger.error(
+          "Writing a new snapshot, because {} is damaged: {}", snapshot.path(), cause.toString());
+      scheduler.submit(
+          () -> {
+            var _ = node.get().replicate(new byte[0]);
+          });
     }
   }
 

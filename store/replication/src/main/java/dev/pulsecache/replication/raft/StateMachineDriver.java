@@ -90,7 +90,7 @@ final class StateMachineDriver implements io.microraft.statemachine.StateMachine
         });
   }
 
-  /** Returns the first entry of a term, which is the only kind of entry that is empty. */
+  /** Returns the first entry of a term, which is empty and so never reaches the state machine. */
   @Override
   public Object getNewTermOperation() {
     return new byte[0];
@@ -102,12 +102,15 @@ final class StateMachineDriver implements io.microraft.statemachine.StateMachine
     compactor.countAppliedEntry(data);
     if (data.length > 0) {
       stateMachine.applyEntry(term, index, data);
-    } else if (isLeaderIn(term)) {
+    } else if (isLeaderIn(term) && leadershipTerm != term) {
       leadershipTerm = term;
       logger.info("{} leads in term {}", node.get().getLocalEndpoint().getId(), term);
       stateMachine.onLeadershipStarted(term);
     }
-    compactor.compactIfDue(node.get().state().log(), lastApplied);
+    // A snapshot in the middle of a replay would have to copy the rest of the log.
+    if (index == node.get().state().commitIndex()) {
+      compactor.compactIfDue(node.get().state().log(), lastApplied);
+    }
   }
 
   private boolean isLeaderIn(int term) {

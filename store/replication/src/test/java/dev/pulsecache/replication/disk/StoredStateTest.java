@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -70,7 +71,7 @@ class StoredStateTest {
   @ValueSource(ints = {1, 10, 25, 34})
   void dropsATornTailAndAppendsAfterIt(int missingBytes) throws IOException {
     Path file = path.resolve(SEGMENT);
-    int length = SegmentFormat.readSegment(file).validBytes() - missingBytes;
+    int length = (int) SegmentFormat.readSegment(file, _ -> {}).validBytes() - missingBytes;
     Files.write(file, Arrays.copyOf(Files.readAllBytes(file), length));
 
     appendEntry(12, "third");
@@ -111,6 +112,15 @@ class StoredStateTest {
     assertThat(loadValues()).isEmpty();
     assertThat(directory.isComplete()).isFalse();
     assertThat(directory.hasQuarantinedFiles()).isTrue();
+  }
+
+  @Test
+  void readsASegmentAboveTwoGibibytes() throws IOException {
+    try (var file = new RandomAccessFile(path.resolve(SEGMENT).toFile(), "rw")) {
+      file.setLength((2L << 30) + 1); // Sparse.
+    }
+
+    assertThat(loadValues()).containsExactly("first", "second");
   }
 
   @Test
