@@ -60,3 +60,10 @@ therefore probes the lowest failed rate again before accepting it as the bound. 
 three probes failed on cold JVMs, and the search spent all 24 probes bisecting towards each of those outdated failures in
 turn, stopping at 5,910 requests per second while still rising. A failed rate that later passes now discards all earlier
 failures. The figures in `docs/performance.md` predate this change, which has only a unit test.
+
+## `async` without a hook in the store
+
+The store once had a `WriteOrder` interface whose only other implementation was the unsafe one. `AsyncInvalidation` now wraps
+a replica's transport instead: it acknowledges each invalidation itself, and sends it after the write's reply. The baseline
+differs in three small ways from the earlier one: a key is not saved, and its reads wait, during its own commit; an invalidation
+also waits for other writes that had already arrived; and a new leader delays writes as in `strict`.

@@ -61,7 +61,7 @@ public final class Outcomes {
       case NOT_FOUND, UNKNOWN_ENDPOINT -> 404;
       case REJECTED -> 409;
       case FAILED -> 500;
-      case OVERLOADED, UNAVAILABLE, NOT_LEADER -> 503;
+      case OVERLOADED, UNAVAILABLE, NOT_LEADER, SESSION_EXPIRED -> 503;
       case OUTCOME_UNKNOWN -> 504;
     };
   }

@@ -19,7 +19,9 @@ public enum Status {
   /** The store replica does not lead its shard. The body names the leader, if known. */
   NOT_LEADER,
   /** The request timed out or lost its link. A write may have taken effect wholly or partly. */
-  OUTCOME_UNKNOWN;
+  OUTCOME_UNKNOWN,
+  /** The shard cannot deduplicate this write's id. The body is its session generation, an i64. */
+  SESSION_EXPIRED;
 
   /** Returns whether a response with this status may be saved. */
   public boolean isCacheable() {

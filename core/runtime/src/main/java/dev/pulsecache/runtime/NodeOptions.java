@@ -5,9 +5,11 @@ import dev.pulsecache.runtime.call.UntrackedCache;
 import dev.pulsecache.runtime.routing.NameResolver;
 import dev.pulsecache.transport.ChannelFactory;
 import dev.pulsecache.transport.SystemClock;
+import dev.pulsecache.transport.Transport;
 import dev.pulsecache.transport.TransportFactory;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +56,16 @@ public record NodeOptions(
   public NodeOptions withChannelFactory(ChannelFactory factory) {
     return new NodeOptions(
         clock, random, factory, factory, handlerCarrier, nameResolver, untrackedCache);
+  }
+
+  /** Applies {@code decorator} to each transport of the current transport factory. */
+  public NodeOptions withTransportDecorator(UnaryOperator<Transport> decorator) {
+    TransportFactory factory =
+        (loop, clusterName, instanceId, settings) ->
+            decorator.apply(
+                transportFactory.createTransport(loop, clusterName, instanceId, settings));
+    return new NodeOptions(
+        clock, random, channelFactory, factory, handlerCarrier, nameResolver, untrackedCache);
   }
 
   public NodeOptions withNameResolver(NameResolver resolver) {

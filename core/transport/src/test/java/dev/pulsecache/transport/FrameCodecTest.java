@@ -101,7 +101,7 @@ class FrameCodecTest {
     assertThat(Arrays.toString(Status.values()))
         .startsWith(
             "[OK, NOT_FOUND, INVALID_REQUEST, UNKNOWN_ENDPOINT, REJECTED, FAILED, OVERLOADED,"
-                + " UNAVAILABLE, NOT_LEADER, OUTCOME_UNKNOWN");
+                + " UNAVAILABLE, NOT_LEADER, OUTCOME_UNKNOWN, SESSION_EXPIRED");
     assertThat(Arrays.toString(UnsavedReason.values()))
         .startsWith(
             "[NOT_REQUESTED, NONDETERMINISTIC, UNTRACKED_INPUT, ERROR, INVALIDATED,"

@@ -2,10 +2,11 @@ package dev.pulsecache.launcher;
 
 import dev.pulsecache.protocol.Clock;
 import dev.pulsecache.runtime.call.UntrackedCache;
-import dev.pulsecache.store.WriteOrder;
 import dev.pulsecache.transport.ChannelCustomizer;
 import dev.pulsecache.transport.SystemClock;
+import dev.pulsecache.transport.Transport;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,36 +15,41 @@ import org.jspecify.annotations.Nullable;
  *
  * @param channelCustomizer applied to every link and Raft connection
  * @param untrackedCache replaces the cache manager at callers; unsafe
- * @param writeOrder how a store replica orders invalidation and commit; only the default is safe
+ * @param transportDecorator wraps the transport, and so sees every link and frame of the process
  * @param startListener runs before the process reports ready, and may add admin routes
  */
 public record ProcessOptions(
     Clock clock,
     ChannelCustomizer channelCustomizer,
     @Nullable UntrackedCache untrackedCache,
-    WriteOrder writeOrder,
+    UnaryOperator<Transport> transportDecorator,
     Consumer<PulseProcess> startListener) {
   public static final ProcessOptions DEFAULT =
       new ProcessOptions(
-          SystemClock.INSTANCE, ChannelCustomizer.NONE, null, WriteOrder.STRICT, _ -> {});
+          SystemClock.INSTANCE, ChannelCustomizer.NONE, null, UnaryOperator.identity(), _ -> {});
 
   public ProcessOptions withClock(Clock clock) {
-    return new ProcessOptions(clock, channelCustomizer, untrackedCache, writeOrder, startListener);
+    return new ProcessOptions(
+        clock, channelCustomizer, untrackedCache, transportDecorator, startListener);
   }
 
   public ProcessOptions withChannelCustomizer(ChannelCustomizer channelCustomizer) {
-    return new ProcessOptions(clock, channelCustomizer, untrackedCache, writeOrder, startListener);
+    return new ProcessOptions(
+        clock, channelCustomizer, untrackedCache, transportDecorator, startListener);
   }
 
   public ProcessOptions withUntrackedCache(@Nullable UntrackedCache untrackedCache) {
-    return new ProcessOptions(clock, channelCustomizer, untrackedCache, writeOrder, startListener);
+    return new ProcessOptions(
+        clock, channelCustomizer, untrackedCache, transportDecorator, startListener);
   }
 
-  public ProcessOptions withWriteOrder(WriteOrder writeOrder) {
-    return new ProcessOptions(clock, channelCustomizer, untrackedCache, writeOrder, startListener);
+  public ProcessOptions withTransportDecorator(UnaryOperator<Transport> transportDecorator) {
+    return new ProcessOptions(
+        clock, channelCustomizer, untrackedCache, transportDecorator, startListener);
   }
 
   public ProcessOptions withStartListener(Consumer<PulseProcess> startListener) {
-    return new ProcessOptions(clock, channelCustomizer, untrackedCache, writeOrder, startListener);
+    return new ProcessOptions(
+        clock, channelCustomizer, untrackedCache, transportDecorator, startListener);
   }
 }

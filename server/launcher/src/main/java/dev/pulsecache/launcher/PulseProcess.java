@@ -59,6 +59,7 @@ public final class PulseProcess implements AutoCloseable {
         NodeOptions.DEFAULT
             .withClock(options.clock())
             .withChannelFactory(channelFactory)
+            .withTransportDecorator(options.transportDecorator())
             .withUntrackedCache(options.untrackedCache());
     Deque<Runnable> rollbackActions = new ArrayDeque<>();
     try {
@@ -71,9 +72,7 @@ public final class PulseProcess implements AutoCloseable {
             case InstanceConfig instance ->
                 ServiceRole.start(loop, config, instance, application, nodeOptions);
             case ReplicaConfig replica ->
-                new ReplicaRole(
-                    StoreNode.start(
-                        loop, config, replica, application, nodeOptions, options.writeOrder()));
+                new ReplicaRole(StoreNode.start(loop, config, replica, application, nodeOptions));
           };
       rollbackActions.push(role::close);
       var process = new PulseProcess(loop, role, channelFactory, processConfig.adminAddress());

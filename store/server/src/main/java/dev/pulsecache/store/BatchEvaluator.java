@@ -7,12 +7,12 @@ import dev.pulsecache.api.Update;
 import dev.pulsecache.api.UpdateFunction;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.runtime.ApplicationRegistry;
-import dev.pulsecache.runtime.store.ClientSession;
 import dev.pulsecache.runtime.store.KeyValue;
 import dev.pulsecache.runtime.store.StoreLimits;
 import dev.pulsecache.runtime.store.WriteId;
 import dev.pulsecache.runtime.store.WriteOperation;
 import dev.pulsecache.runtime.store.WriteRequest;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -54,8 +54,9 @@ final class BatchEvaluator {
       return reply;
     }
     if (state.sessions.isExpired(id)) {
-      return WriteReply.createError(
-          Status.UNAVAILABLE, ClientSession.EXPIRED_MESSAGE + state.sessions.getGeneration());
+      return new WriteReply(
+          Status.SESSION_EXPIRED,
+          ByteBuffer.allocate(Long.BYTES).putLong(state.sessions.getGeneration()).array());
     }
     try {
       reply = applyOperations(request.operations());

@@ -3,6 +3,7 @@ package dev.pulsecache.store;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.pulsecache.api.Key;
+import dev.pulsecache.protocol.Frame;
 import dev.pulsecache.protocol.HotKey;
 import dev.pulsecache.protocol.ManagerStats;
 import dev.pulsecache.replication.ReplicatedLog;
@@ -42,6 +43,21 @@ final class Replica implements StateMachine {
   void attachLog(ReplicatedLog openedLog) {
     log = openedLog;
     startLeadingIfElected();
+  }
+
+  /**
+   * Runs {@code task}, and stops the replica if it throws: locks, barriers or grants may then be
+   * half updated. Every event that does not come from the log goes through here.
+   */
+  void runOrStop(Runnable task) {
+    try {
+      task.run();
+    } catch (Throwable e) {
+      if (log == null) {
+        throw e; // No term has started.
+      }
+      log.stopAfterFailure(e);
+    }
   }
 
   /** See {@link ShardCountCheck}. */
@@ -115,7 +131,17 @@ final class Replica implements StateMachine {
     if (leaderTerm != null) {
       clientLink.attachToTerm(leaderTerm);
     }
-    return clientLink;
+    return new LinkListener() {
+      @Override
+      public void onFrame(Frame frame) {
+        runOrStop(() -> clientLink.onFrame(frame));
+      }
+
+      @Override
+      public void onClosed(String reason) {
+        runOrStop(() -> clientLink.onClosed(reason));
+      }
+    };
   }
 
   void removeLink(ClientLink link) {

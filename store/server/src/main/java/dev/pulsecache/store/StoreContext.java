@@ -13,5 +13,4 @@ record StoreContext(
     Shard shard,
     ApplicationRegistry registry,
     Clock clock,
-    WriteOrder writeOrder,
     StoreMetrics metrics) {}

@@ -66,12 +66,15 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
         options
             .transportFactory()
             .createTransport(loop, config.name(), local.id(), LinkSettings.DEFAULT);
-    this.tickTimer = loop.scheduleWithFixedDelay(replica::tick, Manager.TICK_INTERVAL_NS);
-    loop.addIterationHook(this::finishIteration);
-    this.shardCountCheck =
-        new ShardCountCheck(transport, config.store(), replica::confirmShardCount);
-    loop.execute(() -> replica.attachLog(log));
-    loop.execute(shardIndex == 0 ? replica::confirmShardCount : shardCountCheck::startQueries);
+    this.tickTimer =
+        loop.scheduleWithFixedDelay(
+            () -> replica.runOrStop(replica::tick), Manager.TICK_INTERVAL_NS);
+    Runnable iterationHook = this::finishIteration;
+    loop.addIterationHook(() -> replica.runOrStop(iterationHook));
+    Runnable confirmShardCount = () -> replica.runOrStop(replica::confirmShardCount);
+    this.shardCountCheck = new ShardCountCheck(transport, config.store(), confirmShardCount);
+    loop.execute(() -> replica.runOrStop(() -> replica.attachLog(log)));
+    loop.execute(shardIndex == 0 ? confirmShardCount : shardCountCheck::startQueries);
   }
 
   /**
@@ -86,10 +89,9 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
       ClusterConfig config,
       ReplicaConfig local,
       ApplicationRegistry registry,
-      NodeOptions options,
-      WriteOrder writeOrder)
+      NodeOptions options)
       throws IOException {
-    return start(loop, config, local, registry, options, writeOrder, ReplicatedLog::open);
+    return start(loop, config, local, registry, options, ReplicatedLog::open);
   }
 
   /** Starts a replica whose log comes from {@code logFactory}, such as a simulated one. */
@@ -99,13 +101,11 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
       ReplicaConfig local,
       ApplicationRegistry registry,
       NodeOptions options,
-      WriteOrder writeOrder,
       ReplicatedLog.Factory logFactory)
       throws IOException {
     var shard = new Shard(local.shardIndex(), config.store().shardCount());
     var context =
-        new StoreContext(
-            loop, config, shard, registry, options.clock(), writeOrder, new StoreMetrics());
+        new StoreContext(loop, config, shard, registry, options.clock(), new StoreMetrics());
     var node = new StoreNode(loop, context, local, options, logFactory);
     try {
       node.transport.listen(local.linkAddress().toSocketAddress(), node.replica::acceptLink);
@@ -184,7 +184,7 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
    */
   public CompletableFuture<@Nullable Void> drain() {
     isStopping = true;
-    loop.execute(() -> replica.beginDrain(() -> drained.complete(null)));
+    loop.execute(() -> replica.runOrStop(() -> replica.beginDrain(() -> drained.complete(null))));
     return drained;
   }
 

@@ -74,7 +74,11 @@ final class TermLog implements OriginLog {
 
   private void runUnlessClosed(Runnable callback) {
     if (!isClosed) {
-      callback.run();
+      try {
+        callback.run();
+      } catch (Throwable e) {
+        log.stopAfterFailure(e); // The future would swallow it.
+      }
     }
   }
 }

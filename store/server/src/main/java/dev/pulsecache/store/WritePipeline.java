@@ -3,6 +3,7 @@ package dev.pulsecache.store;
 import dev.pulsecache.protocol.OriginManager;
 import dev.pulsecache.protocol.OriginRead;
 import dev.pulsecache.protocol.Status;
+import dev.pulsecache.protocol.WriteBarrier;
 import dev.pulsecache.runtime.store.KeyValue;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -60,7 +61,7 @@ final class WritePipeline {
     final List<WriteReply> replies = new ArrayList<>(1);
     List<KeyValue> changedRows = List.of();
     List<Command> commands = List.of();
-    WriteOrder.@Nullable Guard guard;
+    @Nullable WriteBarrier barrier;
 
     WriteBatch(WriteQueues.LockSet locks, long startNs) {
       this.locks = locks;
@@ -130,10 +131,7 @@ final class WritePipeline {
     batch.changedRows.forEach(row -> keys.add(row.key()));
     batch.changedRows.forEach(row -> keys.addAll(ExternalBlocks.getBlockedKeys(row)));
     long initialGrantCount = manager.getNotifiedGrantCount();
-    batch.guard =
-        context
-            .writeOrder()
-            .beginWrite(manager, keys, index -> findNextValue(batch, index), onReady);
+    batch.barrier = manager.beginWrite(keys, index -> findNextValue(batch, index), onReady);
     context.metrics().recordFanOut(manager.getNotifiedGrantCount() - initialGrantCount);
   }
 
@@ -164,8 +162,8 @@ final class WritePipeline {
       WriteBatch batch = readyBatches.remove();
       unproposedBatches.remove(batch);
       batches.add(batch);
-      if (batch.guard != null) {
-        batch.guard.markProposed();
+      if (batch.barrier != null) {
+        batch.barrier.markProposed();
       }
       for (Command command : batch.commands) {
         commands.add(command);
@@ -181,7 +179,7 @@ final class WritePipeline {
     isEntryOutstanding = false;
     context.metrics().recordCommit(context.clock().getMonotonicNs() - proposedNs);
     for (WriteBatch batch : batches) {
-      context.metrics().recordBatch(batch.writes.size(), batch.guard != null);
+      context.metrics().recordBatch(batch.writes.size(), batch.barrier != null);
       for (int index = 0; index < batch.writes.size(); index++) {
         batch.writes.get(index).responder.accept(batch.replies.get(index));
       }
@@ -192,8 +190,8 @@ final class WritePipeline {
     // once.
     startBatches();
     for (WriteBatch batch : batches) {
-      if (batch.guard != null) {
-        batch.guard.release();
+      if (batch.barrier != null) {
+        batch.barrier.release();
       }
     }
   }

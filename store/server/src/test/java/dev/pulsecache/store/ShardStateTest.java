@@ -64,7 +64,8 @@ final class ShardStateTest {
       commitIncrements(new WriteId(session, sequence, sequence));
     }
     restoreFromSnapshot();
-    assertThat(commitIncrements(new WriteId(session, 5, 5)).status()).isEqualTo(Status.UNAVAILABLE);
+    assertThat(commitIncrements(new WriteId(session, 5, 5)).status())
+        .isEqualTo(Status.SESSION_EXPIRED);
     assertThat(state.rows.getValue(KEY)).asString().isEqualTo("1000");
   }
 
@@ -85,7 +86,7 @@ final class ShardStateTest {
     assertThat(state.sessions.getUsedBytes())
         .isEqualTo(usedBytes)
         .isLessThanOrEqualTo(SessionTable.MAX_BYTES);
-    assertThat(commitIncrements(evictedId).status()).isEqualTo(Status.UNAVAILABLE);
+    assertThat(commitIncrements(evictedId).status()).isEqualTo(Status.SESSION_EXPIRED);
     assertThat(state.rows.getValue(KEY)).isEqualTo(expectedValue);
     assertThat(commitIncrements(new WriteId(activeSession, sequence, sequence)).status())
         .isEqualTo(Status.OK);

@@ -160,8 +160,7 @@ public final class StoreCluster implements AutoCloseable {
     ProcessConfig process = config.getProcess(id);
     try {
       if (process instanceof ReplicaConfig replica) {
-        replicas.put(
-            id, StoreNode.start(loop, config, replica, registry, options, WriteOrder.STRICT));
+        replicas.put(id, StoreNode.start(loop, config, replica, registry, options));
       } else {
         var node = ServiceNode.start(loop, config, (InstanceConfig) process, registry, options);
         instances.put(id, node);

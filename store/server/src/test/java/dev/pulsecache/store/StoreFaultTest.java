@@ -3,6 +3,7 @@ package dev.pulsecache.store;
 import static dev.pulsecache.store.StoreCluster.TIMEOUT;
 import static dev.pulsecache.store.StoreCluster.waitUntil;
 import static dev.pulsecache.store.TestApplication.BLOBS;
+import static dev.pulsecache.store.TestApplication.COUNTERS;
 import static dev.pulsecache.store.TestApplication.GET;
 import static dev.pulsecache.store.TestApplication.INCREMENT;
 import static dev.pulsecache.store.TestApplication.READER;
@@ -93,6 +94,50 @@ final class StoreFaultTest {
 
     assertThat(cluster.call(WRITER, INCREMENT, "key")).isOne();
     assertThat(cluster.call(READER, GET, "key")).isOne();
+  }
+
+  @Test
+  void errorInTheWritePathStopsTheReplica() {
+    cluster = TestApplication.startCluster(directory, 1, Map.of());
+    StoreNode leader = cluster.getReplica(cluster.awaitLeaderId(0));
+
+    var _ =
+        cluster.evaluateAsync(
+            WRITER,
+            TIMEOUT,
+            context ->
+                context
+                    .getStore()
+                    .update(COUNTERS.getKey("key"), TestApplication.EXHAUST_HEAP, 0L));
+
+    assertThat(leader.getTermination())
+        .failsWithin(TIMEOUT)
+        .withThrowableThat()
+        .withCauseInstanceOf(OutOfMemoryError.class);
+    assertThat(leader.isLeader()).isFalse();
+    assertThat(leader.isReady()).isFalse();
+  }
+
+  @Test
+  void clientReplacesAnEvictedSession() {
+    cluster = TestApplication.startCluster(directory, 1, Map.of());
+    cluster.call(READER, INCREMENT, "key");
+    // Concurrent writes do not release each other's replies, so these exceed the session budget.
+    cluster.evaluate(
+        WRITER,
+        context ->
+            LongStream.range(0, 8)
+                .mapToObj(
+                    index ->
+                        context
+                            .getStore()
+                            .updateAsync(
+                                COUNTERS.getKey(index), TestApplication.CREATE_REPLY, 2_200_000))
+                .toList()
+                .getLast()
+                .join());
+
+    assertThat(cluster.call(READER, INCREMENT, "key")).isEqualTo(2);
   }
 
   @Test

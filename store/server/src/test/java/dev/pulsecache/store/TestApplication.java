@@ -39,6 +39,26 @@ final class TestApplication implements Application {
             return new Update<>(sum, sum);
           });
 
+  /** Throws an error that no caller can recover from. */
+  static final UpdateFunction<Long, Long, Long> EXHAUST_HEAP =
+      UpdateFunction.of(
+          "exhaust_heap",
+          COUNTERS,
+          Long.class,
+          Long.class,
+          (_, _) -> {
+            throw new OutOfMemoryError("injected");
+          });
+
+  /** Returns a reply of the given length, which the shard keeps for deduplication. */
+  static final UpdateFunction<Long, Integer, String> CREATE_REPLY =
+      UpdateFunction.of(
+          "create_reply",
+          COUNTERS,
+          Integer.class,
+          String.class,
+          (_, length) -> new Update<>(0L, "x".repeat(length)));
+
   static final ReadEndpoint<String, Long> GET =
       ReadEndpoint.of("app.get", String.class, Long.class);
   static final ReadEndpoint<String, Integer> COUNT_ROWS =
@@ -63,6 +83,8 @@ final class TestApplication implements Application {
   @Override
   public void register(Registry registry) {
     registry.addUpdateFunction(ADD);
+    registry.addUpdateFunction(EXHAUST_HEAP);
+    registry.addUpdateFunction(CREATE_REPLY);
     registry.addInitialValues(SQUARES, key -> key.getLong(0) * key.getLong(0));
     registry.addInitialValues(
         SLOW_ROWS,

@@ -1,9 +1,10 @@
 package dev.pulsecache.bench.process;
 
 import dev.pulsecache.config.ClusterConfig;
+import dev.pulsecache.config.ProcessConfig;
+import dev.pulsecache.config.ReplicaConfig;
 import dev.pulsecache.launcher.ProcessOptions;
 import dev.pulsecache.launcher.ProcessRunner;
-import dev.pulsecache.store.WriteOrder;
 import java.util.List;
 
 /** The main class of a benchmark process. System properties select its mode. */
@@ -20,18 +21,20 @@ public final class BenchProcessMain {
   }
 
   public static void main(String[] arguments) {
-    ProcessRunner.runMain(arguments, (config, _) -> createOptions(config));
+    ProcessRunner.runMain(arguments, BenchProcessMain::createOptions);
   }
 
-  private static ProcessOptions createOptions(ClusterConfig config) {
+  private static ProcessOptions createOptions(ClusterConfig config, ProcessConfig processConfig) {
     var mode = CacheMode.valueOf(System.getProperty(MODE_PROPERTY, CacheMode.STRICT.name()));
     TtlCache ttlCache = mode == CacheMode.TTL ? new TtlCache(config.memory().resultBytes()) : null;
     ActiveFaults faults = Boolean.getBoolean(FAULTS_PROPERTY) ? new ActiveFaults() : null;
     ProcessOptions options =
         ProcessOptions.DEFAULT
             .withUntrackedCache(ttlCache)
-            .withWriteOrder(mode == CacheMode.ASYNC ? new AsyncWriteOrder() : WriteOrder.STRICT)
             .withStartListener(process -> BenchRoutes.addRoutes(process, ttlCache, faults));
+    if (mode == CacheMode.ASYNC && processConfig instanceof ReplicaConfig) {
+      options = options.withTransportDecorator(AsyncInvalidation::new);
+    }
     return faults == null ? options : options.withClock(faults).withChannelCustomizer(faults);
   }
 }

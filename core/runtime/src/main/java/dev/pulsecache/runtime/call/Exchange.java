@@ -5,7 +5,6 @@ import dev.pulsecache.protocol.Frame;
 import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.RequestKind;
 import dev.pulsecache.protocol.Status;
-import dev.pulsecache.protocol.UnsavedReason;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -137,6 +136,6 @@ final class Exchange implements DeadlineList.Operation {
   private Outcome classifyFailedWrite(Outcome failure) {
     Status status =
         Failures.getFailedWriteStatus(failure.status(), isInDoubt || connection != null);
-    return new Outcome.Unsaved(status, failure.body(), UnsavedReason.ERROR);
+    return Failures.create(status, Failures.formatMessage(failure.status(), failure.body()));
   }
 }

@@ -27,7 +27,7 @@ public final class Failures {
 
   /** Returns the exception for a response of {@code endpoint} whose status is not OK. */
   public static ServiceException toException(String endpoint, Status status, byte[] body) {
-    String message = new String(body, UTF_8);
+    String message = formatMessage(status, body);
     String qualified = endpoint + ": " + message;
     return switch (status) {
       case NOT_FOUND -> new NotFoundException(message);
@@ -35,14 +35,20 @@ public final class Failures {
       case INVALID_REQUEST, UNKNOWN_ENDPOINT, FAILED ->
           new ServiceException(ServiceException.Kind.FAILED, qualified);
       case OVERLOADED -> new ServiceException(ServiceException.Kind.OVERLOADED, qualified);
-      case NOT_LEADER ->
-          new ServiceException(
-              ServiceException.Kind.UNAVAILABLE,
-              endpoint + ": no leader of the shard is reachable");
-      case UNAVAILABLE -> new ServiceException(ServiceException.Kind.UNAVAILABLE, qualified);
+      case UNAVAILABLE, NOT_LEADER, SESSION_EXPIRED ->
+          new ServiceException(ServiceException.Kind.UNAVAILABLE, qualified);
       case OUTCOME_UNKNOWN ->
           new ServiceException(ServiceException.Kind.OUTCOME_UNKNOWN, qualified);
       case OK -> throw new IllegalArgumentException("status OK of " + endpoint + " is no failure");
+    };
+  }
+
+  /** Returns the text of a failure. The body of a store's redirect is data for its client. */
+  static String formatMessage(Status status, byte[] body) {
+    return switch (status) {
+      case NOT_LEADER -> "no leader of the shard is reachable";
+      case SESSION_EXPIRED -> "the write session has expired";
+      default -> new String(body, UTF_8);
     };
   }
 

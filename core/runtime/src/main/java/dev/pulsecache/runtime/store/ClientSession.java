@@ -5,9 +5,6 @@ import java.util.UUID;
 
 /** Assigns the ids of one client's writes to one shard. Event loop only. */
 public final class ClientSession {
-  /** Starts the body of the refusal of an expired id. The shard's generation follows. */
-  public static final String EXPIRED_MESSAGE = "the write session has expired; the generation is ";
-
   private final SessionId sessionId;
 
   /** In ascending order. */

@@ -10,6 +10,7 @@ import dev.pulsecache.runtime.call.Caller;
 import dev.pulsecache.runtime.call.Peer;
 import dev.pulsecache.runtime.call.Route;
 import dev.pulsecache.runtime.call.Router;
+import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -157,13 +158,11 @@ final class ShardRouter implements Router {
 
     @Override
     public long handleFailedResponse(Peer peer, Status status, byte[] body) {
-      String message = new String(body, UTF_8);
-      if (status != Status.UNAVAILABLE || !message.startsWith(ClientSession.EXPIRED_MESSAGE)) {
+      if (status != Status.SESSION_EXPIRED) {
         return super.handleFailedResponse(peer, status, body);
       }
       if (session.containsWrite(id)) {
-        String generation = message.substring(ClientSession.EXPIRED_MESSAGE.length());
-        session = new ClientSession(Long.parseLong(generation));
+        session = new ClientSession(ByteBuffer.wrap(body).getLong());
       }
       if (isInDoubt) {
         return NO_RETRY; // Under a new id, the write could apply twice.
