@@ -1,5 +1,6 @@
 package dev.pulsecache.api;
 
+import dev.pulsecache.api.internal.JsonCodec;
 import java.util.List;
 import java.util.Map;
 
@@ -8,7 +9,11 @@ import java.util.Map;
  * values give equal bytes in every process.
  */
 public interface Codec<T> {
-  /** Returns the default codec: JSON with sorted map keys and set elements. */
+  /**
+   * Returns the default codec: JSON with sorted map keys and set elements.
+   *
+   * @throws IllegalArgumentException if an encoded {@code type} would not decode
+   */
   static <T> Codec<T> json(Class<T> type) {
     return new JsonCodec<>(type);
   }
@@ -28,14 +33,31 @@ public interface Codec<T> {
    */
   T decode(byte[] bytes);
 
-  /** Returns whether decoded values are deeply immutable, so that callers can share one object. */
+  /** Returns whether every decoded value is deeply immutable. */
   default boolean isImmutable() {
     return false;
+  }
+
+  /**
+   * Returns whether the decoded {@code value} is deeply immutable, so that callers can share it.
+   */
+  default boolean isShareable(T value) {
+    return isImmutable();
   }
 
   /** Returns the media type with which the HTTP gateway sends and accepts the encoded bytes. */
   default String getContentType() {
     return "application/octet-stream";
+  }
+
+  /**
+   * Builds a request from an HTTP body. Unlike {@link #decode}, which also reads what other
+   * versions of the application encoded, it should refuse unknown and missing fields.
+   *
+   * @throws IllegalArgumentException with a message for the client
+   */
+  default T decodeRequestBody(byte[] body) {
+    return decode(body);
   }
 
   /**

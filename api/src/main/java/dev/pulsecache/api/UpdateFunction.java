@@ -1,5 +1,7 @@
 package dev.pulsecache.api;
 
+import dev.pulsecache.api.internal.JsonCodec;
+import dev.pulsecache.api.internal.RowSchema;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
@@ -29,14 +31,27 @@ public record UpdateFunction<V, A, R>(
         name, table, Codec.json(argumentType), Codec.json(resultType), body);
   }
 
-  /** Runs the function on encoded values. A null value stands for an absent row. */
+  /**
+   * Runs the function on encoded values. A null value stands for an absent row. Fields of the row
+   * that this version of the table's type does not declare are preserved.
+   *
+   * @throws IllegalStateException if a field of the row or of {@code argument} would be lost
+   */
   public Update<byte[], byte[]> applyEncoded(byte @Nullable [] currentValue, byte[] argument) {
+    RowSchema argumentSchema = JsonCodec.findSchema(argumentCodec);
+    if (argumentSchema != null) {
+      argumentSchema.checkNoUnknownField(argument, "the argument of update function " + name);
+    }
     Codec<V> codec = table.getCodec();
     Update<V, R> update =
         body.apply(
             Optional.ofNullable(currentValue).map(codec::decode), argumentCodec.decode(argument));
     V value = update.value();
-    return new Update<>(
-        value == null ? null : codec.encode(value), resultCodec.encode(update.result()));
+    byte[] encoded = value == null ? null : codec.encode(value);
+    RowSchema schema = JsonCodec.findSchema(codec);
+    if (schema != null && encoded != null) {
+      encoded = schema.mergeUnknownFields(currentValue, encoded);
+    }
+    return new Update<>(encoded, resultCodec.encode(update.result()));
   }
 }

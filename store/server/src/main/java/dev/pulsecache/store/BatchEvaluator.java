@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import dev.pulsecache.api.RejectedException;
 import dev.pulsecache.api.Update;
 import dev.pulsecache.api.UpdateFunction;
+import dev.pulsecache.api.internal.RowSchema;
+import dev.pulsecache.api.internal.UnknownFieldException;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.runtime.ApplicationRegistry;
 import dev.pulsecache.runtime.store.KeyValue;
@@ -38,6 +40,7 @@ final class BatchEvaluator {
   private final long maxRowHeapBytes;
   private final Map<RowKey, KeyValue> batchRows = new HashMap<>();
   private final Map<WriteId, WriteReply> replies = new LinkedHashMap<>();
+  private final Map<String, RowSchema> schemas = new HashMap<>();
   private long evaluatedBytes;
 
   BatchEvaluator(ShardState state, ApplicationRegistry registry, long maxRowHeapBytes) {
@@ -62,6 +65,8 @@ final class BatchEvaluator {
       reply = applyOperations(request.operations());
     } catch (RejectedException e) {
       reply = WriteReply.createError(Status.REJECTED, String.valueOf(e.getMessage()));
+    } catch (UnknownFieldException e) {
+      reply = WriteReply.createError(Status.UNAVAILABLE, String.valueOf(e.getMessage()));
     } catch (Exception | AssertionError | LinkageError | StackOverflowError e) {
       logger.warn("An update or initial value function failed", e);
       reply = WriteReply.createError(Status.FAILED, e.toString());
@@ -92,6 +97,14 @@ final class BatchEvaluator {
         row = new KeyValue(row.key(), update.value());
         result = update.result();
         StoreLimits.checkSize("result length in bytes", result.length, StoreLimits.MAX_VALUE_BYTES);
+      }
+      if (operation instanceof WriteOperation.Put put
+          && put.schema() != null
+          && row.value() != null) {
+        RowSchema schema = schemas.computeIfAbsent(put.schema(), RowSchema::parse);
+        row =
+            new KeyValue(
+                row.key(), schema.mergeUnknownFields(readValue(key, writeRows), row.value()));
       }
       var _ = ExternalBlocks.getBlockedKeys(row); // Rejects a malformed block.
       if (state.rows.getHeapBytes() > maxRowHeapBytes && isGrowth(row)) {

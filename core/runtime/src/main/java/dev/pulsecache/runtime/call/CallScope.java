@@ -48,6 +48,9 @@ public final class CallScope {
   @GuardedBy("this")
   private int awaitedCallCount;
 
+  @GuardedBy("this")
+  private @Nullable List<Runnable> deferredCalls;
+
   private volatile boolean isClosed;
 
   public CallScope(Caller caller, @Nullable HandlerThread handlerThread, CallPolicy policy) {
@@ -124,7 +127,7 @@ public final class CallScope {
       Callee callee, Outcome hit, ResponseDecoder<R> decoder, Consumer<DecodedValue> attacher) {
     return () -> {
       R value = Call.decode(callee, hit, decoder);
-      if (decoder.isImmutable()) {
+      if (decoder.isShareable(value)) {
         attacher.accept(new DecodedValue(decoder, value));
       }
       return value;
@@ -298,6 +301,23 @@ public final class CallScope {
     if (isClosed) {
       throw new IllegalStateException("the context was used after its handler returned");
     }
+  }
+
+  /** Adds a task that completes a write of several calls, in case the handler does not join it. */
+  public synchronized void addDeferredCall(Runnable task) {
+    if (deferredCalls == null) {
+      deferredCalls = new ArrayList<>();
+    }
+    deferredCalls.add(task);
+  }
+
+  /** Runs the tasks of {@link #addDeferredCall} on the handler's thread, before {@link #close}. */
+  public void runDeferredCalls() {
+    List<Runnable> tasks;
+    synchronized (this) {
+      tasks = deferredCalls == null ? List.of() : List.copyOf(deferredCalls);
+    }
+    tasks.forEach(Runnable::run);
   }
 
   /** Refuses further calls and returns what the handler consumed. */

@@ -16,8 +16,8 @@ public interface ResponseDecoder<R> {
     throw new NotFoundException(new String(body, UTF_8));
   }
 
-  /** Returns whether decoded values are deeply immutable, so that hits can share one object. */
-  default boolean isImmutable() {
+  /** Returns whether {@code value} is deeply immutable, so that hits can share one object. */
+  default boolean isShareable(R value) {
     return false;
   }
 }

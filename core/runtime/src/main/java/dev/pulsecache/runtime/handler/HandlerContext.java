@@ -115,8 +115,8 @@ public final class HandlerContext implements WriteContext {
     }
 
     @Override
-    public boolean isImmutable() {
-      return codec.isImmutable();
+    public boolean isShareable(R value) {
+      return codec.isShareable(value);
     }
   }
 }

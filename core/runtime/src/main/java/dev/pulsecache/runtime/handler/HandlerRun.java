@@ -102,6 +102,7 @@ final class HandlerRun implements Runnable {
       return;
     }
     R response = registration.handler().handle(context, request);
+    scope.runDeferredCalls();
     body = registration.endpoint().getResponseCodec().encode(response);
   }
 

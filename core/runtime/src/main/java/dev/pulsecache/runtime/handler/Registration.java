@@ -26,6 +26,6 @@ public record Registration<Q, R>(
 
   byte[] canonicalizeRequest(byte[] request) {
     Codec<Q> codec = endpoint.getRequestCodec();
-    return codec.encode(codec.decode(request));
+    return codec.encode(codec.decodeRequestBody(request));
   }
 }

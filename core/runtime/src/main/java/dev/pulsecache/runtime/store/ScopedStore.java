@@ -10,6 +10,8 @@ import dev.pulsecache.api.Row;
 import dev.pulsecache.api.StoreWriter;
 import dev.pulsecache.api.Table;
 import dev.pulsecache.api.UpdateFunction;
+import dev.pulsecache.api.internal.JsonCodec;
+import dev.pulsecache.api.internal.RowSchema;
 import dev.pulsecache.runtime.call.CallScope;
 import dev.pulsecache.runtime.call.ResponseDecoder;
 import dev.pulsecache.runtime.store.StoreClient.ShardTarget;
@@ -36,12 +38,16 @@ final class ScopedStore implements StoreWriter {
 
   @Override
   public <V> CallFuture<Optional<V>> getAsync(Key<V> key) {
+    return startGet(key, key.getTable().getCodec());
+  }
+
+  private <V> CallFuture<Optional<V>> startGet(Key<?> key, Codec<V> codec) {
     ShardTarget target = client.getTarget(key);
     return scope.startRead(
         target.get(),
         target.shard().createGetCall(key.toBytes()),
         NO_ROUTING_HASH,
-        new ValueDecoder<>(key.getTable().getCodec()));
+        new ValueDecoder<>(codec));
   }
 
   @Override
@@ -89,10 +95,25 @@ final class ScopedStore implements StoreWriter {
     if (operations.isEmpty()) {
       return () -> true;
     }
+    CallFuture<Boolean> attempt = startCommit(operations);
+    if (operations.stream().noneMatch(ConditionalCommit::expectsValue)) {
+      return attempt;
+    }
+    var commit = new ConditionalCommit(this, operations, attempt);
+    scope.addDeferredCall(commit::finish);
+    return commit;
+  }
+
+  CallFuture<Boolean> startCommit(List<Batch.Operation> operations) {
     return startWrite(
         operations.getFirst().key(),
         operations.stream().map(ScopedStore::encodeOperation).toList(),
         new CommitDecoder());
+  }
+
+  /** Returns the stored bytes of each key. */
+  List<Optional<byte[]>> getAllEncoded(List<? extends Key<?>> keys) {
+    return scope.joinAll(keys.stream().map(key -> startGet(key, Codec.bytes())).toList());
   }
 
   private <R> CallFuture<R> startWrite(
@@ -106,7 +127,11 @@ final class ScopedStore implements StoreWriter {
     byte[] key = operation.key().toBytes();
     return switch (operation) {
       case Batch.Expect expect -> new WriteOperation.Expect(new KeyValue(key, expect.value()));
-      case Batch.Put put -> new WriteOperation.Put(new KeyValue(key, put.value()));
+      case Batch.Put put -> {
+        RowSchema schema = JsonCodec.findSchema(put.key().getTable().getCodec());
+        yield new WriteOperation.Put(
+            new KeyValue(key, put.value()), schema == null ? null : schema.toString());
+      }
       case Batch.Apply apply ->
           new WriteOperation.Apply(new KeyValue(key, apply.argument()), apply.functionName());
     };
@@ -124,8 +149,8 @@ final class ScopedStore implements StoreWriter {
     }
 
     @Override
-    public boolean isImmutable() {
-      return codec.isImmutable();
+    public boolean isShareable(Optional<V> value) {
+      return value.map(codec::isShareable).orElse(true);
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.pulsecache.runtime.store;
 
 import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
@@ -19,7 +20,9 @@ public record WriteRequest(WriteId id, List<WriteOperation> operations) {
     return FieldCodec.decodeMessage(
         message,
         input -> {
-          List<WriteOperation> operations = FieldCodec.readList(input, WriteOperation::readFrom);
+          List<String> schemas = new ArrayList<>();
+          List<WriteOperation> operations =
+              FieldCodec.readList(input, _ -> WriteOperation.readFrom(input, schemas));
           return new WriteRequest(WriteId.readFrom(input), operations);
         });
   }
@@ -27,9 +30,12 @@ public record WriteRequest(WriteId id, List<WriteOperation> operations) {
   /** Encodes all but the id, which is assigned later, on the event loop. */
   static byte[] encodeOperations(List<WriteOperation> operations) {
     checkOperationCount(operations);
+    List<String> schemas = new ArrayList<>();
     byte[] message =
         FieldCodec.encodeMessage(
-            output -> FieldCodec.writeList(output, operations, WriteOperation::writeTo));
+            output ->
+                FieldCodec.writeList(
+                    output, operations, (operation, _) -> operation.writeTo(output, schemas)));
     StoreLimits.checkSize(
         "write length in bytes",
         (long) message.length + WriteId.ENCODED_BYTES,

@@ -1,5 +1,6 @@
-package dev.pulsecache.api;
+package dev.pulsecache.api.internal;
 
+import dev.pulsecache.api.Codec;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.util.Arrays;
@@ -8,7 +9,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
@@ -21,24 +21,32 @@ import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The default codec. Decoded lists, sets and maps are unmodifiable. */
-final class JsonCodec<T> implements Codec<T> {
-  private static final JsonMapper MAPPER = CanonicalJson.createMapper();
+public final class JsonCodec<T> implements Codec<T> {
+  private static final JsonMapper MAPPER = StrictJson.MAPPER;
 
   private final ObjectReader reader;
+  private final ObjectReader strictReader;
   private final ObjectWriter writer;
-  private final boolean immutable;
+  private final @Nullable RowSchema schema;
   private final @Nullable FlatRecordEncoder flatEncoder;
   private final Map<String, RecordComponent> components = new LinkedHashMap<>();
 
-  JsonCodec(Class<T> type) {
-    reader = MAPPER.readerFor(type);
-    writer = MAPPER.writerFor(type);
-    immutable = CanonicalJson.isDeeplyImmutable(type);
+  /** Throws {@link IllegalArgumentException} if an encoded {@code type} would not decode. */
+  public JsonCodec(Class<T> type) {
+    schema = TypeInspector.inspectType(type);
+    reader = CanonicalJson.MAPPER.readerFor(type);
+    strictReader = MAPPER.readerFor(type);
+    writer = CanonicalJson.MAPPER.writerFor(type);
     flatEncoder = FlatRecordEncoder.tryCreate(type);
     if (type.isRecord()) {
       Arrays.stream(type.getRecordComponents())
           .forEach(component -> components.put(component.getName(), component));
     }
+  }
+
+  /** Returns the fields that {@code codec} knows, or null if it encodes no JSON record. */
+  public static @Nullable RowSchema findSchema(Codec<?> codec) {
+    return codec instanceof JsonCodec<?> json ? json.schema : null;
   }
 
   @Override
@@ -49,10 +57,19 @@ final class JsonCodec<T> implements Codec<T> {
 
   @Override
   public T decode(byte[] bytes) {
+    return readValue(reader, bytes);
+  }
+
+  @Override
+  public T decodeRequestBody(byte[] body) {
+    return readValue(strictReader, body);
+  }
+
+  private T readValue(ObjectReader valueReader, byte[] bytes) {
     try {
-      return checkNull(reader.readValue(bytes));
+      return checkNull(valueReader.readValue(bytes));
     } catch (JacksonException e) {
-      throw describeError(e);
+      throw JsonErrors.describeError(e);
     }
   }
 
@@ -65,8 +82,8 @@ final class JsonCodec<T> implements Codec<T> {
   }
 
   @Override
-  public boolean isImmutable() {
-    return immutable;
+  public boolean isShareable(T value) {
+    return ImmutableValues.isDeeplyImmutable(value);
   }
 
   @Override
@@ -86,20 +103,19 @@ final class JsonCodec<T> implements Codec<T> {
     }
     try {
       if (!type.isRecord()) {
-        return reader.readValue(parseParameter(parameters, "value", type, type == Void.class));
+        return checkNull(
+            strictReader.readValue(parseParameter(parameters, "value", type, type == Void.class)));
       }
       ObjectNode object = MAPPER.createObjectNode();
       components.forEach(
           (name, component) -> {
-            boolean optional =
-                component.getType() == Optional.class
-                    || component.getAnnotatedType().isAnnotationPresent(Nullable.class);
+            boolean optional = StrictJson.isOptional(component.getAnnotatedType());
             object.set(
                 name, parseParameter(parameters, name, component.getGenericType(), optional));
           });
-      return reader.readValue(object);
+      return strictReader.readValue(object);
     } catch (JacksonException e) {
-      throw describeError(e);
+      throw JsonErrors.describeError(e);
     }
   }
 
@@ -136,18 +152,5 @@ final class JsonCodec<T> implements Codec<T> {
       throw new IllegalArgumentException("parameter '" + name + "' is repeated: " + values);
     }
     return MAPPER.stringNode(first);
-  }
-
-  private static IllegalArgumentException describeError(JacksonException error) {
-    String path =
-        error.getPath().stream()
-            .map(
-                step ->
-                    step.getPropertyName() != null
-                        ? step.getPropertyName()
-                        : Integer.toString(step.getIndex()))
-            .collect(Collectors.joining("."));
-    String prefix = path.isEmpty() ? "" : "field '" + path + "': ";
-    return new IllegalArgumentException(prefix + error.getOriginalMessage(), error);
   }
 }

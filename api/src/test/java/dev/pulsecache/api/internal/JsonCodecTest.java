@@ -1,20 +1,27 @@
-package dev.pulsecache.api;
+package dev.pulsecache.api.internal;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
+import dev.pulsecache.api.Codec;
 import java.math.BigDecimal;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.time.OffsetDateTime;
 import java.time.ZonedDateTime;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Currency;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -51,6 +58,22 @@ class JsonCodecTest {
   record MutableList(ArrayList<String> names) {}
 
   record MutableElements(List<StringBuilder> names) {}
+
+  record MutableCopy(List<String> names) {
+    MutableCopy {
+      names = new ArrayList<>(names);
+    }
+  }
+
+  record ImmutableCopy(List<String> names) {
+    ImmutableCopy {
+      names = List.copyOf(names);
+    }
+  }
+
+  record Shelf(Map<String, MutableCopy> carts) {}
+
+  record Holidays(@JsonFormat(pattern = "dd.MM.yyyy") Set<LocalDate> days) {}
 
   private static Catalog createCatalog(List<String> names) {
     Set<Item> items = new LinkedHashSet<>();
@@ -117,23 +140,68 @@ class JsonCodecTest {
     assertThat(catalog.prices().get("a")).isUnmodifiable();
   }
 
+  private static <T> boolean isShareable(Class<T> type, String json) {
+    Codec<T> codec = Codec.json(type);
+    return codec.isShareable(codec.decode(json.getBytes(UTF_8)));
+  }
+
   @Test
-  void onlyDeeplyImmutableTypesAreShared() {
-    assertThat(List.of(Catalog.class, Tree.class, Query.class, String.class))
-        .allMatch(type -> Codec.json(type).isImmutable());
-    assertThat(
-            List.of(
-                MutableList.class,
-                MutableElements.class,
-                Instant[].class,
-                List.class,
-                Object.class))
-        .noneMatch(type -> Codec.json(type).isImmutable());
+  void sharesDeeplyImmutableValues() {
+    String catalog =
+        new String(Codec.json(Catalog.class).encode(createCatalog(List.of("a", "b"))), UTF_8);
+
+    assertThat(isShareable(Catalog.class, catalog)).isTrue();
+    assertThat(isShareable(Tree.class, "{\"children\":[{\"children\":[]}]}")).isTrue();
+    assertThat(isShareable(ImmutableCopy.class, "{\"names\":[\"a\"]}")).isTrue();
+  }
+
+  @Test
+  void doesNotShareValueWithMutablePart() {
+    assertThat(List.of(MutableList.class, MutableElements.class, MutableCopy.class))
+        .noneMatch(type -> isShareable(type, "{\"names\":[\"a\"]}"));
+    assertThat(isShareable(Shelf.class, "{\"carts\":{\"a\":{\"names\":[]}}}")).isFalse();
+    assertThat(isShareable(Instant[].class, "[]")).isFalse();
+  }
+
+  @Test
+  void sortsEveryKindOfMapKey() {
+    Codec<Object> codec = Codec.json(Object.class);
+    var reversed = new TreeMap<Integer, Integer>(Comparator.reverseOrder());
+    reversed.putAll(Map.of(2, 0, 10, 0));
+
+    assertThat(codec.encode(createMap(Currency.getInstance("USD"), Currency.getInstance("EUR"))))
+        .asString(UTF_8)
+        .isEqualTo("{\"EUR\":0,\"USD\":0}");
+    assertThat(codec.encode(createMap(Locale.US, Locale.GERMANY)))
+        .asString(UTF_8)
+        .isEqualTo("{\"de-DE\":0,\"en-US\":0}");
+    assertThat(codec.encode(createMap(new BigDecimal("1.00"), new BigDecimal("1.0"))))
+        .asString(UTF_8)
+        .isEqualTo("{\"1.0\":0,\"1.00\":0}");
+    assertThat(codec.encode(createMap("a", 1))).asString(UTF_8).isEqualTo("{\"1\":0,\"a\":0}");
+    assertThat(codec.encode(reversed)).asString(UTF_8).isEqualTo("{\"2\":0,\"10\":0}");
+  }
+
+  private static Map<Object, Integer> createMap(Object... keys) {
+    Map<Object, Integer> map = new LinkedHashMap<>();
+    List.of(keys).forEach(key -> map.put(key, 0));
+    return map;
+  }
+
+  @Test
+  void annotationsOfSetApplyToItsElements() {
+    Codec<Holidays> codec = Codec.json(Holidays.class);
+    var holidays = new Holidays(Set.of(LocalDate.of(2030, 1, 2), LocalDate.of(2030, 1, 1)));
+
+    assertThat(codec.encode(holidays))
+        .asString(UTF_8)
+        .isEqualTo("{\"days\":[\"01.01.2030\",\"02.01.2030\"]}");
+    assertThat(codec.decode(codec.encode(holidays))).isEqualTo(holidays);
   }
 
   @Test
   void flatRecordEncodesAsJacksonDoes() {
-    var mapper = CanonicalJson.createMapper();
+    var mapper = CanonicalJson.MAPPER;
     Codec<Flat> codec = Codec.json(Flat.class);
     assertThat(FlatRecordEncoder.tryCreate(Flat.class)).isNotNull();
 

@@ -1,45 +1,31 @@
-package dev.pulsecache.api;
+package dev.pulsecache.api.internal;
 
-import java.lang.reflect.ParameterizedType;
-import java.lang.reflect.Type;
-import java.math.BigDecimal;
-import java.math.BigInteger;
-import java.net.URI;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.Currency;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
-import java.util.UUID;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.BeanDescription;
 import tools.jackson.databind.DeserializationConfig;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JavaType;
 import tools.jackson.databind.KeyDeserializer;
-import tools.jackson.databind.SerializationConfig;
-import tools.jackson.databind.SerializationContext;
-import tools.jackson.databind.SerializationFeature;
 import tools.jackson.databind.ValueDeserializer;
-import tools.jackson.databind.ValueSerializer;
 import tools.jackson.databind.cfg.DateTimeFeature;
 import tools.jackson.databind.cfg.EnumFeature;
+import tools.jackson.databind.cfg.JsonNodeFeature;
 import tools.jackson.databind.deser.std.StdConvertingDeserializer;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.jsontype.TypeDeserializer;
 import tools.jackson.databind.module.SimpleDeserializers;
 import tools.jackson.databind.module.SimpleModule;
-import tools.jackson.databind.ser.ValueSerializerModifier;
 import tools.jackson.databind.type.CollectionType;
 import tools.jackson.databind.type.MapType;
 import tools.jackson.databind.type.TypeFactory;
@@ -57,88 +43,33 @@ final class CanonicalJson {
           Collection.class, value -> Collections.unmodifiableCollection((Collection<?>) value),
           Map.class, value -> Collections.unmodifiableMap((Map<?, ?>) value));
 
-  private static final Set<Class<?>> IMMUTABLE_SCALARS =
-      Set.of(
-          Void.class,
-          Boolean.class,
-          Byte.class,
-          Short.class,
-          Character.class,
-          Integer.class,
-          Long.class,
-          Float.class,
-          Double.class,
-          String.class,
-          BigInteger.class,
-          BigDecimal.class,
-          UUID.class,
-          URI.class,
-          Currency.class,
-          Locale.class);
+  /** Reads what {@link #MAPPER} wrote, in this or another version of the application. */
+  static final JsonMapper MAPPER =
+      createBuilder(
+              JsonFactory.builder()
+                  // Whatever was encoded must decode.
+                  .streamReadConstraints(
+                      StreamReadConstraints.builder()
+                          .maxNameLength(Integer.MAX_VALUE)
+                          .maxNumberLength(Integer.MAX_VALUE)
+                          .build())
+                  .build())
+          .build();
 
   private CanonicalJson() {}
 
-  static JsonMapper createMapper() {
+  static JsonMapper.Builder createBuilder(JsonFactory factory) {
     SimpleModule module = new SimpleModule("pulse-canonical-json");
-    module.setSerializerModifier(new SetSorter());
+    module.setSerializerModifier(new CollectionSorter());
     module.setDeserializers(new UnmodifiableDeserializers());
-    return JsonMapper.builder()
-        .enable(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS)
+    return JsonMapper.builder(factory)
+        .enable(JsonNodeFeature.WRITE_PROPERTIES_SORTED)
         .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
         // By default, Jackson maps some unequal values to the same JSON.
         .disable(EnumFeature.READ_ENUMS_USING_TO_STRING, EnumFeature.WRITE_ENUMS_USING_TO_STRING)
         .disable(DateTimeFeature.ADJUST_DATES_TO_CONTEXT_TIME_ZONE)
         .enable(DateTimeFeature.WRITE_DATES_WITH_ZONE_ID)
-        .addModule(module)
-        .build();
-  }
-
-  /** Returns whether no part of a decoded {@code type} can be modified. False if unknown. */
-  static boolean isDeeplyImmutable(Class<?> type) {
-    return isDeeplyImmutable(type, new HashSet<>());
-  }
-
-  private static boolean isDeeplyImmutable(Type type, Set<Class<?>> visitedRecords) {
-    if (type instanceof ParameterizedType generic) {
-      Class<?> rawType = (Class<?>) generic.getRawType();
-      return (rawType == Optional.class || UNMODIFIABLE_VIEWS.containsKey(rawType))
-          && Arrays.stream(generic.getActualTypeArguments())
-              .allMatch(argument -> isDeeplyImmutable(argument, visitedRecords));
-    }
-    if (!(type instanceof Class<?> rawType)) {
-      return false;
-    }
-    if (rawType.isRecord()) {
-      return !visitedRecords.add(rawType)
-          || Arrays.stream(rawType.getRecordComponents())
-              .allMatch(component -> isDeeplyImmutable(component.getGenericType(), visitedRecords));
-    }
-    return rawType.isPrimitive()
-        || rawType.isEnum()
-        || IMMUTABLE_SCALARS.contains(rawType)
-        || (!rawType.isArray() && rawType.getPackageName().equals("java.time"));
-  }
-
-  private static final class SetSorter extends ValueSerializerModifier {
-    @Override
-    public ValueSerializer<?> modifyCollectionSerializer(
-        SerializationConfig config,
-        CollectionType type,
-        BeanDescription.Supplier description,
-        ValueSerializer<?> serializer) {
-      return type.isTypeOrSubTypeOf(Set.class) ? new SortedSetSerializer() : serializer;
-    }
-  }
-
-  private static final class SortedSetSerializer extends ValueSerializer<Set<?>> {
-    @Override
-    public void serialize(Set<?> set, JsonGenerator generator, SerializationContext context) {
-      List<String> elements =
-          set.stream().map(element -> context.valueToTree(element).toString()).sorted().toList();
-      generator.writeStartArray();
-      elements.forEach(generator::writeRawValue);
-      generator.writeEndArray();
-    }
+        .addModule(module);
   }
 
   /** Decodes a declared collection interface in document order, then wraps it. */

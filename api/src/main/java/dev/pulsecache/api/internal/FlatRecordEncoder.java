@@ -1,4 +1,4 @@
-package dev.pulsecache.api;
+package dev.pulsecache.api.internal;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 

@@ -1,0 +1,179 @@
+package dev.pulsecache.api.internal;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.JsonParser;
+import tools.jackson.databind.BeanDescription;
+import tools.jackson.databind.BeanProperty;
+import tools.jackson.databind.JavaType;
+import tools.jackson.databind.SerializationConfig;
+import tools.jackson.databind.SerializationContext;
+import tools.jackson.databind.ValueSerializer;
+import tools.jackson.databind.jsontype.TypeSerializer;
+import tools.jackson.databind.ser.ValueSerializerModifier;
+import tools.jackson.databind.ser.std.DelegatingSerializer;
+import tools.jackson.databind.ser.std.StdContainerSerializer;
+import tools.jackson.databind.type.CollectionType;
+import tools.jackson.databind.type.MapType;
+import tools.jackson.databind.util.TokenBuffer;
+
+/**
+ * Writes sets in the order of their elements' JSON, and maps in the natural order of their keys, or
+ * else in the order of their JSON names. Jackson's own map sorting skips keys that are not
+ * comparable, trusts a {@code SortedMap}'s comparator, and drops keys that compare as equal.
+ */
+final class CollectionSorter extends ValueSerializerModifier {
+  @Override
+  public ValueSerializer<?> modifyCollectionSerializer(
+      SerializationConfig config,
+      CollectionType type,
+      BeanDescription.Supplier description,
+      ValueSerializer<?> serializer) {
+    return type.isTypeOrSubTypeOf(Set.class)
+        ? new SetSerializer(type.getContentType(), null)
+        : serializer;
+  }
+
+  @Override
+  public ValueSerializer<?> modifyMapSerializer(
+      SerializationConfig config,
+      MapType type,
+      BeanDescription.Supplier description,
+      ValueSerializer<?> serializer) {
+    return new MapSerializer(serializer);
+  }
+
+  /** Applies a property's {@link JsonTypeInfo}, as Jackson does only for its own serializers. */
+  @SuppressWarnings("unchecked") // Jackson declares container serializers with a wildcard.
+  private static ValueSerializer<Object> addElementTypeIds(
+      ValueSerializer<?> serializer,
+      @Nullable BeanProperty property,
+      SerializationContext context) {
+    if (property != null
+        && property.getAnnotation(JsonTypeInfo.class) != null
+        && serializer instanceof StdContainerSerializer<?> container
+        && container.getContentType().equals(property.getType().getContentType())) {
+      return (ValueSerializer<Object>)
+          container.withValueTypeSerializer(
+              context.findPropertyTypeSerializer(container.getContentType(), property.getMember()));
+    }
+    return (ValueSerializer<Object>) serializer;
+  }
+
+  /** Writes a sorted list, to which the property's annotations apply. */
+  private static final class SetSerializer extends ValueSerializer<Set<?>> {
+    private final JavaType elementType;
+    private final @Nullable BeanProperty property;
+    private volatile @Nullable ValueSerializer<Object> listSerializer;
+
+    SetSerializer(JavaType elementType, @Nullable BeanProperty property) {
+      this.elementType = elementType;
+      this.property = property;
+    }
+
+    @Override
+    public ValueSerializer<?> createContextual(SerializationContext context, BeanProperty owner) {
+      return new SetSerializer(elementType, owner);
+    }
+
+    @Override
+    public boolean isEmpty(SerializationContext context, Set<?> set) {
+      return set.isEmpty();
+    }
+
+    @Override
+    public void serialize(Set<?> set, JsonGenerator generator, SerializationContext context) {
+      record Element(String json, @Nullable Object value) {}
+      ValueSerializer<Object> serializer = listSerializer;
+      if (serializer == null) {
+        JavaType type = context.getTypeFactory().constructCollectionType(List.class, elementType);
+        serializer =
+            addElementTypeIds(
+                context.findPrimaryPropertySerializer(type, property), property, context);
+        listSerializer = serializer;
+      }
+      List<?> elements =
+          set.stream()
+              .map(value -> new Element(context.valueToTree(value).toString(), value))
+              .sorted(Comparator.comparing(Element::json))
+              .map(Element::value)
+              .toList();
+      serializer.serialize(elements, generator, context);
+    }
+  }
+
+  private static final class MapSerializer extends DelegatingSerializer {
+    MapSerializer(ValueSerializer<?> serializer) {
+      super(serializer);
+    }
+
+    @Override
+    protected ValueSerializer<Object> newDelegatingInstance(ValueSerializer<?> serializer) {
+      return new MapSerializer(serializer);
+    }
+
+    @Override
+    public ValueSerializer<?> createContextual(SerializationContext context, BeanProperty owner) {
+      return new MapSerializer(
+          addElementTypeIds(
+              context.handlePrimaryContextualization(_delegatee, owner), owner, context));
+    }
+
+    @Override
+    public void serialize(Object map, JsonGenerator generator, SerializationContext context) {
+      super.serialize(sortEntries((Map<?, ?>) map, context), generator, context);
+    }
+
+    @Override
+    public void serializeWithType(
+        Object map, JsonGenerator generator, SerializationContext context, TypeSerializer type) {
+      super.serializeWithType(sortEntries((Map<?, ?>) map, context), generator, context, type);
+    }
+
+    @SuppressWarnings("unchecked") // Only keys of one comparable class are compared naturally.
+    private static Map<?, ?> sortEntries(Map<?, ?> map, SerializationContext context) {
+      if (map.size() < 2) {
+        return map;
+      }
+      Map<Object, String> names = new LinkedHashMap<>();
+      Comparator<Object> order =
+          Comparator.comparing(key -> names.computeIfAbsent(key, _ -> formatKey(key, context)));
+      Class<?> keyClass = getKeyClass(map.keySet().iterator().next());
+      if (Comparable.class.isAssignableFrom(keyClass)
+          && map.keySet().stream().allMatch(key -> getKeyClass(key) == keyClass)) {
+        Comparator<Object> natural = (left, right) -> ((Comparable<Object>) left).compareTo(right);
+        order = natural.thenComparing(order);
+      }
+      Map<Object, Object> sorted = LinkedHashMap.newLinkedHashMap(map.size());
+      map.entrySet().stream()
+          .sorted(Map.Entry.comparingByKey(order))
+          .forEachOrdered(entry -> sorted.put(entry.getKey(), entry.getValue()));
+      return sorted;
+    }
+
+    private static Class<?> getKeyClass(@Nullable Object key) {
+      return switch (key) {
+        case null -> throw new IllegalArgumentException("a map key must not be null");
+        case Enum<?> constant -> constant.getDeclaringClass();
+        default -> key.getClass();
+      };
+    }
+
+    private static String formatKey(Object key, SerializationContext context) {
+      try (TokenBuffer buffer = context.bufferForValueConversion()) {
+        buffer.writeStartObject();
+        context.findKeySerializer(getKeyClass(key), null).serialize(key, buffer, context);
+        try (JsonParser parser = buffer.asParser()) {
+          parser.nextToken();
+          return parser.nextName();
+        }
+      }
+    }
+  }
+}

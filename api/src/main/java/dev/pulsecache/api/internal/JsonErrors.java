@@ -1,0 +1,104 @@
+package dev.pulsecache.api.internal;
+
+import dev.pulsecache.api.ServiceException;
+import java.time.DateTimeException;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DatabindException;
+import tools.jackson.databind.exc.InvalidFormatException;
+import tools.jackson.databind.exc.InvalidNullException;
+import tools.jackson.databind.exc.InvalidTypeIdException;
+import tools.jackson.databind.exc.MismatchedInputException;
+import tools.jackson.databind.exc.UnrecognizedPropertyException;
+
+/** Rewrites Jackson's errors for clients: they name the field and value, and no Java package. */
+final class JsonErrors {
+  private static final int MAX_VALUE_LENGTH = 100;
+
+  private JsonErrors() {}
+
+  static IllegalArgumentException describeError(JacksonException error) {
+    String path =
+        error.getPath().stream()
+            .map(
+                step ->
+                    step.getPropertyName() != null
+                        ? step.getPropertyName()
+                        : Integer.toString(step.getIndex()))
+            .collect(Collectors.joining("."));
+    String prefix = path.isEmpty() ? "" : "field '" + path + "': ";
+    String message =
+        switch (error) {
+          case UnrecognizedPropertyException unknown ->
+              "unknown field '%s'; expected %s".formatted(path, unknown.getKnownPropertyIds());
+          case InvalidNullException _ -> prefix + "must not be null or empty";
+          case InvalidTypeIdException invalid ->
+              prefix
+                  + (invalid.getTypeId() == null
+                      ? "missing type id"
+                      : "unknown type id " + formatValue(invalid.getTypeId()));
+          case InvalidFormatException invalid ->
+              "%sexpected %s, found %s"
+                  .formatted(
+                      prefix,
+                      describeType(invalid.getTargetType()),
+                      formatValue(invalid.getValue()));
+          case MismatchedInputException mismatch -> describeMismatch(mismatch, path, prefix);
+          case DatabindException _ -> prefix + describeCause(error.getCause());
+          default -> prefix + error.getOriginalMessage();
+        };
+    return new IllegalArgumentException(message, error);
+  }
+
+  private static String describeMismatch(
+      MismatchedInputException error, String path, String prefix) {
+    String message = error.getOriginalMessage();
+    if (message.startsWith("Missing required")) {
+      return "missing field '" + path + "'";
+    }
+    if (message.startsWith("Trailing token")) {
+      return "unexpected text after the JSON value";
+    }
+    return prefix + "expected " + describeType(error.getTargetType());
+  }
+
+  /** Only a constructor's own validation is meant for the client. */
+  private static String describeCause(@Nullable Throwable cause) {
+    return cause instanceof IllegalArgumentException
+            || cause instanceof ServiceException
+            || cause instanceof DateTimeException
+        ? String.valueOf(cause.getMessage())
+        : "invalid value";
+  }
+
+  private static String describeType(@Nullable Class<?> type) {
+    if (type == null) {
+      return "another JSON type";
+    }
+    if (type.isEnum()) {
+      return "one of "
+          + Arrays.stream(type.getEnumConstants())
+              .map(constant -> CanonicalJson.MAPPER.valueToTree(constant).toString())
+              .toList();
+    }
+    if (type.isArray() || Collection.class.isAssignableFrom(type)) {
+      return "an array";
+    }
+    if (type.isRecord() || Map.class.isAssignableFrom(type)) {
+      return "an object";
+    }
+    String format = type.getPackageName().equals("java.time") ? " in ISO 8601 format" : "";
+    return "a value of type " + type.getSimpleName() + format;
+  }
+
+  private static String formatValue(@Nullable Object value) {
+    String text = String.valueOf(value);
+    return "'"
+        + (text.length() > MAX_VALUE_LENGTH ? text.substring(0, MAX_VALUE_LENGTH) + "..." : text)
+        + "'";
+  }
+}

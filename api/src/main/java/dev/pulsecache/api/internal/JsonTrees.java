@@ -1,0 +1,76 @@
+package dev.pulsecache.api.internal;
+
+import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+
+/**
+ * JSON as maps, lists, strings and {@link Literal}s. Unlike {@code JsonNode}, it keeps the text of
+ * every number, so a value that is copied from one document to another is unchanged.
+ */
+final class JsonTrees {
+  /** A number, a boolean or null. */
+  record Literal(String text) {}
+
+  static final Literal NULL = new Literal("null");
+
+  private JsonTrees() {}
+
+  static Object parseTree(byte[] json) {
+    try (JsonParser parser = CanonicalJson.MAPPER.createParser(json)) {
+      return parser.nextToken() == null ? NULL : readValue(parser);
+    }
+  }
+
+  static byte[] formatTree(Object tree) {
+    var output = new ByteArrayOutputStream();
+    try (JsonGenerator generator = CanonicalJson.MAPPER.createGenerator(output)) {
+      writeValue(tree, generator);
+    }
+    return output.toByteArray();
+  }
+
+  private static Object readValue(JsonParser parser) {
+    return switch (parser.currentToken()) {
+      case START_OBJECT -> {
+        Map<String, Object> fields = new LinkedHashMap<>();
+        for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+          parser.nextToken();
+          fields.put(name, readValue(parser));
+        }
+        yield fields;
+      }
+      case START_ARRAY -> {
+        List<Object> elements = new ArrayList<>();
+        while (parser.nextToken() != JsonToken.END_ARRAY) {
+          elements.add(readValue(parser));
+        }
+        yield elements;
+      }
+      case VALUE_STRING -> parser.getString();
+      default -> new Literal(parser.getString());
+    };
+  }
+
+  private static void writeValue(Object value, JsonGenerator generator) {
+    switch (value) {
+      case Map<?, ?> fields -> {
+        generator.writeStartObject();
+        fields.forEach((name, field) -> writeValue(field, generator.writeName((String) name)));
+        generator.writeEndObject();
+      }
+      case List<?> elements -> {
+        generator.writeStartArray();
+        elements.forEach(element -> writeValue(element, generator));
+        generator.writeEndArray();
+      }
+      case Literal literal -> generator.writeRawValue(literal.text());
+      default -> generator.writeString((String) value);
+    }
+  }
+}

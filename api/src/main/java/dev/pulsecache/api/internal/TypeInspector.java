@@ -1,0 +1,271 @@
+package dev.pulsecache.api.internal;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import dev.pulsecache.api.internal.RowSchema.Node;
+import java.lang.reflect.Modifier;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.AnnotationIntrospector;
+import tools.jackson.databind.BeanDescription;
+import tools.jackson.databind.DeserializationContext;
+import tools.jackson.databind.JavaType;
+import tools.jackson.databind.SerializationContext;
+import tools.jackson.databind.ValueDeserializer;
+import tools.jackson.databind.ValueSerializer;
+import tools.jackson.databind.deser.AbstractDeserializer;
+import tools.jackson.databind.deser.SettableBeanProperty;
+import tools.jackson.databind.deser.bean.BeanDeserializerBase;
+import tools.jackson.databind.introspect.AnnotatedMember;
+import tools.jackson.databind.jsontype.NamedType;
+import tools.jackson.databind.jsontype.TypeDeserializer;
+import tools.jackson.databind.ser.jdk.JDKKeySerializers;
+
+/**
+ * Traverses a type as Jackson maps it. Refuses one whose encoding would not decode to the same
+ * value, and builds its {@link RowSchema}.
+ */
+final class TypeInspector {
+  private static final Set<JsonTypeInfo.As> PROPERTY_INCLUSIONS =
+      Set.of(JsonTypeInfo.As.PROPERTY, JsonTypeInfo.As.EXISTING_PROPERTY);
+
+  /** The same class has one more field where it is a polymorphic subtype. */
+  private record BeanKey(JavaType type, @Nullable String typeProperty) {}
+
+  private final DeserializationContext decoding = CanonicalJson.MAPPER._deserializationContext();
+  private final SerializationContext encoding = CanonicalJson.MAPPER._serializationContext();
+  private final List<Node> nodes = new ArrayList<>();
+  private final Map<BeanKey, Integer> beanIndexes = new HashMap<>();
+  private final Class<?> rootType;
+  private String location = "";
+
+  private TypeInspector(Class<?> rootType) {
+    this.rootType = rootType;
+  }
+
+  /**
+   * Returns the schema of {@code type}, or null if it contains no record or bean.
+   *
+   * @throws IllegalArgumentException if the type is unusable
+   */
+  static @Nullable RowSchema inspectType(Class<?> type) {
+    var inspector = new TypeInspector(type);
+    try {
+      int rootIndex = inspector.visitType(CanonicalJson.MAPPER.constructType(type), null, null);
+      return rootIndex == RowSchema.OPAQUE ? null : new RowSchema(rootIndex, inspector.nodes);
+    } catch (JacksonException e) {
+      throw inspector.createError(e.getOriginalMessage());
+    }
+  }
+
+  /** Returns the index of the type's node, or {@link RowSchema#OPAQUE}. */
+  private int visitType(
+      JavaType type,
+      @Nullable AnnotatedMember member,
+      @Nullable TypeDeserializer declaredSubtypes) {
+    if (type.getValueHandler() != null) {
+      return RowSchema.OPAQUE;
+    }
+    TypeDeserializer subtypes =
+        declaredSubtypes != null ? declaredSubtypes : decoding.findTypeDeserializer(type);
+    return subtypes == null
+        ? visitClass(type, member, null)
+        : visitSubtypes(type, member, subtypes);
+  }
+
+  private int visitClass(
+      JavaType type, @Nullable AnnotatedMember member, @Nullable String typeProperty) {
+    ValueDeserializer<?> deserializer = decoding.findNonContextualValueDeserializer(type);
+    if (deserializer instanceof AbstractDeserializer) {
+      throw createError(
+          "%s is abstract; annotate it with @JsonTypeInfo(use = Id.SIMPLE_NAME)"
+              .formatted(type.getRawClass().getName()));
+    }
+    if (deserializer instanceof BeanDeserializerBase bean) {
+      return visitBean(new BeanKey(type, typeProperty), bean);
+    }
+    JavaType content = type.getContentType();
+    if (content == null || hasCustomDeserializer(type)) {
+      return RowSchema.OPAQUE;
+    }
+    if (type.isMapLikeType()) {
+      checkMapKey(type.getKeyType());
+    }
+    int contentIndex = visitType(content, member, (TypeDeserializer) content.getTypeHandler());
+    return contentIndex == RowSchema.OPAQUE || type.isReferenceType()
+        ? contentIndex
+        : addNode(new Node.Container(contentIndex));
+  }
+
+  private int visitSubtypes(JavaType type, @Nullable AnnotatedMember member, TypeDeserializer ids) {
+    boolean hasProperty =
+        ids.getTypeInclusion() != null && PROPERTY_INCLUSIONS.contains(ids.getTypeInclusion());
+    String typeProperty = hasProperty ? ids.getPropertyName() : null;
+    Map<String, Integer> indexesById = new TreeMap<>();
+    for (NamedType subtype :
+        decoding
+            .getConfig()
+            .getSubtypeResolver()
+            .collectAndResolveSubtypesByClass(decoding.getConfig(), member, type)) {
+      Class<?> subclass = subtype.getType();
+      if (!Modifier.isAbstract(subclass.getModifiers()) && type.isTypeOrSuperTypeOf(subclass)) {
+        int index =
+            visitClass(decoding.constructSpecializedType(type, subclass), null, typeProperty);
+        String id =
+            subtype.hasName()
+                ? subtype.getName()
+                : ids.getTypeIdResolver().idFromValueAndType(decoding, null, subclass);
+        indexesById.put(String.valueOf(id), index);
+      }
+    }
+    JsonTypeInfo.Id mechanism = ids.getTypeIdResolver().getMechanism();
+    if (indexesById.isEmpty()
+        && (mechanism == JsonTypeInfo.Id.NAME || mechanism == JsonTypeInfo.Id.SIMPLE_NAME)) {
+      throw createError(
+          "%s has no known subtype; make it sealed, or annotate it with @JsonSubTypes"
+              .formatted(type.getRawClass().getName()));
+    }
+    return typeProperty == null
+        ? RowSchema.OPAQUE
+        : addNode(new Node.Union(typeProperty, indexesById));
+  }
+
+  private int visitBean(BeanKey key, BeanDeserializerBase bean) {
+    Integer knownIndex = beanIndexes.get(key);
+    if (knownIndex != null) {
+      return knownIndex;
+    }
+    Class<?> type = key.type().getRawClass();
+    var instantiator = bean.getValueInstantiator();
+    if (!instantiator.canInstantiate()) {
+      throw createError(
+          "%s has no usable constructor; make it a record, or annotate one with @JsonCreator"
+              .formatted(type.getName()));
+    }
+    BeanDescription description = encoding.introspectBeanDescription(key.type());
+    ValueSerializer<?> serializer = encoding.findValueSerializer(key.type());
+    if (description.findJsonValueAccessor() != null
+        || hasCustomSerializer(description)
+        || bean.hasAnySetter()) {
+      return RowSchema.OPAQUE;
+    }
+    if (!serializer.properties().hasNext() && hasInstanceFields(type)) {
+      throw createError(type.getName() + " has fields, but no getter or public field to encode");
+    }
+    Map<String, Integer> fields = new TreeMap<>();
+    int index = addNode(new Node.Bean(fields));
+    beanIndexes.put(key, index);
+    serializer
+        .properties()
+        .forEachRemaining(field -> fields.put(field.getName(), RowSchema.OPAQUE));
+    listDroppedNames(key.type()).forEach(name -> fields.put(name, RowSchema.OPAQUE));
+    if (key.typeProperty() != null) {
+      fields.put(key.typeProperty(), RowSchema.OPAQUE);
+    }
+    bean.properties().forEachRemaining(property -> visitProperty(property, fields));
+    if (description.findProperties().stream()
+        .anyMatch(
+            property ->
+                property.getAccessor() != null
+                    && property.getAccessor().hasAnnotation(JsonUnwrapped.class))) {
+      nodes.set(index, new Node.Container(RowSchema.OPAQUE));
+    }
+    return index;
+  }
+
+  private void visitProperty(SettableBeanProperty property, Map<String, Integer> fields) {
+    AnnotatedMember member = property.getMember();
+    AnnotationIntrospector annotations = decoding.getAnnotationIntrospector();
+    var config = decoding.getConfig();
+    boolean isCustom =
+        annotations.findDeserializer(config, member) != null
+            || annotations.findDeserializationConverter(config, member) != null
+            || annotations.findDeserializationContentConverter(config, member) != null;
+    String outerLocation = location;
+    location = member.getDeclaringClass().getSimpleName() + "." + property.getName();
+    fields.put(
+        property.getName(),
+        isCustom || property.isIgnorable()
+            ? RowSchema.OPAQUE
+            : visitType(property.getType(), member, property.getValueTypeDeserializer()));
+    location = outerLocation;
+    property
+        .findAliases(config)
+        .forEach(alias -> fields.put(alias.getSimpleName(), RowSchema.OPAQUE));
+  }
+
+  /** Returns the names that the type ignores on purpose, which a write removes from a row. */
+  private List<String> listDroppedNames(JavaType type) {
+    BeanDescription description = decoding.introspectBeanDescription(type);
+    var _ = description.findProperties(); // Collects the ignored names.
+    List<String> names = new ArrayList<>(description.getIgnoredPropertyNames());
+    var ignorals = description.getPropertyIgnorals();
+    if (ignorals != null) {
+      names.addAll(ignorals.getIgnored());
+    }
+    return names;
+  }
+
+  private void checkMapKey(JavaType type) {
+    if (type.getValueHandler() != null || type.isJavaLangObject()) {
+      return;
+    }
+    if (hasImplicitToString(type.getRawClass())
+        && (ValueSerializer<?>) encoding.findKeySerializer(type, null)
+            instanceof JDKKeySerializers.Default) {
+      throw createError(
+          "map key %s has no text form; annotate a method with @JsonValue and a constructor with @JsonCreator"
+              .formatted(type.getRawClass().getName()));
+    }
+    var _ = decoding.findKeyDeserializer(type, null); // Throws if there is none.
+  }
+
+  /** The {@code toString} that the compiler generates for a record is final. */
+  private static boolean hasImplicitToString(Class<?> type) {
+    return Arrays.stream(type.getMethods())
+        .filter(method -> method.getName().equals("toString") && method.getParameterCount() == 0)
+        .anyMatch(
+            method ->
+                method.getDeclaringClass() == Object.class
+                    || (type.isRecord() && Modifier.isFinal(method.getModifiers())));
+  }
+
+  private static boolean hasInstanceFields(Class<?> type) {
+    return !type.isRecord()
+        && Arrays.stream(type.getDeclaredFields())
+            .anyMatch(
+                field -> (field.getModifiers() & (Modifier.STATIC | Modifier.TRANSIENT)) == 0);
+  }
+
+  private boolean hasCustomDeserializer(JavaType type) {
+    var classInfo = decoding.introspectBeanDescription(type).getClassInfo();
+    return decoding.getAnnotationIntrospector().findDeserializer(decoding.getConfig(), classInfo)
+        != null;
+  }
+
+  private boolean hasCustomSerializer(BeanDescription description) {
+    AnnotationIntrospector annotations = encoding.getAnnotationIntrospector();
+    return annotations.findSerializer(encoding.getConfig(), description.getClassInfo()) != null
+        || annotations.findSerializationConverter(encoding.getConfig(), description.getClassInfo())
+            != null;
+  }
+
+  private int addNode(Node node) {
+    nodes.add(node);
+    return nodes.size() - 1;
+  }
+
+  private IllegalArgumentException createError(String problem) {
+    return new IllegalArgumentException(
+        "%s cannot be used with Codec.json: %s%s"
+            .formatted(
+                rootType.getName(), location.isEmpty() ? "" : "in " + location + ", ", problem));
+  }
+}

@@ -1,0 +1,42 @@
+# Values that two versions share
+
+## Problem
+
+Four faults of the default codec were reproduced on `1cdd00b`, each with a wrong answer or a lost write:
+
+- A record whose constructor copies a list into an `ArrayList` was shared between hits, because immutability was derived from
+  declared types. One handler's unsaved change appeared in later reads.
+- Jackson's defaults turned `{"Size":130}` into size 0, `1` into `TUESDAY` and epoch milliseconds into the year 55840.
+- After a component was added to a row type, the old version erased it, and `compareAndSet` failed on every old row.
+- `Map<Currency, ?>` was not sorted, and a sealed interface without type ids was stored but never decoded.
+
+## Sharing
+
+The decoded object is examined, once, when the first hit would attach it. Refusing to share any record with an explicit constructor
+was the alternative; reflection cannot tell one reliably, and it would exclude `List.copyOf`, the usual idiom.
+
+## Two readers
+
+Input from clients is read strictly, and bytes from other processes and from the store leniently. One strict reader would have made
+rows of `1cdd00b` unreadable after any change of their type. Jackson has no setting that refuses a number for a time. Its
+`defaultLeniency(false)` comes close, but also switches `@JsonFormat(pattern = "yyyy-MM-dd")` to a resolver that requires an era.
+
+## Preserving fields
+
+| Option | Why not |
+|---|---|
+| Refuse every write to a row with unknown fields | Half of the writes fail during each deployment, and all after a rollback. |
+| Merge in update functions only | `get` and then `put` loses the field just the same. |
+| The client reads, merges and compares | Every `put` takes two round trips, and a blind write can starve on a hot key. |
+| The store merges without a schema | It cannot tell a removed map entry from a field that the writer does not know. |
+| **The write carries the writer's field names, and the store merges** | Chosen. One copy per message; tables of scalars and custom codecs send none. |
+
+List elements have no identity. Matching by index attaches a field to the wrong element when one is replaced, which is a wrong
+answer, so elements are matched by their declared fields and the ambiguous case is refused.
+
+## Comparing
+
+The store cannot compare values: the default of a missing field is whatever the client's constructor makes of it. Reading before
+each conditional write would block `commitAsync` and add a holder to invalidate. So the bytes are tried first, and only after a
+failure does the client read the rows and retry with their bytes. That also covers rows whose maps `1cdd00b` left unsorted, and
+custom codecs. A loop that fails for a real conflict would read the row next anyway.

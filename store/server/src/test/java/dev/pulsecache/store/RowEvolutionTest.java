@@ -1,0 +1,172 @@
+package dev.pulsecache.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.pulsecache.api.Batch;
+import dev.pulsecache.api.Codec;
+import dev.pulsecache.api.Key;
+import dev.pulsecache.api.ServiceException;
+import dev.pulsecache.api.StoreWriter;
+import dev.pulsecache.api.Table;
+import dev.pulsecache.api.Update;
+import dev.pulsecache.api.UpdateFunction;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Currency;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Two versions of a row type in one cluster, whose store runs the old version. */
+final class RowEvolutionTest {
+  record OldUser(int visits) {}
+
+  record NewUser(int visits, String email) {
+    NewUser {
+      email = email == null ? "none" : email;
+    }
+  }
+
+  record Cart(List<String> items) {
+    Cart {
+      items = new ArrayList<>(items);
+    }
+  }
+
+  record Prices(Map<Currency, Integer> cents) {}
+
+  private static final Table<OldUser> OLD_USERS = Table.of("users", OldUser.class);
+  private static final Table<NewUser> NEW_USERS = Table.of("users", NewUser.class);
+  private static final UpdateFunction<OldUser, OldUser, Integer> ADD_VISITS =
+      UpdateFunction.of(
+          "add_visits",
+          OLD_USERS,
+          OldUser.class,
+          Integer.class,
+          (user, delta) ->
+              new Update<>(new OldUser(user.orElseThrow().visits() + delta.visits()), 0));
+
+  private static StoreCluster cluster;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) {
+    cluster =
+        new StoreCluster(
+            directory,
+            1,
+            Map.of("app", 1),
+            TestApplication.LONG_LEASE,
+            registry -> registry.addUpdateFunction(ADD_VISITS));
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void oldVersionPreservesNewField() {
+    Key<OldUser> oldKey = OLD_USERS.getKey("preserved");
+    Key<NewUser> newKey = NEW_USERS.getKey("preserved");
+    runWithStore(
+        store -> {
+          store.put(newKey, new NewUser(1, "a@example.com"));
+          store.update(oldKey, ADD_VISITS, new OldUser(1));
+          assertThat(store.compareAndSet(oldKey, new OldUser(2), new OldUser(3))).isTrue();
+          assertThat(store.get(newKey)).hasValue(new NewUser(3, "a@example.com"));
+          store.commit(new Batch().put(oldKey, new OldUser(4)).put(oldKey, new OldUser(5)));
+          assertThat(store.get(newKey)).hasValue(new NewUser(5, "a@example.com"));
+          store.commit(new Batch().delete(oldKey).put(oldKey, new OldUser(6)));
+          assertThat(store.get(newKey)).hasValue(new NewUser(6, "none"));
+        });
+  }
+
+  @Test
+  void comparesValuesOfOldRows() {
+    Key<NewUser> key = NEW_USERS.getKey("compared");
+    var next = new NewUser(2, "b");
+    runWithStore(
+        store -> {
+          store.put(OLD_USERS.getKey("compared"), new OldUser(1));
+          NewUser current = store.get(key).orElseThrow();
+          assertThat(store.compareAndSet(key, new NewUser(1, "other"), next)).isFalse();
+          assertThat(store.commit(new Batch().expect(key, current).expect(key, null))).isFalse();
+          assertThat(store.compareAndSet(key, current, next)).isTrue();
+          assertThat(store.get(key)).hasValue(next);
+        });
+  }
+
+  @Test
+  void unjoinedCommitOnOldRowApplies() {
+    Key<NewUser> key = NEW_USERS.getKey("unjoined");
+    var next = new NewUser(2, "b");
+    runWithStore(
+        store -> {
+          store.put(OLD_USERS.getKey("unjoined"), new OldUser(1));
+          var _ = store.commitAsync(new Batch().expect(key, new NewUser(1, null)).put(key, next));
+        });
+
+    runWithStore(store -> assertThat(store.get(key)).hasValue(next));
+  }
+
+  @Test
+  void comparesRowWithUnsortedMap() {
+    Key<Prices> key = Table.of("prices", Prices.class).getKey(1);
+    byte[] unsorted = "{\"cents\":{\"USD\":1,\"EUR\":2}}".getBytes(UTF_8);
+    runWithStore(
+        store -> {
+          store.put(Table.of("prices", Codec.bytes()).getKey(1), unsorted);
+          Prices current = store.get(key).orElseThrow();
+          assertThat(store.compareAndSet(key, current, new Prices(Map.of()))).isTrue();
+        });
+  }
+
+  @Test
+  void oldUpdateFunctionRefusesArgumentWithNewField() {
+    var newFunction =
+        UpdateFunction.of(
+            "add_visits",
+            NEW_USERS,
+            NewUser.class,
+            Integer.class,
+            (_, user) -> new Update<>(user, 0));
+    runWithStore(
+        store ->
+            assertThatThrownBy(
+                    () -> store.update(NEW_USERS.getKey(1), newFunction, new NewUser(1, "a")))
+                .isInstanceOfSatisfying(
+                    ServiceException.class,
+                    e -> assertThat(e.getKind()).isEqualTo(ServiceException.Kind.UNAVAILABLE))
+                .hasMessageContaining("field 'email'"));
+  }
+
+  @Test
+  void modifiedValueIsNotVisibleToOtherReads() {
+    Key<Cart> key = Table.of("carts", Cart.class).getKey(1);
+    runWithStore(store -> store.put(key, new Cart(List.of("milk"))));
+
+    for (int run = 0; run < 20; run++) {
+      runWithStore(
+          store -> {
+            Cart cart = store.get(key).orElseThrow();
+            assertThat(cart.items()).containsExactly("milk");
+            cart.items().add("unsaved");
+          });
+    }
+  }
+
+  private static void runWithStore(Consumer<StoreWriter> task) {
+    cluster.evaluate(
+        "app-0",
+        context -> {
+          task.accept(context.getStore());
+          return true;
+        });
+  }
+}
