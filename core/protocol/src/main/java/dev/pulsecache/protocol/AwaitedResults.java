@@ -1,7 +1,6 @@
 package dev.pulsecache.protocol;
 
 import static dev.pulsecache.protocol.RecordTable.NONE;
-import static dev.pulsecache.protocol.StampedTable.VALID;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -66,16 +65,16 @@ final class AwaitedResults {
     for (int grant = grantor.grantsByResult.getFirst(result);
         grant != NONE;
         grant = grantor.grantsByResult.getNext(grant)) {
-      grantor.grants.setState(grant, GrantTable.PROBED);
-      grantor.getLink(grant).sink.send(new Frame.Probe(grantor.grants.getId(grant), status, body));
+      grantor.grants.transitionTo(grant, GrantState.PROBED);
+      grantor.getLink(grant).send(new Frame.Probe(grantor.grants.getId(grant), status, body));
     }
   }
 
   void handleKeep(GrantorLink link, long grantId) {
     int grant = grantor.grants.find(grantId, link.id);
     // The grants of a revoking result are no longer PROBED, so it ignores KEEP.
-    if (grant != NONE && grantor.grants.getState(grant) == GrantTable.PROBED) {
-      grantor.grants.setState(grant, VALID);
+    if (grant != NONE && grantor.grants.getState(grant) == GrantState.PROBED) {
+      grantor.grants.transitionTo(grant, GrantState.VALID);
       countAnswer(grantor.grants.get(grant, GrantTable.RESULT));
     }
   }

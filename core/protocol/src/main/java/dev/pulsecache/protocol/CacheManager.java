@@ -51,18 +51,18 @@ public final class CacheManager extends Manager {
   /** Registers a connection, established or not, to the callee {@code peerName}. */
   public HolderLink openHolderLink(FrameSink sink, String peerName) {
     var link = new HolderLink(this, sink, peerName);
-    holder.links.put(link.id, link);
+    runStep(() -> holder.links.put(link.id, link));
     return link;
   }
 
   /** Returns the servable entry for a downstream call (R8). Lock-free, on any thread. */
   public @Nullable CachedResponse findEntry(CallKey key) {
-    return holder.entries.findServable(key, clock);
+    return hasFailed() ? null : holder.entries.findServable(key, clock);
   }
 
   /** Returns the servable result of a call to this instance (R8). Lock-free, on any thread. */
   public @Nullable CachedResponse findResult(CallKey key) {
-    return grantor.results.findServable(key, clock);
+    return hasFailed() ? null : grantor.results.findServable(key, clock);
   }
 
   /**
@@ -79,6 +79,12 @@ public final class CacheManager extends Manager {
 
   /** R1: saves a handler's output as a result if everything that it consumed is still valid. */
   public Outcome save(CallKey key, Status status, byte[] body, ReadSet readSet) {
+    return hasFailed()
+        ? new Outcome.Unsaved(status, body, UnsavedReason.DISABLED)
+        : callStep(() -> trySave(key, status, body, readSet));
+  }
+
+  private Outcome trySave(CallKey key, Status status, byte[] body, ReadSet readSet) {
     UnsavedReason reason = checkSave(key, status, body, readSet);
     if (reason != null) {
       return new Outcome.Unsaved(status, body, reason);
@@ -152,6 +158,10 @@ public final class CacheManager extends Manager {
    * more.
    */
   public void clear(Predicate<CallKey> filter, Runnable onCleared) {
+    runStep(() -> scheduleClear(filter, onCleared));
+  }
+
+  private void scheduleClear(Predicate<CallKey> filter, Runnable onCleared) {
     clearCount.incrementAndGet();
     grantor.revokeAll(filter);
     for (HolderLink link : holder.links.values()) {
@@ -177,7 +187,7 @@ public final class CacheManager extends Manager {
    */
   public void drain(Runnable onDrained) {
     isDraining = true;
-    holder.links.values().forEach(HolderLink::flushReplies);
+    runStep(() -> holder.links.values().forEach(HolderLink::flushReplies));
     clear(_ -> true, () -> {});
     this.onDrained = onDrained;
   }
@@ -193,9 +203,8 @@ public final class CacheManager extends Manager {
   }
 
   @Override
-  public void tick() {
-    super.tick();
-    long nowNs = clock.getMonotonicNs();
+  void handleTick(long nowNs) {
+    super.handleTick(nowNs);
     holder.links.values().removeIf(link -> link.isClosed && link.entriesByGrantId.isEmpty());
     for (HolderLink link : holder.links.values()) {
       link.tick(nowNs);

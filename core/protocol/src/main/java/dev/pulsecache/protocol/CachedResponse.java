@@ -16,7 +16,7 @@ public final class CachedResponse implements Outcome {
   private static final int MAX_FREQUENCY = 3;
   private static final long MAX_WALL_CLOCK_SKEW_MS = 600_000;
 
-  final ResponseTable table;
+  final ResponseTable<?> table;
   final int slot;
   final CallKey key;
   final @Nullable Expiry expiry;
@@ -46,7 +46,7 @@ public final class CachedResponse implements Outcome {
   private volatile @Nullable Object attachment;
 
   CachedResponse(
-      ResponseTable table,
+      ResponseTable<?> table,
       int slot,
       CallKey key,
       Status status,
@@ -66,7 +66,7 @@ public final class CachedResponse implements Outcome {
     this.deadlinesNs = deadlinesNs;
     this.stampPage = table.getPage(slot);
     this.stampOffset = (short) table.getOffset(slot);
-    this.validStamp = table.getStamp(slot, StampedTable.VALID);
+    this.validStamp = table.getValidStamp(slot);
   }
 
   @Override
@@ -126,7 +126,7 @@ public final class CachedResponse implements Outcome {
 
   /** Returns whether the slot still holds this response's record, in any state. */
   boolean isAllocated() {
-    return table.getStamp(slot, StampedTable.VALID) == validStamp;
+    return table.getValidStamp(slot) == validStamp;
   }
 
   void recordHit() {

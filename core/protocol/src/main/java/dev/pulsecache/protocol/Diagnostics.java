@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 
 /** Read-only views of a manager for operators. Confined to the manager's thread. */
 public final class Diagnostics {
@@ -19,6 +20,13 @@ public final class Diagnostics {
       String holderName, boolean isLinkOpen, int grantCount, List<CallKey> exampleKeys) {}
 
   private Diagnostics() {}
+
+  /**
+   * Shows {@code listener} each change of an entry's, result's or grant's state before it occurs.
+   */
+  public static void setTransitionListener(Manager manager, BiConsumer<Enum<?>, Enum<?>> listener) {
+    manager.transitionListener = listener;
+  }
 
   /** Returns the dependencies of the valid result for {@code key}. */
   public static List<Dependency> listDependencies(CacheManager manager, CallKey key) {

@@ -39,12 +39,12 @@ final class EarlyCutoff {
         return;
       }
       int entry = link.entriesByGrantId.get(grantId);
-      if (entry == NONE || holder.entries.getState(entry) != Holder.PROBED) {
+      if (entry == NONE || holder.entries.getState(entry) != EntryState.PROBED) {
         return; // It has been invalidated since, and the acknowledgement is the answer.
       }
       if (hasSurvivor) {
-        holder.entries.setState(entry, Holder.KEPT);
-        link.sink.send(new Frame.Keep(grantId));
+        holder.entries.transitionTo(entry, EntryState.KEPT);
+        link.send(new Frame.Keep(grantId));
       } else {
         invalidate(link, grantId);
       }
@@ -75,7 +75,7 @@ final class EarlyCutoff {
       invalidate(link, probe.grantId());
       return;
     }
-    holder.entries.setState(entry, Holder.PROBED);
+    holder.entries.transitionTo(entry, EntryState.PROBED);
     CallKey entryKey = holder.entries.getHandle(entry).key;
     var pending = new PendingProbe(link, probe.grantId(), dependentCount);
     for (int edge = dependents.getFirst(entry); edge != NONE; edge = dependents.getNext(edge)) {
@@ -91,7 +91,10 @@ final class EarlyCutoff {
           && policy.tryAcquire(result.key.getEndpoint())) {
         var rerun =
             new Rerun(
-                result.key, entryKey, probe, output -> handleOutput(result, output, onResolved));
+                result.key,
+                entryKey,
+                probe,
+                output -> manager.runStep(() -> handleOutput(result, output, onResolved)));
         manager.runBeforeFlush(() -> rerunExecutor.accept(rerun));
       } else {
         grantor.awaitedResults.revoke(result.slot, onResolved);
@@ -110,7 +113,7 @@ final class EarlyCutoff {
       manager.unchangedResultCount++;
       manager.runBeforeFlush(onResolved);
     } else {
-      grantor.results.setState(result.slot, Grantor.SUPERSEDED);
+      grantor.results.transitionTo(result.slot, ResultState.SUPERSEDED);
       if (result.isStored) {
         grantor.results.dropBody(result);
       }

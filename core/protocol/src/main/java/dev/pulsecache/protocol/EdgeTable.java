@@ -21,10 +21,11 @@ final class EdgeTable extends RecordTable {
 
   final RecordList edgesByEntry;
 
-  private final ResponseTable results;
+  private final ResponseTable<ResultState> results;
   private final MemoryBudget budget;
 
-  EdgeTable(ResponseTable entries, ResponseTable results, MemoryBudget budget) {
+  EdgeTable(
+      ResponseTable<EntryState> entries, ResponseTable<ResultState> results, MemoryBudget budget) {
     super(WIDTH);
     this.edgesByEntry = new RecordList(entries, Holder.FIRST_EDGE, this, PREVIOUS, NEXT);
     this.results = results;

@@ -35,7 +35,11 @@ final class Evictor {
     this.budget = budget;
     long ghostCount = budget.limits.dependencyBytes() / BUDGET_BYTES_PER_GHOST;
     this.ghosts = new int[Integer.highestOneBit(Math.clamp(ghostCount, 1, MAX_GHOST_COUNT))];
-    budget.dependencyBytes += (long) Integer.BYTES * ghosts.length;
+    budget.dependencyBytes += getGhostBytes();
+  }
+
+  long getGhostBytes() {
+    return (long) Integer.BYTES * ghosts.length;
   }
 
   long getEvictionCount() {

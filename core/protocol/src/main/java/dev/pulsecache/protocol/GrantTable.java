@@ -1,10 +1,13 @@
 package dev.pulsecache.protocol;
 
+import static dev.pulsecache.protocol.GrantState.FREE;
+import static dev.pulsecache.protocol.GrantState.INVALIDATED;
+
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntIterator;
 
 /** The grants of one grantor, and the times at which unanswered invalidations lapse (R7). */
-final class GrantTable extends StampedTable {
+final class GrantTable extends StampedTable<GrantState> {
   static final int LINK = 1;
   static final int RESULT = 2;
   static final int PREVIOUS = 3;
@@ -13,17 +16,14 @@ final class GrantTable extends StampedTable {
   private static final int WIDTH = 6;
   static final int RECORD_BYTES = WIDTH * Integer.BYTES;
 
-  static final int PROBED = 2;
-  private static final int INVALIDATED = 3;
-
   /** Timeouts are stored in units of about 4 ms, modulo 2^32. */
   private static final int TIME_SHIFT = 22;
 
   /** Grants that are invalidated under one lease share a timeout, so this map stays small. */
   private final Int2IntOpenHashMap grantCountsByTimeout = new Int2IntOpenHashMap();
 
-  GrantTable() {
-    super(WIDTH);
+  GrantTable(Manager manager) {
+    super(WIDTH, manager, GrantState.values());
   }
 
   long getId(int grant) {
@@ -44,7 +44,7 @@ final class GrantTable extends StampedTable {
 
   void markInvalidated(int grant, long timeoutNs) {
     int timeout = (int) (timeoutNs >> TIME_SHIFT);
-    setState(grant, INVALIDATED);
+    transitionTo(grant, INVALIDATED);
     set(grant, TIMEOUT, timeout);
     grantCountsByTimeout.addTo(timeout, 1);
   }

@@ -1,9 +1,11 @@
 package dev.pulsecache.protocol;
 
 import static dev.pulsecache.protocol.RecordTable.NONE;
-import static dev.pulsecache.protocol.ResponseTable.DEAD;
-import static dev.pulsecache.protocol.StampedTable.FREE;
-import static dev.pulsecache.protocol.StampedTable.VALID;
+import static dev.pulsecache.protocol.ResultState.DEAD;
+import static dev.pulsecache.protocol.ResultState.FREE;
+import static dev.pulsecache.protocol.ResultState.REVOKING;
+import static dev.pulsecache.protocol.ResultState.SUPERSEDED;
+import static dev.pulsecache.protocol.ResultState.VALID;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -12,17 +14,10 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The results of a manager and their grants.
- *
- * <p>A result moves from {@code VALID} to {@code REVOKING} when it is revoked, and to {@code DEAD}
- * ("freed" in the protocol) when its last grant is acknowledged, released or timed out. Its memory
- * is reclaimed later, so that acknowledgements do not wait for that.
+ * The results of a manager and their grants. The memory of a freed result is reclaimed later, so
+ * that acknowledgements do not wait for that.
  */
 final class Grantor implements ResponseTable.Owner {
-  static final int REVOKING = 3;
-
-  /** A write changed its output. It is never served, and tracks only the kept grants (R14). */
-  static final int SUPERSEDED = 4;
 
   // Fields of a result.
   private static final int HEIGHT = 1;
@@ -32,8 +27,8 @@ final class Grantor implements ResponseTable.Owner {
   private static final int BYTE_COUNT = 5;
   private static final int WIDTH = 6;
 
-  final ResponseTable results;
-  final GrantTable grants = new GrantTable();
+  final ResponseTable<ResultState> results;
+  final GrantTable grants;
   final RecordList grantsByResult;
   final AwaitedResults awaitedResults;
 
@@ -54,7 +49,8 @@ final class Grantor implements ResponseTable.Owner {
 
   Grantor(Manager manager) {
     this.manager = manager;
-    this.results = new ResponseTable(WIDTH, this, manager.budget, manager.evictor);
+    this.results = new ResponseTable<>(WIDTH, this, manager, ResultState.values());
+    this.grants = new GrantTable(manager);
     this.grantsByResult =
         new RecordList(results, FIRST_GRANT, grants, GrantTable.PREVIOUS, GrantTable.NEXT);
     this.awaitedResults = new AwaitedResults(manager, this);
@@ -80,7 +76,7 @@ final class Grantor implements ResponseTable.Owner {
     results.set(slot, FIRST_EDGE, NONE);
     results.set(slot, FIRST_WAITING_EDGE, NONE);
     results.set(slot, BYTE_COUNT, (int) getResultBytes(key, edgeCount));
-    results.setState(slot, VALID);
+    results.transitionTo(slot, VALID);
     var result =
         new CachedResponse(
             results, slot, key, status, body, height, expiry, guards, manager.leaseLimits.timesNs);
@@ -91,7 +87,7 @@ final class Grantor implements ResponseTable.Owner {
   /** Returns the id of a new grant of {@code result} on {@code link}. */
   long addGrant(int result, GrantorLink link) {
     int grant = grants.allocate();
-    grants.setState(grant, VALID);
+    grants.transitionTo(grant, GrantState.VALID);
     grants.set(grant, GrantTable.LINK, link.id);
     grants.set(grant, GrantTable.RESULT, result);
     grantsByResult.addFirst(result, grant);
@@ -115,7 +111,7 @@ final class Grantor implements ResponseTable.Owner {
 
   /** Returns whether {@code result} has not been revoked. */
   boolean isLive(int result) {
-    int state = results.getState(result);
+    var state = results.getState(result);
     return state == VALID || state == SUPERSEDED;
   }
 
@@ -134,7 +130,7 @@ final class Grantor implements ResponseTable.Owner {
       markDead(result);
       return;
     }
-    results.setState(result, REVOKING);
+    results.transitionTo(result, REVOKING);
     revokingResultCount++;
     int height = results.get(result, HEIGHT);
     for (int grant = grantsByResult.getFirst(result);
@@ -169,7 +165,7 @@ final class Grantor implements ResponseTable.Owner {
 
   private void removeGrant(int grant, GrantorLink link) {
     int result = grants.get(grant, GrantTable.RESULT);
-    if (grants.getState(grant) == GrantTable.PROBED) {
+    if (grants.getState(grant) == GrantState.PROBED) {
       awaitedResults.countAnswer(result);
     }
     grantsByResult.remove(result, grant);
@@ -188,7 +184,7 @@ final class Grantor implements ResponseTable.Owner {
   }
 
   private void markDead(int result) {
-    results.setState(result, DEAD);
+    results.transitionTo(result, DEAD);
     deadResults.add(result);
     awaitedResults.resolve(result);
     manager.onResultFreed(result);
@@ -242,7 +238,7 @@ final class Grantor implements ResponseTable.Owner {
 
   /** R7. */
   private void removeIfLapsed(int grant, long nowNs) {
-    if (grants.getState(grant) != FREE) {
+    if (grants.getState(grant) != GrantState.FREE) {
       GrantorLink link = getLink(grant);
       if (grants.hasTimedOut(grant, nowNs) || link.hasLapsed(nowNs)) {
         timedOutGrantCount++;

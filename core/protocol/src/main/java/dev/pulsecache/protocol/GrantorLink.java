@@ -24,6 +24,10 @@ public final class GrantorLink extends ProtocolLink {
    * valid, this adds a grant and enqueues the response in one step (R1).
    */
   public void respond(Frame.Request request, Outcome outcome) {
+    manager.runStep(() -> sendResponse(request, outcome));
+  }
+
+  private void sendResponse(Frame.Request request, Outcome outcome) {
     UnsavedReason reason;
     if (!(outcome instanceof CachedResponse result)) {
       reason = ((Outcome.Unsaved) outcome).reason();
@@ -38,8 +42,7 @@ public final class GrantorLink extends ProtocolLink {
       sendSavedResponse(request.requestId(), result);
       return;
     }
-    sink.send(
-        new Frame.UnsavedResponse(request.requestId(), outcome.status(), outcome.body(), reason));
+    send(new Frame.UnsavedResponse(request.requestId(), outcome.status(), outcome.body(), reason));
   }
 
   private long addGrant(CachedResponse result) {
@@ -57,7 +60,7 @@ public final class GrantorLink extends ProtocolLink {
       return manager.grantor.grants.getId(grant);
     }
     long grantId = addGrant(guard);
-    sink.send(new Frame.Guard(grantId, guard.height));
+    send(new Frame.Guard(grantId, guard.height));
     return grantId;
   }
 
@@ -71,7 +74,7 @@ public final class GrantorLink extends ProtocolLink {
         result.expiry == null
             ? null
             : new Expiry(result.expiry.epochMs(), toHolderClock(result.expiry.monotonicNs()));
-    sink.send(
+    send(
         new Frame.SavedResponse(
             requestId, result.status(), result.body(), grantId, result.height, expiry, guardIds));
   }
@@ -170,7 +173,7 @@ public final class GrantorLink extends ProtocolLink {
     }
     lastLeaseNs = nowNs;
     manager.leaseFrameCount++;
-    sink.send(new Frame.Lease(manager.settings.leaseDurationNs(), heightMask, deadlinesNs, rounds));
+    send(new Frame.Lease(manager.settings.leaseDurationNs(), heightMask, deadlinesNs, rounds));
   }
 
   /** Returns whether the link is closed and every lease limit sent on it has passed. */

@@ -1,41 +1,29 @@
 package dev.pulsecache.protocol;
 
+import static dev.pulsecache.protocol.EntryState.DEAD;
+import static dev.pulsecache.protocol.EntryState.INVALIDATED;
+import static dev.pulsecache.protocol.EntryState.KEPT;
+import static dev.pulsecache.protocol.EntryState.PROBED;
+import static dev.pulsecache.protocol.EntryState.VALID;
 import static dev.pulsecache.protocol.RecordTable.NONE;
-import static dev.pulsecache.protocol.ResponseTable.DEAD;
-import static dev.pulsecache.protocol.StampedTable.VALID;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 
-/**
- * The entries of a manager and the edges of the results that depend on them.
- *
- * <p>An entry leaves {@code VALID} for {@code INVALIDATED} on its grantor's request, or for {@code
- * RELEASING} on the holder's own decision. It becomes {@code DEAD}, and is acknowledged or
- * released, when every result that depended on it is freed (R3, R12). Its memory is reclaimed
- * later.
- */
+/** The entries of a manager and the edges of the results that depend on them. */
 final class Holder implements ResponseTable.Owner {
-  static final int RELEASING = 3;
-  static final int INVALIDATED = 4;
-
-  /** Invalid, and its grantor awaits the answer to a probe (R14). */
-  static final int PROBED = 5;
-
-  /** Invalid, and tracked for the sake of dependents that survived a probe. */
-  static final int KEPT = 6;
 
   // Fields of an entry.
   static final int FIRST_EDGE = 1;
-  private static final int WAITING_EDGE_COUNT = 2;
+  static final int WAITING_EDGE_COUNT = 2;
   private static final int LINK = 3;
   private static final int GRANT_ID_HIGH = 4;
   private static final int GRANT_ID_LOW = 5;
   static final int EDGE_COUNT = 6;
   private static final int WIDTH = 7;
 
-  final ResponseTable entries;
+  final ResponseTable<EntryState> entries;
   final EdgeTable edges;
   final Guards guards;
 
@@ -48,7 +36,7 @@ final class Holder implements ResponseTable.Owner {
   Holder(CacheManager manager) {
     this.guards = new Guards(manager);
     this.grantor = manager.grantor;
-    this.entries = new ResponseTable(WIDTH, this, manager.budget, manager.evictor);
+    this.entries = new ResponseTable<>(WIDTH, this, manager, EntryState.values());
     this.edges = new EdgeTable(entries, grantor.results, manager.budget);
   }
 
@@ -61,7 +49,7 @@ final class Holder implements ResponseTable.Owner {
     entries.set(slot, LINK, link.id);
     entries.set(slot, GRANT_ID_HIGH, (int) (response.grantId() >>> Integer.SIZE));
     entries.set(slot, GRANT_ID_LOW, (int) response.grantId());
-    entries.setState(slot, VALID);
+    entries.transitionTo(slot, VALID);
     link.entriesByGrantId.put(response.grantId(), slot);
     var entry =
         new CachedResponse(
@@ -128,17 +116,17 @@ final class Holder implements ResponseTable.Owner {
   }
 
   boolean isAnswerAwaited(int entry) {
-    int state = entries.getState(entry);
+    var state = entries.getState(entry);
     return state == INVALIDATED || state == PROBED;
   }
 
   /** Returns whether no revocation through {@code entry} is in progress. */
   boolean canBeProbed(int entry) {
-    int state = entries.getState(entry);
+    var state = entries.getState(entry);
     return (state == VALID || state == KEPT) && entries.get(entry, WAITING_EDGE_COUNT) == 0;
   }
 
-  private boolean hasDependents(int entry) {
+  boolean hasDependents(int entry) {
     return !edges.edgesByEntry.isEmpty(entry) || entries.get(entry, WAITING_EDGE_COUNT) > 0;
   }
 
@@ -155,7 +143,7 @@ final class Holder implements ResponseTable.Owner {
       return;
     }
     boolean isAnswerAwaited = isAnswerAwaited(entry);
-    entries.setState(entry, DEAD); // R12: invalid before the grantor can learn of it.
+    entries.transitionTo(entry, DEAD); // R12: invalid before the grantor can learn of it.
     deadEntries.add(entry);
     if (isAnswerAwaited) {
       getLink(entry).enqueueAck(getGrantId(entry));

@@ -52,7 +52,7 @@ public final class HolderLink extends ProtocolLink {
   public void requestLease() {
     if (state == State.UNLEASED) {
       state = State.AWAITING_LEASE;
-      sendClockSample();
+      manager.runStep(this::sendClockSample);
     }
   }
 
@@ -68,6 +68,10 @@ public final class HolderLink extends ProtocolLink {
 
   /** Handles the response to the read {@code key}, and installs an entry if it is saved. */
   public Outcome install(CallKey key, Frame.Response response) {
+    return manager.callStep(() -> tryInstall(key, response));
+  }
+
+  private Outcome tryInstall(CallKey key, Frame.Response response) {
     UnsavedReason reason;
     if (!(response instanceof Frame.SavedResponse saved)) {
       reason = ((Frame.UnsavedResponse) response).reason();
@@ -125,7 +129,7 @@ public final class HolderLink extends ProtocolLink {
   /** Handles a response that no caller awaits. Every response is installed or discarded (R12). */
   public void discard(Frame.Response response) {
     if (response instanceof Frame.SavedResponse saved) {
-      enqueueRelease(saved.grantId());
+      manager.runStep(() -> enqueueRelease(saved.grantId()));
     }
   }
 
@@ -231,7 +235,7 @@ public final class HolderLink extends ProtocolLink {
   private void sendClockSample() {
     lastSampleNs = manager.clock.getMonotonicNs();
     manager.clockFrameCount++;
-    sink.send(new Frame.ClockSample(lastSampleNs));
+    send(new Frame.ClockSample(lastSampleNs));
   }
 
   void enqueueAck(long grantId) {

@@ -1,6 +1,9 @@
 package dev.pulsecache.protocol;
 
 import java.util.ArrayDeque;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * thread calls {@link #tick} every {@link #TICK_INTERVAL_NS}, and {@link #runPendingWork} after
  * each batch of other calls, before it flushes its sockets. Late calls cost time but never
  * correctness.
+ *
+ * <p>A manager is fail-stop. An exception can leave a revocation half done, so after one the
+ * manager serves and sends nothing. To its peers it is a paused process, whose leases expire.
  */
 public abstract sealed class Manager permits CacheManager, OriginManager {
   public static final long TICK_INTERVAL_NS = 20_000_000;
@@ -30,6 +36,7 @@ public abstract sealed class Manager permits CacheManager, OriginManager {
   final Deadlines leaseLimits = new Deadlines();
   final WorkQueue work = new WorkQueue();
 
+  @Nullable BiConsumer<Enum<?>, Enum<?>> transitionListener;
   boolean isDraining;
   long unchangedResultCount;
   long linkTimeoutCount;
@@ -37,6 +44,8 @@ public abstract sealed class Manager permits CacheManager, OriginManager {
   long clockFrameCount;
 
   private final ArrayDeque<Runnable> deferredActions = new ArrayDeque<>();
+  private volatile boolean hasFailed;
+  private Consumer<Throwable> failureListener = _ -> {};
   private boolean isRenewalRequested;
   private int nextLinkId;
 
@@ -51,16 +60,62 @@ public abstract sealed class Manager permits CacheManager, OriginManager {
     this.grantor = new Grantor(this);
   }
 
+  /** Sets what learns, once and on the manager's thread, that the manager has failed. */
+  public final void setFailureListener(Consumer<Throwable> listener) {
+    failureListener = listener;
+  }
+
+  /** Returns whether a step has thrown. Thread-safe. */
+  public final boolean hasFailed() {
+    return hasFailed;
+  }
+
+  /** Runs {@code step}, which may change the tables, unless the manager has failed. */
+  final void runStep(Runnable step) {
+    if (!hasFailed) {
+      try {
+        step.run();
+      } catch (RuntimeException | Error e) {
+        fail(e);
+        throw e;
+      }
+    }
+  }
+
+  /** Like {@link #runStep}, but returns the step's value, or throws if the manager has failed. */
+  final <T> T callStep(Supplier<T> step) {
+    if (hasFailed) {
+      throw new IllegalStateException("the cache manager has failed");
+    }
+    try {
+      return step.get();
+    } catch (RuntimeException | Error e) {
+      fail(e);
+      throw e;
+    }
+  }
+
+  private void fail(Throwable cause) {
+    if (!hasFailed) {
+      hasFailed = true;
+      failureListener.accept(cause);
+    }
+  }
+
   /** Registers a connection from the caller {@code peerName}. */
   public final GrantorLink openGrantorLink(FrameSink sink, String peerName) {
     var link = new GrantorLink(this, sink, peerName);
-    grantor.links.put(link.id, link);
+    runStep(() -> grantor.links.put(link.id, link));
     return link;
   }
 
   /** Handles timeouts and renewals. */
-  public void tick() {
-    grantor.tick(clock.getMonotonicNs());
+  public final void tick() {
+    runStep(() -> handleTick(clock.getMonotonicNs()));
+  }
+
+  void handleTick(long nowNs) {
+    grantor.tick(nowNs);
     requestLeaseRenewal();
   }
 
@@ -76,6 +131,10 @@ public abstract sealed class Manager permits CacheManager, OriginManager {
    * @return whether work remains, in which case the caller polls its sockets and calls again
    */
   public final boolean runPendingWork(int stepLimit) {
+    return !hasFailed && callStep(() -> runSlice(stepLimit));
+  }
+
+  private boolean runSlice(int stepLimit) {
     work.runSlice(stepLimit);
     // Cleanup must outpace allocation, however many responses one batch of calls saves.
     int cleanupSteps =
@@ -99,7 +158,7 @@ public abstract sealed class Manager permits CacheManager, OriginManager {
     if (isDraining) {
       continueDrain();
     }
-    while (!deferredActions.isEmpty()) {
+    while (!deferredActions.isEmpty() && !hasFailed) {
       deferredActions.remove().run();
     }
     return hasMoreWork || !work.isEmpty();

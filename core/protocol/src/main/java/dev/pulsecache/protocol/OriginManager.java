@@ -59,7 +59,8 @@ public final class OriginManager extends Manager {
     this.ownWaitNs = (long) Math.ceil(settings.leaseDurationNs() / (1 - settings.maxClockDrift()));
     this.startNs = clock.getMonotonicNs();
     this.hasPredecessorLapsed = inheritedWaitNs == 0;
-    log.commitSuccessorWait(Math.max(inheritedWaitNs, ownWaitNs), this::startServing);
+    log.commitSuccessorWait(
+        Math.max(inheritedWaitNs, ownWaitNs), () -> runStep(this::startServing));
   }
 
   private void startServing() {
@@ -86,7 +87,7 @@ public final class OriginManager extends Manager {
    * applied state before this call, with no proposal on its key outstanding, is then current.
    */
   public boolean canServeReads() {
-    return state == State.SERVING && clock.getMonotonicNs() < leaseLimits.getNs(0);
+    return state == State.SERVING && !hasFailed() && clock.getMonotonicNs() < leaseLimits.getNs(0);
   }
 
   /**
@@ -103,7 +104,7 @@ public final class OriginManager extends Manager {
         answer = () -> barrier.runWhenReleased(next);
       }
     }
-    answer.run();
+    runStep(answer);
   }
 
   private Outcome evaluate(RequestKind kind, byte[] key, boolean isPrefix, OriginRead source) {
@@ -165,6 +166,12 @@ public final class OriginManager extends Manager {
   public WriteBarrier beginWrite(
       List<byte[]> keys, IntFunction<@Nullable OriginRead> nextValues, Runnable onReady) {
     var barrier = new WriteBarrier(this, keys, onReady);
+    runStep(() -> startBarrier(barrier, nextValues));
+    return barrier;
+  }
+
+  private void startBarrier(WriteBarrier barrier, IntFunction<@Nullable OriginRead> nextValues) {
+    List<byte[]> keys = barrier.keys;
     blockedKeys.add(barrier);
     barrier.addPrecondition(); // The predecessor's leases (R10).
     for (int index = 0; index < keys.size(); index++) {
@@ -183,7 +190,6 @@ public final class OriginManager extends Manager {
     } else {
       barriersAwaitingPredecessor.add(barrier);
     }
-    return barrier;
   }
 
   /** Returns the number of invalidations and probes of grants in this term. */
@@ -212,12 +218,11 @@ public final class OriginManager extends Manager {
   }
 
   @Override
-  public void tick() {
+  void handleTick(long nowNs) {
     if (state == State.CLOSED) {
       return;
     }
-    super.tick();
-    long nowNs = clock.getMonotonicNs();
+    super.handleTick(nowNs);
     if (!hasPredecessorLapsed && nowNs - startNs > inheritedWaitNs) {
       hasPredecessorLapsed = true;
       barriersAwaitingPredecessor.forEach(WriteBarrier::satisfyPrecondition);
@@ -241,7 +246,7 @@ public final class OriginManager extends Manager {
   public void beginHandover(Runnable onReadyToTransfer) {
     isDraining = true;
     onHandedOver = onReadyToTransfer;
-    grantor.revokeAll(_ -> true);
+    runStep(() -> grantor.revokeAll(_ -> true));
   }
 
   @Override

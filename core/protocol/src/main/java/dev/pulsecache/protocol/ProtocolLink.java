@@ -8,11 +8,12 @@ public abstract sealed class ProtocolLink permits GrantorLink, HolderLink {
   private static final int RETAINED_BATCH_CAPACITY = 512;
 
   final int id;
-  final FrameSink sink;
+
   final Manager manager;
 
   boolean isClosed;
 
+  private final FrameSink sink;
   private final String peerName;
   private long lastReceivedNs;
 
@@ -30,8 +31,11 @@ public abstract sealed class ProtocolLink permits GrantorLink, HolderLink {
   /** Handles any frame but a request or a response. An invalid frame closes the link. */
   public final void receive(Frame frame) {
     if (!isClosed) {
-      lastReceivedNs = manager.clock.getMonotonicNs();
-      handleControlFrame(frame, lastReceivedNs);
+      manager.runStep(
+          () -> {
+            lastReceivedNs = manager.clock.getMonotonicNs();
+            handleControlFrame(frame, lastReceivedNs);
+          });
     }
   }
 
@@ -39,13 +43,19 @@ public abstract sealed class ProtocolLink permits GrantorLink, HolderLink {
   public final void onClosed() {
     if (!isClosed) {
       isClosed = true;
-      handleClose();
+      manager.runStep(this::handleClose);
     }
   }
 
   abstract void handleControlFrame(Frame frame, long nowNs);
 
   abstract void handleClose();
+
+  final void send(Frame frame) {
+    if (!manager.hasFailed()) {
+      sink.send(frame);
+    }
+  }
 
   final void close(String reason) {
     sink.close(reason);
@@ -55,7 +65,7 @@ public abstract sealed class ProtocolLink permits GrantorLink, HolderLink {
   /** Sends {@code grantIds}, if there are any, in one frame and clears the list. */
   final void sendBatch(LongArrayList grantIds, Function<long[], Frame> frameFactory) {
     if (!grantIds.isEmpty()) {
-      sink.send(frameFactory.apply(grantIds.toLongArray()));
+      send(frameFactory.apply(grantIds.toLongArray()));
       grantIds.clear();
       grantIds.trim(RETAINED_BATCH_CAPACITY);
     }

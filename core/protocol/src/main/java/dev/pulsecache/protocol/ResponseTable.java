@@ -8,9 +8,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The records of all entries, or of all results, with their handles and an index by call. */
-final class ResponseTable extends StampedTable {
-  /** The state of a record that the protocol has finished with and that awaits reclamation. */
-  static final int DEAD = 2;
+final class ResponseTable<S extends Enum<S> & RecordState<S>> extends StampedTable<S> {
 
   /** Heap bytes of a record, its handle, its key, two array headers and its index nodes. */
   private static final int OVERHEAD_BYTES = 224;
@@ -30,11 +28,11 @@ final class ResponseTable extends StampedTable {
   private final List<@Nullable CachedResponse> handles = new ArrayList<>();
   private final ConcurrentHashMap<CallKey, CachedResponse> index = new ConcurrentHashMap<>();
 
-  ResponseTable(int width, Owner owner, MemoryBudget budget, Evictor evictor) {
-    super(width);
+  ResponseTable(int width, Owner owner, Manager manager, S[] states) {
+    super(width, manager, states);
     this.owner = owner;
-    this.budget = budget;
-    this.evictor = evictor;
+    this.budget = manager.budget;
+    this.evictor = manager.evictor;
   }
 
   static int getRecordBytes(CallKey key) {

@@ -1,7 +1,7 @@
 package dev.pulsecache.protocol;
 
+import static dev.pulsecache.protocol.EntryState.DEAD;
 import static dev.pulsecache.protocol.RecordTable.NONE;
-import static dev.pulsecache.protocol.ResponseTable.DEAD;
 
 /** Revokes, in slices, every result that depends on some grants of one link (R2, R9). */
 final class RevocationTask implements WorkQueue.Task {
@@ -41,7 +41,7 @@ final class RevocationTask implements WorkQueue.Task {
   private int processGrant(long grantId, int stepLimit) {
     // The lookup is repeated in every slice, because the entry may be removed in between.
     int entry = link.entriesByGrantId.get(grantId);
-    int state = entry == NONE ? DEAD : holder.entries.getState(entry);
+    var state = entry == NONE ? DEAD : holder.entries.getState(entry);
     if (state == DEAD) {
       if (mode == Mode.INVALIDATE) {
         link.enqueueAck(grantId);
@@ -51,7 +51,7 @@ final class RevocationTask implements WorkQueue.Task {
     }
     if (mode != Mode.RETAIN) {
       boolean needsAck = mode == Mode.INVALIDATE || holder.isAnswerAwaited(entry);
-      holder.entries.setState(entry, needsAck ? Holder.INVALIDATED : Holder.RELEASING);
+      holder.entries.transitionTo(entry, needsAck ? EntryState.INVALIDATED : EntryState.RELEASING);
     }
     // Another task may have started on this entry. Leases wait for this one, so it continues too.
     for (int stepCount = 1; stepCount <= stepLimit; stepCount++) {

@@ -4,33 +4,59 @@ package dev.pulsecache.protocol;
  * Records whose first field is a stamp: a generation and a state. A slot never has the same
  * generation twice, so a stale reference to a reused slot is always recognized.
  */
-class StampedTable extends RecordTable {
-  static final int FREE = 0;
-  static final int VALID = 1;
-
+@SuppressWarnings("EnumOrdinal") // A stamp holds its state's ordinal.
+class StampedTable<S extends Enum<S> & RecordState<S>> extends RecordTable {
+  private static final int FREE_ORDINAL = 0;
+  private static final int VALID_ORDINAL = 1;
   private static final int STAMP = 0;
   private static final int STATE_BITS = 3;
   private static final int STATE_MASK = (1 << STATE_BITS) - 1;
 
-  StampedTable(int width) {
+  private final Manager manager;
+  private final S[] states;
+
+  /** Bit n of element m is set if state m may change to state n. */
+  private final int[] legalTransitions;
+
+  StampedTable(int width, Manager manager, S[] states) {
     super(width);
+    this.manager = manager;
+    this.states = states;
+    this.legalTransitions = new int[states.length];
+    for (S state : states) {
+      for (S next : states) {
+        legalTransitions[state.ordinal()] |= state.canTransitionTo(next) ? 1 << next.ordinal() : 0;
+      }
+    }
   }
 
-  final int getState(int slot) {
-    return get(slot, STAMP) & STATE_MASK;
+  final S getState(int slot) {
+    return states[get(slot, STAMP) & STATE_MASK];
   }
 
   final int getGeneration(int slot) {
     return get(slot, STAMP) >>> STATE_BITS;
   }
 
-  /** Returns the stamp that the record in {@code slot} has when it is in {@code state}. */
-  final int getStamp(int slot, int state) {
-    return (get(slot, STAMP) & ~STATE_MASK) | state;
+  /** Returns the stamp that the record in {@code slot} has while it is valid. */
+  final int getValidStamp(int slot) {
+    return (get(slot, STAMP) & ~STATE_MASK) | VALID_ORDINAL;
   }
 
-  final void setState(int slot, int state) {
-    setStamp(slot, getStamp(slot, state));
+  /** The only way in which a record changes its state. An illegal change stops the manager. */
+  final void transitionTo(int slot, S next) {
+    int stamp = get(slot, STAMP);
+    int current = stamp & STATE_MASK;
+    if ((legalTransitions[current] & (1 << next.ordinal())) == 0) {
+      throw new IllegalStateException(
+          "%s of slot %d cannot change from %s to %s"
+              .formatted(next.getDeclaringClass().getSimpleName(), slot, states[current], next));
+    }
+    if (manager.transitionListener != null) {
+      manager.transitionListener.accept(states[current], next);
+    }
+    int generationStep = next.ordinal() == FREE_ORDINAL ? 1 << STATE_BITS : 0;
+    setStamp(slot, (stamp & ~STATE_MASK) + generationStep + next.ordinal());
   }
 
   void setStamp(int slot, int stamp) {
@@ -39,10 +65,9 @@ class StampedTable extends RecordTable {
 
   @Override
   void free(int slot) {
-    int nextStamp = (getGeneration(slot) + 1) << STATE_BITS;
-    setStamp(slot, nextStamp);
-    if (nextStamp < 0) {
-      retire();
+    transitionTo(slot, states[FREE_ORDINAL]);
+    if (get(slot, STAMP) < 0) {
+      retire(); // Its generations are used up.
     } else {
       super.free(slot);
     }

@@ -46,8 +46,11 @@ public final class WriteBarrier {
   public void release() {
     if (state != State.RELEASED) {
       state = State.RELEASED;
-      manager.blockedKeys.remove(this);
-      waitingReads.forEach(Runnable::run);
+      manager.runStep(
+          () -> {
+            manager.blockedKeys.remove(this);
+            waitingReads.forEach(Runnable::run);
+          });
     }
   }
 

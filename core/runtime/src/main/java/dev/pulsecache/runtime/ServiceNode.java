@@ -42,12 +42,16 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One instance of a service: its handlers, its cache manager and its links, on one event loop.
  * Thread-safe.
  */
 public final class ServiceNode implements MeterBinder, AutoCloseable {
+  private static final Logger logger = LoggerFactory.getLogger(ServiceNode.class);
+
   final Transport transport;
   final CacheManager manager;
   final HandlerScheduler scheduler;
@@ -64,6 +68,7 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
   private final List<IoLoop.Timer> metricTimers = new CopyOnWriteArrayList<>();
   private final AtomicBoolean isReady = new AtomicBoolean(true);
   private final CompletableFuture<@Nullable Void> drained = new CompletableFuture<>();
+  private final CompletableFuture<Void> termination = new CompletableFuture<>();
   private volatile ClusterConfig config;
 
   /** When callers were asked to close their links, or null before that. Event loop only. */
@@ -89,6 +94,19 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
     this.inboundLinks = new InboundLinks(manager, dispatcher);
     this.tickTimer = loop.scheduleWithFixedDelay(this::tick, Manager.TICK_INTERVAL_NS);
     loop.addIterationHook(this::finishIteration);
+    manager.setFailureListener(this::handleManagerFailure);
+  }
+
+  private void handleManagerFailure(Throwable cause) {
+    isReady.set(false);
+    loop.execute(this::close);
+    logger.error("The cache manager has failed; this instance stops serving", cause);
+    termination.completeExceptionally(cause);
+  }
+
+  /** Returns a future that fails if the node stops itself; the process should then exit. */
+  public CompletableFuture<Void> getTermination() {
+    return termination;
   }
 
   /**

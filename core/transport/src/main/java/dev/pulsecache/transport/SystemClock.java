@@ -7,15 +7,11 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
 
-/**
- * The Linux clocks. Monotonic time is {@code CLOCK_BOOTTIME}, because {@link System#nanoTime} stops
- * while the machine is suspended and would extend a lease.
- */
+/** The Linux clocks. Monotonic time is that of a {@link RawMonotonicClock}. */
 public final class SystemClock implements Clock {
   public static final SystemClock INSTANCE = new SystemClock();
 
   private static final int CLOCK_THREAD_CPUTIME_ID = 3;
-  private static final int CLOCK_BOOTTIME = 7;
 
   // A critical downcall skips the thread state transition and may write to a heap array.
   private static final MethodHandle CLOCK_GETTIME =
@@ -26,12 +22,14 @@ public final class SystemClock implements Clock {
                   ValueLayout.JAVA_INT, ValueLayout.JAVA_INT, ValueLayout.ADDRESS),
               Linker.Option.critical(true));
 
+  private final RawMonotonicClock monotonicClock = new RawMonotonicClock(SystemClock::readClockNs);
+
   private SystemClock() {}
 
-  /** Allocates nothing on an event loop, and one 32-byte array on any other thread. */
+  /** Allocates nothing on an event loop, and small arrays on any other thread. */
   @Override
   public long getMonotonicNs() {
-    return readClockNs(CLOCK_BOOTTIME);
+    return monotonicClock.getTimeNs();
   }
 
   /**

@@ -15,9 +15,6 @@ interface ProcessRole extends MeterBinder, AutoCloseable {
     return false;
   }
 
-  /** Throws if the role has stopped because of an error. */
-  default void checkNotFailed() {}
-
   void updateConfig(ClusterConfig config);
 
   /** Completes when the process can stop without failing a request or delaying a write. */

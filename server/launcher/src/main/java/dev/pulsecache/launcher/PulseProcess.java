@@ -132,7 +132,10 @@ public final class PulseProcess implements AutoCloseable {
   }
 
   void checkNotFailed() {
-    role.checkNotFailed();
+    findServiceNode()
+        .map(ServiceNode::getTermination)
+        .or(() -> findStoreNode().map(StoreNode::getTermination))
+        .ifPresent(termination -> termination.getNow(null));
   }
 
   @Override

@@ -43,13 +43,6 @@ record ReplicaRole(StoreNode node) implements ProcessRole {
   }
 
   @Override
-  public void checkNotFailed() {
-    if (node.getTermination().isDone()) {
-      node.getTermination().join();
-    }
-  }
-
-  @Override
   public void updateConfig(ClusterConfig config) {
     node.updateConfig(config);
   }

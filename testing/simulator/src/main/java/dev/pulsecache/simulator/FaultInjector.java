@@ -16,6 +16,7 @@ final class FaultInjector {
     DRAIN,
     CACHE_CLEAR,
     HANDLER_STALL,
+    EXCEPTION,
     PAUSE,
     PARTITION,
     DELAY,
@@ -74,6 +75,14 @@ final class FaultInjector {
           instance.loop.schedule(0, () -> instance.manager.drain(() -> finishDrain(instance)));
       case CACHE_CLEAR -> clearCache(instance);
       case HANDLER_STALL -> instance.stallHandlers(durationNs);
+      case EXCEPTION -> {
+        Leadership leadership = shard.getLeader().leadership;
+        if (leadership != null && random.nextBoolean(0.25)) {
+          injectException(leadership.loop, durationNs, () -> shard.restartLeader(0));
+        } else {
+          injectException(instance.loop, durationNs, () -> crashInstance(instance, 0));
+        }
+      }
       case PAUSE -> selectProcess().pause(durationNs);
       case PARTITION -> cluster.network.addPartition(selectRoute(), durationNs);
       case DELAY -> cluster.network.addDelay(selectRoute(), random.nextLong(SECOND_NS), durationNs);
@@ -105,6 +114,17 @@ final class FaultInjector {
       cluster.scheduler.schedule(
           cluster.nextDelayNs(durationNs), () -> cluster.restartInstance(instance));
     }
+  }
+
+  private void injectException(ManagerLoop loop, long durationNs, Runnable restart) {
+    loop.injectException((int) random.nextLogUniform(1, 100) - 1);
+    cluster.scheduler.schedule(
+        durationNs,
+        () -> {
+          if (loop.endExceptionFault()) {
+            restart.run();
+          }
+        });
   }
 
   private void finishDrain(ServiceInstance instance) {

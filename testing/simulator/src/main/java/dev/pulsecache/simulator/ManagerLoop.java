@@ -1,11 +1,13 @@
 package dev.pulsecache.simulator;
 
+import dev.pulsecache.protocol.Diagnostics;
 import dev.pulsecache.protocol.Frame;
 import dev.pulsecache.protocol.GrantorLink;
 import dev.pulsecache.protocol.LeaseSettings;
 import dev.pulsecache.protocol.Manager;
 import dev.pulsecache.protocol.ManagerStats;
 import dev.pulsecache.protocol.MemoryLimits;
+import dev.pulsecache.protocol.TableInvariants;
 import dev.pulsecache.simulator.Coverage.Path;
 import dev.pulsecache.simulator.environment.SimulatedProcess;
 import dev.pulsecache.simulator.environment.SimulatedSocket;
@@ -27,6 +29,8 @@ final class ManagerLoop {
   private ManagerStats lastStats;
   private boolean isSliceScheduled;
   private boolean isStopped;
+  private int remainingTransitionCount = -1;
+  private boolean hasThrown;
 
   ManagerLoop(Cluster cluster, SimulatedProcess process, Manager manager, MemoryLimits limits) {
     this.cluster = cluster;
@@ -35,6 +39,40 @@ final class ManagerLoop {
     this.limits = limits;
     this.lastStats = manager.getStats();
     this.initialDependencyBytes = lastStats.dependencyBytes();
+    Diagnostics.setTransitionListener(manager, (_, _) -> throwIfDue());
+  }
+
+  /**
+   * Makes the manager throw in the middle of a step, after {@code transitionCount} more state
+   * changes.
+   */
+  void injectException(int transitionCount) {
+    remainingTransitionCount = transitionCount;
+  }
+
+  /** Cancels an exception that has not been thrown. Returns whether one has. */
+  boolean endExceptionFault() {
+    remainingTransitionCount = -1;
+    return hasThrown;
+  }
+
+  private void throwIfDue() {
+    if (remainingTransitionCount >= 0 && remainingTransitionCount-- == 0) {
+      hasThrown = true;
+      cluster.coverage.increment(Path.MANAGER_EXCEPTION);
+      throw new OutOfMemoryError("injected");
+    }
+  }
+
+  /** Like a real event loop, it carries on after an exception and keeps calling the manager. */
+  private void runTask(Runnable task) {
+    try {
+      task.run();
+    } catch (OutOfMemoryError | RuntimeException e) {
+      if (!hasThrown) {
+        throw e;
+      }
+    }
   }
 
   /** Calls {@link Manager#tick} and {@code onTick} at irregular intervals until {@link #stop}. */
@@ -43,8 +81,11 @@ final class ManagerLoop {
     schedule(
         cluster.random.nextLong(maxIntervalNs / 2, maxIntervalNs),
         () -> {
-          manager.tick();
-          onTick.run();
+          runTask(manager::tick);
+          runTask(onTick);
+          if (!hasThrown) {
+            TableInvariants.checkTables(manager);
+          }
           startTicks(settings, onTick);
         });
   }
@@ -62,7 +103,7 @@ final class ManagerLoop {
     if (isStopped) {
       return;
     }
-    action.run();
+    runTask(action);
     if (!isSliceScheduled) {
       if (cluster.random.nextBoolean(0.8)) {
         runSlice();
@@ -80,10 +121,13 @@ final class ManagerLoop {
   private void runSlice() {
     isSliceScheduled = false;
     checkStats();
-    if (manager.runPendingWork(cluster.profile.sliceStepLimit()) && !isStopped) {
-      cluster.coverage.increment(Path.UNFINISHED_SLICE);
-      scheduleSlice();
-    }
+    runTask(
+        () -> {
+          if (manager.runPendingWork(cluster.profile.sliceStepLimit()) && !isStopped) {
+            cluster.coverage.increment(Path.UNFINISHED_SLICE);
+            scheduleSlice();
+          }
+        });
   }
 
   private void checkStats() {

@@ -80,7 +80,9 @@ class MutationTest {
         .forEach(method -> invokeMethod(method, test));
     assertThat(catchThrowable(() -> invokeMethod(testMethod, test)))
         .as("failure of %s", testName)
-        .isInstanceOf(AssertionError.class);
+        .satisfiesAnyOf(
+            failure -> assertThat(failure).isInstanceOf(AssertionError.class),
+            failure -> assertThat(failure).hasMessageContaining("cannot change from"));
   }
 
   static OptionalLong findFailingSeed(String violationKind) {
