@@ -47,6 +47,25 @@ On real processes, 25 s of `diamond-race` in mode `async` gave 643 freshness and
 `strict` gave none. 60 s of `pullwick-peak` gave 60 stale replies in `async` and 381 in `ttl`. The only undecided replies came from
 overloaded clusters with 5 s requests: 22 of 10 million and 36 of 33 million. There, most of the second pass's time goes to snapshots.
 
+## Undecided replies
+
+An overloaded run left 3,661 replies undecided and still printed `PASSED`. Such a run is now inconclusive, which makes every
+undecided reply a failed run, so the cause had to go too. That history was not kept; the figures below are from the reference
+executor on `pullwick-peak`, three shared cores, one run each.
+
+The first guess was the search budget: slow reads of a hash of 16 rows that all race with writes. It was wrong. With 300 to 500 ms per
+row access and 50 to 80% of the writes in doubt, 122,000 replies were all decided, so inverting `hash` was not built. What
+reproduced it was a *long* overload: 120 s with half of the writes in doubt. A popular user's cart then has many consecutive versions
+that no witness shows, k of them have m^k candidate values for m in-doubt puts, and above 50,000 the value was unknown.
+
+| 54,691 replies | Undecided | Time |
+|---|--:|--:|
+| Before | 145, all reads of such rows | 103 s |
+| Candidates must lead to the next known version; a beam search in send order where they are too many | 0 | 31 s |
+
+The two changes were not measured separately. The first only removes candidates, so it also finds violations that were missed. The second
+runs last and tries a subset of the values that the exhaustive search would, so it accepts nothing that a larger budget would reject.
+
 ## Several generators
 
 Widening every request by the clock uncertainty is sound, but on a 2 ms network it would hide the sharpest probe, a follow-up

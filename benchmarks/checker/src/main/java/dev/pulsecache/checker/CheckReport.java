@@ -12,6 +12,7 @@ import java.util.Map;
  * @param ambiguousCount the replies that read a row with more than one possible value
  * @param violationCounts a count for every invariant
  * @param examples descriptions of the first few violations of each invariant
+ * @param undecidedExamples descriptions of the first few undecided replies
  * @param uncachedHandlerRuns by the second in which requests were sent, the handler runs that the
  *     successful requests need without a cache
  */
@@ -21,6 +22,7 @@ public record CheckReport(
     long ambiguousCount,
     Map<Invariant, Long> violationCounts,
     List<String> examples,
+    List<String> undecidedExamples,
     Map<Integer, Long> uncachedHandlerRuns) {
 
   public long getViolationCount() {

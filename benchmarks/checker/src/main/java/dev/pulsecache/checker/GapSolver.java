@@ -1,7 +1,6 @@
 package dev.pulsecache.checker;
 
 import dev.pulsecache.checker.PossiblePut.Update;
-import dev.pulsecache.workload.expression.EvaluationException;
 import dev.pulsecache.workload.expression.Value;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -17,6 +16,8 @@ import java.util.Set;
 final class GapSolver {
   /** Above this many evaluations for one version, its values remain unknown. */
   private static final int MAX_EVALUATION_COUNT = 50_000;
+
+  private static final int MAX_UNRANKED_VALUE_COUNT = 8;
 
   private final RowTimeline timeline;
   private final List<PossiblePut> puts;
@@ -51,6 +52,51 @@ final class GapSolver {
       putIndex += put.isRepeatable() ? 0 : 1;
     }
     timeline.propagateBounds();
+    narrowGaps();
+  }
+
+  /** Uses the known value that follows each run of versions without one. */
+  private void narrowGaps() {
+    var likelyValues = new LikelyValueSearch(timeline, puts);
+    int nextKnownNumber = timeline.getLastNumber();
+    boolean hasManyValues = false;
+    for (int number = nextKnownNumber - 1; number >= 0; number--) {
+      Version version = timeline.getVersion(number);
+      if (version.candidates.size() == 1) {
+        if (hasManyValues) {
+          likelyValues.rankValues(number, nextKnownNumber);
+        }
+        nextKnownNumber = number;
+        hasManyValues = false;
+      } else {
+        removeValuesWithoutSuccessor(version, timeline.getVersion(number + 1));
+        hasManyValues |=
+            version.candidates.isEmpty() || version.candidates.size() > MAX_UNRANKED_VALUE_COUNT;
+      }
+    }
+  }
+
+  /** Removes the values of {@code version} that no update can turn into a value of {@code next}. */
+  private void removeValuesWithoutSuccessor(Version version, Version next) {
+    List<Update> updates =
+        updateStartsNs.entrySet().stream()
+            .takeWhile(entry -> entry.getValue() <= next.latestCommitNs)
+            .map(Map.Entry::getKey)
+            .toList();
+    if (next.candidates.isEmpty()
+        || !updates.stream().allMatch(Update::isKnown)
+        || (long) updates.size() * version.candidates.size() > MAX_EVALUATION_COUNT) {
+      return;
+    }
+    Set<Value> nextValues = Set.copyOf(next.candidates);
+    version.candidates =
+        version.candidates.stream()
+            .filter(
+                value ->
+                    updates.stream()
+                        .flatMap(update -> update.computeNewValue(value).stream())
+                        .anyMatch(nextValues::contains))
+            .toList();
   }
 
   /** Returns false if no update can turn {@code previous} into {@code version}. */
@@ -69,14 +115,11 @@ final class GapSolver {
         return true;
       }
       for (Value oldValue : oldValues) {
-        try {
-          Value newValue = update.computeNewValue(oldValue);
-          if (version.candidates.isEmpty() || version.candidates.contains(newValue)) {
-            values.add(newValue);
-            earliestStartNs = Math.min(earliestStartNs, entry.getValue());
-          }
-        } catch (EvaluationException e) {
-          // The store would have rejected this put, so it contributes no value.
+        Value newValue = update.computeNewValue(oldValue).orElse(null);
+        if (newValue != null
+            && (version.candidates.isEmpty() || version.candidates.contains(newValue))) {
+          values.add(newValue);
+          earliestStartNs = Math.min(earliestStartNs, entry.getValue());
         }
       }
     }

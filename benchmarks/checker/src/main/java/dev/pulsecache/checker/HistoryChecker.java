@@ -42,7 +42,6 @@ public final class HistoryChecker {
   private final ViolationLog violations;
   private final ReplyChecker replyChecker;
   private final LongAdder replyCount = new LongAdder();
-  private final LongAdder undecidedCount = new LongAdder();
   private final LongAdder ambiguousCount = new LongAdder();
   private final Map<Integer, LongAdder> runCounts = new ConcurrentHashMap<>();
   private final Queue<long[]> draws = new ConcurrentLinkedQueue<>();
@@ -152,22 +151,23 @@ public final class HistoryChecker {
   private void recheckReply(Invariant invariant, Event.Reply reply, Window window) {
     switch (replyChecker.decideReply(reply, window, Ordering.CAUSAL).status()) {
       case INVALID -> reportReply(invariant, reply, window);
-      case UNDECIDED -> undecidedCount.increment();
+      case UNDECIDED -> violations.addUndecidedReply(() -> describeReply(reply, window));
       case VALID -> {}
     }
   }
 
   private void reportReply(Invariant invariant, Event.Reply reply, Window window) {
-    violations.addViolation(
-        invariant,
-        () ->
-            "%s returned %s (generator %d, sent at %.6f s, received at %.6f s)"
-                .formatted(
-                    reply.invocation(),
-                    reply.result(),
-                    window.generatorIndex(),
-                    reply.sentNs() / 1e9,
-                    reply.receivedNs() / 1e9));
+    violations.addViolation(invariant, () -> describeReply(reply, window));
+  }
+
+  private static String describeReply(Event.Reply reply, Window window) {
+    return "%s returned %s (generator %d, sent at %.6f s, received at %.6f s)"
+        .formatted(
+            reply.invocation(),
+            reply.result(),
+            window.generatorIndex(),
+            reply.sentNs() / 1e9,
+            reply.receivedNs() / 1e9);
   }
 
   private void checkDrawsAreUnique() {
@@ -186,10 +186,11 @@ public final class HistoryChecker {
     runCounts.forEach((second, count) -> runsPerSecond.put(second, count.sum()));
     return new CheckReport(
         replyCount.sum(),
-        Math.max(0, replyCount.sum() - undecidedCount.sum()),
+        Math.max(0, replyCount.sum() - violations.getUndecidedCount()),
         ambiguousCount.sum(),
         violations.getCounts(),
         violations.getExamples(),
+        violations.getUndecidedExamples(),
         runsPerSecond);
   }
 }

@@ -2,10 +2,12 @@ package dev.pulsecache.checker;
 
 import dev.pulsecache.workload.Step;
 import dev.pulsecache.workload.expression.Bindings;
+import dev.pulsecache.workload.expression.EvaluationException;
 import dev.pulsecache.workload.expression.Expression;
 import dev.pulsecache.workload.expression.Value;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -47,11 +49,16 @@ record PossiblePut(long startNs, Set<Update> updates, boolean isRepeatable) {
       return new Update(put.value(), put.oldSlot(), slots.length, inputs, readsOldValue, isKnown);
     }
 
-    Value computeNewValue(Value oldValue) {
+    /** Returns empty if the expression fails, in which case the store rejects the put. */
+    Optional<Value> computeNewValue(Value oldValue) {
       var bindings = new Bindings(slotCount);
       inputs.forEach(bindings::set);
       bindings.set(oldSlot, oldValue);
-      return expression.evaluate(bindings);
+      try {
+        return Optional.of(expression.evaluate(bindings));
+      } catch (EvaluationException e) {
+        return Optional.empty();
+      }
     }
   }
 }

@@ -6,12 +6,13 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Decides single replies: by a small exhaustive search, else by guessing snapshots, else by a large
- * exhaustive search. Thread-safe.
+ * exhaustive search, else by guessing the values that in-doubt puts wrote. Thread-safe.
  */
 final class ReplyChecker {
   private static final int SMALL_FORK_COUNT = 2_000;
   private static final int SNAPSHOT_COUNT = 64;
   private static final int LARGE_FORK_COUNT = 500_000;
+  private static final int LIKELY_FORK_COUNT = 100_000;
 
   /** After this many large searches have exceeded their budget, no more are started. */
   private static final int MAX_ABANDONED_COUNT = 500;
@@ -47,15 +48,31 @@ final class ReplyChecker {
         return verdict;
       }
     }
-    if (!smallSearch.hasExceededBudget() || abandonedCount.get() >= MAX_ABANDONED_COUNT) {
-      return UNDECIDED;
+    if (smallSearch.hasExceededBudget() && abandonedCount.get() < MAX_ABANDONED_COUNT) {
+      var largeSearch = new ReplySearch(model, reply, window, ordering, LARGE_FORK_COUNT);
+      verdict = runSearch(largeSearch, ordering == Ordering.STEPS);
+      if (verdict.status != Status.UNDECIDED) {
+        return verdict;
+      }
+      if (largeSearch.hasExceededBudget()) {
+        abandonedCount.incrementAndGet();
+      }
     }
-    var largeSearch = new ReplySearch(model, reply, window, ordering, LARGE_FORK_COUNT);
-    verdict = runSearch(largeSearch, ordering == Ordering.STEPS);
-    if (largeSearch.hasExceededBudget()) {
-      abandonedCount.incrementAndGet();
+    return tryLikelyValues(reply, window, ordering);
+  }
+
+  private Verdict tryLikelyValues(Event.Reply reply, Window window, Ordering ordering) {
+    for (int valueCount = 1; ; valueCount *= 4) {
+      var search =
+          new LikelyReplySearch(model, reply, window, ordering, LIKELY_FORK_COUNT, valueCount);
+      Verdict verdict = runSearch(search, false);
+      if (verdict.status == Status.VALID) {
+        return verdict;
+      }
+      if (search.hasExceededBudget() || !search.hasOmittedValues()) {
+        return UNDECIDED;
+      }
     }
-    return verdict;
   }
 
   /**

@@ -171,17 +171,21 @@ abstract class Search {
     for (int number = first;
         number <= last && (outcomes.isEmpty() || !pattern.isExact());
         number++) {
-      List<Value> candidates = timeline.getVersion(number).candidates;
-      if (candidates.isEmpty()) {
-        throw new UndecidedException();
-      }
-      for (Value candidate : candidates) {
+      for (Value candidate : listCandidates(timeline.getVersion(number))) {
         if (pattern.matches(candidate)) {
           outcomes.add(new Outcome(candidate, accessVersion(timeline, number, progress)));
         }
       }
     }
     return Outcome.mergeEqual(outcomes);
+  }
+
+  /** Returns the values to try for {@code version}. */
+  List<Value> listCandidates(Version version) {
+    if (version.candidates.isEmpty()) {
+      throw new UndecidedException();
+    }
+    return version.candidates;
   }
 
   static List<Outcome> selectMatch(Value value, Progress progress, Pattern pattern) {

@@ -9,6 +9,11 @@ final class Version {
   /** The possible values: one if a witness shows it, none if they are unknown. */
   List<Value> candidates = List.of();
 
+  /**
+   * Some of the possible values, the most likely first. Set only where they are many or unknown.
+   */
+  List<Value> likelyValues = List.of();
+
   long earliestCommitNs = Long.MIN_VALUE;
   long latestCommitNs = Long.MAX_VALUE;
 

@@ -6,12 +6,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 
-/** Counts violations and keeps the first descriptions of each invariant. Thread-safe. */
+/** Counts violations and undecided replies, and keeps the first descriptions. Thread-safe. */
 final class ViolationLog {
   private static final int EXAMPLES_PER_INVARIANT = 5;
 
   private final Map<Invariant, Long> counts = new EnumMap<>(Invariant.class);
   private final List<String> examples = new ArrayList<>();
+  private final List<String> undecidedExamples = new ArrayList<>();
+  private long undecidedCount;
 
   ViolationLog() {
     for (Invariant invariant : Invariant.values()) {
@@ -23,6 +25,20 @@ final class ViolationLog {
     if (counts.merge(invariant, 1L, Long::sum) <= EXAMPLES_PER_INVARIANT) {
       examples.add(invariant.getName() + ": " + description.get());
     }
+  }
+
+  synchronized void addUndecidedReply(Supplier<String> description) {
+    if (++undecidedCount <= EXAMPLES_PER_INVARIANT) {
+      undecidedExamples.add(description.get());
+    }
+  }
+
+  synchronized long getUndecidedCount() {
+    return undecidedCount;
+  }
+
+  synchronized List<String> getUndecidedExamples() {
+    return List.copyOf(undecidedExamples);
   }
 
   synchronized Map<Invariant, Long> getCounts() {

@@ -22,6 +22,7 @@ import dev.pulsecache.workload.expression.Value;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -207,6 +208,32 @@ class HistoryCheckerTest {
     assertViolations(
         List.of(FRESHNESS), first, second, createRead(10, 20, 5), createFinalRow(0, 2, 43));
     assertViolations(List.of(DURABILITY), first, second, createFinalRow(0, 2, 45));
+  }
+
+  @Test
+  void laterVersionExcludesValuesOfEarlierOne() throws IOException {
+    assertViolations(
+        List.of(FRESHNESS),
+        new Event.InDoubtWrite(createCall("append_digit", 3), 5),
+        new Event.InDoubtWrite(createCall("append_digit", 4), 6),
+        createRead(10, 20, 3),
+        createFinalRow(0, 2, 43));
+  }
+
+  @Test
+  void decidesReadsAmongMoreInDoubtValuesThanCanBeListed() throws IOException {
+    List<Event> events = new ArrayList<>();
+    for (int digit = 1; digit <= 9; digit++) {
+      events.add(new Event.InDoubtWrite(createCall("append_digit", digit), digit));
+    }
+    events.add(createFinalRow(0, 8, 12_435_689));
+    events.add(createRead(20, 30, 1_243_568));
+    assertViolations(List.of(), events.toArray(Event[]::new));
+
+    events.add(createRead(20, 30, 7_000_000));
+    CheckReport report = checkSources(writeSource(ClockBounds.EXACT, events.toArray(Event[]::new)));
+    assertThat(report.checkedCount()).isEqualTo(1);
+    assertThat(report.undecidedExamples()).singleElement().asString().contains("7000000");
   }
 
   @Test

@@ -24,6 +24,7 @@ class BenchCommandTest {
     assertThat(report.processCount()).isEqualTo(6);
     assertThat(report.repliesReceived()).isEqualTo(4 * 20 * 3).isEqualTo(report.repliesChecked());
     assertThat(report.violations()).hasSize(6);
+    assertThat(directory.resolve("report.json")).content().contains("\"verdict\" : \"passed\"");
     assertThat(report.objectives()).extracting(ObjectiveOutcome::value).containsExactly(0.0, null);
     assertThat(report.timeline()).hasSize(4).anyMatch(second -> second.serverCpuCores() > 0);
   }

@@ -1,6 +1,9 @@
 package dev.pulsecache.bench.report;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.pulsecache.bench.fault.FaultOutcome;
 import dev.pulsecache.config.InvalidInputException;
 import java.io.IOException;
@@ -10,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.SerializationFeature;
 import tools.jackson.databind.json.JsonMapper;
@@ -34,6 +38,7 @@ public record BenchReport(
     long repliesChecked,
     Map<String, Long> violations,
     List<String> violationExamples,
+    List<String> undecidedExamples,
     List<String> failures,
     List<ObjectiveOutcome> objectives,
     List<FaultOutcome> faults,
@@ -42,16 +47,22 @@ public record BenchReport(
     Map<String, Double> cpuCoresByProcess,
     List<PeriodReport> timeline) {
 
+  private static final JsonSetter.Value ABSENT_AS_EMPTY =
+      JsonSetter.Value.forValueNulls(Nulls.AS_EMPTY);
   private static final JsonMapper MAPPER =
       JsonMapper.builder()
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+          // Reports of earlier versions lack some fields.
+          .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
+          .withConfigOverride(List.class, type -> type.setNullHandling(ABSENT_AS_EMPTY))
+          .withConfigOverride(Map.class, type -> type.setNullHandling(ABSENT_AS_EMPTY))
           .enable(SerializationFeature.INDENT_OUTPUT)
           .build();
 
   public static BenchReport readJson(Path file) {
     try {
       BenchReport report = MAPPER.readValue(file, BenchReport.class);
-      if (report == null || report.timeline == null) {
+      if (report == null || report.timeline.isEmpty()) {
         throw new InvalidInputException(
             file + ": expected a report of pulse bench --json, found no timeline");
       }
@@ -66,10 +77,15 @@ public record BenchReport(
     Files.writeString(file, MAPPER.writeValueAsString(this) + "\n");
   }
 
-  /** A run without replies has shown nothing, so it does not pass. */
+  @JsonProperty(access = JsonProperty.Access.READ_ONLY)
+  public Verdict getVerdict() {
+    return Verdict.of(
+        !failures.isEmpty() || violations.values().stream().anyMatch(count -> count > 0),
+        repliesReceived,
+        repliesChecked);
+  }
+
   public boolean hasPassed() {
-    return repliesReceived > 0
-        && failures.isEmpty()
-        && violations.values().stream().allMatch(count -> count == 0);
+    return getVerdict() == Verdict.PASSED;
   }
 }

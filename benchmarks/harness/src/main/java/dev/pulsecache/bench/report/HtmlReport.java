@@ -66,7 +66,7 @@ public final class HtmlReport {
         """
         .formatted(
             SvgChart.escapeText(report.workload() + ", mode " + report.mode()),
-            report.hasPassed() ? "passed" : "failed",
+            report.getVerdict().getName(),
             SvgChart.escapeText(TextReport.formatReport(report)),
             charts);
   }

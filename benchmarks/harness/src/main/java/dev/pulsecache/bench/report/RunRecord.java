@@ -79,6 +79,7 @@ public record RunRecord(
         check.checkedCount(),
         violations,
         check.examples(),
+        check.undecidedExamples(),
         failures,
         objectives,
         faults,

@@ -154,7 +154,7 @@ public final class TextReport {
           search.latencyLimitsApplied()
               ? ""
               : "; no rate met the latency limits, so only the error limit applies",
-          report.hasPassed() ? "" : "; the failures below are not counted against it");
+          report.hasPassed() ? "" : "; the check did not pass");
     }
     OverloadResult overload = search.overload();
     if (overload != null) {
@@ -182,12 +182,13 @@ public final class TextReport {
             .map(entry -> entry.getKey() + " " + entry.getValue())
             .collect(Collectors.joining(", ")));
     report.violationExamples().forEach(example -> appendRow("Example", "%s", example));
+    report.undecidedExamples().forEach(example -> appendRow("Undecided", "%s", example));
     report.failures().forEach(failure -> appendRow("Failure", "%s", failure));
     long metCount = report.objectives().stream().filter(ObjectiveOutcome::met).count();
     appendRow(
         "Result",
         "correctness %s%s",
-        report.hasPassed() ? "PASSED" : "FAILED",
+        report.getVerdict(),
         report.objectives().isEmpty()
             ? ""
             : "; " + metCount + " of " + report.objectives().size() + " objectives met");
