@@ -36,3 +36,16 @@ on its standard input closes. A stopped process cannot notice that, so the hook 
 
 Running from `target/` would let any Maven command replace the jars of a running cluster. `bin/build-cli` hashes the sources and
 builds a copy into a directory named by that hash. Every change then costs a full build rather than an incremental one.
+
+## Data directories
+
+Renaming a project made `pulse up` recreate the old absolute paths and serve an empty store, and `pulse up --config` put replaced
+replicas back on their old disks. Raft cannot help: three empty or three old disks are a valid shard.
+
+- Relative paths in the resolved file would fix the rename in one line. They were rejected because people copy that file to edit it,
+  and the copy would then name new, empty directories. The paths stay absolute, and `data.yaml` records where the state directory was.
+- Modification times cannot rank two directories, because `cp -r` renews them. The record lists each replica's directories in the order
+  in which it ran in them. A directory is recorded only after it was initialized, so a failed first start blocks nothing.
+- The check is per shard, so replacing one disk needs no flag.
+- `pulse run` has no record, and a first start must create its directory, so it only logs a warning. A separate format command, as
+  TigerBeetle has, would close that gap and break every released deployment script.

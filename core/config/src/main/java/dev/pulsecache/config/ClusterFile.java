@@ -3,12 +3,11 @@ package dev.pulsecache.config;
 import dev.pulsecache.config.yaml.YamlFiles;
 import dev.pulsecache.config.yaml.YamlNode;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,11 +79,14 @@ public final class ClusterFile {
     return of(copy);
   }
 
+  /** Returns a copy in which {@code function} has replaced each path. */
+  public ClusterFile mapPaths(UnaryOperator<Path> function) {
+    return of(copyMapping(YamlFiles.mapPaths(document, function)));
+  }
+
   /** Replaces {@code file} atomically, so that a watcher never reads a part. Paths are absolute. */
   public void write(Path file) throws IOException {
-    Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
-    Files.writeString(temporaryFile, YamlFiles.format(document));
-    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    YamlFiles.write(file, document);
   }
 
   private static Map<String, Object> copyMapping(@Nullable Object value) {

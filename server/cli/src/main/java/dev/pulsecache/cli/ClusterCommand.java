@@ -16,6 +16,7 @@ abstract class ClusterCommand implements Callable<Integer> {
   public final Integer call() throws IOException, InterruptedException {
     try (LocalCluster cluster = LocalCluster.open(stateDirectory.path)) {
       execute(cluster);
+      cluster.getNotices().forEach(System.err::println);
     }
     return ExitCode.OK;
   }

@@ -46,6 +46,9 @@ final class StatusCommand extends ClusterCommand {
               .put("leader", status.leader())
               .put("data_directory", replica.dataDirectory().toString());
     }
+    if (status.removed()) {
+      row.put("removed", true);
+    }
     row.putNull("pid");
     status.pid().ifPresent(pid -> row.put("pid", pid));
     return row.put("ready", status.ready())
@@ -60,6 +63,9 @@ final class StatusCommand extends ClusterCommand {
       String state = row.hasNonNull("pid") ? "not ready" : "stopped";
       if (row.path("ready").asBoolean()) {
         state = row.path("leader").asBoolean(false) ? "ready, leader" : "ready";
+      }
+      if (row.has("removed")) {
+        state = "removed";
       }
       String line =
           format.formatted(

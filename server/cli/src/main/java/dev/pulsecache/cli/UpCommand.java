@@ -49,6 +49,7 @@ final class UpCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     try (LocalCluster cluster = startCluster()) {
+      cluster.getNotices().forEach(System.err::println);
       ClusterConfig config = cluster.getConfig();
       System.out.printf(
           "Cluster %s is ready. Logs and data: %s%n", config.name(), cluster.getStateDirectory());

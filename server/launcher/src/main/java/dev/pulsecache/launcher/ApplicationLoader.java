@@ -37,7 +37,14 @@ final class ApplicationLoader {
     }
     var loader = new URLClassLoader(urls.toArray(URL[]::new), Application.class.getClassLoader());
     Thread.currentThread().setContextClassLoader(loader);
-    return ApplicationRegistry.load(createInstance(config, loader), config.settings());
+    try {
+      return ApplicationRegistry.load(createInstance(config, loader), config.settings());
+    } catch (ExceptionInInitializerError e) {
+      if (e.getCause() instanceof IllegalArgumentException cause) {
+        throw new InvalidInputException("application.class: " + cause.getMessage());
+      }
+      throw e;
+    }
   }
 
   /** As on a java command line, {@code DIRECTORY/*} stands for the jars in that directory. */

@@ -6,6 +6,9 @@ import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.config.ClusterFileWatcher;
 import dev.pulsecache.config.InvalidInputException;
 import dev.pulsecache.config.ProcessConfig;
+import dev.pulsecache.config.ReplicaConfig;
+import dev.pulsecache.launcher.local.DataLocations;
+import dev.pulsecache.replication.disk.DataDirectory;
 import java.io.IOException;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandleProxies;
@@ -65,6 +68,9 @@ public final class ProcessRunner {
     var watcher = new ClusterFileWatcher(Path.of(arguments[1]));
     ClusterConfig config = watcher.getConfig();
     ProcessConfig processConfig = config.getProcess(arguments[3]);
+    if (processConfig instanceof ReplicaConfig replica) {
+      checkDataDirectory(replica, Path.of(arguments[1]));
+    }
     ProcessOptions options = optionsFactory.apply(config, processConfig);
     try (PulseProcess process = PulseProcess.start(config, processConfig, options)) {
       logger.info("Started {} on {}", processConfig.id(), processConfig.getAddresses());
@@ -76,6 +82,17 @@ public final class ProcessRunner {
       }
       logger.info("Draining {}", processConfig.id());
       process.drain().get(DRAIN_TIMEOUT.toMillis(), MILLISECONDS);
+    }
+  }
+
+  private static void checkDataDirectory(ReplicaConfig replica, Path clusterFile)
+      throws IOException {
+    DataLocations.checkNotMoved(clusterFile);
+    if (!DataDirectory.isInitialized(replica.dataDirectory())) {
+      logger.warn(
+          "data_directory {} has no data; starting {} empty, to copy whatever its peers have",
+          replica.dataDirectory(),
+          replica.id());
     }
   }
 

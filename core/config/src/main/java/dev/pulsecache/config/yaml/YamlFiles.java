@@ -1,5 +1,9 @@
 package dev.pulsecache.config.yaml;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.DSYNC;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+
 import dev.pulsecache.config.InvalidInputException;
 import dev.pulsecache.config.yaml.YamlValue.Located;
 import java.io.IOException;
@@ -8,10 +12,12 @@ import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.snakeyaml.engine.v2.api.Dump;
 import org.snakeyaml.engine.v2.api.DumpSettings;
 import org.snakeyaml.engine.v2.api.YamlUnicodeReader;
@@ -41,9 +47,31 @@ public final class YamlFiles {
     return decode(sourceName, fields, errors, decoder);
   }
 
-  /** Returns the YAML text of a tree of maps, lists, strings, numbers and booleans. */
+  /** Returns the YAML text of a tree of maps, lists, strings, paths, numbers and booleans. */
   public static String format(Object document) {
-    return new Dump(DumpSettings.builder().setSplitLines(false).build()).dumpToString(document);
+    return new Dump(DumpSettings.builder().setSplitLines(false).build())
+        .dumpToString(mapPaths(document, Path::toString));
+  }
+
+  /** Replaces {@code file} atomically, so that no reader sees a part of it. */
+  public static void write(Path file, Object document) throws IOException {
+    Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
+    Files.writeString(temporaryFile, format(document), CREATE, TRUNCATE_EXISTING, DSYNC);
+    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  /** Returns a copy of {@code tree} in which {@code function} has replaced each path. */
+  public static @Nullable Object mapPaths(@Nullable Object tree, Function<Path, ?> function) {
+    return switch (tree) {
+      case Path path -> function.apply(path);
+      case List<?> list -> list.stream().map(element -> mapPaths(element, function)).toList();
+      case Map<?, ?> map -> {
+        Map<Object, @Nullable Object> copy = new LinkedHashMap<>();
+        map.forEach((name, field) -> copy.put(name, mapPaths(field, function)));
+        yield copy;
+      }
+      case null, default -> tree;
+    };
   }
 
   private static Map<String, Located> parseFile(Path file, ErrorList errors) {

@@ -36,6 +36,7 @@ public final class YamlNode {
 
   private final List<YamlNode> elements = new ArrayList<>();
   private boolean valid = true;
+  private @Nullable Path resolvedPath;
 
   YamlNode(ErrorList errors, String fieldPath, Located location) {
     this.errors = errors;
@@ -206,17 +207,23 @@ public final class YamlNode {
 
   /**
    * Returns an absolute path. A relative one starts at the directory of the file that contains it.
-   * {@link #toPlainValue} returns the absolute form afterwards.
+   * {@link #toPlainValue} returns it afterwards.
    */
   public Path asPath() {
     Path file = Path.of(location.sourceName()).toAbsolutePath();
     Path path = asScalar(text -> file.resolveSibling(text).normalize(), file);
     location = locateHere(new YamlValue.Scalar(path.toString()));
+    resolvedPath = path;
     return path;
   }
 
-  /** Returns a mutable copy made of maps, lists and strings, for {@link YamlFiles#format}. */
+  /**
+   * Returns a mutable copy made of maps, lists, strings and paths, for {@link YamlFiles#format}.
+   */
   public @Nullable Object toPlainValue() {
+    if (resolvedPath != null) {
+      return resolvedPath;
+    }
     if (!elements.isEmpty()) {
       List<@Nullable Object> list = new ArrayList<>();
       elements.forEach(element -> list.add(element.toPlainValue()));

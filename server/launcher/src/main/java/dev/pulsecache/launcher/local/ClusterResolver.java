@@ -15,14 +15,17 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Replaces the instance and shard counts of a cluster file by processes on loopback ports. A
- * process that the state directory already lists keeps each address that no other program took.
+ * process that the state directory already lists keeps its data directory, and each address that no
+ * other program took.
  */
 final class ClusterResolver {
   private final StateDirectory state;
   private final Map<String, ProcessConfig> previousProcesses = new HashMap<>();
+  private @Nullable ClusterConfig previousConfig;
 
   ClusterResolver(StateDirectory state) {
     this.state = state;
@@ -42,7 +45,9 @@ final class ClusterResolver {
                 chooseAddress(id, 0),
                 chooseAddress(id, 1),
                 chooseAddress(id, 2),
-                state.getDataDirectory(id)));
+                previousProcesses.get(id) instanceof ReplicaConfig previous
+                    ? previous.dataDirectory()
+                    : state.getDataDirectory(id)));
       }
     }
     for (ServiceConfig service : config.services().values()) {
@@ -51,6 +56,11 @@ final class ClusterResolver {
       }
     }
     return file.withProcesses(processes);
+  }
+
+  /** Returns the state directory's cluster file as {@link #resolveCounts} found it. */
+  @Nullable ClusterConfig getPreviousConfig() {
+    return previousConfig;
   }
 
   static String formatInstanceId(String service, int index) {
@@ -88,6 +98,7 @@ final class ClusterResolver {
           "name is %s, but the data in %s belongs to %s; choose another state directory"
               .formatted(config.name(), state.root(), previous.name()));
     }
+    previousConfig = previous;
     previous.getProcesses().forEach(process -> previousProcesses.put(process.id(), process));
   }
 

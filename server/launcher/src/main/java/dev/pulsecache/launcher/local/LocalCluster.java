@@ -13,11 +13,14 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,19 +41,30 @@ public final class LocalCluster implements AutoCloseable {
   private final StateDirectory state;
   private final LaunchOptions options;
   private final Lifetime lifetime;
-  private final AdminClient adminClient;
   private final ProcessController controller;
+  private final List<String> notices = new CopyOnWriteArrayList<>();
   private volatile ClusterConfig config;
+  private @Nullable AdminClient adminClient;
   private boolean closed;
 
-  private LocalCluster(StateDirectory state, Lifetime lifetime) {
+  private LocalCluster(StateDirectory state, Lifetime lifetime) throws IOException {
     this.state = state;
     this.lifetime = lifetime;
     this.options = state.readLaunchOptions();
-    this.config = ClusterFile.read(state.getClusterFile()).getConfig();
-    this.adminClient = new AdminClient(config, ProcessController.PROBE_TIMEOUT);
+    this.config = readConfigOrSnapshot();
     this.controller =
-        new ProcessController(state, options, adminClient, lifetime != Lifetime.DETACHED);
+        new ProcessController(state, options, this::getAdminClient, lifetime != Lifetime.DETACHED);
+  }
+
+  /** Running processes ignore an invalid cluster file, and so must the commands that stop them. */
+  private ClusterConfig readConfigOrSnapshot() throws IOException {
+    try {
+      return ClusterFile.read(state.getClusterFile()).getConfig();
+    } catch (InvalidInputException e) {
+      Path snapshot = state.findLatestSnapshot().orElseThrow(() -> e);
+      notices.add(e.getMessage() + "\nUsing its last valid version, " + snapshot);
+      return ClusterFile.read(snapshot).getConfig();
+    }
   }
 
   /**
@@ -99,8 +113,18 @@ public final class LocalCluster implements AutoCloseable {
     LocalCluster cluster =
         state.runLocked(
             _ -> {
-              ClusterFile resolved = new ClusterResolver(state).resolveCounts(file);
+              DataLocations locations = DataLocations.load(state);
+              var resolver = new ClusterResolver(state);
+              ClusterFile resolved = resolver.resolveCounts(file);
               if (state.listRunningIds().isEmpty()) {
+                // A refusal must come before the file that names the latest data is replaced.
+                var _ =
+                    new DataCheck(state, locations, resolver.getPreviousConfig())
+                        .checkStart(
+                            resolved.getConfig(),
+                            listLocalProcesses(resolved.getConfig(), options));
+                locations.write();
+                state.deleteSnapshots();
                 resolved.write(state.getClusterFile());
                 state.writeLaunchOptions(options);
                 return new LocalCluster(state, lifetime);
@@ -133,6 +157,11 @@ public final class LocalCluster implements AutoCloseable {
     return config;
   }
 
+  /** Returns what an operator must know: created data directories, or an invalid cluster file. */
+  public List<String> getNotices() {
+    return List.copyOf(notices);
+  }
+
   public Path getStateDirectory() {
     return state.root();
   }
@@ -142,7 +171,10 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   /** Returns a client whose requests time out after one second. */
-  public AdminClient getAdminClient() {
+  public synchronized AdminClient getAdminClient() {
+    if (adminClient == null) {
+      adminClient = new AdminClient(config, ProcessController.PROBE_TIMEOUT);
+    }
     return adminClient;
   }
 
@@ -151,35 +183,64 @@ public final class LocalCluster implements AutoCloseable {
     return state.findProcess(id).stream().mapToLong(OsProcess::pid).findAny();
   }
 
-  /** Probes every process, on other hosts too. Takes about a second at most. */
+  /**
+   * Probes every process, on other hosts too. A running one is reported with the addresses at which
+   * it started, also if it has left the cluster file. Takes about a second at most.
+   */
   public List<ProcessStatus> getStatus() throws IOException, InterruptedException {
-    return ConcurrentTasks.runAll(config.getProcesses(), this::getStatus);
+    Map<String, ProcessConfig> processes = new LinkedHashMap<>();
+    config.getProcesses().forEach(process -> processes.put(process.id(), process));
+    Set<String> listedIds = Set.copyOf(processes.keySet());
+    state.listRunningProcesses().forEach(process -> processes.put(process.id(), process));
+    return ConcurrentTasks.runAll(
+        List.copyOf(processes.values()),
+        process -> getStatus(process, !listedIds.contains(process.id())));
   }
 
-  private ProcessStatus getStatus(ProcessConfig process) throws InterruptedException {
+  private ProcessStatus getStatus(ProcessConfig process, boolean isRemoved)
+      throws InterruptedException {
     OptionalLong pid = getPid(process.id());
     Optional<ProcessReport> report =
-        isLocal(process) && pid.isEmpty() ? Optional.empty() : controller.fetchReport(process);
+        isLocal(process, options) && pid.isEmpty()
+            ? Optional.empty()
+            : controller.fetchReport(process);
     return new ProcessStatus(
         process,
         pid,
         report.filter(ProcessReport::ready).isPresent(),
-        report.filter(ProcessReport::leader).isPresent());
+        report.filter(ProcessReport::leader).isPresent(),
+        isRemoved);
   }
 
   /** Starts every process of this machine that is not running, and waits until all are ready. */
   public void startAll() throws IOException, InterruptedException {
-    List<ProcessConfig> processes = config.getProcesses().stream().filter(this::isLocal).toList();
-    if (processes.isEmpty()) {
-      String scope = options.hosts().isEmpty() ? "" : " on hosts " + options.hosts();
-      throw new InvalidInputException("cluster " + config.name() + " lists no process" + scope);
-    }
-    controller.startAll(config, processes);
+    startProcesses(() -> listLocalProcesses(config, options));
   }
 
   /** Starts one process at its old addresses, unless it is running, and waits until it is ready. */
   public void startProcess(String id) throws IOException, InterruptedException {
-    controller.startAll(config, List.of(config.getProcess(checkId(id))));
+    startProcesses(() -> List.of(config.getProcess(checkLocal(id))));
+  }
+
+  /** Reads the cluster file again, and checks the data directories before anything starts. */
+  private void startProcesses(Supplier<List<ProcessConfig>> selection)
+      throws IOException, InterruptedException {
+    List<ProcessConfig> processes =
+        state.runLocked(
+            _ -> {
+              DataLocations locations = DataLocations.load(state);
+              config = ClusterFile.read(state.getClusterFile()).getConfig();
+              List<ProcessConfig> selected = selection.get();
+              locations.recordRunningReplicas();
+              notices.addAll(new DataCheck(state, locations, null).checkStart(config, selected));
+              return selected;
+            });
+    controller.startAll(config, processes);
+    state.runLocked(
+        _ -> {
+          DataLocations.load(state).recordRunningReplicas();
+          return processes;
+        });
   }
 
   /** Drains one process (SIGTERM) and waits until it has exited. */
@@ -217,8 +278,10 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Drains the entry services, then the other services, then the store. The data stays. */
   public void stopAll() throws IOException, InterruptedException {
-    controller.drainAll(getInstanceIds(ServiceConfig::entry));
-    controller.drainAll(getInstanceIds(_ -> true));
+    controller.drainAll(getEntryInstanceIds());
+    List<String> serviceIds = new ArrayList<>(state.listRunningIds());
+    DataLocations.listReplicas(config).forEach(replica -> serviceIds.remove(replica.id()));
+    controller.drainAll(serviceIds);
     controller.drainAll(state.listRunningIds());
   }
 
@@ -229,7 +292,9 @@ public final class LocalCluster implements AutoCloseable {
       return;
     }
     closed = true;
-    adminClient.close();
+    if (adminClient != null) {
+      adminClient.close();
+    }
     try {
       if (lifetime != Lifetime.DETACHED) {
         controller.killAll(state.listRunningIds());
@@ -273,9 +338,9 @@ public final class LocalCluster implements AutoCloseable {
     return service;
   }
 
-  private List<String> getInstanceIds(Predicate<ServiceConfig> filter) {
+  private List<String> getEntryInstanceIds() {
     return config.services().values().stream()
-        .filter(filter)
+        .filter(ServiceConfig::entry)
         .flatMap(service -> service.instances().stream())
         .map(InstanceConfig::id)
         .toList();
@@ -287,15 +352,31 @@ public final class LocalCluster implements AutoCloseable {
         .orElseThrow(() -> new LaunchException(id + " is not running"));
   }
 
+  /** Also accepts a running process that has left the cluster file. */
   private String checkId(String id) {
+    return state.findProcess(id).isPresent() ? id : checkLocal(id);
+  }
+
+  private String checkLocal(String id) {
     ProcessConfig process = config.getProcess(id);
-    if (!isLocal(process)) {
+    if (!isLocal(process, options)) {
       throw new InvalidInputException(id + " runs on host " + process.linkAddress().host());
     }
     return id;
   }
 
-  private boolean isLocal(ProcessConfig process) {
+  private static List<ProcessConfig> listLocalProcesses(
+      ClusterConfig config, LaunchOptions options) {
+    List<ProcessConfig> processes =
+        config.getProcesses().stream().filter(process -> isLocal(process, options)).toList();
+    if (processes.isEmpty()) {
+      String scope = options.hosts().isEmpty() ? "" : " on hosts " + options.hosts();
+      throw new InvalidInputException("cluster " + config.name() + " lists no process" + scope);
+    }
+    return processes;
+  }
+
+  private static boolean isLocal(ProcessConfig process, LaunchOptions options) {
     return options.hosts().isEmpty() || options.hosts().contains(process.linkAddress().host());
   }
 }

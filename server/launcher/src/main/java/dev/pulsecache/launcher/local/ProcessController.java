@@ -20,6 +20,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** Starts, probes and stops the processes of one state directory. Thread-safe. */
 final class ProcessController {
@@ -34,7 +35,7 @@ final class ProcessController {
 
   private final StateDirectory state;
   private final LaunchOptions options;
-  private final AdminClient adminClient;
+  private final Supplier<AdminClient> adminClient;
   private final boolean owned;
 
   /** Bounds the JVMs that are loading classes, so that they do not starve the running ones. */
@@ -42,7 +43,10 @@ final class ProcessController {
       new Semaphore(Runtime.getRuntime().availableProcessors() + 2, true);
 
   ProcessController(
-      StateDirectory state, LaunchOptions options, AdminClient adminClient, boolean owned) {
+      StateDirectory state,
+      LaunchOptions options,
+      Supplier<AdminClient> adminClient,
+      boolean owned) {
     this.state = state;
     this.options = options;
     this.adminClient = adminClient;
@@ -93,7 +97,9 @@ final class ProcessController {
   Optional<ProcessReport> fetchReport(ProcessConfig process) throws InterruptedException {
     try {
       var response =
-          adminClient.getJson(process.adminAddress(), ProcessReport.PATH, ProcessReport.class);
+          adminClient
+              .get()
+              .getJson(process.adminAddress(), ProcessReport.PATH, ProcessReport.class);
       return Optional.of(response.get()).filter(report -> report.id().equals(process.id()));
     } catch (ExecutionException e) {
       return Optional.empty();
@@ -132,11 +138,12 @@ final class ProcessController {
             .redirectErrorStream(true)
             .redirectOutput(Redirect.appendTo(state.getLogFile(process.id()).toFile()));
     LauncherAttachment.configureChild(builder, owned);
+    String snapshotName = state.createSnapshot();
     Process child = builder.start();
     try {
       Optional<OsProcess> started = OsProcess.find(child.pid());
       if (started.isPresent()) {
-        state.recordProcess(process.id(), started.get());
+        state.recordProcess(process.id(), started.get(), snapshotName);
       }
     } catch (IOException e) {
       child.destroyForcibly();

@@ -1,11 +1,20 @@
 package dev.pulsecache.launcher.local;
 
+import dev.pulsecache.config.ClusterConfig;
+import dev.pulsecache.config.ClusterFile;
+import dev.pulsecache.config.ProcessConfig;
 import dev.pulsecache.config.yaml.YamlFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.stream.Stream;
 
 /**
@@ -14,15 +23,18 @@ import java.util.stream.Stream;
  * <pre>
  * cluster.yaml   the resolved cluster file, which the processes watch
  * launch.yaml    the launch options
+ * data.yaml      the data directories that each replica has used
  * data/ID/       the log and snapshots of a store replica
  * logs/ID.log    standard output and error, appended across restarts
- * pids/ID        the pid and identity of the latest process
+ * pids/ID        the pid, identity and snapshot name of the latest process
+ * snapshots/     the versions of the cluster file with which processes started
  * </pre>
  */
 record StateDirectory(Path root) {
   static StateDirectory create(Path root) throws IOException {
     Files.createDirectories(root.resolve("logs"));
     Files.createDirectories(root.resolve("pids"));
+    Files.createDirectories(root.resolve("snapshots"));
     return new StateDirectory(root.toRealPath());
   }
 
@@ -32,6 +44,10 @@ record StateDirectory(Path root) {
 
   Path getDataDirectory(String id) {
     return root.resolve("data", id);
+  }
+
+  Path getDataLocationsFile() {
+    return root.resolve("data.yaml");
   }
 
   Path getLogFile(String id) {
@@ -52,21 +68,73 @@ record StateDirectory(Path root) {
   }
 
   void writeLaunchOptions(LaunchOptions options) throws IOException {
-    Files.writeString(getLaunchFile(), YamlFiles.format(options.encode()));
+    YamlFiles.write(getLaunchFile(), options.encode());
   }
 
-  void recordProcess(String id, OsProcess process) throws IOException {
-    Files.writeString(root.resolve("pids", id), process.pid() + "\n" + process.identity() + "\n");
+  /** Copies the cluster file, and returns the name of the copy. */
+  String createSnapshot() throws IOException {
+    byte[] content = Files.readAllBytes(getClusterFile());
+    String name = UUID.nameUUIDFromBytes(content) + ".yaml";
+    Path temporaryFile = Files.write(root.resolve("snapshot.tmp"), content);
+    Files.move(temporaryFile, root.resolve("snapshots", name), StandardCopyOption.ATOMIC_MOVE);
+    return name;
+  }
+
+  /** Returns the cluster file with which the latest process started. */
+  Optional<Path> findLatestSnapshot() throws IOException {
+    try (Stream<Path> files = Files.list(root.resolve("snapshots"))) {
+      return files.max(Comparator.comparingLong(file -> file.toFile().lastModified()));
+    }
+  }
+
+  /** Call it only while no process is running. */
+  void deleteSnapshots() throws IOException {
+    Directories.deleteRecursively(root.resolve("snapshots"));
+    Files.createDirectories(root.resolve("snapshots"));
+  }
+
+  void recordProcess(String id, OsProcess process, String snapshotName) throws IOException {
+    Files.write(
+        root.resolve("pids", id),
+        List.of(Long.toString(process.pid()), process.identity(), snapshotName));
+  }
+
+  boolean wasStarted(String id) {
+    return !readProcessRecord(id).isEmpty();
   }
 
   /** Returns the running process with this id. A missing or damaged record means none. */
   Optional<OsProcess> findProcess(String id) {
+    List<String> lines = readProcessRecord(id);
+    return lines.size() < 2 || !lines.getFirst().matches("\\d{1,18}")
+        ? Optional.empty()
+        : OsProcess.find(Long.parseLong(lines.getFirst()))
+            .filter(process -> process.identity().equals(lines.get(1)));
+  }
+
+  /** Returns the running processes as the cluster file described them when each started. */
+  List<ProcessConfig> listRunningProcesses() throws IOException {
+    Map<String, ClusterConfig> snapshots = new HashMap<>();
+    List<ProcessConfig> processes = new ArrayList<>();
+    for (String id : listRunningIds()) {
+      List<String> lines = readProcessRecord(id);
+      if (lines.size() > 2) {
+        processes.add(
+            snapshots
+                .computeIfAbsent(
+                    lines.get(2),
+                    name -> ClusterFile.read(root.resolve("snapshots", name)).getConfig())
+                .getProcess(id));
+      }
+    }
+    return processes;
+  }
+
+  private List<String> readProcessRecord(String id) {
     try {
-      String[] lines = Files.readString(root.resolve("pids", id)).split("\n", -1);
-      return OsProcess.find(Long.parseLong(lines[0]))
-          .filter(process -> lines.length > 1 && process.identity().equals(lines[1]));
-    } catch (IOException | NumberFormatException e) {
-      return Optional.empty();
+      return Files.readAllLines(root.resolve("pids", id));
+    } catch (IOException e) {
+      return List.of();
     }
   }
 
@@ -76,6 +144,7 @@ record StateDirectory(Path root) {
       return files
           .map(file -> file.getFileName().toString())
           .filter(id -> findProcess(id).isPresent())
+          .sorted()
           .toList();
     }
   }

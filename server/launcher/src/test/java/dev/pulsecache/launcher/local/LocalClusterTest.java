@@ -61,6 +61,31 @@ public class LocalClusterTest {
   }
 
   @Test
+  void controlsProcessesThatTheClusterFileNoLongerDescribes() throws Exception {
+    try (LocalCluster owner = startCluster(directory, 0)) {
+      Path file = directory.resolve("cluster.yaml");
+      Files.writeString(file, Files.readString(file).replace("worker-0", "worker-1"));
+      try (LocalCluster cluster = LocalCluster.open(directory)) {
+        assertThat(cluster.getStatus())
+            .filteredOn(ProcessStatus::removed)
+            .singleElement()
+            .matches(status -> status.pid().equals(owner.getPid("worker-0")));
+        cluster.stopProcess("worker-0");
+        assertThat(owner.getPid("worker-0")).isEmpty();
+      }
+
+      Files.writeString(file, "services: [");
+      try (LocalCluster cluster = LocalCluster.open(directory)) {
+        assertThat(cluster.getNotices()).singleElement().asString().contains("cluster.yaml:1");
+        assertThat(cluster.getStatus().getFirst().pid()).isPresent();
+        assertThatThrownBy(cluster::startAll).isInstanceOf(InvalidInputException.class);
+        cluster.stopAll();
+        assertThat(owner.getPid("gateway-0")).isEmpty();
+      }
+    }
+  }
+
+  @Test
   void reportsPausedProcessAndRemovesTemporaryCluster() throws Exception {
     LocalCluster cluster = startCluster(null, 0);
     ProcessStatus paused;
@@ -96,8 +121,8 @@ public class LocalClusterTest {
   void ignoresProcessThatReusedARecordedPid() throws IOException {
     StateDirectory state = StateDirectory.create(directory);
     long pid = ProcessHandle.current().pid();
-    state.recordProcess("current", OsProcess.find(pid).orElseThrow());
-    state.recordProcess("exited", new OsProcess(pid, "earlier-boot/1"));
+    state.recordProcess("current", OsProcess.find(pid).orElseThrow(), "");
+    state.recordProcess("exited", new OsProcess(pid, "earlier-boot/1"), "");
 
     assertThat(state.listRunningIds()).containsExactly("current");
   }

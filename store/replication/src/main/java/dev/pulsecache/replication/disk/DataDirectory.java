@@ -54,6 +54,11 @@ public final class DataDirectory implements Closeable {
     }
   }
 
+  /** Returns whether a replica has ever run in {@code path}. */
+  public static boolean isInitialized(Path path) {
+    return Files.exists(path.resolve("identity"));
+  }
+
   /** Returns the file whose presence says that this replica has lost its data or never had any. */
   public Path getIncompleteMarker() {
     return path.resolve("incomplete");

@@ -1,0 +1,132 @@
+package dev.pulsecache.launcher.local;
+
+import dev.pulsecache.config.ClusterConfig;
+import dev.pulsecache.config.InvalidInputException;
+import dev.pulsecache.config.ProcessConfig;
+import dev.pulsecache.config.ReplicaConfig;
+import dev.pulsecache.config.ShardConfig;
+import dev.pulsecache.replication.disk.DataDirectory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Refuses to start a shard without its latest data. One replica may have any disk, because it
+ * catches up from its peers. But replicas cannot detect that they are all empty, or that two are
+ * old: to them, that is a valid shard.
+ */
+final class DataCheck {
+  /**
+   * Why a replica's directory does not hold its latest data.
+   *
+   * @param isEmpty whether the directory exists and has no data. The replicas themselves handle two
+   *     of those, and the operator's decision to run on the third disk.
+   */
+  private record Problem(ReplicaConfig replica, String description, boolean isEmpty) {}
+
+  private final StateDirectory state;
+  private final DataLocations locations;
+  private final Map<String, Path> listedDirectories = new HashMap<>();
+
+  /** The {@code previous} file, if any, is the one that this start replaces. */
+  DataCheck(StateDirectory state, DataLocations locations, @Nullable ClusterConfig previous) {
+    this.state = state;
+    this.locations = locations;
+    if (previous != null) {
+      DataLocations.listReplicas(previous)
+          .forEach(replica -> listedDirectories.put(replica.id(), replica.dataDirectory()));
+    }
+  }
+
+  /**
+   * Returns a message for each directory that starting {@code processes} creates or replaces.
+   *
+   * @throws InvalidInputException if a shard might lose acknowledged writes
+   */
+  List<String> checkStart(ClusterConfig config, List<? extends ProcessConfig> processes) {
+    List<String> notices = new ArrayList<>();
+    for (ShardConfig shard : config.store().shards()) {
+      List<ReplicaConfig> stopped =
+          shard.replicas().stream()
+              .filter(replica -> state.findProcess(replica.id()).isEmpty())
+              .toList();
+      List<ReplicaConfig> starting = stopped.stream().filter(processes::contains).toList();
+      if (starting.isEmpty()) {
+        continue;
+      }
+      List<Problem> problems =
+          stopped.stream().map(this::findProblem).filter(Objects::nonNull).toList();
+      if (problems.size() == shard.replicas().size()
+          || (problems.size() > 1 && !problems.stream().allMatch(Problem::isEmpty))) {
+        throw createRefusal(shard, problems);
+      }
+      problems.stream()
+          .filter(problem -> starting.contains(problem.replica()))
+          .forEach(problem -> notices.add(describe(problem) + ". It will copy its peers' data."));
+      if (problems.isEmpty()
+          && starting.stream()
+              .noneMatch(replica -> DataDirectory.isInitialized(replica.dataDirectory()))) {
+        notices.add(
+            "Creating empty data directories for shard %d: %s"
+                .formatted(
+                    shard.index(), starting.stream().map(ReplicaConfig::dataDirectory).toList()));
+      }
+    }
+    return notices;
+  }
+
+  private @Nullable Problem findProblem(ReplicaConfig replica) {
+    Path directory = replica.dataDirectory();
+    List<Path> history = locations.getDirectories(replica.id());
+    List<Path> latestCandidates = new ArrayList<>(history.reversed().stream().limit(1).toList());
+    Path listed = listedDirectories.get(replica.id());
+    if (listed != null && DataDirectory.isInitialized(listed)) {
+      latestCandidates.addFirst(listed);
+    }
+    if (latestCandidates.isEmpty()) {
+      return null;
+    }
+    if (!DataDirectory.isInitialized(directory)) {
+      boolean exists = Files.isDirectory(directory);
+      Path latest = latestCandidates.getFirst();
+      String location = latest.equals(directory) ? "" : "; its data was in " + latest;
+      return new Problem(replica, (exists ? "is empty" : "does not exist") + location, exists);
+    }
+    for (Path latest : latestCandidates) {
+      boolean isMoved = !DataDirectory.isInitialized(latest) && !history.contains(directory);
+      if (!latest.equals(directory) && !isMoved) {
+        return new Problem(replica, "may be older than " + latest, false);
+      }
+    }
+    return null;
+  }
+
+  private static String describe(Problem problem) {
+    return "data_directory %s of %s %s"
+        .formatted(
+            problem.replica().dataDirectory(), problem.replica().id(), problem.description());
+  }
+
+  private InvalidInputException createRefusal(ShardConfig shard, List<Problem> problems) {
+    return new InvalidInputException(
+        """
+        Shard %d would start without its latest data:
+        %s
+        Restore or mount the directories, or correct data_directory. To use them as they are, and \
+        accept the loss of any newer data, list them in %s and remove these replicas from %s.\
+        """
+            .formatted(
+                shard.index(),
+                problems.stream()
+                    .map(problem -> "  " + describe(problem))
+                    .collect(Collectors.joining("\n")),
+                state.getClusterFile(),
+                state.getDataLocationsFile()));
+  }
+}

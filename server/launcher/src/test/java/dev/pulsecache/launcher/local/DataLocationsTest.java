@@ -1,0 +1,125 @@
+package dev.pulsecache.launcher.local;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.pulsecache.config.ClusterConfig;
+import dev.pulsecache.config.ClusterFile;
+import dev.pulsecache.config.InvalidInputException;
+import dev.pulsecache.config.ReplicaConfig;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The launcher's decisions about data directories. This JVM stands in for each replica. */
+final class DataLocationsTest {
+  private static final ClusterFile COUNTS = ClusterFile.parse("store: {shards: 1}");
+
+  private Path directory;
+  private StateDirectory state;
+  private ClusterFile original;
+
+  @BeforeEach
+  void createCluster(@TempDir Path temporaryDirectory) throws IOException {
+    directory = temporaryDirectory.toRealPath();
+    state = StateDirectory.create(directory.resolve("project/.pulse"));
+    original = new ClusterResolver(state).resolveCounts(COUNTS);
+    DataLocations.load(state).write();
+    state.writeLaunchOptions(LaunchOptions.DEFAULT);
+    original.write(state.getClusterFile());
+    assertThat(checkStart(original)).singleElement().asString().startsWith("Creating empty");
+    runReplicas(original);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void followsMovedProject(boolean hasRecord) throws IOException {
+    if (!hasRecord) {
+      Files.delete(state.getDataLocationsFile());
+    }
+    Path project = Files.move(directory.resolve("project"), directory.resolve("renamed"));
+    state = StateDirectory.create(project.resolve(".pulse"));
+    if (hasRecord) {
+      assertThatThrownBy(() -> DataLocations.checkNotMoved(state.getClusterFile()))
+          .hasMessageContaining("was moved");
+    }
+
+    DataLocations.load(state);
+
+    ClusterFile file = ClusterFile.read(state.getClusterFile());
+    assertThat(listDirectories(file)).hasSize(3).allMatch(path -> path.startsWith(project));
+    assertThat(checkStart(file)).isEmpty();
+  }
+
+  @Test
+  void keepsReplacementDisksAndRefusesTheOldOnes() throws IOException {
+    ClusterFile replaced = original;
+    for (Path disk : listDirectories(original)) {
+      replaced = replaced.mapPaths(path -> path.equals(disk) ? moveToNewDisk(path) : path);
+      replaced.write(state.getClusterFile());
+      assertThat(checkStart(replaced)).singleElement().asString().contains("copy its peers' data");
+      runReplicas(replaced);
+    }
+
+    ClusterFile resolved = new ClusterResolver(state).resolveCounts(COUNTS);
+
+    assertThat(listDirectories(resolved)).isEqualTo(listDirectories(replaced));
+    assertThat(checkStart(resolved)).isEmpty();
+    assertRefusal(original, "may be older than " + directory.resolve("disk/store-0-0"));
+    Files.move(directory.resolve("disk"), directory.resolve("unmounted"));
+    assertRefusal(original, "may be older");
+    assertRefusal(resolved, "does not exist");
+  }
+
+  @Test
+  void acceptsMovedDataButNotItsAbsence() throws IOException {
+    ClusterFile moved = original.mapPaths(this::moveToNewDisk);
+    assertRefusal(moved, "its data was in " + state.getDataDirectory("store-0-0"));
+
+    Files.move(state.root().resolve("data"), directory.resolve("disk"));
+
+    assertRefusal(original, "does not exist");
+    assertThat(checkStart(moved)).isEmpty();
+  }
+
+  private Path moveToNewDisk(Path path) {
+    return directory.resolve("disk").resolve(path.getFileName());
+  }
+
+  private void assertRefusal(ClusterFile file, String expectedMessage) {
+    assertThatThrownBy(() -> checkStart(file))
+        .isInstanceOf(InvalidInputException.class)
+        .hasMessageContaining(expectedMessage);
+  }
+
+  private List<String> checkStart(ClusterFile file) throws IOException {
+    ClusterConfig previous = ClusterFile.read(state.getClusterFile()).getConfig();
+    return new DataCheck(state, DataLocations.load(state), previous)
+        .checkStart(file.getConfig(), file.getConfig().getProcesses());
+  }
+
+  private void runReplicas(ClusterFile file) throws IOException {
+    List<ReplicaConfig> replicas = DataLocations.listReplicas(file.getConfig());
+    OsProcess running = OsProcess.find(ProcessHandle.current().pid()).orElseThrow();
+    for (ReplicaConfig replica : replicas) {
+      Files.writeString(Files.createDirectories(replica.dataDirectory()).resolve("identity"), "");
+      state.recordProcess(replica.id(), running, state.createSnapshot());
+    }
+    DataLocations.load(state).recordRunningReplicas();
+    for (ReplicaConfig replica : replicas) {
+      state.recordProcess(replica.id(), new OsProcess(running.pid(), "exited"), "");
+    }
+  }
+
+  private static List<Path> listDirectories(ClusterFile file) {
+    return DataLocations.listReplicas(file.getConfig()).stream()
+        .map(ReplicaConfig::dataDirectory)
+        .toList();
+  }
+}
