@@ -69,7 +69,7 @@ public final class JsonCodec<T> implements Codec<T> {
     try {
       return checkNull(valueReader.readValue(bytes));
     } catch (JacksonException e) {
-      throw JsonErrors.describeError(e);
+      throw JsonErrors.describeError(e, bytes);
     }
   }
 
@@ -115,7 +115,7 @@ public final class JsonCodec<T> implements Codec<T> {
           });
       return strictReader.readValue(object);
     } catch (JacksonException e) {
-      throw JsonErrors.describeError(e);
+      throw JsonErrors.describeError(e, null);
     }
   }
 

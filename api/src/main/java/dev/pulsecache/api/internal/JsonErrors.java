@@ -9,6 +9,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DatabindException;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.exc.InvalidFormatException;
 import tools.jackson.databind.exc.InvalidNullException;
 import tools.jackson.databind.exc.InvalidTypeIdException;
@@ -21,7 +22,7 @@ final class JsonErrors {
 
   private JsonErrors() {}
 
-  static IllegalArgumentException describeError(JacksonException error) {
+  static IllegalArgumentException describeError(JacksonException error, byte @Nullable [] json) {
     String path =
         error.getPath().stream()
             .map(
@@ -47,19 +48,39 @@ final class JsonErrors {
                       prefix,
                       describeType(invalid.getTargetType()),
                       formatValue(invalid.getValue()));
-          case MismatchedInputException mismatch -> describeMismatch(mismatch, path, prefix);
+          case MismatchedInputException _
+              when error.getOriginalMessage().startsWith("Missing required") ->
+              "missing field '" + path + "'" + describePresentFields(error, json);
+          case MismatchedInputException mismatch -> describeMismatch(mismatch, prefix);
           case DatabindException _ -> prefix + describeCause(error.getCause());
           default -> prefix + error.getOriginalMessage();
         };
     return new IllegalArgumentException(message, error);
   }
 
-  private static String describeMismatch(
-      MismatchedInputException error, String path, String prefix) {
-    String message = error.getOriginalMessage();
-    if (message.startsWith("Missing required")) {
-      return "missing field '" + path + "'";
+  /** Jackson reports a missing field before an unknown one, which may be its misspelling. */
+  private static String describePresentFields(JacksonException error, byte @Nullable [] json) {
+    if (json == null || error.getPath().isEmpty()) {
+      return "";
     }
+    try {
+      JsonNode node = CanonicalJson.MAPPER.readTree(json);
+      for (var step : error.getPath().subList(0, error.getPath().size() - 1)) {
+        node =
+            step.getPropertyName() != null
+                ? node.path(step.getPropertyName())
+                : node.path(step.getIndex());
+      }
+      return node.isEmpty()
+          ? ""
+          : "; found " + formatValue(String.join("', '", node.propertyNames()));
+    } catch (JacksonException e) {
+      return "";
+    }
+  }
+
+  private static String describeMismatch(MismatchedInputException error, String prefix) {
+    String message = error.getOriginalMessage();
     if (message.startsWith("Trailing token")) {
       return "unexpected text after the JSON value";
     }

@@ -81,7 +81,7 @@ class StrictJsonTest {
       textBlock =
           """
           {"sized":{"key":"a","size":1,"Size":130}} | unknown field 'sized.Size'; expected
-          {"sized":{"key":"a","Size":130}}          | field 'sized.
+          {"sized":{"key":"a","Size":130}}          | 'sized.size'; found 'key', 'Size'
           {"sized":{"key":"a"}}                     | missing field 'sized.size'
           {"sized":{"size":1}}                      | missing field 'sized.key'
           {"sized":{"key":null,"size":1}}           | field 'sized.key': must not be null
