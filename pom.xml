@@ -24,6 +24,8 @@
     <module>server/dashboard</module>
     <module>server/launcher</module>
     <module>server/cli</module>
+    <module>testing/in-memory</module>
+    <module>testing/scale</module>
     <module>testing/simulator</module>
     <module>benchmarks/workload-format</module>
     <module>benchmarks/checker</module>

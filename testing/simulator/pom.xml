@@ -23,21 +23,6 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
-      <groupId>dev.pulsecache</groupId>
-      <artifactId>pulse-runtime</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>dev.pulsecache</groupId>
-      <artifactId>pulse-workload</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>org.slf4j</groupId>
-      <artifactId>slf4j-simple</artifactId>
-      <scope>runtime</scope>
-    </dependency>
-    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>

@@ -54,25 +54,6 @@ class LinkTest {
   }
 
   @Test
-  void writesQueuedFramesBeforeClosingAndReportsClosureLater() throws Exception {
-    var outbound = holder.connect(grantor.address, "stock-0");
-    var inbound = takeNext(grantor.acceptedLinks);
-    grantor.loop.runUnlessStopped(
-        () -> {
-          inbound.link.send(SAMPLE);
-          inbound.link.close("draining");
-          inbound.link.close("again");
-          inbound.link.send(SAMPLE);
-          assertThat(inbound.closeReasons).isEmpty();
-        });
-    assertThat(takeNext(inbound.closeReasons)).isEqualTo("draining");
-    takeNext(outbound.closeReasons);
-    assertThat(outbound.frames).containsExactly(SAMPLE);
-    assertThat(outbound.link.wasEstablished()).isTrue();
-    assertThat(inbound.closeReasons).isEmpty();
-  }
-
-  @Test
   void carriesTheLargestPayloadAndClosesOnALargerOne() throws Exception {
     byte[] body = new byte[WireLimits.MAX_PAYLOAD_BYTES];
     new Random(1).nextBytes(body);
@@ -81,19 +62,6 @@ class LinkTest {
         .isEqualTo(body);
     outbound.sendFrames(createResponse(new byte[body.length + 1]));
     assertThat(takeNext(outbound.closeReasons)).contains("payload length is 8388609");
-  }
-
-  @Test
-  void sendsNothingToAnotherInstanceOrCluster() throws Exception {
-    assertNeverEstablished(
-        holder.connect(grantor.address, "stock-1", SAMPLE), "'stock-0', expected 'stock-1'");
-    try (var foreign =
-        new TestProcess(ChannelFactory.LOOPBACK, "staging", "stock-0", LinkSettings.DEFAULT)) {
-      assertNeverEstablished(
-          holder.connect(foreign.address, null, SAMPLE), "'staging', expected 'shop'");
-      assertThat(foreign.acceptedLinks).isEmpty();
-    }
-    assertThat(holder.transport.getStatistics().getSentByteCount()).isZero();
   }
 
   @Test

@@ -14,7 +14,7 @@ import dev.pulsecache.transport.Link;
 import dev.pulsecache.transport.LinkListener;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.ToLongFunction;
@@ -25,7 +25,7 @@ final class Replica implements StateMachine {
   private final StoreContext context;
   private final LeaderPreference preference;
   private final QueueDelayMonitor queueDelay;
-  private final Set<ClientLink> links = new HashSet<>();
+  private final Set<ClientLink> links = new LinkedHashSet<>();
   private volatile ShardState state = new ShardState();
   private volatile @Nullable LeaderTerm leaderTerm;
   private @Nullable ReplicatedLog log;

@@ -7,7 +7,7 @@ import dev.pulsecache.protocol.WriteBarrier;
 import dev.pulsecache.runtime.store.KeyValue;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
@@ -48,7 +48,7 @@ final class WritePipeline {
   private final TermLog log;
   private final ExternalBlocks blocks;
   private final WriteQueues queues = new WriteQueues();
-  private final Set<WriteBatch> unproposedBatches = new HashSet<>();
+  private final Set<WriteBatch> unproposedBatches = new LinkedHashSet<>();
   private final Queue<WriteBatch> readyBatches = new ArrayDeque<>();
   private boolean isEntryOutstanding;
   private boolean isTimerScheduled;

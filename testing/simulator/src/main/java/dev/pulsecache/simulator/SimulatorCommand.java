@@ -1,6 +1,5 @@
 package dev.pulsecache.simulator;
 
-import dev.pulsecache.simulator.scale.ScaleCommand;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -12,7 +11,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "simulate",
     description = "Runs the protocol under random faults, one simulation per seed.",
-    subcommands = ScaleCommand.class,
+    footer = "simulate scale --help describes the simulation of the real runtime.",
     mixinStandardHelpOptions = true,
     showDefaultValues = true)
 public final class SimulatorCommand implements Callable<Integer> {

@@ -13,7 +13,7 @@ import java.util.random.RandomGenerator;
  * (even) or by an exponential draw (Poisson) since the previous one. Equal seeds give equal times,
  * so threads share a stream by each taking every n-th arrival. Not thread-safe.
  */
-final class ArrivalSchedule {
+public final class ArrivalSchedule {
   /** Keeps rounding from placing an arrival at the exclusive end of a segment. */
   private static final double AREA_TOLERANCE = 1e-7;
 
@@ -43,14 +43,14 @@ final class ArrivalSchedule {
   private double burstEndS = -1;
   private long sequence;
 
-  ArrivalSchedule(StreamSpec.Arrival arrival, long seed) {
+  public ArrivalSchedule(StreamSpec.Arrival arrival, long seed) {
     isEven = arrival == StreamSpec.Arrival.EVEN;
     random = new SplittableRandom(seed);
     nextArea = drawGap();
   }
 
   /** Appends the part of {@code points} before {@code endS}; they follow all earlier points. */
-  void appendRate(List<RatePoint> points, double endS) {
+  public void appendRate(List<RatePoint> points, double endS) {
     for (int index = 1; index < points.size(); index++) {
       RatePoint from = points.get(index - 1);
       RatePoint to = points.get(index);
@@ -64,7 +64,7 @@ final class ArrivalSchedule {
   }
 
   /** Returns whether the appended rates contain another arrival. */
-  boolean hasArrival() {
+  public boolean hasArrival() {
     for (Segment segment; (segment = segments.peek()) != null; segments.remove()) {
       if (isEven && segment.startS > burstEndS) {
         nextArea = 0;
@@ -79,16 +79,16 @@ final class ArrivalSchedule {
   }
 
   /** Returns the time of the next arrival, after {@link #hasArrival} returned true. */
-  double getDueS() {
+  public double getDueS() {
     return segments.element().findTimeS(nextArea);
   }
 
   /** Returns the index of the next arrival. */
-  long getSequence() {
+  public long getSequence() {
     return sequence;
   }
 
-  void removeArrival() {
+  public void removeArrival() {
     nextArea += drawGap();
     sequence++;
   }

@@ -20,7 +20,7 @@ import java.util.stream.IntStream;
  * Assigns processes to hosts. Each service is spread evenly, the hosts' process counts differ by at
  * most one, and the replicas of a shard are on different hosts. Used once.
  */
-final class Placement {
+public final class Placement {
   /** An instance, with a position inside its range of routing keys. */
   private record Instance(ServiceConfig service, int index, double position) {}
 
@@ -28,12 +28,12 @@ final class Placement {
   private final Map<String, Integer> portCounts = new HashMap<>();
   private final List<ProcessConfig> processes = new ArrayList<>();
 
-  Placement(int firstPort) {
+  public Placement(int firstPort) {
     this.firstPort = firstPort;
   }
 
   /** Resolves the counts of {@code config}. A service host that is listed twice gets two shares. */
-  List<ProcessConfig> placeProcesses(
+  public List<ProcessConfig> placeProcesses(
       ClusterConfig config,
       List<String> serviceHosts,
       List<String> storeHosts,

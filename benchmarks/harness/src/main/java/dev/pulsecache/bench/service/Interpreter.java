@@ -16,8 +16,6 @@ import dev.pulsecache.workload.expression.ListValue;
 import dev.pulsecache.workload.expression.Value;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 
@@ -32,12 +30,18 @@ final class Interpreter {
   private final WorkloadSchema schema;
   private final EndpointSpec endpoint;
   private final ReadContext context;
+  private final HandlerEnvironment environment;
   private final Bindings bindings;
 
   /** The draws that no operation has taken yet. */
   private Witness draws = Witness.EMPTY;
 
-  Interpreter(WorkloadSchema schema, EndpointSpec endpoint, ReadContext context) {
+  Interpreter(
+      WorkloadSchema schema,
+      EndpointSpec endpoint,
+      ReadContext context,
+      HandlerEnvironment environment) {
+    this.environment = environment;
     this.schema = schema;
     this.endpoint = endpoint;
     this.context = context;
@@ -48,7 +52,7 @@ final class Interpreter {
     if (endpoint.usesRandom()) {
       context.markUncacheable();
     }
-    CpuWork.consumeCpu(endpoint.cpuUs() * 1000);
+    environment.consumeCpu(endpoint.cpuUs() * 1000);
     bindings.setArguments(arguments);
     Witness witness = Witness.EMPTY;
     for (Step step : endpoint.steps()) {
@@ -59,7 +63,7 @@ final class Interpreter {
       witness = witness.concat(operation.witness);
     }
     Value result = endpoint.returns().evaluate(bindings);
-    TimeUnit.MICROSECONDS.sleep(endpoint.waitUs());
+    environment.sleep(endpoint.waitUs() * 1000);
     return new CallResult(result, witness.concat(draws));
   }
 
@@ -151,7 +155,7 @@ final class Interpreter {
   }
 
   private long drawRandom() {
-    long draw = ThreadLocalRandom.current().nextLong();
+    long draw = environment.drawRandom();
     draws = draws.concat(new Witness(List.of(), List.of(draw)));
     return draw;
   }

@@ -36,7 +36,12 @@ public final class WorkloadApplication implements Application {
         WorkloadFile.read(
                 List.of(Path.of(settings.workloadFile())), Overrides.ofScale(settings.scale()))
             .workload();
-    var schema = new WorkloadSchema(workload);
+    registerWorkload(registry, workload, new WorkloadSchema(workload), HandlerEnvironment.SYSTEM);
+  }
+
+  /** Registers the tables and handlers of {@code workload}, whose schema is {@code schema}. */
+  public static void registerWorkload(
+      Registry registry, Workload workload, WorkloadSchema schema, HandlerEnvironment environment) {
     for (TableSpec table : workload.tables()) {
       registry.addInitialValues(
           schema.getTable(table),
@@ -46,15 +51,16 @@ public final class WorkloadApplication implements Application {
     for (EndpointSpec spec : workload.endpoints()) {
       switch (schema.getEndpoint(spec)) {
         case ReadEndpoint<ListValue, CallResult> read ->
-            registry.addRead(read, createHandler(schema, spec));
+            registry.addRead(read, createHandler(schema, spec, environment));
         case WriteEndpoint<ListValue, CallResult> write ->
-            registry.addWrite(write, createHandler(schema, spec));
+            registry.addWrite(write, createHandler(schema, spec, environment));
       }
     }
   }
 
   private static <C extends ReadContext> Handler<C, ListValue, CallResult> createHandler(
-      WorkloadSchema schema, EndpointSpec spec) {
-    return (context, arguments) -> new Interpreter(schema, spec, context).runHandler(arguments);
+      WorkloadSchema schema, EndpointSpec spec, HandlerEnvironment environment) {
+    return (context, arguments) ->
+        new Interpreter(schema, spec, context, environment).runHandler(arguments);
   }
 }

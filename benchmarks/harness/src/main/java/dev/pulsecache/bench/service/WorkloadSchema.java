@@ -68,7 +68,7 @@ public final class WorkloadSchema {
         "key " + Arrays.toString(key) + " is in no table of the workload");
   }
 
-  Endpoint<ListValue, CallResult> getEndpoint(EndpointSpec spec) {
+  public Endpoint<ListValue, CallResult> getEndpoint(EndpointSpec spec) {
     return endpoints.get(spec.index());
   }
 

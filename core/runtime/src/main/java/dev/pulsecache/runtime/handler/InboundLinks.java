@@ -5,14 +5,14 @@ import dev.pulsecache.protocol.Frame;
 import dev.pulsecache.protocol.GrantorLink;
 import dev.pulsecache.transport.Link;
 import dev.pulsecache.transport.LinkListener;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.Set;
 
 /** The links from this instance's callers. Event loop only. */
 public final class InboundLinks {
   private final CacheManager manager;
   private final Dispatcher dispatcher;
-  private final Set<Link> openLinks = new HashSet<>();
+  private final Set<Link> openLinks = new LinkedHashSet<>();
   private boolean isGoingAway;
 
   public InboundLinks(CacheManager manager, Dispatcher dispatcher) {

@@ -1,0 +1,211 @@
+package dev.pulsecache.inmemory;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.pulsecache.protocol.Frame;
+import dev.pulsecache.transport.IoLoop;
+import dev.pulsecache.transport.Link;
+import dev.pulsecache.transport.LinkListener;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One end of a simulated connection, confined to its process's loop. Frames travel by reference,
+ * unencoded, so the link has no size limits, counts no bytes and is never backlogged. Connecting
+ * takes two round trips, as TCP and the handshake do.
+ */
+final class InMemoryLink implements Link {
+  private final InMemoryTransport transport;
+  private final SimulatedProcess process;
+  private @Nullable LinkListener listener;
+  private IoLoop.@Nullable Timer handshakeTimer;
+
+  /** The other end, once the link is established. */
+  private @Nullable InMemoryLink remote;
+
+  /** The frames of the next write. */
+  private @Nullable List<Frame> output;
+
+  private String peerId;
+  private long lastArrivalNs;
+  private boolean isOutbound;
+  private boolean isOpen = true;
+
+  InMemoryLink(InMemoryTransport transport, String peerId) {
+    this.transport = transport;
+    this.process = transport.process;
+    this.peerId = peerId;
+    transport.addLink(this);
+  }
+
+  void connect(
+      @Nullable InMemoryTransport server,
+      @Nullable String expectedPeerId,
+      LinkListener newListener) {
+    listener = newListener;
+    isOutbound = true;
+    long timeoutNs = transport.settings.connectTimeoutNs();
+    handshakeTimer =
+        process.loop.schedule(
+            () -> close("no handshake within " + TimeUnit.NANOSECONDS.toMillis(timeoutNs) + " ms"),
+            timeoutNs);
+    process.loop.schedule(
+        () -> {
+          if (server == null || server.process.isStopped()) {
+            close("connection refused");
+          } else {
+            process.sendMessage(server.process, () -> acceptAt(server, expectedPeerId));
+          }
+        },
+        2 * process.simulation.costs.latencyNs());
+  }
+
+  /** Runs on the loop of {@code server}, so it touches only the final fields of this end. */
+  private void acceptAt(InMemoryTransport server, @Nullable String expectedPeerId) {
+    Function<Link, LinkListener> acceptor = server.acceptor;
+    String refusal;
+    if (acceptor == null) {
+      refusal = "connection refused";
+    } else if (!server.clusterName.equals(transport.clusterName)) {
+      refusal = describeMismatch("cluster name", server.clusterName, transport.clusterName);
+    } else if (expectedPeerId != null && !expectedPeerId.equals(server.instanceId)) {
+      refusal = describeMismatch("instance id", server.instanceId, expectedPeerId);
+    } else {
+      var accepted = new InMemoryLink(server, transport.instanceId);
+      accepted.remote = this;
+      accepted.sendToRemote(() -> handleHandshake(accepted));
+      LinkListener acceptedListener = acceptor.apply(accepted);
+      accepted.listener = acceptedListener;
+      if (!accepted.isOpen) {
+        server
+            .getLoop()
+            .execute(() -> acceptedListener.onClosed("closed while it was being accepted"));
+      }
+      return;
+    }
+    server.process.sendMessage(process, () -> close(refusal));
+  }
+
+  private static String describeMismatch(String field, String actual, String expected) {
+    return "peer's %s is '%s', expected '%s'".formatted(field, actual, expected);
+  }
+
+  private void handleHandshake(InMemoryLink accepted) {
+    if (!isOpen) {
+      process.sendMessage(accepted.process, accepted::handleReset);
+      return;
+    }
+    requireNonNull(handshakeTimer).cancel();
+    handshakeTimer = null;
+    remote = accepted;
+    peerId = accepted.transport.instanceId;
+    process.loop.requestFlush(this::writeOutput);
+  }
+
+  @Nullable SimulatedProcess findCallee() {
+    return isOutbound && remote != null ? remote.process : null;
+  }
+
+  @Override
+  public String getPeerId() {
+    return peerId;
+  }
+
+  @Override
+  public boolean isOpen() {
+    return isOpen;
+  }
+
+  @Override
+  public boolean wasEstablished() {
+    return remote != null;
+  }
+
+  @Override
+  public boolean isWritable() {
+    return isOpen;
+  }
+
+  @Override
+  public void send(Frame frame) {
+    process.loop.checkInEventLoop();
+    if (isOpen) {
+      if (output == null) {
+        output = new ArrayList<>(2);
+        process.loop.requestFlush(this::writeOutput);
+      }
+      output.add(frame);
+      transport.getStatistics().recordFrame();
+    }
+  }
+
+  private void writeOutput() {
+    List<Frame> frames = output;
+    InMemoryLink receiver = remote;
+    if (frames != null && receiver != null) {
+      output = null;
+      transport.getStatistics().recordWrite(0);
+      process.writeObserver.recordWrite(receiver.process, frames);
+      chargeSocketCall(frames);
+      sendToRemote(() -> receiver.receiveFrames(frames));
+    }
+  }
+
+  private void receiveFrames(List<Frame> frames) {
+    chargeSocketCall(frames);
+    try {
+      for (int index = 0; index < frames.size() && isOpen; index++) {
+        requireNonNull(listener).onFrame(frames.get(index));
+      }
+    } catch (RuntimeException e) {
+      process.simulation.recordFailure(process, e);
+      close(e.toString());
+    }
+  }
+
+  private void chargeSocketCall(List<Frame> frames) {
+    CostModel costs = process.simulation.costs;
+    process.consumeCpu(costs.socketCallNs() + frames.size() * costs.frameNs());
+  }
+
+  private void sendToRemote(Runnable task) {
+    lastArrivalNs = Math.max(lastArrivalNs, process.drawArrivalNs());
+    requireNonNull(remote).process.loop.addEvent(new Event(lastArrivalNs, process, task));
+  }
+
+  void sendReset() {
+    if (remote != null) {
+      sendToRemote(remote::handleReset);
+    }
+  }
+
+  private void handleReset() {
+    output = null;
+    close("connection closed by the peer");
+  }
+
+  @Override
+  public void close(String reason) {
+    process.loop.checkInEventLoop();
+    if (!isOpen) {
+      return;
+    }
+    isOpen = false;
+    transport.removeLink(this);
+    writeOutput();
+    output = null;
+    sendReset();
+    LinkListener closedListener = listener;
+    if (closedListener != null) {
+      process.loop.execute(() -> closedListener.onClosed(reason));
+    }
+  }
+
+  @Override
+  public String toString() {
+    return peerId;
+  }
+}

@@ -1,0 +1,10 @@
+package dev.pulsecache.inmemory;
+
+import dev.pulsecache.protocol.Frame;
+import java.util.List;
+
+/** Sees each socket write of one process, on its event loop. */
+@FunctionalInterface
+public interface WriteObserver {
+  void recordWrite(SimulatedProcess receiver, List<Frame> frames);
+}

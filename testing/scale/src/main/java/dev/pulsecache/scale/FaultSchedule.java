@@ -1,0 +1,145 @@
+package dev.pulsecache.scale;
+
+import dev.pulsecache.config.ProcessConfig;
+import dev.pulsecache.config.StoreConfig;
+import dev.pulsecache.inmemory.SimulatedProcess;
+import dev.pulsecache.inmemory.Simulation;
+import dev.pulsecache.workload.Fault;
+import dev.pulsecache.workload.TableSpec;
+import dev.pulsecache.workload.expression.ListValue;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/** Injects the faults of a workload. A fault's start follows the schedule; its length is real. */
+final class FaultSchedule {
+  private static final long RESTART_DELAY_NS = 1_000_000_000;
+
+  private final SimulatedCluster cluster;
+  private final Simulation simulation;
+
+  private FaultSchedule(SimulatedCluster cluster) {
+    this.cluster = cluster;
+    this.simulation = cluster.simulation;
+  }
+
+  /** Schedules the faults of traffic that starts now. */
+  static void scheduleFaults(SimulatedCluster cluster, ScaledWorkload scaled) {
+    var schedule = new FaultSchedule(cluster);
+    for (Fault fault : cluster.workload.faults()) {
+      long durationNs =
+          fault.durationS().isPresent()
+              ? Math.round(fault.durationS().getAsDouble() * 1e9)
+              : scaled.toSimulatedNs(Math.max(0, cluster.workload.durationS() - fault.atS()));
+      cluster.simulation.scheduleAction(
+          () -> schedule.injectFault(fault, durationNs), scaled.toSimulatedNs(fault.atS()));
+    }
+  }
+
+  private void injectFault(Fault fault, long durationNs) {
+    if (fault.target() instanceof Fault.AllCaches) {
+      cluster.getNodes().stream()
+          .map(node -> node.service)
+          .filter(Objects::nonNull)
+          .forEach(
+              service -> {
+                var _ = service.clearCache(_ -> true);
+              });
+    } else if (fault.action() instanceof Fault.Resize(double factor)) {
+      for (String service : ((Fault.AllInstances) fault.target()).services()) {
+        int startCount =
+            cluster.workload.services().stream()
+                .filter(spec -> spec.name().equals(service))
+                .findAny()
+                .orElseThrow()
+                .instanceCount();
+        cluster.resizeService(service, (int) Math.ceil(factor * startCount));
+      }
+    } else if (fault.action() instanceof Fault.RollingRestart) {
+      findTargets(fault.target()).stream()
+          .collect(Collectors.groupingBy(Node::getServiceName, TreeMap::new, Collectors.toList()))
+          .values()
+          .forEach(nodes -> restartInTurn(nodes, durationNs / nodes.size()));
+    } else {
+      findTargets(fault.target())
+          .forEach(
+              node -> simulation.scheduleAction(applyAction(fault.action(), node), durationNs));
+    }
+  }
+
+  /** Returns what undoes the action. */
+  private Runnable applyAction(Fault.Action action, Node node) {
+    SimulatedProcess process = node.process;
+    return switch (action) {
+      case Fault.Crash _, Fault.DiskLoss _ -> {
+        process.stop();
+        yield () -> restartIfStopped(node.config);
+      }
+      case Fault.Pause _ -> {
+        process.setPaused(true);
+        yield () -> process.setPaused(false);
+      }
+      case Fault.Partition(boolean isBidirectional) -> {
+        process.setIsolation(true, isBidirectional);
+        node.isHealthy = false;
+        yield () -> {
+          process.setIsolation(false, false);
+          node.isHealthy = true;
+        };
+      }
+      case Fault.Delay(Duration delay, Duration jitter) -> {
+        process.setSendDelay(delay.toNanos(), jitter.toNanos());
+        yield () -> process.setSendDelay(0, 0);
+      }
+      case Fault.ClockStep(long offsetMs) -> {
+        process.stepWallClock(offsetMs);
+        yield () -> process.stepWallClock(-offsetMs);
+      }
+      case Fault.RollingRestart _, Fault.Resize _ ->
+          throw new IllegalArgumentException(action + " does not apply to one process");
+    };
+  }
+
+  private void restartIfStopped(ProcessConfig config) {
+    if (cluster.getNode(config.id()).process.isStopped()) {
+      cluster.startNode(config);
+    }
+  }
+
+  private void restartInTurn(List<Node> nodes, long intervalNs) {
+    if (nodes.isEmpty()) {
+      return;
+    }
+    long nextStartNs = simulation.getTimeNs() + intervalNs;
+    ProcessConfig config = nodes.getFirst().config;
+    Runnable restart =
+        () -> {
+          restartIfStopped(config);
+          simulation.scheduleAction(
+              () -> restartInTurn(nodes.subList(1, nodes.size()), intervalNs),
+              Math.max(0, nextStartNs - simulation.getTimeNs()));
+        };
+    cluster.stopGracefully(
+        cluster.getNode(config.id()), () -> simulation.scheduleAction(restart, RESTART_DELAY_NS));
+  }
+
+  private List<Node> findTargets(Fault.Target target) {
+    StoreConfig store = cluster.getConfig().store();
+    return switch (target) {
+      case Fault.Instance(String service, int index) ->
+          List.of(cluster.getNode(service + "-" + index));
+      case Fault.AllInstances(List<String> services) ->
+          services.stream()
+              .flatMap(service -> cluster.getInstances(service).stream())
+              .map(instance -> cluster.getNode(instance.id()))
+              .toList();
+      case Fault.RowLeader(TableSpec table, ListValue key) ->
+          List.of(cluster.findLeader(cluster.schema.getShardIndex(table, key, store.shardCount())));
+      case Fault.StoreReplica(int shard, int index) ->
+          List.of(cluster.getNode(store.shards().get(shard).replicas().get(index).id()));
+      case Fault.AllCaches _ -> List.of();
+    };
+  }
+}

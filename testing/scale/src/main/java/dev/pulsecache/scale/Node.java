@@ -1,0 +1,78 @@
+package dev.pulsecache.scale;
+
+import dev.pulsecache.bench.service.HandlerEnvironment;
+import dev.pulsecache.config.InstanceConfig;
+import dev.pulsecache.config.ProcessConfig;
+import dev.pulsecache.inmemory.SimulatedProcess;
+import dev.pulsecache.protocol.ManagerStats;
+import dev.pulsecache.runtime.ServiceNode;
+import dev.pulsecache.runtime.handler.HostedEndpoint;
+import dev.pulsecache.store.StoreNode;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** One life of a service instance or a store replica, and the traffic that it has sent. */
+final class Node implements HandlerEnvironment {
+  static final String STORE = "store";
+
+  final ProcessConfig config;
+  final SimulatedProcess process;
+  final TrafficCounters traffic;
+
+  /** Exactly one of these is set once the node has started. */
+  @Nullable ServiceNode service;
+
+  @Nullable StoreNode store;
+
+  /** The latest answer to {@link #requestStats}. */
+  @Nullable ManagerStats stats;
+
+  /** Whether the load balancer's last probe succeeded. */
+  boolean isHealthy = true;
+
+  Node(ProcessConfig config, SimulatedProcess process, IntFunction<Node> nodesByProcessIndex) {
+    this.config = config;
+    this.process = process;
+    this.traffic = new TrafficCounters(this, nodesByProcessIndex);
+    process.setWriteObserver(traffic);
+  }
+
+  String getServiceName() {
+    return config instanceof InstanceConfig instance ? instance.service() : STORE;
+  }
+
+  String getHost() {
+    return config.linkAddress().host();
+  }
+
+  void requestStats() {
+    if (service != null) {
+      var _ = service.getStats().thenAccept(newStats -> stats = newStats);
+    } else if (store != null) {
+      var _ = store.getStats().thenAccept(newStats -> stats = newStats);
+    }
+  }
+
+  long countHandlerRuns() {
+    return service == null
+        ? 0
+        : service.getEndpoints().stream().mapToLong(HostedEndpoint::getHandlerRunCount).sum();
+  }
+
+  @Override
+  public void consumeCpu(long durationNs) {
+    process.consumeCpu(durationNs);
+  }
+
+  @Override
+  public void sleep(long durationNs) {
+    if (durationNs > 0) {
+      process.sleep(durationNs);
+    }
+  }
+
+  @Override
+  public long drawRandom() {
+    return process.getRandom().nextLong();
+  }
+}

@@ -1,0 +1,268 @@
+package dev.pulsecache.scale;
+
+import dev.pulsecache.bench.WorkloadOptions;
+import dev.pulsecache.bench.cluster.WorkloadDeployment;
+import dev.pulsecache.bench.process.CacheMode;
+import dev.pulsecache.checker.CheckReport;
+import dev.pulsecache.checker.HistoryChecker;
+import dev.pulsecache.checker.history.HistoryWriter;
+import dev.pulsecache.config.ClusterFile;
+import dev.pulsecache.config.InvalidInputException;
+import dev.pulsecache.config.ShardConfig;
+import dev.pulsecache.inmemory.CostModel;
+import dev.pulsecache.inmemory.Simulation;
+import dev.pulsecache.launcher.local.Directories;
+import dev.pulsecache.scale.ScaleReport.Summary;
+import dev.pulsecache.workload.Overrides;
+import dev.pulsecache.workload.Workload;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The entry point of {@code bin/simulate scale}. */
+@Command(
+    name = "simulate scale",
+    description =
+        "Runs a workload and its faults on the real service and store nodes, in simulated time.",
+    mixinStandardHelpOptions = true,
+    sortOptions = false,
+    showDefaultValues = true)
+public final class ScaleCommand implements Callable<Integer> {
+  private static final int PROCESSES_PER_HOST = 7;
+
+  @Parameters(
+      paramLabel = "FILE",
+      arity = "1..*",
+      description = "Workload files, merged in order.",
+      showDefaultValue = CommandLine.Help.Visibility.NEVER)
+  List<Path> workloadFiles = new ArrayList<>();
+
+  @Option(names = "--json", paramLabel = "FILE", description = "Writes the full report.")
+  @Nullable Path jsonFile;
+
+  @Option(
+      names = "--scale",
+      paramLabel = "F",
+      description = "Scales parameters, rates and instances.")
+  double scale = 1;
+
+  @Option(
+      names = "--rate-factor",
+      paramLabel = "X",
+      description = "Multiplies the rates of scaled streams.")
+  double rateFactor = 1;
+
+  @Option(
+      names = "--instance-factor",
+      paramLabel = "N",
+      description = "Multiplies the instances of every service.")
+  int instanceFactor = 1;
+
+  @Option(names = "--duration", paramLabel = "S", description = "Replaces the file's duration_s.")
+  @Nullable Integer durationS;
+
+  @Option(names = "--warmup", paramLabel = "S", description = "Replaces the file's warmup_s.")
+  @Nullable Integer warmupS;
+
+  @Option(
+      names = "--key-share",
+      paramLabel = "F",
+      description =
+          "Merges keys to this share of their number, and shortens the schedule equally; 1 is exact. Default: as little as keeps the run within 6 million requests.")
+  @Nullable Double keyShare;
+
+  @Option(
+      names = "--shards",
+      paramLabel = "N",
+      description = "Store shards. Default: as in pulse bench.")
+  @Nullable Integer shardCount;
+
+  @Option(
+      names = "--hosts",
+      paramLabel = "N",
+      description = "Default: one per " + PROCESSES_PER_HOST + " processes.")
+  @Nullable Integer hostCount;
+
+  @Option(
+      names = "--base-config",
+      paramLabel = "FILE",
+      description = "A cluster file with settings such as lease and routing.")
+  @Nullable Path baseConfigFile;
+
+  @Option(names = "--no-cache", description = "Runs as pulse bench --mode off.")
+  boolean isCacheOff;
+
+  @Option(
+      names = "--round-trip-ms",
+      paramLabel = "MS",
+      description = "The round trip between any two processes.")
+  double roundTripMs = 3;
+
+  @Option(names = "--idle", paramLabel = "S", description = "The time without traffic at the end.")
+  int idleS = 20;
+
+  @Option(names = "--no-check", description = "Does not check the replies.")
+  boolean isCheckOff;
+
+  @Option(
+      names = "--seed",
+      paramLabel = "N",
+      description = "Seeds the keys, the load balancer and the nodes.")
+  long seed;
+
+  @Option(names = "--threads", paramLabel = "N", description = "Does not affect the results.")
+  int threadCount = Runtime.getRuntime().availableProcessors();
+
+  public static void main(String[] arguments) {
+    System.exit(createCommandLine().execute(arguments));
+  }
+
+  static CommandLine createCommandLine() {
+    return new CommandLine(new ScaleCommand())
+        .setExecutionExceptionHandler(
+            (exception, commandLine, _) -> {
+              if (!(exception instanceof InvalidInputException)) {
+                throw exception;
+              }
+              commandLine.getErr().println(exception.getMessage());
+              return ExitCode.USAGE;
+            });
+  }
+
+  @Override
+  public Integer call() throws IOException {
+    checkOptions();
+    var scaled =
+        ScaledWorkload.read(
+            workloadFiles,
+            new Overrides(scale, Overrides.NONE.minInstanceCount(), rateFactor, durationS, warmupS),
+            keyShare,
+            instanceFactor);
+    Workload workload = scaled.getWorkload();
+    WorkloadOptions.checkRange("--warmup", workload.warmupS(), 0, workload.durationS() - 1);
+    Path directory = Files.createTempDirectory("pulse-scale");
+    ScaleReport report;
+    try {
+      Path historyFile = directory.resolve("history");
+      report = runSimulation(scaled, createClusterFile(scaled, directory), historyFile);
+      if (!isCheckOff) {
+        CheckReport check = HistoryChecker.checkHistory(workload, historyFile, threadCount);
+        report =
+            report.withCheck(
+                new ScaleReport.Check(
+                    check.replyCount(),
+                    check.checkedCount(),
+                    check.getViolationCount(),
+                    check.examples()));
+      }
+    } finally {
+      Directories.deleteRecursively(directory);
+    }
+    printReport(report);
+    if (jsonFile != null) {
+      report.writeJson(jsonFile);
+    }
+    return report.check() == null || report.check().violationCount() == 0
+        ? ExitCode.OK
+        : ExitCode.SOFTWARE;
+  }
+
+  private void checkOptions() {
+    WorkloadOptions.checkRange("--scale", scale, 1e-9, 100);
+    WorkloadOptions.checkRange("--rate-factor", rateFactor, 1e-9, 1e6);
+    WorkloadOptions.checkRange("--instance-factor", instanceFactor, 1, 100);
+    WorkloadOptions.checkRange("--duration", durationS, 1, Workload.MAX_DURATION_S);
+    WorkloadOptions.checkRange("--key-share", keyShare, 1e-4, 1);
+    WorkloadOptions.checkRange("--shards", shardCount, 1, 1024);
+    WorkloadOptions.checkRange("--hosts", hostCount, ShardConfig.REPLICA_COUNT, 65_536);
+    WorkloadOptions.checkRange("--round-trip-ms", roundTripMs, 0.01, 1000);
+    WorkloadOptions.checkRange("--idle", idleS, 1, 3600);
+    WorkloadOptions.checkRange("--threads", threadCount, 1, 1024);
+    if (jsonFile != null
+        && !Files.isDirectory(jsonFile.toAbsolutePath().resolve("..").normalize())) {
+      throw new InvalidInputException("--json: the directory of " + jsonFile + " does not exist");
+    }
+  }
+
+  private ClusterFile createClusterFile(ScaledWorkload scaled, Path directory) throws IOException {
+    Workload workload = scaled.getWorkload();
+    var deployment =
+        new WorkloadDeployment(
+            scaled.file(),
+            isCacheOff ? CacheMode.OFF : CacheMode.STRICT,
+            shardCount != null
+                ? shardCount
+                : Math.ceilDiv(countInstances(workload), WorkloadOptions.INSTANCES_PER_SHARD),
+            baseConfigFile == null ? ClusterFile.of(Map.of()) : ClusterFile.read(baseConfigFile),
+            List.of());
+    long resultBytes =
+        Math.round(
+            workload.resultLimitBytes() * scaled.keyShare() / ScaledWorkload.PADDING_DIVISOR);
+    long dependencyBytes = Math.round(workload.dependencyLimitBytes() * scaled.keyShare());
+    return deployment
+        .createClusterFile(directory)
+        .withField(
+            "memory", Map.of("results", resultBytes + "B", "dependencies", dependencyBytes + "B"));
+  }
+
+  private static int countInstances(Workload workload) {
+    return workload.services().stream().mapToInt(Workload.Service::instanceCount).sum();
+  }
+
+  /** The cluster is unreachable afterwards, which leaves the heap to the checker. */
+  private ScaleReport runSimulation(ScaledWorkload scaled, ClusterFile counts, Path historyFile)
+      throws IOException {
+    Workload workload = scaled.getWorkload();
+    int processCount =
+        countInstances(workload)
+            + counts.getConfig().store().shardCount() * ShardConfig.REPLICA_COUNT;
+    int usedHostCount =
+        hostCount != null
+            ? hostCount
+            : Math.max(ShardConfig.REPLICA_COUNT, processCount / PROCESSES_PER_HOST);
+    System.out.printf(
+        "%s at scale %s: %,d processes on %,d hosts, key share %.3g%n",
+        workload.name(), scale, processCount, usedHostCount, scaled.keyShare());
+    try (var simulation =
+            new Simulation(
+                seed,
+                CostModel.DEFAULT.withLatencyNs(Math.round(roundTripMs * 1e6 / 2)),
+                threadCount);
+        var history = isCheckOff ? null : new HistoryWriter(historyFile)) {
+      var cluster = new SimulatedCluster(simulation, workload, counts, usedHostCount);
+      return new ScaleRun(scaled, cluster, history, System.out::println)
+          .runWorkload(seed, Duration.ofSeconds(idleS));
+    }
+  }
+
+  private static void printReport(ScaleReport report) {
+    System.out.printf(
+        "%nAfter the warm-up:%n%s%n%s%nFrames per request:",
+        Summary.HEADER, report.scored().formatRow());
+    report
+        .breakdown()
+        .framesPerRequestByType()
+        .forEach((type, count) -> System.out.printf(" %s %.2f", type, count));
+    System.out.printf(
+        "%nIdle: %,d links, %,.0f frames/s%n",
+        report.idle().linkCount(), report.idle().framesPerSecond());
+    ScaleReport.Check check = report.check();
+    if (check != null) {
+      System.out.printf(
+          "Checked %,d of %,d replies: %,d violations%n",
+          check.repliesChecked(), check.repliesReceived(), check.violationCount());
+      check.examples().forEach(System.out::println);
+    }
+  }
+}

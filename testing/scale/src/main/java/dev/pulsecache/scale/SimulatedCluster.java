@@ -1,0 +1,215 @@
+package dev.pulsecache.scale;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.pulsecache.bench.multihost.Placement;
+import dev.pulsecache.bench.service.WorkloadApplication;
+import dev.pulsecache.bench.service.WorkloadSchema;
+import dev.pulsecache.config.Address;
+import dev.pulsecache.config.ClusterConfig;
+import dev.pulsecache.config.ClusterFile;
+import dev.pulsecache.config.InstanceConfig;
+import dev.pulsecache.config.ProcessConfig;
+import dev.pulsecache.config.ReplicaConfig;
+import dev.pulsecache.inmemory.InMemoryLogFactory;
+import dev.pulsecache.inmemory.SimulatedProcess;
+import dev.pulsecache.inmemory.Simulation;
+import dev.pulsecache.protocol.Manager;
+import dev.pulsecache.runtime.ApplicationRegistry;
+import dev.pulsecache.runtime.ServiceNode;
+import dev.pulsecache.store.StoreNode;
+import dev.pulsecache.workload.Workload;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/** The nodes of a workload's cluster. Driver only, unless a method says otherwise. */
+final class SimulatedCluster {
+  private static final int FIRST_PORT = 7000;
+  private static final int FIRST_ADDED_PORT = 50_000;
+  private static final long PROBE_INTERVAL_NS = 250_000_000;
+
+  final Simulation simulation;
+  final Workload workload;
+  final WorkloadSchema schema;
+
+  /** Every life of every node, by the index of its process. */
+  private final Map<Integer, Node> nodesByProcessIndex = new LinkedHashMap<>();
+
+  private final Map<String, Node> nodesById = new LinkedHashMap<>();
+  private final InMemoryLogFactory logFactory = new InMemoryLogFactory();
+  private ClusterFile file;
+  private List<Node> healthyGateways = List.of();
+  private int nextAddedPort = FIRST_ADDED_PORT;
+
+  /**
+   * Places the processes that {@code counts} asks for on {@code hostCount} hosts and starts them.
+   */
+  SimulatedCluster(Simulation simulation, Workload workload, ClusterFile counts, int hostCount) {
+    this.simulation = simulation;
+    this.workload = workload;
+    this.schema = new WorkloadSchema(workload);
+    List<String> hosts =
+        IntStream.range(0, hostCount)
+            .mapToObj(index -> "127.1." + index / 256 + "." + index % 256)
+            .toList();
+    file =
+        counts.withProcesses(
+            new Placement(FIRST_PORT)
+                .placeProcesses(counts.getConfig(), hosts, hosts, Path.of("/unused")));
+    getConfig().getProcesses().forEach(this::startNode);
+    simulation.repeatAction(this::probeGateways, PROBE_INTERVAL_NS);
+  }
+
+  ClusterConfig getConfig() {
+    return file.getConfig();
+  }
+
+  /** Returns every node that has ever run. */
+  Collection<Node> getNodes() {
+    return nodesByProcessIndex.values();
+  }
+
+  Node getNode(String id) {
+    return requireNonNull(nodesById.get(id), id);
+  }
+
+  Node getNode(SimulatedProcess process) {
+    return requireNonNull(nodesByProcessIndex.get(process.getIndex()));
+  }
+
+  List<InstanceConfig> getInstances(String service) {
+    return requireNonNull(getConfig().services().get(service), service).instances();
+  }
+
+  /** Returns the replica that leads {@code shardIndex}, or else its first one. */
+  Node findLeader(int shardIndex) {
+    List<Node> replicas =
+        getConfig().store().shards().get(shardIndex).replicas().stream()
+            .map(replica -> getNode(replica.id()))
+            .toList();
+    return replicas.stream()
+        .filter(node -> node.process.isRunning() && requireNonNull(node.store).isLeader())
+        .findFirst()
+        .orElse(replicas.getFirst());
+  }
+
+  /** Returns the load balancer's candidates. Any loop may call it. */
+  List<Node> getHealthyGateways() {
+    return healthyGateways;
+  }
+
+  private void probeGateways() {
+    List<Node> gateways =
+        getInstances(workload.getEntryService().name()).stream()
+            .map(instance -> getNode(instance.id()))
+            .toList();
+    List<Node> healthy =
+        gateways.stream()
+            .filter(
+                node ->
+                    node.isHealthy
+                        && node.process.isRunning()
+                        && requireNonNull(node.service).isReady())
+            .toList();
+    healthyGateways = healthy.isEmpty() ? gateways : healthy;
+  }
+
+  void startNode(ProcessConfig config) {
+    SimulatedProcess process = simulation.createProcess(config.id());
+    // Real processes do not tick at the same instant.
+    process.consumeCpu(process.getRandom().nextLong(Manager.TICK_INTERVAL_NS));
+    var node = new Node(config, process, index -> requireNonNull(nodesByProcessIndex.get(index)));
+    nodesByProcessIndex.put(process.getIndex(), node);
+    nodesById.put(config.id(), node);
+    var registry =
+        ApplicationRegistry.load(
+            target -> WorkloadApplication.registerWorkload(target, workload, schema, node),
+            Map.of());
+    try {
+      switch (config) {
+        case InstanceConfig instance ->
+            node.service =
+                ServiceNode.start(
+                    process.getLoop(),
+                    getConfig(),
+                    instance,
+                    registry,
+                    process.createNodeOptions());
+        case ReplicaConfig replica ->
+            node.store =
+                StoreNode.start(
+                    process.getLoop(),
+                    getConfig(),
+                    replica,
+                    registry,
+                    process.createNodeOptions(),
+                    logFactory);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Drains and stops {@code node}, as SIGTERM does, and then runs {@code onStopped}. */
+  void stopGracefully(Node node, Runnable onStopped) {
+    ServiceNode service = requireNonNull(node.service);
+    // A gateway serves its clients' requests until the load balancer has noticed.
+    boolean isGateway = node.getServiceName().equals(workload.getEntryService().name());
+    stopWhenDrained(node, service.drain(), onStopped, isGateway ? 2 * PROBE_INTERVAL_NS : 0);
+  }
+
+  private void stopWhenDrained(
+      Node node, CompletableFuture<?> drained, Runnable onStopped, long delayNs) {
+    simulation.scheduleAction(
+        () -> {
+          if (drained.isDone() || node.process.isStopped()) {
+            requireNonNull(node.service).close();
+            node.process.stop();
+            onStopped.run();
+          } else {
+            stopWhenDrained(node, drained, onStopped, Manager.TICK_INTERVAL_NS);
+          }
+        },
+        delayNs);
+  }
+
+  /**
+   * Adds instances to the end of the list of {@code service}, or removes and drains its last ones.
+   */
+  void resizeService(String service, int instanceCount) {
+    List<InstanceConfig> instances = getInstances(service);
+    List<InstanceConfig> removed =
+        instances.subList(Math.min(instanceCount, instances.size()), instances.size());
+    List<InstanceConfig> added = new ArrayList<>();
+    for (int index = instances.size(); index < instanceCount; index++) {
+      InstanceConfig neighbor = instances.get(index % instances.size());
+      String host = neighbor.linkAddress().host();
+      added.add(
+          new InstanceConfig(
+              service + "-" + index,
+              service,
+              new Address(host, nextAddedPort++),
+              new Address(host, nextAddedPort++),
+              neighbor.httpAddress() == null ? null : new Address(host, nextAddedPort++)));
+    }
+    List<ProcessConfig> processes = new ArrayList<>(getConfig().getProcesses());
+    processes.removeAll(removed);
+    processes.addAll(added);
+    file = file.withProcesses(processes);
+    added.forEach(this::startNode);
+    removed.forEach(instance -> stopGracefully(getNode(instance.id()), () -> {}));
+    for (Node node : nodesById.values()) {
+      if (node.service != null) {
+        node.service.updateConfig(getConfig());
+      }
+    }
+  }
+}

@@ -1,0 +1,116 @@
+package dev.pulsecache.scale;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+class ScaleCommandTest {
+  private static final String WORKLOAD =
+      """
+      name: shops
+      duration_s: 20
+      warmup_s: 10
+      params: {SHOPS: 20, ITEMS: 400}
+      scaled_params: [SHOPS]
+      services:
+        gateway: {instances: 6, entry: true}
+        pages: {instances: 10}
+        stock: {instances: 12}
+      tables:
+        level: {service: stock, key: [shop, item], init: 1}
+      endpoints:
+        stock.get_level: {kind: read, args: [shop, item], wait_us: 100, steps: [{get: level, key: [shop, item], as: row}], returns: row}
+        stock.add_unit: {kind: write, args: [shop, item], steps: [{put: level, key: [shop, item], value: "old + 1"}]}
+        pages.get_page: {kind: read, args: [shop, item], cpu_us: 20, steps: [{call: stock.get_level, args: [shop, item], as: units}], returns: units}
+        gateway.get_page: {kind: read, args: [shop, item], steps: [{call: pages.get_page, args: [shop, item], as: page}], returns: page}
+        gateway.add_unit: {kind: write, args: [shop, item], steps: [{call: stock.add_unit, args: [shop, item]}]}
+      distributions:
+        any_shop: {type: uniform, size: SHOPS}
+        popular_item: {type: zipf, size: ITEMS, s: 1.0, q: 2}
+      streams:
+        - name: shoppers
+          arrival: poisson
+          rate: [[0, 1000], [20, 1000]]
+          mix:
+            - {share: 0.95, call: gateway.get_page, variables: {shop: any_shop, item: popular_item}, args: [shop, item]}
+            - {share: 0.05, call: gateway.add_unit, variables: {shop: any_shop, item: popular_item}, args: [shop, item],
+               follow_ups: [{call: gateway.get_page, args: [shop, item]}]}
+      """;
+
+  private static final String FAULTS =
+      """
+      faults:
+        - {at_s: 2, action: crash, target: {type: row_leader, table: level, key: [0, 0]}, duration_s: 2}
+        - {at_s: 6, action: pause, target: {type: row_leader, table: level, key: [0, 0]}, duration_s: 3}
+        - {at_s: 7, action: resize, factor: 1.2, target: {type: all_instances, services: [pages]}}
+        - {at_s: 10, action: partition, target: {type: instance, service: pages, index: 1}, duration_s: 3}
+        - {at_s: 11, action: pause, target: {type: instance, service: gateway, index: 0}, duration_s: 3}
+        - {at_s: 12, action: crash, target: {type: instance, service: stock, index: 3}, duration_s: 1}
+        - {at_s: 13, action: rolling_restart, target: {type: all_instances, services: [pages]}, duration_s: 5}
+      """;
+
+  @TempDir Path directory;
+
+  private JsonNode runCommand(String workload, String... options) throws IOException {
+    Path file = Files.writeString(directory.resolve("workload.yaml"), workload);
+    Path json = directory.resolve("report.json");
+    String[] arguments =
+        Stream.concat(Stream.of(file.toString(), "--json", json.toString()), Stream.of(options))
+            .toArray(String[]::new);
+    assertThat(ScaleCommand.createCommandLine().execute(arguments)).isZero();
+    return JsonMapper.shared().readTree(json);
+  }
+
+  @Test
+  void countsEveryCallOfAnUncachedRun() throws IOException {
+    JsonNode report = runCommand(WORKLOAD, "--no-cache");
+
+    // A read makes three calls, and a write two. There is one write in 21 requests.
+    assertThat(report.get("remote_calls_per_request").asDouble())
+        .isCloseTo(3 - 1.0 / 21, withinPercentage(1));
+    assertThat(report.get("frames_per_request").asDouble())
+        .isCloseTo(2 * (3 - 1.0 / 21), withinPercentage(1));
+    assertThat(report.get("lease_frames_per_request").asDouble()).isZero();
+    assertThat(report.get("process_count").asInt()).isEqualTo(31);
+    assertThat(report.at("/breakdown/link_count_by_edge/gateway -> pages").asInt()).isEqualTo(60);
+    assertThat(report.get("error_count").asInt()).isZero();
+  }
+
+  @Test
+  void mergedKeysGiveTheCallsOfTheExactRun() throws IOException {
+    double exact = runCommand(WORKLOAD).get("remote_calls_per_request").asDouble();
+    double merged =
+        runCommand(WORKLOAD, "--key-share", "0.25").get("remote_calls_per_request").asDouble();
+
+    assertThat(merged).isCloseTo(exact, withinPercentage(15)).isLessThan(2);
+  }
+
+  @Test
+  void faultsCauseNoViolationAndTheThreadCountChangesNothing() throws IOException {
+    JsonNode report = runCommand(WORKLOAD + FAULTS, "--threads", "1");
+
+    assertThat(report.at("/check/replies_checked").asInt())
+        .isGreaterThan(15_000)
+        .isEqualTo(report.at("/check/replies_received").asInt());
+    assertThat(report.at("/check/violation_count").asInt()).isZero();
+    assertThat(report.at("/timeline/19/error_count").asInt()).isZero();
+    assertThat(runCommand(WORKLOAD + FAULTS, "--threads", "3")).isEqualTo(report);
+  }
+
+  @Test
+  void refusesInvalidInput() {
+    assertThat(
+            ScaleCommand.createCommandLine().execute(directory.resolve("missing.yaml").toString()))
+        .isEqualTo(2);
+    assertThat(ScaleCommand.createCommandLine().execute("any.yaml", "--key-share", "2"))
+        .isEqualTo(2);
+  }
+}
