@@ -27,10 +27,7 @@ public final class ApplicationBridge implements AutoCloseable {
   public ApplicationBridge(IoLoop loop, InetSocketAddress serverAddress, Duration timeout) {
     handler =
         new ApplicationHandler(
-            loop,
-            new ApplicationClient(loop, serverAddress),
-            new RequestContexts(),
-            timeout.toNanos());
+            loop, new ApplicationClient(loop, serverAddress, timeout), new RequestContexts());
   }
 
   /** Returns a request without its hop-by-hop and tracing headers. */

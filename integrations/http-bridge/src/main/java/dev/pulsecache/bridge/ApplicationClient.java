@@ -2,231 +2,204 @@ package dev.pulsecache.bridge;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import dev.pulsecache.http.client.ClientRequest;
+import dev.pulsecache.http.client.ConnectionPool;
 import dev.pulsecache.sidecar.api.HttpMessage;
 import dev.pulsecache.transport.ChannelFactory;
 import dev.pulsecache.transport.IoLoop;
 import dev.pulsecache.transport.WireLimits;
 import io.netty.buffer.ByteBuf;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.handler.codec.http.FullHttpMessage;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.codec.http.FullHttpResponse;
-import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpObjectAggregator;
-import io.netty.handler.codec.http.HttpResponse;
-import io.netty.handler.codec.http.HttpResponseDecoder;
-import io.netty.handler.codec.http.HttpUtil;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Set;
+import java.net.ProtocolException;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
-/** A pool of HTTP/1.1 connections to the application, confined to the event loop. */
-@SuppressWarnings("FutureReturnValueIgnored") // Netty reports these failures through the channel.
+/** Sends requests to the application, with a timeout. Confined to the event loop. */
 public final class ApplicationClient {
-  private static final int MAX_HEADER_BYTES = 64 * 1024;
-  public static final int MAX_BODY_BYTES = WireLimits.MAX_PAYLOAD_BYTES - 2 * MAX_HEADER_BYTES;
+  public static final int MAX_BODY_BYTES =
+      WireLimits.MAX_PAYLOAD_BYTES - 2 * ConnectionPool.MAX_HEADER_BYTES;
 
   /** Below the keep-alive timeouts of common servers, so a write does not race with their close. */
-  private static final long IDLE_TIMEOUT_NS = 1_000_000_000;
+  private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(1);
 
   private static final long TIMER_INTERVAL_NS = 100_000_000;
 
-  /** One request. The consumer of {@code response} releases its buffer. */
+  /** RFC 9110, section 9.3.7: a request that concerns no resource. */
+  private static final HttpMessage PING =
+      HttpMessage.CODEC.decode(
+          "OPTIONS * HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n"
+              .getBytes(ISO_8859_1));
+
+  /** One request. The consumer of {@code response} releases its buffer, and may read the rest. */
   static final class Exchange {
     final CompletableFuture<FullHttpResponse> response = new CompletableFuture<>();
 
-    /** Whether the application may have received the request. Published by {@code response}. */
+    /** Whether the application may have received the last attempt. */
     boolean wasSent;
 
-    /** Whether only the end of the connection ends the body, so a crash may have truncated it. */
-    boolean isCloseDelimited;
-
-    /** Headers to add, each ending with CRLF. */
-    String headerLines = "";
+    boolean isFramingExact;
 
     private final HttpMessage request;
+    private final String method;
+    private String headerLines = "";
+    private long startNs;
+    private @Nullable Attempt attempt;
 
-    private final long deadlineNs;
-
-    Exchange(HttpMessage request, long timeoutNs) {
+    Exchange(HttpMessage request) {
       this.request = request;
-      this.deadlineNs = System.nanoTime() + timeoutNs;
+      this.method = request.getMethod();
     }
   }
 
-  private final IoLoop loop;
-  private final InetSocketAddress address;
-  private final Set<Connection> connections = new HashSet<>();
-  private final Deque<Connection> idleConnections = new ArrayDeque<>();
+  private final ConnectionPool pool;
+  private final long timeoutNs;
   private final IoLoop.Timer timer;
 
-  public ApplicationClient(IoLoop loop, InetSocketAddress address) {
-    this.loop = loop;
-    this.address = address;
-    this.timer = loop.scheduleWithFixedDelay(this::closeOverdueConnections, TIMER_INTERVAL_NS);
+  /** In deadline order, because all have the same timeout. */
+  private final SequencedSet<Exchange> exchanges = new LinkedHashSet<>();
+
+  /** When the application last responded, or got a request while it had no other. */
+  private long lastProgressNs;
+
+  private boolean isClosed;
+
+  public ApplicationClient(IoLoop loop, InetSocketAddress address, Duration timeout) {
+    this.pool =
+        new ConnectionPool(
+            loop,
+            ChannelFactory.LOOPBACK,
+            address,
+            IDLE_TIMEOUT,
+            MAX_BODY_BYTES,
+            () -> Integer.MAX_VALUE);
+    this.timeoutNs = timeout.toNanos();
+    this.timer = loop.scheduleWithFixedDelay(this::expireExchanges, TIMER_INTERVAL_NS);
   }
 
-  void sendRequest(Exchange exchange) {
-    Connection idleConnection = idleConnections.pollLast();
-    if (idleConnection != null && System.nanoTime() < idleConnection.deadlineNs) {
-      idleConnection.writeRequest(exchange);
-    } else {
-      sendOnNewConnection(exchange);
+  /** Sends the request with the additional, CRLF-terminated {@code headerLines}. */
+  void sendRequest(Exchange exchange, String headerLines) {
+    exchange.headerLines = headerLines;
+    exchange.startNs = System.nanoTime();
+    if (exchanges.isEmpty()) {
+      lastProgressNs = exchange.startNs;
     }
+    exchanges.add(exchange);
+    startAttempt(exchange);
   }
 
-  private void sendOnNewConnection(Exchange exchange) {
-    var connecting = ChannelFactory.LOOPBACK.connect(loop, address, _ -> {});
-    connecting.addListener(
-        _ -> {
-          if (connecting.isSuccess()) {
-            new Connection(connecting.channel()).writeRequest(exchange);
-          } else {
-            exchange.response.completeExceptionally(connecting.cause());
+  /** Sends {@code OPTIONS *}, and returns whether the application reacts before the timeout. */
+  public CompletableFuture<Boolean> sendPing() {
+    var exchange = new Exchange(PING);
+    sendRequest(exchange, "");
+    return exchange.response.handle(
+        (response, failure) -> {
+          if (response != null) {
+            response.release();
           }
+          return !(failure instanceof TimeoutException);
         });
+  }
+
+  /** Returns for how long the application has had requests and answered none. */
+  public long getSilenceNs() {
+    return exchanges.isEmpty() ? 0 : System.nanoTime() - lastProgressNs;
   }
 
   /** Makes later requests use new connections. Requests in progress continue. */
   public void retireConnections() {
-    connections.forEach(connection -> connection.isRetired = true);
-    List.copyOf(idleConnections)
-        .forEach(connection -> connection.abort(new IOException("retired")));
+    pool.retireConnections();
   }
 
   public void close() {
+    isClosed = true;
     timer.cancel();
-    List.copyOf(connections)
-        .forEach(connection -> connection.abort(new IOException("the sidecar is stopping")));
+    pool.close();
   }
 
-  private void closeOverdueConnections() {
+  private void startAttempt(Exchange exchange) {
+    var attempt = new Attempt(exchange, exchange.attempt != null);
+    exchange.attempt = attempt;
+    exchange.wasSent = false;
+    if (isClosed) {
+      failExchange(exchange, new IOException("the instance is stopping"));
+    } else {
+      pool.sendRequest(attempt);
+    }
+  }
+
+  private void expireExchanges() {
     long nowNs = System.nanoTime();
-    for (Connection connection : List.copyOf(connections)) {
-      if (nowNs >= connection.deadlineNs) {
-        connection.abort(new TimeoutException("request_timeout has passed"));
-      }
+    while (!exchanges.isEmpty() && nowNs - exchanges.getFirst().startNs >= timeoutNs) {
+      failExchange(exchanges.getFirst(), new TimeoutException("request_timeout has passed"));
     }
   }
 
-  private final class Connection extends SimpleChannelInboundHandler<FullHttpResponse> {
-    private final Channel channel;
-    private @Nullable Exchange exchange;
+  private void failExchange(Exchange exchange, Throwable cause) {
+    exchanges.remove(exchange);
+    if (exchange.attempt != null) {
+      exchange.attempt.cancel();
+    }
+    exchange.response.completeExceptionally(cause);
+  }
 
-    /** The deadline of the exchange, or the end of the idle timeout if there is none. */
-    private long deadlineNs;
+  private final class Attempt extends ClientRequest {
+    private final Exchange exchange;
+    private final boolean isRetry;
 
-    private boolean wasReused;
-    private boolean isRetired;
-
-    Connection(Channel channel) {
-      this.channel = channel;
-      connections.add(this);
-      var config =
-          new HttpDecoderConfig()
-              .setMaxHeaderSize(MAX_HEADER_BYTES)
-              .setMaxChunkSize(Integer.MAX_VALUE);
-      channel.pipeline().addLast(new HttpResponseDecoder(config), new Aggregator(), this);
+    Attempt(Exchange exchange, boolean isRetry) {
+      this.exchange = exchange;
+      this.isRetry = isRetry;
     }
 
-    void writeRequest(Exchange newExchange) {
-      exchange = newExchange;
-      deadlineNs = newExchange.deadlineNs;
-      if (System.nanoTime() >= deadlineNs) {
-        abort(new TimeoutException("request_timeout has passed"));
-        return;
-      }
-      HttpMessage request = newExchange.request;
+    @Override
+    protected ByteBuf encodeMessage(ByteBufAllocator allocator) {
+      exchange.wasSent = true;
+      HttpMessage request = exchange.request;
       byte[] bytes = HttpMessage.CODEC.encode(request);
       int bodyLength = bytes.length - request.getBodyOffset();
-      String head = request.getHead() + newExchange.headerLines;
+      String head = request.getHead() + exchange.headerLines;
       head +=
-          bodyLength == 0 && head.startsWith("GET ")
+          bodyLength == 0 && Messages.isRead(exchange.method)
               ? "\r\n"
               : "Content-Length: " + bodyLength + "\r\n\r\n";
-      ByteBuf output = channel.alloc().directBuffer(head.length() + bodyLength);
-      output
+      return allocator
+          .directBuffer(head.length() + bodyLength)
           .writeBytes(head.getBytes(ISO_8859_1))
           .writeBytes(bytes, request.getBodyOffset(), bodyLength);
-      newExchange.wasSent = true;
-      channel.writeAndFlush(output, channel.voidPromise());
     }
 
     @Override
-    protected void channelRead0(ChannelHandlerContext context, FullHttpResponse response) {
-      Exchange completed = exchange;
-      if (completed == null || response.decoderResult().isFailure()) {
-        abort(new IOException("the response is malformed or truncated"));
-      } else if (response.status().code() >= 200) {
-        exchange = null;
-        if (HttpUtil.isKeepAlive(response) && channel.isActive() && !isRetired) {
-          wasReused = true;
-          deadlineNs = System.nanoTime() + IDLE_TIMEOUT_NS;
-          idleConnections.addLast(this);
-        } else {
-          channel.close();
-        }
-        completed.response.complete(response.retain());
-      }
+    protected boolean isHead() {
+      return exchange.method.equals("HEAD");
     }
 
     @Override
-    public void channelInactive(ChannelHandlerContext context) {
-      exceptionCaught(context, new IOException("the connection was closed"));
+    protected void handleResponse(FullHttpResponse response, boolean isFramingExact) {
+      lastProgressNs = System.nanoTime();
+      exchanges.remove(exchange);
+      exchange.isFramingExact = isFramingExact;
+      exchange.response.complete(response.retain());
     }
 
+    /**
+     * A read is repeated once. That succeeds if the connection was the cause, and is refused if the
+     * application has ended.
+     */
     @Override
-    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-      // The application may close an idle connection just as a request is sent on it.
-      Exchange failed = exchange;
-      if (failed != null
-          && wasReused
-          && cause instanceof IOException
-          && failed.request.getMethod().equals("GET")) {
-        exchange = null;
-        abort(cause);
-        sendOnNewConnection(failed);
+    protected void handleFailure(Throwable cause) {
+      boolean mayRetrySucceed = wasConnectionReused() || !(cause instanceof ProtocolException);
+      if (!isRetry && wasSent() && Messages.isRead(exchange.method) && mayRetrySucceed) {
+        pool.closeIdleConnections();
+        startAttempt(exchange);
       } else {
-        abort(cause);
-      }
-    }
-
-    private final class Aggregator extends HttpObjectAggregator {
-      Aggregator() {
-        super(MAX_BODY_BYTES);
-      }
-
-      @Override
-      protected FullHttpMessage beginAggregation(
-          io.netty.handler.codec.http.HttpMessage head, ByteBuf content) throws Exception {
-        if (exchange != null && head instanceof HttpResponse response) {
-          int statusCode = response.status().code();
-          exchange.isCloseDelimited =
-              statusCode != 204
-                  && statusCode != 304
-                  && !HttpUtil.isContentLengthSet(head)
-                  && !HttpUtil.isTransferEncodingChunked(head);
-        }
-        return super.beginAggregation(head, content);
-      }
-    }
-
-    void abort(Throwable cause) {
-      connections.remove(this);
-      idleConnections.remove(this);
-      Exchange failed = exchange;
-      exchange = null;
-      channel.close();
-      if (failed != null) {
-        failed.response.completeExceptionally(cause);
+        failExchange(exchange, cause);
       }
     }
   }

@@ -3,13 +3,13 @@ package dev.pulsecache.bridge;
 import dev.pulsecache.api.ServiceException;
 import dev.pulsecache.bridge.RequestContexts.RequestContext;
 import dev.pulsecache.protocol.UnsavedReason;
+import dev.pulsecache.runtime.call.Failures;
 import dev.pulsecache.runtime.handler.HandlerContext;
 import dev.pulsecache.sidecar.api.HttpMessage;
 import dev.pulsecache.transport.IoLoop;
-import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.FullHttpResponse;
-import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponse;
+import java.net.ProtocolException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
@@ -17,8 +17,7 @@ import java.util.function.Consumer;
  * Forwards a handler's request to the application with a context token, by which dependencies are
  * attributed to that handler run. Thread-safe.
  */
-public record ApplicationHandler(
-    IoLoop loop, ApplicationClient client, RequestContexts contexts, long timeoutNs) {
+public record ApplicationHandler(IoLoop loop, ApplicationClient client, RequestContexts contexts) {
   public HttpMessage handleWrite(HandlerContext context, HttpMessage request) {
     return forwardRequest(new RequestContext(context, true), request, _ -> {});
   }
@@ -26,16 +25,19 @@ public record ApplicationHandler(
   /** Returns the response, after {@code filter} has read and possibly modified its headers. */
   public HttpMessage forwardRequest(
       RequestContext context, HttpMessage request, Consumer<HttpResponse> filter) {
-    if (!context.allowsWrites && !request.getMethod().equals("GET")) {
+    if (!context.allowsWrites && !Messages.isRead(request.getMethod())) {
       throw new ServiceException(
-          ServiceException.Kind.FAILED, "the read endpoint takes GET, not " + request.getMethod());
+          ServiceException.Kind.FAILED,
+          "the read endpoint takes GET or HEAD, not " + request.getMethod());
     }
     FullHttpResponse response = fetchResponse(context, request);
     try {
       filter.accept(response);
-      Messages.removeHopHeaders(response.headers().remove(HttpHeaderNames.DATE));
-      return HttpMessage.createResponse(
-          response.status().code(), response.headers(), response.content().nioBuffers());
+      return Messages.createResponse(
+          request.getMethod(),
+          response.status().code(),
+          response.headers(),
+          response.content().nioBuffers());
     } finally {
       response.release();
     }
@@ -43,11 +45,11 @@ public record ApplicationHandler(
 
   private FullHttpResponse fetchResponse(RequestContext context, HttpMessage request) {
     var scope = context.handlerContext.getScope();
-    var exchange = new ApplicationClient.Exchange(request, timeoutNs);
+    var exchange = new ApplicationClient.Exchange(request);
     loop.execute(
         () -> {
           String token = contexts.openContext(context);
-          exchange.headerLines =
+          String headerLines =
               Messages.CONTEXT_HEADER
                   + ": "
                   + token
@@ -59,7 +61,7 @@ public record ApplicationHandler(
                     contexts.closeContext(token);
                     scope.resumeHandler();
                   });
-          client.sendRequest(exchange);
+          client.sendRequest(exchange, headerLines);
         });
     // Unlike a future's join, this resumes on the event loop, with no thread hand-off.
     while (!context.isClosed) {
@@ -68,21 +70,24 @@ public record ApplicationHandler(
     if (context.allowsWrites && exchange.wasSent) {
       context.handlerContext.markUncacheable(); // A failure from here on has an unknown outcome.
     }
-    if (exchange.isCloseDelimited) {
+    if (exchange.response.isCompletedExceptionally()) {
+      throw convertFailure(exchange.response.exceptionNow(), exchange.wasSent);
+    }
+    if (!exchange.isFramingExact) {
       scope.markUnsaved(UnsavedReason.ERROR);
     }
-    if (!exchange.response.isCompletedExceptionally()) {
-      return exchange.response.resultNow();
+    return exchange.response.resultNow();
+  }
+
+  private static ServiceException convertFailure(Throwable failure, boolean wasSent) {
+    if (failure instanceof ProtocolException) {
+      return new ServiceException(
+          ServiceException.Kind.FAILED, "the application failed: " + failure.getMessage());
     }
-    Throwable failure = exchange.response.exceptionNow();
-    throw failure instanceof TooLongFrameException
-        ? new ServiceException(
-            ServiceException.Kind.FAILED,
-            "the application's response is above the limit of "
-                + ApplicationClient.MAX_BODY_BYTES
-                + " bytes")
-        : new ServiceException(
-            ServiceException.Kind.UNAVAILABLE,
-            "the application did not respond: " + failure.getMessage());
+    return new ServiceException(
+        ServiceException.Kind.UNAVAILABLE,
+        wasSent
+            ? "the application did not respond: " + failure.getMessage()
+            : Failures.APPLICATION_DOWN_MESSAGE);
   }
 }

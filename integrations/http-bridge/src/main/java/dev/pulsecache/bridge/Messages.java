@@ -7,6 +7,7 @@ import dev.pulsecache.sidecar.api.HttpMessage;
 import dev.pulsecache.transport.WireLimits;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.util.AsciiString;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -50,22 +51,31 @@ public final class Messages {
 
   /** Returns the request as the application will see it. Modifies the exchange's headers. */
   public static HttpMessage createRequest(
-      HttpExchange exchange, String target, List<String> ignoredHeaders) {
+      HttpExchange exchange, String method, String target, List<String> ignoredHeaders) {
     HttpHeaders headers = exchange.getRequest().headers();
     removeHopHeaders(headers);
     removeTracingHeaders(headers);
     ignoredHeaders.forEach(headers::remove);
     try {
-      return HttpMessage.createRequest(
-          getMethod(exchange), target, headers, exchange.getRequestBody());
+      return HttpMessage.createRequest(method, target, headers, exchange.getRequestBody());
     } catch (IllegalArgumentException e) {
       throw new ProblemException(400, String.valueOf(e.getMessage()));
     }
   }
 
-  /** Returns the method to forward. HEAD becomes GET; the server omits the response's body. */
-  public static String getMethod(HttpExchange exchange) {
-    return exchange.isSafe() ? "GET" : exchange.getRequest().method().name();
+  /** Returns whether {@code method} goes to a service's read endpoint. */
+  public static boolean isRead(String method) {
+    return method.equals("GET") || method.equals("HEAD");
+  }
+
+  /** Returns a server's response without the headers of its hop. Modifies {@code headers}. */
+  public static HttpMessage createResponse(
+      String requestMethod, int statusCode, HttpHeaders headers, ByteBuffer... bodyParts) {
+    String contentLength = headers.get(HttpHeaderNames.CONTENT_LENGTH);
+    removeHopHeaders(headers.remove(HttpHeaderNames.DATE));
+    return requestMethod.equals("HEAD") && contentLength != null
+        ? HttpMessage.createHeadResponse(statusCode, headers, Long.parseLong(contentLength))
+        : HttpMessage.createResponse(statusCode, headers, bodyParts);
   }
 
   public static HttpMessage createJsonResponse(byte[] json) {
@@ -78,10 +88,14 @@ public final class Messages {
 
   /** Sends {@code response} with the additional, CRLF-terminated {@code headerLines}. */
   public static void sendResponse(HttpExchange exchange, HttpMessage response, String headerLines) {
+    var head = new ResponseHead(response.getHead() + headerLines);
+    byte[] bytes = HttpMessage.CODEC.encode(response);
+    // The response to a forwarded HEAD has its own Content-Length, or none.
+    boolean isHeadResponse =
+        exchange.getRequest().method().equals(HttpMethod.HEAD)
+            && response.getBodyOffset() == bytes.length;
     exchange.sendResponse(
-        new ResponseHead(response.getHead() + headerLines),
-        HttpMessage.CODEC.encode(response),
-        response.getBodyOffset());
+        isHeadResponse ? head.withoutBody() : head, bytes, response.getBodyOffset());
   }
 
   public static void removeHopHeaders(HttpHeaders headers) {

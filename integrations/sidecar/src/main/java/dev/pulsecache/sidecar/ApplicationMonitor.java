@@ -10,12 +10,14 @@ import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Drops the cached results whenever the application's listening sockets change, since a restart may
- * have changed its code. Polls on its own thread. Thread-safe.
+ * Watches the application. Whenever its listening sockets change, the cached results are dropped,
+ * since a restart may have changed its code. A slow route and a paused process look alike, so an
+ * application that answers nothing is pinged. Sockets are polled on a separate thread. Thread-safe.
  */
 final class ApplicationMonitor implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(ApplicationMonitor.class);
@@ -23,6 +25,11 @@ final class ApplicationMonitor implements AutoCloseable {
   /** Shorter than the start-up of an application, so the old results go before it listens. */
   private static final long POLL_INTERVAL_MS = 20;
 
+  private static final long PING_DELAY_NS = 500_000_000;
+  private static final long PING_TIMEOUT_NS = 1_000_000_000;
+  private static final long TIMER_INTERVAL_NS = 100_000_000;
+
+  private final IoLoop.Timer timer;
   private final IoLoop loop;
   private final ServiceNode node;
   private final ApplicationClient client;
@@ -35,7 +42,11 @@ final class ApplicationMonitor implements AutoCloseable {
   /** Confined to the executor. */
   private Set<Long> lastCookies;
 
+  /** When the outstanding ping was sent, or null. Confined to the event loop. */
+  private @Nullable Long pingSentNs;
+
   private volatile boolean isListening;
+  private volatile boolean isResponsive = true;
 
   ApplicationMonitor(
       IoLoop loop, ServiceNode node, ApplicationClient client, InetSocketAddress address)
@@ -47,6 +58,7 @@ final class ApplicationMonitor implements AutoCloseable {
     this.sockets = new ListeningSockets(address);
     lastCookies = sockets.listCookies();
     isListening = !lastCookies.isEmpty();
+    timer = loop.scheduleWithFixedDelay(this::checkProgress, TIMER_INTERVAL_NS);
     var _ =
         executor.scheduleWithFixedDelay(
             this::pollSockets, POLL_INTERVAL_MS, POLL_INTERVAL_MS, TimeUnit.MILLISECONDS);
@@ -57,13 +69,47 @@ final class ApplicationMonitor implements AutoCloseable {
     return isListening;
   }
 
+  /** Returns false while the application answers neither requests nor a ping. */
+  boolean isResponsive() {
+    return isResponsive;
+  }
+
   @Override
   public void close() {
+    timer.cancel();
     executor.close();
     try {
       sockets.close();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  private void checkProgress() {
+    long nowNs = System.nanoTime();
+    if (pingSentNs != null) {
+      if (nowNs - pingSentNs >= PING_TIMEOUT_NS) {
+        setResponsive(client.getSilenceNs() < PING_TIMEOUT_NS);
+      }
+    } else if (!isResponsive || client.getSilenceNs() >= PING_DELAY_NS) {
+      pingSentNs = nowNs;
+      var _ =
+          client
+              .sendPing()
+              .thenAccept(
+                  hasReacted -> {
+                    pingSentNs = null;
+                    if (hasReacted) {
+                      setResponsive(true);
+                    }
+                  });
+    }
+  }
+
+  private void setResponsive(boolean newValue) {
+    if (isResponsive != newValue) {
+      isResponsive = newValue;
+      logger.warn("The application on {} is {}", address, newValue ? "responsive" : "unresponsive");
     }
   }
 

@@ -28,7 +28,7 @@ final class ExternalClient {
     HttpRequest.Builder request =
         HttpRequest.newBuilder(uri)
             .method(
-                Messages.getMethod(exchange),
+                exchange.getRequest().method().name(),
                 HttpRequest.BodyPublishers.ofByteArray(exchange.getRequestBody()));
     HttpHeaders headers = exchange.getRequest().headers().remove("Host");
     Messages.removeHopHeaders(headers);
@@ -59,8 +59,10 @@ final class ExternalClient {
   private static HttpMessage convertResponse(HttpResponse<byte[]> response) {
     HttpHeaders headers = new DefaultHttpHeaders();
     response.headers().map().forEach(headers::add);
-    Messages.removeHopHeaders(headers.remove("Date"));
-    return HttpMessage.createResponse(
-        response.statusCode(), headers, ByteBuffer.wrap(response.body()));
+    return Messages.createResponse(
+        response.request().method(),
+        response.statusCode(),
+        headers,
+        ByteBuffer.wrap(response.body()));
   }
 }

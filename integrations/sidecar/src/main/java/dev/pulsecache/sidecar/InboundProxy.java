@@ -1,26 +1,43 @@
 package dev.pulsecache.sidecar;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.pulsecache.api.CallFuture;
+import dev.pulsecache.api.ServiceException;
 import dev.pulsecache.bridge.Messages;
 import dev.pulsecache.http.Outcomes;
 import dev.pulsecache.http.server.HttpExchange;
+import dev.pulsecache.http.server.ProblemException;
 import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.runtime.ServiceNode;
+import dev.pulsecache.runtime.call.Failures;
+import dev.pulsecache.runtime.handler.HandlerContext;
 import dev.pulsecache.runtime.handler.HostedEndpoint;
 import dev.pulsecache.sidecar.api.HttpMessage;
+import dev.pulsecache.sidecar.api.HttpService;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Turns the requests of an entry service's clients into calls. Confined to the event loop. */
 record InboundProxy(
     ServiceNode node,
+    HttpService service,
+    RouteHandlers handlers,
     HostedEndpoint readEndpoint,
     HostedEndpoint writeEndpoint,
     List<String> ignoredHeaders) {
+  private static final String FAILOVER_STATUS = "pulse; fwd=bypass; detail=failover";
+
   void handleExchange(HttpExchange exchange) {
     String traceContext = Messages.encodeTraceContext(exchange);
-    HttpMessage request =
-        Messages.createRequest(exchange, exchange.getRequest().uri(), ignoredHeaders);
+    String target = resolveTarget(exchange);
+    String method = exchange.getRequest().method().name();
+    if (method.equals("HEAD") && handlers.isCacheableTarget(target)) {
+      method = "GET"; // Shares the cached response; the server omits its body.
+    }
+    HttpMessage request = Messages.createRequest(exchange, method, target, ignoredHeaders);
     HostedEndpoint endpoint = exchange.isSafe() ? readEndpoint : writeEndpoint;
     var key = new CallKey(endpoint.getName(), HttpMessage.CODEC.encode(request));
     Outcomes.fetchOutcome(
@@ -28,17 +45,63 @@ record InboundProxy(
         endpoint,
         key,
         traceContext,
-        (outcome, cacheStatus) -> sendOutcome(exchange, outcome, cacheStatus));
+        (outcome, cacheStatus) -> {
+          if (outcome.status() == Status.OK) {
+            sendResponse(exchange, HttpMessage.CODEC.decode(outcome.body()), cacheStatus);
+          } else if (Failures.isApplicationDown(outcome.status(), outcome.body())) {
+            callOtherInstance(exchange, request, traceContext);
+          } else {
+            sendFailure(exchange, outcome, cacheStatus);
+          }
+        });
   }
 
-  private static void sendOutcome(HttpExchange exchange, Outcome outcome, String cacheStatus) {
-    if (outcome.status() == Status.OK) {
-      Messages.sendResponse(
-          exchange,
-          HttpMessage.CODEC.decode(outcome.body()),
-          Outcomes.CACHE_STATUS + ": " + cacheStatus + "\r\n");
-    } else {
-      exchange.sendProblem(Outcomes.toProblem(outcome, cacheStatus));
+  /** Returns the origin form. The authority of an absolute form replaces {@code Host}. */
+  private static String resolveTarget(HttpExchange exchange) {
+    String target = exchange.getRequest().uri();
+    AbsoluteTarget url = target.startsWith("/") ? null : AbsoluteTarget.parse(target);
+    if (url == null) {
+      return target;
     }
+    exchange.getRequest().headers().set("Host", url.authority());
+    return url.originForm();
+  }
+
+  /** Serves the clients that a load balancer sends here before it notices {@code /readyz}. */
+  private void callOtherInstance(
+      HttpExchange exchange, HttpMessage request, @Nullable String traceContext) {
+    HandlerContext context =
+        exchange.isSafe() ? node.createClientContext(traceContext) : node.createDetachedContext();
+    CallFuture<HttpMessage> call =
+        exchange.isSafe()
+            ? context.callAsync(service.readEndpoint(), request)
+            : context.callAsync(service.writeEndpoint(), request);
+    context
+        .getScope()
+        .whenDone(
+            call,
+            () -> {
+              try {
+                sendResponse(exchange, call.join(), FAILOVER_STATUS);
+              } catch (ServiceException e) {
+                sendFailure(
+                    exchange,
+                    Failures.create(Failures.toStatus(e), String.valueOf(e.getMessage())),
+                    FAILOVER_STATUS);
+              }
+            });
+  }
+
+  private static void sendResponse(
+      HttpExchange exchange, HttpMessage response, String cacheStatus) {
+    Messages.sendResponse(exchange, response, Outcomes.CACHE_STATUS + ": " + cacheStatus + "\r\n");
+  }
+
+  private static void sendFailure(HttpExchange exchange, Outcome failure, String cacheStatus) {
+    exchange.sendProblem(
+        failure.status() == Status.FAILED
+            ? new ProblemException(502, new String(failure.body(), UTF_8))
+                .withHeader(Outcomes.CACHE_STATUS, cacheStatus)
+            : Outcomes.toProblem(failure, cacheStatus));
   }
 }

@@ -25,6 +25,7 @@ import tools.jackson.core.JacksonException;
  */
 record OutboundProxy(
     IoLoop loop,
+    int port,
     ServiceNode node,
     RequestContexts contexts,
     boolean allowMissingContext,
@@ -90,8 +91,13 @@ record OutboundProxy(
   private CompletableFuture<HttpMessage> startOperation(
       RequestContext context, HttpExchange exchange) {
     String uri = exchange.getRequest().uri();
-    String url = uri.startsWith("/") ? uri.substring(1) : uri;
-    if (url.startsWith("http://") || url.startsWith("https://")) {
+    AbsoluteTarget url = AbsoluteTarget.parse(uri);
+    // A client with http_proxy set sends even the requests for this proxy in absolute form.
+    if (url == null || isOwnAuthority(url.authority())) {
+      uri = url == null ? uri : url.originForm();
+      url = AbsoluteTarget.parse(uri.substring(1));
+    }
+    if (url != null) {
       return services.startCall(context, exchange, url);
     }
     RequestTarget target = RequestTarget.parse(uri);
@@ -106,6 +112,10 @@ record OutboundProxy(
       throw new ProblemException(404, "The service has no sidecar.postgres_url");
     }
     return postgres.startOperation(context, exchange, target.path());
+  }
+
+  private boolean isOwnAuthority(String authority) {
+    return authority.equals("127.0.0.1:" + port) || authority.equalsIgnoreCase("localhost:" + port);
   }
 
   private void runOnLoop(Runnable task) {

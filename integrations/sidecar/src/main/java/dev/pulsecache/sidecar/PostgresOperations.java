@@ -47,7 +47,7 @@ final class PostgresOperations {
       RequestContext context, HttpExchange exchange, String path) {
     String body = new String(exchange.getRequestBody(), UTF_8);
     CompletableFuture<Map<String, String>> result =
-        switch (Messages.getMethod(exchange) + " " + path) {
+        switch (exchange.getRequest().method().name() + " " + path) {
           case "POST /postgres/dependencies" ->
               CompletableFuture.supplyAsync(
                   () -> declareDependencies(context, body), BLOCKING_EXECUTOR);

@@ -1,13 +1,16 @@
 package dev.pulsecache.sidecar;
 
+import dev.pulsecache.api.ServiceException;
 import dev.pulsecache.bridge.ApplicationHandler;
 import dev.pulsecache.bridge.CacheDirectives;
 import dev.pulsecache.bridge.CachePolicy;
 import dev.pulsecache.bridge.Messages;
 import dev.pulsecache.bridge.RequestContexts.RequestContext;
 import dev.pulsecache.bridge.UncachedReason;
+import dev.pulsecache.config.ServiceConfig;
 import dev.pulsecache.config.SidecarConfig;
 import dev.pulsecache.runtime.ServiceNode;
+import dev.pulsecache.runtime.call.Failures;
 import dev.pulsecache.runtime.handler.HandlerContext;
 import dev.pulsecache.sidecar.api.HttpMessage;
 import io.micrometer.core.instrument.FunctionCounter;
@@ -32,6 +35,7 @@ final class RouteHandlers implements MeterBinder {
   private static final Logger logger = LoggerFactory.getLogger(RouteHandlers.class);
 
   private final ServiceNode node;
+  private final String serviceName;
   private final ApplicationHandler application;
   private final ApplicationMonitor monitor;
   private final PathPatterns cacheablePaths;
@@ -43,7 +47,9 @@ final class RouteHandlers implements MeterBinder {
       ServiceNode node,
       ApplicationHandler application,
       ApplicationMonitor monitor,
+      String serviceName,
       SidecarConfig settings) {
+    this.serviceName = serviceName;
     this.node = node;
     this.monitor = monitor;
     this.application = application;
@@ -54,7 +60,12 @@ final class RouteHandlers implements MeterBinder {
     }
   }
 
+  boolean isCacheableTarget(String target) {
+    return cacheablePaths.matchesTarget(target) || constantPaths.matchesTarget(target);
+  }
+
   HttpMessage handleRead(HandlerContext handlerContext, HttpMessage request) {
+    checkResponsive();
     var context = new RequestContext(handlerContext, false);
     boolean isConstant = constantPaths.matchesTarget(request.getTarget());
     if (!isConstant && !cacheablePaths.matchesTarget(request.getTarget())) {
@@ -76,6 +87,7 @@ final class RouteHandlers implements MeterBinder {
    * of a constant path need that, since tracking invalidates the others.
    */
   HttpMessage handleWrite(HandlerContext context, HttpMessage request) {
+    checkResponsive();
     HttpMessage response = application.handleWrite(context, request);
     String target = request.getTarget();
     if (constantPaths.matchesTarget(target) && response.getStatusCode() < 400) {
@@ -86,6 +98,18 @@ final class RouteHandlers implements MeterBinder {
           .join();
     }
     return response;
+  }
+
+  /** Refuses a request that would only wait, if another instance can take it. */
+  private void checkResponsive() {
+    if (monitor.isResponsive()) {
+      return;
+    }
+    ServiceConfig service = node.getConfig().services().get(serviceName);
+    if (service != null && (service.dns() != null || service.instances().size() > 1)) {
+      throw new ServiceException(
+          ServiceException.Kind.UNAVAILABLE, Failures.APPLICATION_DOWN_MESSAGE);
+    }
   }
 
   private void applyPolicy(

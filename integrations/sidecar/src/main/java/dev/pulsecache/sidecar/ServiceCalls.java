@@ -16,19 +16,15 @@ import dev.pulsecache.sidecar.api.HttpMessage;
 import dev.pulsecache.sidecar.api.HttpService;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Routes the application's outbound HTTP requests by host name. Confined to the event loop. */
 final class ServiceCalls {
-  private static final Pattern URL =
-      Pattern.compile(
-          "https?://(?<host>[^/?]+?)(?::\\d+)?(?:/|(?=\\?)|$)(?<rest>.*)", Pattern.DOTALL);
   private static final String JSON_PARAMETER = "_json";
 
   private final ServiceNode node;
@@ -40,26 +36,28 @@ final class ServiceCalls {
   }
 
   CompletableFuture<HttpMessage> startCall(
-      RequestContext context, HttpExchange exchange, String url) {
-    Matcher parts = URL.matcher(url);
-    if (!parts.matches()) {
-      throw new ProblemException(400, "The URL has no host: " + url);
-    }
-    ServiceConfig service = node.getConfig().services().get(parts.group("host"));
+      RequestContext context, HttpExchange exchange, AbsoluteTarget url) {
+    Map<String, ServiceConfig> services = node.getConfig().services();
+    ServiceConfig service =
+        services.getOrDefault(url.host(), services.get(url.host().toLowerCase(Locale.ROOT)));
     if (service == null) {
       context.handlerContext.markUncacheable();
-      return externalClient.sendRequest(exchange, url, node.getConfig().requestTimeout());
+      return externalClient.sendRequest(exchange, url.url(), node.getConfig().requestTimeout());
     }
     if (!exchange.isSafe()) {
       context.checkWritable();
     }
-    String target = "/" + parts.group("rest");
+    String target = url.originForm();
     if (service.sidecar() == null) {
       return callJavaService(context, exchange, service.name(), RequestTarget.parse(target));
     }
     exchange.getRequest().headers().set("Host", service.name());
     HttpMessage request =
-        Messages.createRequest(exchange, target, service.sidecar().ignoredHeaders());
+        Messages.createRequest(
+            exchange,
+            exchange.getRequest().method().name(),
+            target,
+            service.sidecar().ignoredHeaders());
     HttpService callee = httpServices.computeIfAbsent(service.name(), HttpService::of);
     return context.adaptCall(
         exchange.isSafe()

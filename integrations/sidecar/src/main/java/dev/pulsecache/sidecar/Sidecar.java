@@ -40,6 +40,7 @@ public final class Sidecar implements MeterBinder, AutoCloseable {
   private final ServiceNode node;
   private final RequestContexts contexts = new RequestContexts();
   private final Deque<Runnable> closeActions = new ArrayDeque<>();
+  private final ApplicationMonitor monitor;
   private final RouteHandlers handlers;
   private final @Nullable HttpServer inboundServer;
 
@@ -55,13 +56,12 @@ public final class Sidecar implements MeterBinder, AutoCloseable {
     try {
       startOutboundProxy();
       InetSocketAddress applicationAddress = getLocalAddress(settings.applicationPort());
-      var client = new ApplicationClient(loop, applicationAddress);
+      var client = new ApplicationClient(loop, applicationAddress, config.requestTimeout());
       closeActions.push(() -> loop.runUnlessStopped(client::close));
-      var monitor = new ApplicationMonitor(loop, node, client, applicationAddress);
+      monitor = new ApplicationMonitor(loop, node, client, applicationAddress);
       closeActions.push(monitor::close);
-      var application =
-          new ApplicationHandler(loop, client, contexts, config.requestTimeout().toNanos());
-      handlers = new RouteHandlers(node, application, monitor, settings);
+      var application = new ApplicationHandler(loop, client, contexts);
+      handlers = new RouteHandlers(node, application, monitor, service.name(), settings);
       InboundProxy inboundProxy = addEndpoints();
       node.listen(instance.linkAddress());
       inboundServer = startInboundServer(inboundProxy, options.channelFactory());
@@ -78,6 +78,11 @@ public final class Sidecar implements MeterBinder, AutoCloseable {
 
   public ServiceNode getNode() {
     return node;
+  }
+
+  /** Returns false while the application is down or unresponsive, and once draining. */
+  public boolean isReady() {
+    return node.isReady() && monitor.isListening() && monitor.isResponsive();
   }
 
   @Override
@@ -107,10 +112,17 @@ public final class Sidecar implements MeterBinder, AutoCloseable {
       closeActions.push(postgres::close);
     }
     var store = new StoreOperations(settings.partitionPartCounts());
+    InetSocketAddress address = getLocalAddress(settings.proxyPort());
     var proxy =
         new OutboundProxy(
-            loop, node, contexts, settings.allowMissingContext(), services, store, postgres);
-    InetSocketAddress address = getLocalAddress(settings.proxyPort());
+            loop,
+            address.getPort(),
+            node,
+            contexts,
+            settings.allowMissingContext(),
+            services,
+            store,
+            postgres);
     var server =
         new HttpServer(
             loop, ChannelFactory.LOOPBACK, address, HttpLimits.DEFAULT, proxy::handleExchange);
@@ -122,6 +134,8 @@ public final class Sidecar implements MeterBinder, AutoCloseable {
     HttpService endpoints = HttpService.of(service.name());
     return new InboundProxy(
         node,
+        endpoints,
+        handlers,
         node.addEndpoint(new Registration<>(endpoints.readEndpoint(), handlers::handleRead)),
         node.addEndpoint(new Registration<>(endpoints.writeEndpoint(), handlers::handleWrite)),
         settings.ignoredHeaders());

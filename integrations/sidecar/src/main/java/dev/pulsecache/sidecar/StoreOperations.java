@@ -35,8 +35,8 @@ record StoreOperations(Map<String, Integer> partitionPartCounts) {
     String table =
         target.path().equals("/store") ? "" : target.path().substring("/store/".length());
     CompletableFuture<byte[]> json =
-        switch (Messages.getMethod(exchange)) {
-          case "GET" ->
+        switch (exchange.getRequest().method().name()) {
+          case "GET", "HEAD" ->
               target.parameters().containsKey("prefix")
                   ? scanRows(context, parseKey(table, target, "prefix"))
                   : getValue(context, parseKey(table, target, "key"));

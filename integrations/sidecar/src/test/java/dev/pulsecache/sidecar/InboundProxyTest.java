@@ -11,6 +11,7 @@ import dev.pulsecache.bridge.CachePolicy;
 import dev.pulsecache.store.StoreCluster;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -198,6 +199,45 @@ class InboundProxyTest extends SidecarTestBase {
     await()
         .atMost(StoreCluster.TIMEOUT)
         .until(() -> shop.sendInbound("GET /cached/total").body().endsWith(" 6\""));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"inbound", "service", "external"})
+  void forwardsHeadWithTheLengthOfItsBody(String path) throws Exception {
+    shop.addRoute(
+        "/file",
+        exchange -> {
+          exchange.getResponseHeaders().add("Method", exchange.getRequestMethod());
+          exchange.getResponseHeaders().add("Content-Length", "99000000");
+          sendResponse(exchange, 200, "");
+        });
+    String host =
+        path.equals("service") ? "shop" : "127.0.0.1:" + shop.application.getAddress().getPort();
+    var response =
+        path.equals("inbound")
+            ? shop.sendInbound("HEAD /file")
+            : shop.sendOutbound("HEAD /http://" + host + "/file", "", "none");
+    assertThat(response.headers().allValues("Method")).containsExactly("HEAD");
+    assertThat(response.headers().allValues("Content-Length")).containsExactly("99000000");
+  }
+
+  @Test
+  void acceptsAnAbsoluteFormTarget() throws Exception {
+    shop.addRoute(
+        "/",
+        exchange ->
+            sendResponse(
+                exchange,
+                200,
+                exchange.getRequestHeaders().get("Host") + " " + exchange.getRequestURI()));
+    try (var socket = new Socket(shop.httpAddress.host(), shop.httpAddress.port())) {
+      socket
+          .getOutputStream()
+          .write(
+              "GET HTTP://shop.test:81?a=%20 HTTP/1.1\r\nHost: other\r\nConnection: close\r\n\r\n"
+                  .getBytes(UTF_8));
+      assertThat(socket.getInputStream()).asString(UTF_8).endsWith("[shop.test:81] /?a=%20");
+    }
   }
 
   @Test

@@ -171,6 +171,12 @@ class OutboundProxyTest extends SidecarTestBase {
             .build()) {
       assertThat(client.send(request, HttpResponse.BodyHandlers.ofString()).body())
           .isEqualTo("/echo?a=1 1048576");
+      var storeRequest =
+          HttpRequest.newBuilder(URI.create("http://" + shop.proxyAddress + "/store/a?key=%5B1%5D"))
+              .header("Pulse-Context", "none")
+              .build();
+      assertThat(client.send(storeRequest, HttpResponse.BodyHandlers.ofString()).body())
+          .isEqualTo("null");
     }
   }
 }

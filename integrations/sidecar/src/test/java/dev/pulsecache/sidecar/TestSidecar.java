@@ -38,24 +38,31 @@ final class TestSidecar implements AutoCloseable {
 
   HttpServer application = HttpServer.create(allocateAddress().toSocketAddress(), 0);
   final Address proxyAddress = allocateAddress();
-  private final Address httpAddress = allocateAddress();
+  final Address httpAddress;
   private final HttpClient client =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private final IoLoop loop = new EpollLoop("shop-0");
   private final Sidecar sidecar;
 
   TestSidecar(StoreCluster store, Map<String, ?> extraSettings) throws IOException {
+    this(store, extraSettings, 0, List.of(createInstance(0)));
+  }
+
+  /** Starts the instance at {@code index} of a service that has several. */
+  TestSidecar(
+      StoreCluster store, Map<String, ?> extraSettings, int index, List<InstanceConfig> instances)
+      throws IOException {
     application.setExecutor(Thread::startVirtualThread);
     application.start();
+    httpAddress = instances.get(index).httpAddress();
     Map<String, Object> settings = new HashMap<>(extraSettings);
-    settings.putIfAbsent("application_port", application.getAddress().getPort());
-    settings.put("proxy_port", proxyAddress.port());
+    // The sidecar adds its index to both ports.
+    settings.putIfAbsent("application_port", application.getAddress().getPort() - index);
+    settings.put("proxy_port", proxyAddress.port() - index);
     settings.put("cacheable", List.of("/cached/**"));
     settings.put("constant", List.of("/constant/**"));
-    var instance =
-        new InstanceConfig("shop-0", "shop", allocateAddress(), allocateAddress(), httpAddress);
     List<ProcessConfig> processes = new ArrayList<>(store.getConfig().getProcesses());
-    processes.add(instance);
+    processes.addAll(instances);
     var file =
         ClusterFile.of(
             Map.of(
@@ -65,8 +72,21 @@ final class TestSidecar implements AutoCloseable {
                 Map.of(
                     "shop", Map.of("entry", true, "sidecar", settings), "calculator", Map.of())));
     sidecar =
-        new Sidecar(loop, file.withProcesses(processes).getConfig(), instance, NodeOptions.DEFAULT);
+        new Sidecar(
+            loop,
+            file.withProcesses(processes).getConfig(),
+            instances.get(index),
+            NodeOptions.DEFAULT);
     store.getInstance("calculator-0").updateConfig(sidecar.getNode().getConfig());
+  }
+
+  static InstanceConfig createInstance(int index) throws IOException {
+    return new InstanceConfig(
+        "shop-" + index, "shop", allocateAddress(), allocateAddress(), allocateAddress());
+  }
+
+  void waitForReadiness(boolean expected) {
+    await().atMost(StoreCluster.TIMEOUT).until(() -> sidecar.isReady() == expected);
   }
 
   void addRoute(String path, HttpHandler handler) {

@@ -21,7 +21,7 @@ record SidecarRole(Sidecar sidecar) implements ProcessRole {
 
   @Override
   public boolean isReady() {
-    return sidecar.getNode().isReady();
+    return sidecar.isReady();
   }
 
   @Override

@@ -18,12 +18,13 @@ final class Attempt {
   final Listener listener;
   final long deadlineNs;
 
-  /** Set, with {@link #sentNs}, just before the request is written. */
-  @Nullable GatewayConnection connection;
+  /** The latest try to reach a gateway. */
+  @Nullable GatewayRequest request;
 
+  /** Set just before the request is written. */
   long sentNs;
+
   int connectFailureCount;
-  boolean isComplete;
 
   Attempt(Invocation invocation, Listener listener, long deadlineNs) {
     this.invocation = invocation;

@@ -1,16 +1,17 @@
 package dev.pulsecache.bench.load;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.pulsecache.bench.service.CallResult;
 import dev.pulsecache.checker.history.Event;
 import dev.pulsecache.checker.history.Invocation;
 import dev.pulsecache.config.Address;
+import dev.pulsecache.http.client.ConnectionPool;
 import dev.pulsecache.transport.ChannelFactory;
 import dev.pulsecache.transport.IoLoop;
-import io.netty.channel.ChannelFuture;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class GatewayClient {
   private static final long TIMEOUT_CHECK_INTERVAL_NS = 10_000_000;
+
+  private static final int MAX_BODY_BYTES = 1 << 30;
+  private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(60);
 
   /** A request that was never sent moves to another gateway, as it does in a load balancer. */
   private static final int MAX_CONNECT_FAILURE_COUNT = 3;
@@ -38,8 +42,6 @@ final class GatewayClient {
   /** In deadline order, because all attempts have the same timeout. */
   private final SequencedSet<Attempt> incompleteAttempts = new LinkedHashSet<>();
 
-  private int connectionCount;
-
   GatewayClient(
       IoLoop loop,
       RunClock clock,
@@ -54,8 +56,6 @@ final class GatewayClient {
     this.timeoutNs = timeout.toNanos();
     this.maxConnectionCount = maxConnectionCount;
     loop.scheduleWithFixedDelay(this::expireAttempts, TIMEOUT_CHECK_INTERVAL_NS);
-    loop.scheduleWithFixedDelay(
-        () -> pools.values().forEach(ConnectionPool::closeIdleConnections), RunClock.SECOND_NS);
   }
 
   /** Sends a request to a gateway other than {@code excludedGateway}, if there is another. */
@@ -64,25 +64,6 @@ final class GatewayClient {
     var attempt = new Attempt(invocation, listener, clock.getTimeNs() + timeoutNs);
     incompleteAttempts.add(attempt);
     dispatchAttempt(attempt, excludedGateway);
-  }
-
-  int getPoolSizeLimit() {
-    return Math.max(1, maxConnectionCount / balancer.getGatewayCount());
-  }
-
-  boolean canOpenConnection() {
-    return connectionCount < maxConnectionCount;
-  }
-
-  ChannelFuture openConnection(ConnectionPool pool) {
-    ChannelFuture connection =
-        channelFactory.connect(
-            loop,
-            pool.address.toSocketAddress(),
-            channel -> GatewayConnection.attach(pool, channel));
-    connectionCount++;
-    var _ = connection.channel().closeFuture().addListener(_ -> connectionCount--);
-    return connection;
   }
 
   void completeAttempt(Attempt attempt, CallResult result, Address gateway) {
@@ -104,26 +85,33 @@ final class GatewayClient {
     }
   }
 
-  void handleConnectFailure(Address gateway, List<Attempt> unsentAttempts) {
+  void handleConnectFailure(Address gateway, Attempt attempt) {
     balancer.setHealth(gateway, false);
-    for (Attempt attempt : unsentAttempts) {
-      if (attempt.isComplete || ++attempt.connectFailureCount == MAX_CONNECT_FAILURE_COUNT) {
-        failAttempt(attempt, Failure.NOT_SENT);
-      } else {
-        dispatchAttempt(attempt, gateway);
-      }
+    if (++attempt.connectFailureCount == MAX_CONNECT_FAILURE_COUNT) {
+      failAttempt(attempt, Failure.NOT_SENT);
+    } else {
+      dispatchAttempt(attempt, gateway);
     }
   }
 
   private void dispatchAttempt(Attempt attempt, @Nullable Address excludedGateway) {
-    pools
-        .computeIfAbsent(
-            balancer.chooseGateway(excludedGateway), address -> new ConnectionPool(this, address))
-        .submitAttempt(attempt);
+    Address gateway = balancer.chooseGateway(excludedGateway);
+    attempt.request = new GatewayRequest(this, attempt, gateway);
+    pools.computeIfAbsent(gateway, this::createPool).sendRequest(attempt.request);
+  }
+
+  /** At the pool's size limit, requests wait in order, and the wait counts as latency. */
+  private ConnectionPool createPool(Address gateway) {
+    return new ConnectionPool(
+        loop,
+        channelFactory,
+        gateway.toSocketAddress(),
+        IDLE_TIMEOUT,
+        MAX_BODY_BYTES,
+        () -> Math.max(1, maxConnectionCount / balancer.getGatewayCount()));
   }
 
   private boolean markComplete(Attempt attempt) {
-    attempt.isComplete = true;
     return incompleteAttempts.remove(attempt);
   }
 
@@ -131,11 +119,9 @@ final class GatewayClient {
     long nowNs = clock.getTimeNs();
     while (!incompleteAttempts.isEmpty() && incompleteAttempts.getFirst().deadlineNs <= nowNs) {
       Attempt attempt = incompleteAttempts.getFirst();
-      GatewayConnection connection = attempt.connection;
-      failAttempt(attempt, connection == null ? Failure.NOT_SENT : Failure.TIMEOUT);
-      if (connection != null) {
-        connection.close();
-      }
+      GatewayRequest request = requireNonNull(attempt.request);
+      request.cancel();
+      failAttempt(attempt, request.wasSent() ? Failure.TIMEOUT : Failure.NOT_SENT);
     }
   }
 }

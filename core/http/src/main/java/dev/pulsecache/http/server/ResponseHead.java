@@ -15,8 +15,19 @@ public final class ResponseHead {
 
   /** Takes a valid status line and valid header lines, each ending with CRLF. */
   public ResponseHead(String text) {
-    permitsBody = !text.startsWith("HTTP/1.1 204") && !text.startsWith("HTTP/1.1 304");
-    bytes = text.getBytes(ISO_8859_1);
+    this(
+        text.getBytes(ISO_8859_1),
+        !text.startsWith("HTTP/1.1 204") && !text.startsWith("HTTP/1.1 304"));
+  }
+
+  private ResponseHead(byte[] bytes, boolean permitsBody) {
+    this.bytes = bytes;
+    this.permitsBody = permitsBody;
+  }
+
+  /** Returns a copy to which the server adds neither a body nor {@code Content-Length}. */
+  public ResponseHead withoutBody() {
+    return new ResponseHead(bytes, false);
   }
 
   /**

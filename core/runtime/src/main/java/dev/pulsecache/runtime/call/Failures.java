@@ -17,6 +17,9 @@ public final class Failures {
    */
   public static final Outcome SHED = create(Status.OVERLOADED, "the instance is overloaded");
 
+  /** With {@link Status#UNAVAILABLE}: the instance's own application did not get the request. */
+  public static final String APPLICATION_DOWN_MESSAGE = "the application is down";
+
   public static final Outcome TIMEOUT = create(Status.OUTCOME_UNKNOWN, "the deadline has passed");
 
   private Failures() {}
@@ -61,6 +64,11 @@ public final class Failures {
       case UNAVAILABLE -> Status.UNAVAILABLE;
       case OUTCOME_UNKNOWN -> Status.OUTCOME_UNKNOWN;
     };
+  }
+
+  /** Returns whether another instance can take the request, even if it is a write. */
+  public static boolean isApplicationDown(Status status, byte[] body) {
+    return status == Status.UNAVAILABLE && APPLICATION_DOWN_MESSAGE.equals(new String(body, UTF_8));
   }
 
   /** Returns whether {@code status} is the application's own answer, and no fault. */

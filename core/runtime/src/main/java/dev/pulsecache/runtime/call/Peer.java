@@ -17,6 +17,9 @@ public final class Peer {
 
   private long nextProbeNs;
 
+  /** When a call may next try a peer whose application was down, or null. */
+  private @Nullable Long applicationRetryNs;
+
   /**
    * Creates a peer without connecting. Callable on any thread.
    *
@@ -41,6 +44,12 @@ public final class Peer {
    * unreachable peer also probes it in the background, so no call has to risk it.
    */
   public boolean checkHealth() {
+    if (applicationRetryNs != null) {
+      if (caller.clock.getMonotonicNs() < applicationRetryNs) {
+        return false;
+      }
+      applicationRetryNs = null;
+    }
     if (!isDown) {
       return connection == null || connection.isHealthy();
     }
@@ -48,6 +57,11 @@ public final class Peer {
       getConnection().sendPing();
     }
     return false;
+  }
+
+  /** Makes the peer unhealthy for one probe interval. Its link and its responses stay. */
+  public void recordApplicationDown() {
+    applicationRetryNs = caller.clock.getMonotonicNs() + PROBE_INTERVAL_NS;
   }
 
   /** Returns the number of this instance's requests that the peer has not answered. */

@@ -134,6 +134,10 @@ final class ServiceRouter implements Router {
 
     @Override
     public long handleFailedResponse(Peer peer, Status status, byte[] body) {
+      if (Failures.isApplicationDown(status, body)) {
+        peer.recordApplicationDown();
+        return hasAlternative(peer) ? 0 : NO_RETRY;
+      }
       if (wasShed || status != Status.OVERLOADED || !Arrays.equals(body, Failures.SHED.body())) {
         return NO_RETRY;
       }

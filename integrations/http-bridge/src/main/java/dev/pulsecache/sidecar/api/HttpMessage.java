@@ -71,6 +71,14 @@ public final class HttpMessage {
     return createMessage("HTTP/1.1 " + HttpResponseStatus.valueOf(statusCode), headers, bodyParts);
   }
 
+  /** Returns a response to HEAD, which states the length of the body that it omits. */
+  public static HttpMessage createHeadResponse(
+      int statusCode, Iterable<Map.Entry<String, String>> headers, long contentLength) {
+    String head = createResponse(statusCode, headers).getHead();
+    return CODEC.decode(
+        (head + "Content-Length: " + contentLength + CRLF + CRLF).getBytes(ISO_8859_1));
+  }
+
   /** Returns the method of a request. */
   public String getMethod() {
     return getStartLineField(0);
@@ -130,7 +138,11 @@ public final class HttpMessage {
   }
 
   private String getStartLineField(int index) {
-    return getHead().split(" ", 3)[index];
+    int length = 0;
+    while (bytes[length] != '\r') {
+      length++;
+    }
+    return new String(bytes, 0, length, ISO_8859_1).split(" ", 3)[index];
   }
 
   private static HttpMessage createMessage(

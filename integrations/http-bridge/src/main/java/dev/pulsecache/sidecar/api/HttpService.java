@@ -9,7 +9,7 @@ import java.util.Map;
  * The endpoints of a service behind a sidecar. Any response of the application, an error status
  * too, is returned as a message. Immutable: declare each one as a constant.
  *
- * @param readEndpoint takes GET requests
+ * @param readEndpoint takes GET and HEAD requests
  * @param writeEndpoint takes requests of any method
  */
 public record HttpService(

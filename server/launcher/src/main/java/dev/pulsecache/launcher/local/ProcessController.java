@@ -7,6 +7,7 @@ import dev.pulsecache.config.ProcessConfig;
 import dev.pulsecache.http.AdminClient;
 import dev.pulsecache.launcher.LauncherAttachment;
 import dev.pulsecache.launcher.ProcessReport;
+import dev.pulsecache.sidecar.Sidecar;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.ProcessBuilder.Redirect;
@@ -64,7 +65,12 @@ final class ProcessController {
       List<Startup> startups =
           ConcurrentTasks.runAll(
               processes, (ProcessConfig process) -> startProcess(config, process, startedIds));
-      ConcurrentTasks.runAll(startups, startup -> waitForReport(startup, ProcessReport::ready));
+      // A sidecar is not ready until its application runs, which the user may start later.
+      ConcurrentTasks.runAll(
+          startups,
+          startup ->
+              waitForReport(
+                  startup, report -> report.ready() || Sidecar.isSidecar(config, startup.process)));
     } catch (IOException | InterruptedException | RuntimeException e) {
       killAll(startedIds);
       throw e;

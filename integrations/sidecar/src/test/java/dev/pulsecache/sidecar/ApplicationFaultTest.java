@@ -1,0 +1,153 @@
+package dev.pulsecache.sidecar;
+
+import static dev.pulsecache.sidecar.TestSidecar.getCacheStatus;
+import static dev.pulsecache.sidecar.TestSidecar.sendResponse;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pulsecache.config.InstanceConfig;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class ApplicationFaultTest extends SidecarTestBase {
+  private static final int REQUEST_COUNT = 20;
+  private static final String VALID_HEAD = "HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\n";
+
+  private final AtomicInteger writeCount = new AtomicInteger();
+
+  @Test
+  void requestsFailOverWhileApplicationsAreDown() throws Exception {
+    List<InstanceConfig> instances =
+        List.of(
+            TestSidecar.createInstance(0),
+            TestSidecar.createInstance(1),
+            TestSidecar.createInstance(2));
+    try (var first = new TestSidecar(store, Map.of(), 0, instances);
+        var second = new TestSidecar(store, Map.of(), 1, instances);
+        var healthy = new TestSidecar(store, Map.of(), 2, instances)) {
+      addCountingRoute(healthy, "healthy");
+      first.application.stop(0);
+      second.application.stop(0);
+      assertAllRequestsSucceed(first);
+      first.waitForReadiness(false);
+      healthy.waitForReadiness(true);
+
+      first.restartApplication();
+      addCountingRoute(first, "restarted");
+      first.waitForReadiness(true);
+      assertThat(first.fetchUntilHit("/constant/0")).isEqualTo("restarted");
+    }
+  }
+
+  @Test
+  void requestsFailOverWhileAnApplicationIsPaused() throws Exception {
+    List<InstanceConfig> instances =
+        List.of(TestSidecar.createInstance(0), TestSidecar.createInstance(1));
+    // The kernel completes connections to a socket whose process accepts none.
+    try (var socket = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+        var paused =
+            new TestSidecar(
+                store, Map.of("application_port", socket.getLocalPort()), 0, instances);
+        var healthy = new TestSidecar(store, Map.of(), 1, instances)) {
+      addCountingRoute(healthy, "healthy");
+      var firstRead = new FutureTask<>(() -> paused.sendInbound("GET /unlisted"));
+      Thread.startVirtualThread(firstRead);
+      paused.waitForReadiness(false);
+      assertAllRequestsSucceed(paused);
+
+      serveRawResponses(socket, "");
+      assertThat(firstRead.get().body()).isEqualTo("ok");
+      paused.waitForReadiness(true);
+    }
+  }
+
+  static Stream<Arguments> listFaultyResponses() {
+    return Stream.of(
+        Arguments.of("not HTTP\r\n\r\n", 502),
+        Arguments.of("HTTP/1.1 200 OK\r\nContent-Length: x\r\n\r\n", 502),
+        Arguments.of("HTTP/1.1 200 OK\r\nNoColon\r\n\r\n", 502),
+        Arguments.of("HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\nzz\r\n", 502),
+        Arguments.of("HTTP/1.1 200 OK\r\nTransfer-Encoding: gzip\r\n\r\n", 502),
+        Arguments.of("HTTP/1.1 101 Switching Protocols\r\nUpgrade: websocket\r\n\r\n", 502),
+        Arguments.of(VALID_HEAD + "longer than declared", 200),
+        Arguments.of(VALID_HEAD + "no" + VALID_HEAD + "n", 200),
+        Arguments.of("HTTP/1.1 204 No Content\r\nContent-Length: 2\r\n\r\nno", 204));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listFaultyResponses")
+  void faultyResponseAffectsOnlyItsOwnRoute(String faultyResponse, int expectedStatusCode)
+      throws Exception {
+    try (var socket = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+        var sidecar = new TestSidecar(store, Map.of("application_port", socket.getLocalPort()))) {
+      serveRawResponses(socket, faultyResponse);
+      for (String method : List.of("GET", "POST", "GET")) {
+        var response = sidecar.sendInbound("GET /constant/faulty");
+        assertThat(response.statusCode()).isEqualTo(expectedStatusCode);
+        assertThat(getCacheStatus(response)).endsWith("detail=error");
+        assertThat(sidecar.sendInbound(method + " /other").body()).isEqualTo("ok");
+      }
+    }
+  }
+
+  private void addCountingRoute(TestSidecar sidecar, String body) {
+    sidecar.addRoute(
+        "/",
+        exchange -> {
+          if (exchange.getRequestMethod().equals("POST")) {
+            writeCount.incrementAndGet();
+          }
+          sendResponse(exchange, 200, body);
+        });
+  }
+
+  /** Sends reads and writes as a client of {@code sidecar}, and as a caller of its service. */
+  private void assertAllRequestsSucceed(TestSidecar sidecar) throws IOException {
+    for (int index = 0; index < REQUEST_COUNT; index++) {
+      for (String method : List.of("GET", "POST")) {
+        assertThat(sidecar.sendInbound(method + " /constant/" + index).body()).isEqualTo("healthy");
+        assertThat(
+                sidecar.sendOutbound(method + " /http://shop/constant/" + index, "", "none").body())
+            .isEqualTo("healthy");
+      }
+    }
+    assertThat(writeCount).hasValue(2 * REQUEST_COUNT);
+  }
+
+  private static void serveRawResponses(ServerSocket server, String faultyResponse) {
+    Thread.startVirtualThread(
+        new FutureTask<>(
+            () -> {
+              while (true) {
+                Socket socket = server.accept();
+                Thread.startVirtualThread(
+                    new FutureTask<>(() -> serveConnection(socket, faultyResponse)));
+              }
+            }));
+  }
+
+  private static Void serveConnection(Socket socket, String faultyResponse) throws IOException {
+    try (socket) {
+      var reader = new BufferedReader(new InputStreamReader(socket.getInputStream(), ISO_8859_1));
+      for (String line = reader.readLine(); line != null; line = reader.readLine()) {
+        while (!reader.readLine().isEmpty()) {}
+        String response = line.contains("faulty") ? faultyResponse : VALID_HEAD + "ok";
+        socket.getOutputStream().write(response.getBytes(ISO_8859_1));
+      }
+    }
+    return null;
+  }
+}
