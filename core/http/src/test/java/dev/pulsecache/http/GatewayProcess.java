@@ -20,7 +20,11 @@ import dev.pulsecache.transport.IoLoop;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.util.Map;
+import java.util.concurrent.CountDownLatch;
+import java.util.stream.IntStream;
 
 /** One service instance with a gateway and an admin server on ephemeral loopback ports. */
 final class GatewayProcess implements AutoCloseable {
@@ -36,14 +40,18 @@ final class GatewayProcess implements AutoCloseable {
   final AdminServer admin;
 
   GatewayProcess(String extraYaml) throws IOException {
+    Address link = findFreeAddress();
     config =
-        ClusterFile.parse("name: test\nservices: {shop: {instances: 1}}\n" + extraYaml).getConfig();
+        ClusterFile.parse(
+                "name: test\nservices: {shop: {instances: [{id: shop-0, link: '%s', admin: '127.0.0.1:1'}]}}\n%s"
+                    .formatted(link, extraYaml))
+            .getConfig();
     var factory = ChannelFactory.create(config, ChannelCustomizer.NONE);
     node =
         ServiceNode.start(
             loop,
             config,
-            new InstanceConfig("shop-0", "shop", ANY_PORT, ANY_PORT, ANY_PORT),
+            new InstanceConfig("shop-0", "shop", link, ANY_PORT, ANY_PORT),
             ApplicationRegistry.load(GatewayProcess::registerEndpoints, Map.of()),
             NodeOptions.DEFAULT.withChannelFactory(factory));
     gateway = new HttpGateway(loop, factory, ANY_PORT.toSocketAddress(), node);
@@ -52,9 +60,16 @@ final class GatewayProcess implements AutoCloseable {
 
   /** Prints the gateway's port, and serves until standard input ends. */
   public static void main(String[] arguments) throws IOException {
-    try (var process = new GatewayProcess("request_timeout: 60s")) {
+    try (var process =
+        new GatewayProcess("request_timeout: 60s\nmemory: {results: 8MiB, dependencies: 4MiB}")) {
       System.out.println(process.gateway.getAddress().getPort());
       System.in.readAllBytes();
+    }
+  }
+
+  private static Address findFreeAddress() throws IOException {
+    try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      return Address.ofLoopback(socket.getLocalPort());
     }
   }
 
@@ -64,9 +79,20 @@ final class GatewayProcess implements AutoCloseable {
 
   private static void registerEndpoints(Registry registry) {
     registry.addRead(ReadEndpoint.of("shop.echo", Item.class, Item.class), (_, item) -> item);
+    var zeros = ReadEndpoint.of("shop.zeros", Codec.json(Integer.class), Codec.bytes());
+    registry.addRead(zeros, (_, length) -> new byte[length]);
     registry.addRead(
-        ReadEndpoint.of("shop.zeros", Codec.json(Integer.class), Codec.bytes()),
-        (_, length) -> new byte[length]);
+        ReadEndpoint.of("shop.gather", Integer.class, Integer.class),
+        (context, count) ->
+            context
+                .callAll(zeros, IntStream.range(400_000, 400_000 + count).boxed().toList())
+                .size());
+    registry.addRead(
+        ReadEndpoint.of("shop.hang", Integer.class, Integer.class),
+        (_, key) -> {
+          new CountDownLatch(1).await();
+          return key;
+        });
     registry.addRead(
         ReadEndpoint.of("shop.find", String.class, Item.class),
         (_, name) -> {

@@ -9,9 +9,13 @@ import dev.pulsecache.http.server.RawHttpClient;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -64,6 +68,53 @@ class MemoryCapTest {
     for (RawHttpClient client : clients) {
       assertThat(client.readResponse().body()).hasSize(500_000);
     }
+    assertStillServing();
+  }
+
+  @Test
+  void survivesUnreadResponsesThatAllDiffer() throws Exception {
+    for (int index = 0; index < 40; index++) {
+      openConnections(
+          1,
+          IntStream.range(400_000 + 40 * index, 400_040 + 40 * index)
+              .mapToObj(length -> formatRequest("GET /shop/zeros?value=" + length))
+              .collect(Collectors.joining()));
+    }
+    for (RawHttpClient client : clients) {
+      assertThat(client.readResponse().getStatusCode()).isIn(200, 503);
+    }
+
+    assertStillServing();
+  }
+
+  @Test
+  void refusesBulkCallAboveTheLimitAndNamesIt() throws Exception {
+    assertThat(fetchResponse(address, formatRequest("GET /shop/gather?value=10")).body())
+        .isEqualTo("10");
+
+    assertThat(fetchResponse(address, formatRequest("GET /shop/gather?value=500")).body())
+        .containsPattern("limit of \\d+ bytes");
+    assertStillServing();
+  }
+
+  @Test
+  void reportsHandlersThatNeverReturnAndServesOtherEndpoints() throws Exception {
+    for (int index = 0; index < 80; index++) {
+      openConnections(
+          1,
+          IntStream.range(64 * index, 64 * index + 64)
+              .mapToObj(key -> formatRequest("GET /shop/hang?value=" + key))
+              .collect(Collectors.joining()));
+    }
+    Awaitility.await()
+        .forever()
+        .until(
+            () -> {
+              openConnections(1, formatRequest("GET /shop/hang?value=-" + clients.size()));
+              return Files.readString(directory.resolve("log"))
+                  .contains("shop.hang is at its limit");
+            });
+
     assertStillServing();
   }
 

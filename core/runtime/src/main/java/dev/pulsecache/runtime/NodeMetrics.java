@@ -33,8 +33,8 @@ final class NodeMetrics {
     this.meters = new Meters(registry);
     new ManagerMetrics(node::getStats, node.getConfig().memory(), node.transport.getStatistics())
         .bindTo(registry);
-    meters.addGauge("running.handlers", node.dispatcher::getRunningHandlerCount);
-    meters.addGauge("queue.delay.nanoseconds", node.dispatcher::getStandingDelayNs);
+    meters.addGauge("running.handlers", node.dispatcher.getAdmission()::getRunningHandlerCount);
+    meters.addGauge("queue.delay.nanoseconds", node.dispatcher.getAdmission()::getStandingDelayNs);
     meters.addCounter("audit.comparisons", node.caller.getAuditor()::getComparisonCount);
     meters.addCounter("audit.mismatches", node.caller.getAuditor()::getMismatchCount);
     meters.addCounter("call.retries", node.caller::getRetryCount);
@@ -50,6 +50,8 @@ final class NodeMetrics {
       if (knownCounters.add(endpoint.getCounters())) {
         meters.addCounter(
             "handler.runs", endpoint::getHandlerRunCount, "endpoint", endpoint.getName());
+        meters.addGauge(
+            "overdue.handlers", endpoint::getOverdueHandlerCount, "endpoint", endpoint.getName());
         addCallCounters("request", endpoint.getName(), endpoint.getCounters());
       }
     }

@@ -1,7 +1,6 @@
 package dev.pulsecache.runtime;
 
 import dev.pulsecache.protocol.Clock;
-import dev.pulsecache.runtime.call.UntrackedCache;
 import dev.pulsecache.runtime.routing.NameResolver;
 import dev.pulsecache.transport.ChannelFactory;
 import dev.pulsecache.transport.SystemClock;
@@ -28,8 +27,7 @@ public record NodeOptions(
     ChannelFactory channelFactory,
     TransportFactory transportFactory,
     @Nullable Executor handlerCarrier,
-    NameResolver nameResolver,
-    @Nullable UntrackedCache untrackedCache) {
+    NameResolver nameResolver) {
   /** The system's clock and resolver, and plaintext on loopback. */
   public static final NodeOptions DEFAULT =
       new NodeOptions(
@@ -38,24 +36,16 @@ public record NodeOptions(
           ChannelFactory.LOOPBACK,
           ChannelFactory.LOOPBACK,
           null,
-          NameResolver.SYSTEM,
-          null);
+          NameResolver.SYSTEM);
 
   public NodeOptions withClock(Clock newClock) {
     return new NodeOptions(
-        newClock,
-        random,
-        channelFactory,
-        transportFactory,
-        handlerCarrier,
-        nameResolver,
-        untrackedCache);
+        newClock, random, channelFactory, transportFactory, handlerCarrier, nameResolver);
   }
 
   /** Also makes {@code factory} the transport factory. */
   public NodeOptions withChannelFactory(ChannelFactory factory) {
-    return new NodeOptions(
-        clock, random, factory, factory, handlerCarrier, nameResolver, untrackedCache);
+    return new NodeOptions(clock, random, factory, factory, handlerCarrier, nameResolver);
   }
 
   /** Applies {@code decorator} to each transport of the current transport factory. */
@@ -64,17 +54,11 @@ public record NodeOptions(
         (loop, clusterName, instanceId, settings) ->
             decorator.apply(
                 transportFactory.createTransport(loop, clusterName, instanceId, settings));
-    return new NodeOptions(
-        clock, random, channelFactory, factory, handlerCarrier, nameResolver, untrackedCache);
+    return new NodeOptions(clock, random, channelFactory, factory, handlerCarrier, nameResolver);
   }
 
   public NodeOptions withNameResolver(NameResolver resolver) {
     return new NodeOptions(
-        clock, random, channelFactory, transportFactory, handlerCarrier, resolver, untrackedCache);
-  }
-
-  public NodeOptions withUntrackedCache(@Nullable UntrackedCache cache) {
-    return new NodeOptions(
-        clock, random, channelFactory, transportFactory, handlerCarrier, nameResolver, cache);
+        clock, random, channelFactory, transportFactory, handlerCarrier, resolver);
   }
 }

@@ -18,6 +18,9 @@ import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.RequestKind;
 import dev.pulsecache.runtime.call.CallPolicy;
 import dev.pulsecache.runtime.call.Caller;
+import dev.pulsecache.runtime.call.ExecutionMode;
+import dev.pulsecache.runtime.call.ExecutionMode.CacheUse;
+import dev.pulsecache.runtime.call.ReadInterceptor;
 import dev.pulsecache.runtime.handler.Dispatcher;
 import dev.pulsecache.runtime.handler.EmbeddedEndpoint;
 import dev.pulsecache.runtime.handler.HandlerContext;
@@ -84,14 +87,14 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
             .createTransport(loop, config.name(), instanceId, LinkSettings.DEFAULT);
     this.manager = new CacheManager(clock, config.lease(), config.memory());
     this.scheduler = new HandlerScheduler(loop, options.handlerCarrier());
-    this.caller = new Caller(transport, manager, clock, options.random(), options.untrackedCache());
+    this.caller = new Caller(transport, manager, clock, options.random());
     this.membership = new Membership(loop, caller, instanceId, options.nameResolver(), config);
     this.storeClient = new StoreClient(caller, clock, config.store());
     this.services =
         new HandlerServices(loop, scheduler, caller, membership, storeClient::createStore);
-    this.dispatcher = new Dispatcher(services, manager, clock, config.cacheModes());
+    this.dispatcher = new Dispatcher(services, manager, clock, config);
     caller.getAuditor().setSampleRate(config.auditSampleRate());
-    this.inboundLinks = new InboundLinks(manager, dispatcher);
+    this.inboundLinks = new InboundLinks(manager, dispatcher, services);
     this.tickTimer = loop.scheduleWithFixedDelay(this::tick, Manager.TICK_INTERVAL_NS);
     loop.addIterationHook(this::finishIteration);
     manager.setFailureListener(this::handleManagerFailure);
@@ -139,6 +142,7 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
 
   /** Makes a node from {@link #startClient} accept links, once its endpoints are added. */
   public void listen(Address linkAddress) throws IOException {
+    dispatcher.getAdmission().setLinkAddress(linkAddress);
     transport.listen(linkAddress.toSocketAddress(), inboundLinks::acceptLink);
   }
 
@@ -150,7 +154,8 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
   /** Like {@link #createDetachedContext}, but its reads use the cache. */
   public HandlerContext createClientContext(@Nullable String traceContext) {
     return services.createDetachedContext(
-        new CallPolicy(RequestKind.READ, false, true, computeDeadlineNs(), traceContext, null));
+        new CallPolicy(
+            new ExecutionMode.ReadWrite(CacheUse.ON), computeDeadlineNs(), traceContext));
   }
 
   private long computeDeadlineNs() {
@@ -211,6 +216,10 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
     }
   }
 
+  public void setReadInterceptor(ReadInterceptor interceptor) {
+    caller.setInterceptor(interceptor);
+  }
+
   public StoreClient getStoreClient() {
     return storeClient;
   }
@@ -260,7 +269,7 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
 
   /** Returns false once the node is draining or closed. */
   public boolean isReady() {
-    return isReady.get();
+    return isReady.get() && dispatcher.getAdmission().checkServing();
   }
 
   /**
@@ -288,7 +297,8 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
     caller.tick(nowNs);
     dispatcher.tick(nowNs);
     if (goAwayNs != null) {
-      boolean isIdle = inboundLinks.isEmpty() && dispatcher.getRunningHandlerCount() == 0;
+      boolean isIdle =
+          inboundLinks.isEmpty() && dispatcher.getAdmission().getRunningHandlerCount() == 0;
       // One tick lets a connection that was accepted last finish its handshake.
       long waitNs = isIdle ? Manager.TICK_INTERVAL_NS : config.requestTimeout().toNanos();
       if (nowNs - goAwayNs >= waitNs) {

@@ -16,22 +16,22 @@ import dev.pulsecache.api.ReadContext;
 import dev.pulsecache.api.ReadEndpoint;
 import dev.pulsecache.api.RejectedException;
 import dev.pulsecache.api.ServiceException;
+import dev.pulsecache.config.CacheMode;
 import dev.pulsecache.protocol.CachedResponse;
 import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.ManagerStats;
 import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.Status;
+import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.runtime.call.CallScope;
 import dev.pulsecache.runtime.call.Callee;
-import dev.pulsecache.runtime.call.UntrackedCache;
+import dev.pulsecache.runtime.call.ReadInterceptor;
 import dev.pulsecache.runtime.handler.HandlerContext;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
@@ -283,33 +283,27 @@ class CachingTest {
   }
 
   @Test
-  void untrackedCacheReplacesTheProtocol() {
-    Map<CallKey, UntrackedCache.Entry> entries = new ConcurrentHashMap<>();
-    cluster.setUntrackedCache(
-        new UntrackedCache() {
-          @Override
-          public Entry find(CallKey key) {
-            return entries.get(key);
-          }
+  void interceptorAnswersOnlyReadsThatNoCacheHandles() {
+    var stub =
+        new ReadInterceptor.Answer(
+            new Outcome.Unsaved(
+                Status.OK, LEAF.getResponseCodec().encode(-1), UnsavedReason.DISABLED));
+    startChain((_, key) -> key);
+    cluster
+        .getNode("middle-0")
+        .setReadInterceptor(
+            new ReadInterceptor() {
+              @Override
+              public Answer findAnswer(CallKey key) {
+                return stub;
+              }
+            });
+    assertThat(cluster.call(FRONT, 1)).isEqualTo(1);
 
-          @Override
-          public void put(CallKey key, Entry entry) {
-            entries.put(key, entry);
-          }
-        });
-    startChain(
-        (context, key) -> {
-          if (key == 2) {
-            context.markUncacheable();
-          }
-          return source.incrementAndGet();
-        });
+    cluster.getNode("middle-0").overrideCacheMode("middle", CacheMode.OFF).join();
 
-    assertThat(List.of(1, 1, 2, 2))
-        .map(key -> cluster.call(FRONT, key))
-        .containsExactly(1, 1, 2, 3);
-    assertThat(entries).hasSize(3);
-    assertThat(cluster.getNode("leaf-0").getStats().join().resultCount()).isZero();
+    assertThat(cluster.call(FRONT, 2)).isEqualTo(-1);
+    assertThat(cluster.getRunCount(LEAF)).isOne();
   }
 
   @Test

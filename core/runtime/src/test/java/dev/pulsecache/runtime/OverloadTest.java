@@ -4,11 +4,13 @@ import static dev.pulsecache.runtime.TestCluster.waitUntil;
 import static dev.pulsecache.runtime.TestEndpoints.FRONT;
 import static dev.pulsecache.runtime.TestEndpoints.LEAF;
 import static dev.pulsecache.runtime.TestEndpoints.MIDDLE;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.runtime.call.Failures;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -42,7 +44,7 @@ class OverloadTest {
 
     waitUntil(
         () -> {
-          for (CompletableFuture<Outcome> response : sendRequests(2)) {
+          for (CompletableFuture<Outcome> response : sendRequests(20)) {
             var _ =
                 response.thenAccept(
                     outcome -> wasShedAtEntry.compareAndSet(false, outcome.equals(Failures.SHED)));
@@ -55,5 +57,88 @@ class OverloadTest {
         () ->
             sendRequests(100).stream().allMatch(response -> response.join().status() == Status.OK));
     assertThat(cluster.getRunCount(MIDDLE)).isLessThan(nextKey.get());
+  }
+
+  @Test
+  void steadyLatencyShedsNothing() {
+    cluster.addRead(FRONT, (context, key) -> context.call(LEAF, key));
+    cluster.addRead(
+        LEAF,
+        (_, key) -> {
+          Thread.sleep(300);
+          return key;
+        });
+    cluster.start("front-0", "leaf-0");
+
+    for (int round = 0; round < 4; round++) {
+      assertThat(sendRequests(200)).allMatch(response -> response.join().status() == Status.OK);
+    }
+  }
+
+  @Test
+  void idleClusterCompletesBulkCallThatCongestsItsCallee() {
+    List<Integer> keys = IntStream.range(0, 30_000).boxed().toList();
+    cluster.addRead(FRONT, (context, _) -> context.callAll(LEAF, keys).size());
+    cluster.addRead(LEAF, (_, key) -> key);
+    cluster.start("front-0", "leaf-0");
+    var isLeafSlow = new AtomicBoolean(true);
+    cluster
+        .getLoop("leaf-0")
+        .addIterationHook(() -> LockSupport.parkNanos(isLeafSlow.get() ? 550_000_000 : 0));
+
+    CompletableFuture<Outcome> response = cluster.invoke(FRONT, 0);
+    waitUntil(() -> cluster.getRunCount(LEAF) > 4096);
+    isLeafSlow.set(false);
+
+    assertThat(TestCluster.decodeResponse(FRONT, response)).isEqualTo(keys.size());
+  }
+
+  @Test
+  void requestThatNeverYieldsRunsOnceAndDelaysNoOthers() {
+    var spinCount = new AtomicInteger();
+    var isReleased = new AtomicBoolean();
+    cluster.addRead(FRONT, (context, key) -> context.call(LEAF, key));
+    cluster.addRead(
+        LEAF,
+        (_, key) -> {
+          if (key < 0) {
+            spinCount.incrementAndGet();
+            while (!isReleased.get()) {
+              Thread.onSpinWait();
+            }
+          }
+          return key;
+        });
+    cluster.start("front-0", "leaf-0");
+    waitUntil(
+        () ->
+            sendRequests(1).getFirst().join().status() == Status.OK
+                && cluster.getNode("leaf-0").scheduler.getInlineSliceCount() > 0);
+    try {
+      assertThat(cluster.invoke(FRONT, -1, Duration.ofSeconds(1)).join().status())
+          .isEqualTo(Status.OUTCOME_UNKNOWN);
+      assertThat(sendRequests(20)).allMatch(response -> response.join().status() == Status.OK);
+      waitUntil(
+          () ->
+              cluster.getNode("leaf-0").findEndpoint(LEAF.getName()).getOverdueHandlerCount() == 1);
+
+      assertThat(cluster.invoke(FRONT, -1).join().body())
+          .asString(UTF_8)
+          .contains("still computing");
+      assertThat(spinCount).hasValue(1);
+    } finally {
+      isReleased.set(true);
+    }
+  }
+
+  @Test
+  void skipsHandlerWhoseDeadlineHasPassed() {
+    var runCount = new AtomicInteger();
+    cluster.addRead(FRONT, (_, _) -> runCount.incrementAndGet());
+    cluster.start("front-0");
+
+    assertThat(cluster.invoke(FRONT, 1, Duration.ZERO).join().status())
+        .isEqualTo(Status.OUTCOME_UNKNOWN);
+    assertThat(cluster.call(FRONT, 2)).isOne();
   }
 }

@@ -18,7 +18,6 @@ import dev.pulsecache.config.InstanceConfig;
 import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.Status;
-import dev.pulsecache.runtime.call.UntrackedCache;
 import dev.pulsecache.runtime.handler.HostedEndpoint;
 import dev.pulsecache.transport.EpollLoop;
 import dev.pulsecache.transport.IoLoop;
@@ -65,7 +64,7 @@ final class TestCluster implements AutoCloseable {
           + ThreadLocalRandom.current().nextInt(256)
           + ".";
   private final int port;
-  private NodeOptions options = NodeOptions.DEFAULT.withNameResolver(this::resolveName);
+  private final NodeOptions options = NodeOptions.DEFAULT.withNameResolver(this::resolveName);
 
   TestCluster() {
     try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
@@ -92,10 +91,6 @@ final class TestCluster implements AutoCloseable {
 
   void useDns(String service) {
     dnsServices.add(service);
-  }
-
-  void setUntrackedCache(UntrackedCache cache) {
-    options = options.withUntrackedCache(cache);
   }
 
   <Q, R> void addRead(ReadEndpoint<Q, R> endpoint, Handler<ReadContext, Q, R> handler) {

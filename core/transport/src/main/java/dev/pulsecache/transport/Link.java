@@ -20,4 +20,9 @@ public interface Link extends FrameSink {
 
   /** Returns false if the link is closed, or so backlogged that requests should be shed. */
   boolean isWritable();
+
+  /** Returns the bytes that were sent and that the socket has not accepted yet. */
+  default long getQueuedBytes() {
+    return 0;
+  }
 }

@@ -261,7 +261,8 @@ final class SocketLink extends ByteToMessageDecoder implements Link {
     }
   }
 
-  private long getQueuedBytes() {
+  @Override
+  public long getQueuedBytes() {
     long channelBytes =
         channel == null || !channel.isActive()
             ? 0

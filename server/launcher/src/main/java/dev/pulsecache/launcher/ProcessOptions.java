@@ -1,55 +1,42 @@
 package dev.pulsecache.launcher;
 
 import dev.pulsecache.protocol.Clock;
-import dev.pulsecache.runtime.call.UntrackedCache;
 import dev.pulsecache.transport.ChannelCustomizer;
 import dev.pulsecache.transport.SystemClock;
 import dev.pulsecache.transport.Transport;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The dependencies of a {@link PulseProcess} that only code can replace. No cluster file reaches
  * them, because some break the consistency guarantees on purpose.
  *
  * @param channelCustomizer applied to every link and Raft connection
- * @param untrackedCache replaces the cache manager at callers; unsafe
  * @param transportDecorator wraps the transport, and so sees every link and frame of the process
  * @param startListener runs before the process reports ready, and may add admin routes
  */
 public record ProcessOptions(
     Clock clock,
     ChannelCustomizer channelCustomizer,
-    @Nullable UntrackedCache untrackedCache,
     UnaryOperator<Transport> transportDecorator,
     Consumer<PulseProcess> startListener) {
   public static final ProcessOptions DEFAULT =
       new ProcessOptions(
-          SystemClock.INSTANCE, ChannelCustomizer.NONE, null, UnaryOperator.identity(), _ -> {});
+          SystemClock.INSTANCE, ChannelCustomizer.NONE, UnaryOperator.identity(), _ -> {});
 
   public ProcessOptions withClock(Clock clock) {
-    return new ProcessOptions(
-        clock, channelCustomizer, untrackedCache, transportDecorator, startListener);
+    return new ProcessOptions(clock, channelCustomizer, transportDecorator, startListener);
   }
 
   public ProcessOptions withChannelCustomizer(ChannelCustomizer channelCustomizer) {
-    return new ProcessOptions(
-        clock, channelCustomizer, untrackedCache, transportDecorator, startListener);
-  }
-
-  public ProcessOptions withUntrackedCache(@Nullable UntrackedCache untrackedCache) {
-    return new ProcessOptions(
-        clock, channelCustomizer, untrackedCache, transportDecorator, startListener);
+    return new ProcessOptions(clock, channelCustomizer, transportDecorator, startListener);
   }
 
   public ProcessOptions withTransportDecorator(UnaryOperator<Transport> transportDecorator) {
-    return new ProcessOptions(
-        clock, channelCustomizer, untrackedCache, transportDecorator, startListener);
+    return new ProcessOptions(clock, channelCustomizer, transportDecorator, startListener);
   }
 
   public ProcessOptions withStartListener(Consumer<PulseProcess> startListener) {
-    return new ProcessOptions(
-        clock, channelCustomizer, untrackedCache, transportDecorator, startListener);
+    return new ProcessOptions(clock, channelCustomizer, transportDecorator, startListener);
   }
 }

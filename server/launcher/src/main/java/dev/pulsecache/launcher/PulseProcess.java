@@ -59,8 +59,7 @@ public final class PulseProcess implements AutoCloseable {
         NodeOptions.DEFAULT
             .withClock(options.clock())
             .withChannelFactory(channelFactory)
-            .withTransportDecorator(options.transportDecorator())
-            .withUntrackedCache(options.untrackedCache());
+            .withTransportDecorator(options.transportDecorator());
     Deque<Runnable> rollbackActions = new ArrayDeque<>();
     try {
       var loop = new EpollLoop("pulse-main");

@@ -4,6 +4,7 @@ import dev.pulsecache.protocol.Frame;
 import dev.pulsecache.protocol.GrantorLink;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.protocol.UnsavedReason;
+import dev.pulsecache.runtime.handler.ResponsePacer;
 import dev.pulsecache.runtime.store.Shard;
 import dev.pulsecache.transport.Link;
 import dev.pulsecache.transport.LinkListener;
@@ -17,6 +18,7 @@ final class ClientLink implements LinkListener {
   private final Replica replica;
   private final Shard shard;
   private final Link link;
+  private final ResponsePacer pacer;
   private @Nullable Attachment attachment;
 
   /** A holder sends no second sample before its first lease, so a follower keeps the first. */
@@ -24,7 +26,8 @@ final class ClientLink implements LinkListener {
 
   private record Attachment(LeaderTerm term, GrantorLink protocolLink) {}
 
-  ClientLink(Replica replica, Shard shard, Link link) {
+  ClientLink(Replica replica, Shard shard, Link link, ResponsePacer pacer) {
+    this.pacer = pacer;
     this.replica = replica;
     this.shard = shard;
     this.link = link;
@@ -43,8 +46,8 @@ final class ClientLink implements LinkListener {
   @Override
   public void onFrame(Frame frame) {
     if (frame instanceof Frame.Request request) {
-      if (replica.isCongested()) {
-        link.send(new Frame.Congestion(request.requestId(), 0));
+      if (replica.queueDelay.isQueueing()) {
+        link.send(new Frame.Congestion(request.requestId(), replica.congestionSourceId));
       }
       handleRequest(request);
     } else if (frame instanceof Frame.Ping) {
@@ -67,7 +70,8 @@ final class ClientLink implements LinkListener {
     } else if (attachment == null) {
       sendReply(requestId, WriteReply.createError(Status.NOT_LEADER, replica.getLeaderHint()));
     } else if (isGet || isScan) {
-      attachment.term.handleRead(attachment.protocolLink, request, isScan);
+      attachment.term.handleRead(
+          attachment.protocolLink, pacer, request, isScan, replica.queueDelay.isSheddable(request));
     } else {
       attachment.term.handleWrite(request, reply -> sendReply(requestId, reply));
     }

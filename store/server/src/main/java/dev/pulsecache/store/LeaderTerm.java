@@ -6,6 +6,7 @@ import dev.pulsecache.protocol.OriginManager;
 import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.runtime.call.Failures;
+import dev.pulsecache.runtime.handler.ResponsePacer;
 import dev.pulsecache.runtime.store.WriteRequest;
 import java.util.function.Consumer;
 
@@ -52,12 +53,22 @@ final class LeaderTerm {
     this.pipeline = new WritePipeline(context, shardState, manager, log, blocks);
   }
 
-  void handleRead(GrantorLink link, Frame.Request request, boolean isScan) {
+  void handleRead(
+      GrantorLink link,
+      ResponsePacer pacer,
+      Frame.Request request,
+      boolean isScan,
+      boolean isSheddable) {
     reads.addRead(
         new ReadQueue.Read() {
           @Override
           public void evaluateRead() {
-            answerRead(link, request, isScan);
+            answerRead(link, pacer, request, isScan);
+          }
+
+          @Override
+          public boolean isSheddable() {
+            return isSheddable;
           }
 
           @Override
@@ -68,14 +79,28 @@ final class LeaderTerm {
         });
   }
 
-  private void answerRead(GrantorLink link, Frame.Request request, boolean isScan) {
+  private void answerRead(
+      GrantorLink link, ResponsePacer pacer, Frame.Request request, boolean isScan) {
     byte[] key = request.key().getArgument();
     RowRead source =
         isScan
             ? RowRead.createScan(key, shardState.rows)
             : RowRead.createGet(key, () -> shardState.rows.getValue(key), context.registry());
     context.metrics().recordRead();
-    manager.read(link, request, key, isScan, source);
+    if (!pacer.isBacklogged() || !ResponsePacer.isLarge(source.readBody())) {
+      manager.read(link, request, key, isScan, source);
+      return;
+    }
+    // The read is held and not its answer, which a write could make stale before it is granted.
+    pacer.holdResponse(
+        request,
+        isAwaited -> {
+          if (isAwaited) {
+            manager.read(link, request, key, isScan, source);
+          } else {
+            link.respond(request, Failures.TIMEOUT);
+          }
+        });
   }
 
   void handleWrite(Frame.Request request, Consumer<WriteReply> responder) {

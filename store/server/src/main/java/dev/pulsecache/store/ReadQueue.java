@@ -15,11 +15,15 @@ final class ReadQueue {
   static final long TIME_SLICE_NS = 5_000_000;
   static final long MAX_DELAY_NS = 500_000_000;
 
-  /** Exactly one method is called, unless the term ends first. */
+  /** It is either evaluated or shed, unless the term ends first. */
   interface Read {
     void evaluateRead();
 
     void shedRead();
+
+    default boolean isSheddable() {
+      return true;
+    }
   }
 
   private record QueuedRead(Read read, long arrivalNs) {}
@@ -46,7 +50,7 @@ final class ReadQueue {
     }
     long startNs = clock.getMonotonicNs();
     for (long nowNs = startNs; !reads.isEmpty(); nowNs = clock.getMonotonicNs()) {
-      if (isCongested && getDelayNs(nowNs) > MAX_DELAY_NS) {
+      if (isCongested && getDelayNs(nowNs) > MAX_DELAY_NS && reads.element().read.isSheddable()) {
         reads.remove().read.shedRead();
       } else if (nowNs - startNs < TIME_SLICE_NS) {
         reads.remove().read.evaluateRead();

@@ -3,13 +3,16 @@ package dev.pulsecache.store;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.pulsecache.api.Key;
+import dev.pulsecache.config.Address;
 import dev.pulsecache.protocol.Frame;
 import dev.pulsecache.protocol.HotKey;
 import dev.pulsecache.protocol.ManagerStats;
 import dev.pulsecache.replication.ReplicatedLog;
 import dev.pulsecache.replication.StateMachine;
+import dev.pulsecache.runtime.call.CongestionSource;
 import dev.pulsecache.runtime.diagnostics.AwaitedHolder;
 import dev.pulsecache.runtime.handler.QueueDelayMonitor;
+import dev.pulsecache.runtime.handler.ResponsePacer;
 import dev.pulsecache.transport.Link;
 import dev.pulsecache.transport.LinkListener;
 import java.io.IOException;
@@ -24,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 final class Replica implements StateMachine {
   private final StoreContext context;
   private final LeaderPreference preference;
-  private final QueueDelayMonitor queueDelay;
+  final QueueDelayMonitor queueDelay;
+  final int congestionSourceId;
   private final Set<ClientLink> links = new LinkedHashSet<>();
   private volatile ShardState state = new ShardState();
   private volatile @Nullable LeaderTerm leaderTerm;
@@ -33,10 +37,13 @@ final class Replica implements StateMachine {
   private @Nullable Runnable onDrained;
   private boolean isShardCountConfirmed;
 
-  Replica(StoreContext context, LeaderPreference preference) {
+  Replica(StoreContext context, LeaderPreference preference, Address linkAddress) {
     this.context = context;
     this.preference = preference;
-    this.queueDelay = new QueueDelayMonitor(context.clock().getMonotonicNs());
+    this.queueDelay =
+        new QueueDelayMonitor(
+            context.clock().getMonotonicNs(), context.config().requestTimeout().toNanos());
+    this.congestionSourceId = CongestionSource.computeId(linkAddress);
   }
 
   /** Supplies the log, which may have called this state machine while it was being opened. */
@@ -126,7 +133,9 @@ final class Replica implements StateMachine {
   }
 
   LinkListener acceptLink(Link link) {
-    var clientLink = new ClientLink(this, context.shard(), link);
+    var clientLink =
+        new ClientLink(
+            this, context.shard(), link, new ResponsePacer(link, context.loop(), context.clock()));
     links.add(clientLink);
     if (leaderTerm != null) {
       clientLink.attachToTerm(leaderTerm);
@@ -148,10 +157,6 @@ final class Replica implements StateMachine {
     links.remove(link);
   }
 
-  boolean isCongested() {
-    return queueDelay.isCongested();
-  }
-
   void tick() {
     long grantCount = readLeaderGauge(term -> term.manager.getStats().grantCount());
     long nowNs = context.clock().getMonotonicNs();
@@ -168,7 +173,7 @@ final class Replica implements StateMachine {
 
   /** Returns whether work remains for the next loop iteration. */
   boolean runPendingWork() {
-    return leaderTerm != null && leaderTerm.runPendingWork(isCongested());
+    return leaderTerm != null && leaderTerm.runPendingWork(queueDelay.isCongested());
   }
 
   /** Returns the id of the last known leader, or an empty string. */

@@ -56,7 +56,8 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
         new Replica(
             context,
             new LeaderPreference(
-                config.store().shards().get(shardIndex), local, options.clock().getMonotonicNs()));
+                config.store().shards().get(shardIndex), local, options.clock().getMonotonicNs()),
+            local.linkAddress());
     // The data directory records the group id, so it refuses another cluster or shard count.
     String groupId = context.shard() + " of cluster " + config.name();
     var settings =

@@ -48,7 +48,7 @@ public record WorkloadDeployment(
         .withField("application", WorkloadApplication.createConfigSection(copy, workload.scale()))
         .withField("services", services)
         .withField("store", Map.of("shards", shardCount))
-        .withField("caching", mode != CacheMode.OFF)
+        .withField("caching", mode != CacheMode.OFF && mode != CacheMode.TTL)
         .withField(
             "memory",
             Map.of(

@@ -29,9 +29,8 @@ public final class BenchProcessMain {
     TtlCache ttlCache = mode == CacheMode.TTL ? new TtlCache(config.memory().resultBytes()) : null;
     ActiveFaults faults = Boolean.getBoolean(FAULTS_PROPERTY) ? new ActiveFaults() : null;
     ProcessOptions options =
-        ProcessOptions.DEFAULT
-            .withUntrackedCache(ttlCache)
-            .withStartListener(process -> BenchRoutes.addRoutes(process, ttlCache, faults));
+        ProcessOptions.DEFAULT.withStartListener(
+            process -> BenchRoutes.addRoutes(process, ttlCache, faults));
     if (mode == CacheMode.ASYNC && processConfig instanceof ReplicaConfig) {
       options = options.withTransportDecorator(AsyncInvalidation::new);
     }

@@ -34,6 +34,9 @@ public final class BenchRoutes {
   static void addRoutes(
       PulseProcess process, @Nullable TtlCache ttlCache, @Nullable ActiveFaults faults) {
     AdminServer server = process.getAdminServer();
+    if (ttlCache != null) {
+      process.findServiceNode().ifPresent(node -> node.setReadInterceptor(ttlCache));
+    }
     server.addQuery(SAMPLE, createSampleHandler(process.getMeterRegistry(), ttlCache));
     process
         .findStoreNode()

@@ -27,6 +27,9 @@ final class HttpConnection {
   /** How long input is discarded after the last response, so that no reset destroys it. */
   private static final long LINGER_TIMEOUT_MS = 5000;
 
+  /** Replaces the idle timeout of a client that does not read while response memory is scarce. */
+  private static final long SLOW_READER_TIMEOUT_MS = 2000;
+
   private final HttpServer server;
   private final Channel channel;
   private final RequestReader reader;
@@ -38,6 +41,9 @@ final class HttpConnection {
 
   /** The exchange that cannot start yet. Input is paused exactly while there is one. */
   private @Nullable HttpExchange blockedExchange;
+
+  /** The exchange whose body the writer is copying. */
+  private @Nullable HttpExchange writingExchange;
 
   private long idleMs;
   private boolean flushRequested;
@@ -51,6 +57,10 @@ final class HttpConnection {
     this.writer = new ResponseWriter(channel);
     channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
     channel.pipeline().addLast(reader);
+  }
+
+  HttpServer getServer() {
+    return server;
   }
 
   Channel getChannel() {
@@ -103,7 +113,11 @@ final class HttpConnection {
         (isIdle() && channel.isWritable()) || isOutputShutdown()
             ? server.getKeepAliveTimeoutMs()
             : server.getLimits().idleTimeout().toMillis();
-    if (idleMs > timeoutMs || (isOutputShutdown() && idleMs > LINGER_TIMEOUT_MS)) {
+    boolean isSlowReader =
+        idleMs > SLOW_READER_TIMEOUT_MS
+            && !channel.isWritable()
+            && server.getResponseBodies().isScarce();
+    if (idleMs > timeoutMs || isSlowReader || (isOutputShutdown() && idleMs > LINGER_TIMEOUT_MS)) {
       channel.close();
     }
   }
@@ -121,12 +135,22 @@ final class HttpConnection {
   void releaseResources() {
     reader.discardInput();
     writer.discardOutput();
+    releaseWrittenResponse();
     if (blockedExchange != null) {
       activeExchanges.add(blockedExchange);
       blockedExchange = null;
     }
     while (!activeExchanges.isEmpty()) {
-      server.releaseBodyBytes(activeExchanges.remove().getRequestBody().length);
+      HttpExchange exchange = activeExchanges.remove();
+      server.releaseBodyBytes(exchange.getRequestBody().length);
+      exchange.releaseResponse();
+    }
+  }
+
+  private void releaseWrittenResponse() {
+    if (writingExchange != null) {
+      writingExchange.releaseResponse();
+      writingExchange = null;
     }
   }
 
@@ -155,6 +179,9 @@ final class HttpConnection {
     flushRequested = false;
     try {
       encodeResponses();
+      if (!writer.hasPendingBody()) {
+        releaseWrittenResponse();
+      }
       writer.flush();
       if (blockedExchange != null && canStart(blockedExchange)) {
         // In the next iteration, so that a pipelining client cannot monopolize this one.
@@ -190,6 +217,8 @@ final class HttpConnection {
       if (isLast) {
         reader.discardInput();
       }
+      releaseWrittenResponse();
+      writingExchange = exchange;
       writer.startResponse(exchange.getRequest(), response, server.getDateHeader(), isLast);
     }
   }

@@ -1,6 +1,7 @@
 package dev.pulsecache.http.server;
 
 import dev.pulsecache.config.Address;
+import dev.pulsecache.transport.RetainedBodies;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.ssl.SslHandler;
@@ -17,6 +18,7 @@ public final class HttpExchange {
   private final HttpRequest request;
   private final byte[] requestBody;
   private @Nullable Response response;
+  private byte @Nullable [] retainedBody;
 
   @SuppressWarnings("ArrayRecordComponent") // The body is shared with the cache, not copied.
   record Response(ResponseHead head, byte[] body, int bodyOffset) {}
@@ -94,9 +96,28 @@ public final class HttpExchange {
 
   /** Sends the bytes of {@code body} from {@code bodyOffset} on. */
   public void sendResponse(ResponseHead head, byte[] body, int bodyOffset) {
-    if (response == null) {
-      response = new Response(head, body, bodyOffset);
-      connection.requestFlush();
+    if (response != null) {
+      return;
+    }
+    response = new Response(head, body, bodyOffset);
+    connection.requestFlush();
+    if (connection.getChannel().isOpen()) {
+      retainedBody = body;
+      RetainedBodies bodies = connection.getServer().getResponseBodies();
+      // A write has had its effect, so its response is never replaced.
+      if (!bodies.retainBody(body) && isSafe()) {
+        releaseResponse();
+        var problem = new ProblemException(503, "The " + bodies.describeLimit());
+        response = new Response(problem.getHead(), problem.encodeBody(), 0);
+      }
+    }
+  }
+
+  /** Stops counting the response against the server's limit. Idempotent. */
+  void releaseResponse() {
+    if (retainedBody != null) {
+      connection.getServer().getResponseBodies().releaseBody(retainedBody);
+      retainedBody = null;
     }
   }
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.pulsecache.transport.ChannelFactory;
 import dev.pulsecache.transport.IoLoop;
+import dev.pulsecache.transport.RetainedBodies;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.DateFormatter;
 import java.io.IOException;
@@ -30,6 +31,8 @@ public final class HttpServer implements AutoCloseable {
   private final Consumer<HttpExchange> handler;
   private final Set<HttpConnection> connections = new HashSet<>();
   private final CompletableFuture<Void> drained = new CompletableFuture<>();
+  private final RetainedBodies responseBodies =
+      new RetainedBodies(Runtime.getRuntime().maxMemory() / 8);
   private final Channel serverChannel;
   private final IoLoop.Timer timer;
   private volatile Runnable rejectionListener = () -> {};
@@ -98,6 +101,10 @@ public final class HttpServer implements AutoCloseable {
 
   HttpLimits getLimits() {
     return limits;
+  }
+
+  RetainedBodies getResponseBodies() {
+    return responseBodies;
   }
 
   byte[] getDateHeader() {

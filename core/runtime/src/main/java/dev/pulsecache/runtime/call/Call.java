@@ -21,7 +21,7 @@ final class Call<R> implements CallFuture<R>, Runnable, DeadlineList.Operation {
   /** Written on the event loop, under the scope's lock. */
   volatile @Nullable Outcome outcome;
 
-  /** Whether the handler's own thread is parked for this call. Guarded by the scope's lock. */
+  /** Whether the handler's own thread is parked for this call. Guarded by the waiter's lock. */
   boolean isAwaited;
 
   /** Whether the handler has received the outcome. */
@@ -58,7 +58,7 @@ final class Call<R> implements CallFuture<R>, Runnable, DeadlineList.Operation {
   @Override
   public R join() {
     if (outcome == null) {
-      scope.awaitAll(List.of(this));
+      scope.waiter.awaitAll(List.of(this));
     }
     scope.checkOpen();
     isJoined = true;
@@ -72,7 +72,7 @@ final class Call<R> implements CallFuture<R>, Runnable, DeadlineList.Operation {
 
   @Override
   public void run() {
-    scope.caller.dispatch(this);
+    scope.window.addCall(this);
   }
 
   @Override

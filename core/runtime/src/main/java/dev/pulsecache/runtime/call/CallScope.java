@@ -11,12 +11,12 @@ import dev.pulsecache.protocol.Expiry;
 import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.ReadSet;
 import dev.pulsecache.protocol.RequestKind;
+import dev.pulsecache.protocol.Rerun;
 import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.runtime.scheduler.HandlerThread;
 import dev.pulsecache.transport.WireLimits;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -26,15 +26,19 @@ import org.jspecify.annotations.Nullable;
  * through it, so it sees everything that the handler's result depends on.
  *
  * <p>Thread-safe. A hit completes on the calling thread; anything else is handed to the event loop.
- * The lock is this object, which application code never sees, and is never held while the handler's
- * thread is parked. That thread is resumed once, when the last call that it awaits completes.
+ * The lock is this object, which application code never sees, and is never held while a thread
+ * waits.
  */
 public final class CallScope {
   final Caller caller;
   final CallPolicy policy;
 
-  /** Null for calls that belong to no handler. */
-  private final @Nullable HandlerThread handlerThread;
+  final CallWaiter waiter;
+  final CallWindow window = new CallWindow();
+
+  /** Null for calls that belong to no handler, whose scope may never be closed. */
+  @GuardedBy("this")
+  private final ResponseBudget.@Nullable Account account;
 
   @GuardedBy("this")
   private final ReadSet readSet;
@@ -43,19 +47,14 @@ public final class CallScope {
   private final List<Call<?>> calls = new ArrayList<>();
 
   @GuardedBy("this")
-  private boolean hasOtherWaiters;
-
-  @GuardedBy("this")
-  private int awaitedCallCount;
-
-  @GuardedBy("this")
   private @Nullable List<Runnable> deferredCalls;
 
   private volatile boolean isClosed;
 
   public CallScope(Caller caller, @Nullable HandlerThread handlerThread, CallPolicy policy) {
     this.caller = caller;
-    this.handlerThread = handlerThread;
+    this.waiter = new CallWaiter(handlerThread);
+    this.account = handlerThread == null ? null : caller.responseBudget.new Account();
     this.policy = policy;
     this.readSet = caller.manager.newReadSet();
   }
@@ -75,42 +74,64 @@ public final class CallScope {
   /** Returns the cached response as a completed future and records the dependency, or null. */
   public <R> @Nullable CallFuture<R> findHit(
       Callee callee, CallKey key, LongSupplier routingHash, ResponseDecoder<R> decoder) {
-    if (policy.rerun() != null) {
-      return answerFromProbe(callee, policy.rerun().findAnswer(key), decoder);
+    if (policy.mode() instanceof ExecutionMode.EarlyCutoff(Rerun rerun)) {
+      return answerFromProbe(callee, rerun.findAnswer(key), decoder);
     }
-    if (policy.readKind() != RequestKind.READ || policy.isShadow()) {
-      return null;
-    }
-    if (caller.untrackedCache != null) {
-      UntrackedCache.Entry entry = caller.untrackedCache.find(key);
-      if (entry == null) {
-        return null;
-      }
-      callee.counters.recordHit();
-      R shared = DecodedValue.find(entry.attachment, decoder);
-      return shared != null
-          ? new CompletedCall<>(shared)
-          : decodeOnJoin(callee, entry.outcome, decoder, value -> entry.attachment = value);
-    }
+    return switch (policy.mode().cacheUse()) {
+      case ON -> findEntry(callee, key, routingHash, decoder);
+      case OFF -> findInterceptedAnswer(callee, key, decoder);
+      case SHADOW, BYPASS -> null;
+    };
+  }
+
+  private <R> @Nullable CallFuture<R> findEntry(
+      Callee callee, CallKey key, LongSupplier routingHash, ResponseDecoder<R> decoder) {
     CachedResponse entry = caller.manager.findEntry(key);
     if (entry == null) {
       return null;
     }
-    synchronized (this) {
-      checkOpen();
-      readSet.add(entry);
-    }
-    callee.counters.recordHit();
+    R shared = DecodedValue.find(entry.getAttachment(), decoder);
+    recordHit(callee, entry, shared != null);
     if (caller.auditor.shouldSample()) {
       var call =
           new Call<>(
               this, callee, key, routingHash.getAsLong(), RequestKind.READ_UNCACHED, decoder);
       caller.loop.execute(() -> caller.auditHit(call, entry));
     }
-    R shared = DecodedValue.find(entry.getAttachment(), decoder);
     return shared != null
         ? new CompletedCall<>(shared)
         : decodeOnJoin(callee, entry, decoder, entry::setAttachment);
+  }
+
+  private <R> @Nullable CallFuture<R> findInterceptedAnswer(
+      Callee callee, CallKey key, ResponseDecoder<R> decoder) {
+    ReadInterceptor.Answer answer = caller.getInterceptor().findAnswer(key);
+    if (answer == null) {
+      return null;
+    }
+    R shared = DecodedValue.find(answer.attachment, decoder);
+    recordHit(callee, answer.getOutcome(), shared != null);
+    return shared != null
+        ? new CompletedCall<>(shared)
+        : decodeOnJoin(callee, answer.getOutcome(), decoder, value -> answer.attachment = value);
+  }
+
+  private synchronized void recordHit(Callee callee, Outcome hit, boolean isDecoded) {
+    checkOpen();
+    readSet.add(hit);
+    if (!isDecoded) {
+      chargeOrThrow(callee, hit.body().length);
+    }
+    callee.counters.recordHit();
+  }
+
+  @GuardedBy("this")
+  private void chargeOrThrow(Callee callee, long byteCount) {
+    Outcome refusal = account == null ? null : account.tryCharge(byteCount);
+    if (refusal != null) {
+      readSet.markUnsaved(UnsavedReason.ERROR);
+      throw Failures.toException(callee.name, refusal.status(), refusal.body());
+    }
   }
 
   private <R> CallFuture<R> answerFromProbe(
@@ -137,7 +158,7 @@ public final class CallScope {
   /** Starts a read for which {@link #findHit} returned null. */
   public <R> CallFuture<R> sendRead(
       Callee callee, CallKey key, long routingHash, ResponseDecoder<R> decoder) {
-    RequestKind kind = policy.readKind();
+    RequestKind kind = policy.mode().cacheUse().readKind;
     if (caller.auditor.hasFailed(callee.name)) {
       markUnsaved(UnsavedReason.UNTRACKED_INPUT);
       kind = RequestKind.READ_UNCACHED;
@@ -147,7 +168,7 @@ public final class CallScope {
 
   public <R> CallFuture<R> startWrite(
       Callee callee, CallKey key, long routingHash, ResponseDecoder<R> decoder) {
-    if (!policy.allowsWrites()) {
+    if (!allowsWrites()) {
       throw new IllegalStateException("a read handler cannot call " + callee.name);
     }
     return submit(new Call<>(this, callee, key, routingHash, RequestKind.WRITE, decoder));
@@ -162,6 +183,7 @@ public final class CallScope {
     }
     synchronized (this) {
       checkOpen();
+      chargeOrThrow(call.callee, (long) ResponseBudget.CALL_OVERHEAD_BYTES + requestBytes);
       calls.add(call);
     }
     caller.loop.execute(call);
@@ -171,7 +193,7 @@ public final class CallScope {
   /** Waits for all of {@code futures}, then returns their values or throws the first failure. */
   public <R> List<R> joinAll(List<? extends CallFuture<? extends R>> futures) {
     checkOpen();
-    awaitAll(futures);
+    waiter.awaitAll(futures);
     for (CallFuture<?> future : futures) {
       if (future instanceof Call<?> call) {
         call.isJoined = true;
@@ -184,89 +206,31 @@ public final class CallScope {
     return values;
   }
 
-  /** Waits uninterruptibly, since the event loop completes every call by its deadline. */
-  void awaitAll(List<? extends CallFuture<?>> futures) {
-    boolean wasInterrupted =
-        (handlerThread != null && handlerThread.isCurrentThread())
-            ? parkUntilDone(futures)
-            : waitUntilDone(futures);
-    if (wasInterrupted) {
-      Thread.currentThread().interrupt();
-    }
-  }
-
-  private boolean parkUntilDone(List<? extends CallFuture<?>> futures) {
-    synchronized (this) {
-      for (CallFuture<?> future : futures) {
-        if (future instanceof Call<?> call && isPending(call) && !call.isAwaited) {
-          call.isAwaited = true;
-          awaitedCallCount++;
-        }
-      }
-      if (awaitedCallCount == 0) {
-        return false;
-      }
-    }
-    boolean wasInterrupted = false;
-    do {
-      LockSupport.park(this);
-      wasInterrupted |= Thread.interrupted();
-    } while (hasAwaitedCalls());
-    return wasInterrupted;
-  }
-
-  private synchronized boolean hasAwaitedCalls() {
-    return awaitedCallCount > 0;
-  }
-
-  private synchronized boolean waitUntilDone(List<? extends CallFuture<?>> futures) {
-    boolean wasInterrupted = false;
-    for (CallFuture<?> future : futures) {
-      while (future instanceof Call<?> call && isPending(call)) {
-        hasOtherWaiters = true;
-        try {
-          wait();
-        } catch (InterruptedException e) {
-          wasInterrupted = true;
-        }
-      }
-    }
-    return wasInterrupted;
-  }
-
-  private boolean isPending(Call<?> call) {
-    return call.outcome == null && call.scope.equals(this);
-  }
-
   /** Event loop only. */
-  void completeCall(Call<?> call, Outcome outcome) {
-    boolean shouldResume;
+  void completeCall(Call<?> call, Outcome received) {
+    Outcome refusal = null;
     synchronized (this) {
       if (!isClosed && call.kind != RequestKind.WRITE) {
-        readSet.add(outcome);
+        refusal = account == null ? null : account.tryCharge(received.body().length);
+        readSet.add(refusal == null ? received : refusal);
       }
-      call.outcome = outcome;
-      shouldResume = call.isAwaited && --awaitedCallCount == 0;
-      if (hasOtherWaiters) {
-        notifyAll();
-      }
+      call.outcome = refusal == null ? received : refusal;
     }
-    if (shouldResume) {
-      resumeHandler();
-    }
+    waiter.handleCompletion(call);
     if (call.completionTask != null) {
       call.completionTask.run();
     }
+    window.removeCall(call, refusal);
   }
 
   /** Unparks the handler's thread without a hand-off. Event loop only. */
   public void resumeHandler() {
-    requireNonNull(handlerThread).resume();
+    waiter.resumeHandler();
   }
 
   /** Runs {@code task} once {@code future}, which is a single call, is done. Event loop only. */
   public void whenDone(CallFuture<?> future, Runnable task) {
-    if (future instanceof Call<?> call && isPending(call)) {
+    if (future instanceof Call<?> call && waiter.isPending(call)) {
       call.completionTask = task;
     } else {
       task.run();
@@ -275,12 +239,16 @@ public final class CallScope {
 
   /** Returns whether reads use the cache. If not, the result is never saved. */
   public boolean usesCache() {
-    return policy.readKind() == RequestKind.READ;
+    return policy.mode().cacheUse().readKind == RequestKind.READ;
+  }
+
+  boolean allowsWrites() {
+    return policy.mode() instanceof ExecutionMode.ReadWrite;
   }
 
   /** Returns whether the handler's result may still be saved, and so needs saved responses. */
   synchronized boolean isSaveable() {
-    return !policy.allowsWrites() && readSet.getUnsavedReason() == null;
+    return !allowsWrites() && readSet.getUnsavedReason() == null;
   }
 
   public synchronized void markUnsaved(UnsavedReason reason) {
@@ -291,7 +259,7 @@ public final class CallScope {
   public synchronized void expireAt(long epochMs) {
     checkOpen();
     readSet.expireAt(Expiry.at(epochMs, caller.clock));
-    if (policy.rerun() != null) {
+    if (policy.mode() instanceof ExecutionMode.EarlyCutoff) {
       readSet.markUnsaved(UnsavedReason.ERROR); // A surviving result cannot gain an expiry.
     }
   }
@@ -323,6 +291,9 @@ public final class CallScope {
   /** Refuses further calls and returns what the handler consumed. */
   public synchronized ReadSet close() {
     isClosed = true;
+    if (account != null) {
+      account.release();
+    }
     for (Call<?> call : calls) {
       // The handler may have stopped waiting for it and returned a fallback.
       if (!call.isJoined) {
@@ -335,7 +306,7 @@ public final class CallScope {
   /** After {@link #close}, waits for every write and returns whether any may have taken effect. */
   public boolean awaitWrites() {
     List<Call<?>> writes = getWrites();
-    awaitAll(writes);
+    waiter.awaitAll(writes);
     for (Call<?> write : writes) {
       if (Failures.mayHaveEffect(requireNonNull(write.outcome).status())) {
         return true;

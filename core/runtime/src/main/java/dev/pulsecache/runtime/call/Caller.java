@@ -2,12 +2,11 @@ package dev.pulsecache.runtime.call;
 
 import dev.pulsecache.protocol.CacheManager;
 import dev.pulsecache.protocol.CachedResponse;
-import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Clock;
 import dev.pulsecache.protocol.Coalescer;
 import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.RequestKind;
-import dev.pulsecache.protocol.UnsavedReason;
+import dev.pulsecache.runtime.call.ExecutionMode.CacheUse;
 import dev.pulsecache.transport.IoLoop;
 import dev.pulsecache.transport.Transport;
 import java.util.Collection;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +28,7 @@ public final class Caller {
   final CacheManager manager;
   final Clock clock;
   final Auditor auditor;
-  final @Nullable UntrackedCache untrackedCache;
+  final ResponseBudget responseBudget = new ResponseBudget(Runtime.getRuntime().maxMemory() / 6);
 
   /** Copied on write, because a tick may open connections. */
   final List<Connection> connections = new CopyOnWriteArrayList<>();
@@ -40,19 +40,15 @@ public final class Caller {
   private final ExternalReads externalReads = new ExternalReads(this);
   private final DeadlineList deadlines = new DeadlineList();
   private final Coalescer<Call<?>> coalescer;
+  private volatile ReadInterceptor interceptor = ReadInterceptor.NONE;
 
-  public Caller(
-      Transport transport,
-      CacheManager manager,
-      Clock clock,
-      RandomGenerator random,
-      @Nullable UntrackedCache untrackedCache) {
+  public Caller(Transport transport, CacheManager manager, Clock clock, RandomGenerator random) {
     this.loop = transport.getLoop();
     this.transport = transport;
     this.manager = manager;
     this.clock = clock;
     this.auditor = new Auditor(manager, clock, random);
-    this.untrackedCache = untrackedCache;
+
     this.coalescer = new Coalescer<>(clock, new CoalescerDriver());
   }
 
@@ -71,6 +67,10 @@ public final class Caller {
     return callees.values();
   }
 
+  public Clock getClock() {
+    return clock;
+  }
+
   public Auditor getAuditor() {
     return auditor;
   }
@@ -83,26 +83,14 @@ public final class Caller {
     return retryCount;
   }
 
-  /** Returns whether an {@link UntrackedCache} replaces the protocol. Thread-safe. */
-  public boolean hasUntrackedCache() {
-    return untrackedCache != null;
+  /** Thread-safe. */
+  public ReadInterceptor getInterceptor() {
+    return interceptor;
   }
 
-  /** Returns the response in the {@link UntrackedCache}, if there is one. Thread-safe. */
-  public @Nullable Outcome findUntracked(CallKey key) {
-    UntrackedCache.Entry entry = untrackedCache == null ? null : untrackedCache.find(key);
-    return entry == null ? null : entry.outcome;
-  }
-
-  /** Offers a read's outcome to the {@link UntrackedCache}, if there is one. */
-  public void saveUntracked(CallKey key, Outcome outcome) {
-    if (untrackedCache != null
-        && outcome instanceof Outcome.Unsaved unsaved
-        && unsaved.status().isCacheable()
-        && unsaved.reason().isShareable()
-        && unsaved.reason() != UnsavedReason.ERROR) {
-      untrackedCache.put(key, new UntrackedCache.Entry(outcome));
-    }
+  /** Thread-safe. */
+  public void setInterceptor(ReadInterceptor interceptor) {
+    this.interceptor = interceptor;
   }
 
   public void tick(long nowNs) {
@@ -120,34 +108,34 @@ public final class Caller {
   }
 
   void dispatch(Call<?> call) {
-    RequestKind kind = call.kind;
-    if (kind == RequestKind.READ && !shouldSave(call)) {
-      kind = RequestKind.READ_UNSAVED;
-    }
-    if (kind == RequestKind.READ) {
-      deadlines.add(call);
-      coalescer.submit(call.key, call);
-    } else {
-      startExchange(new Exchange(call, kind, call.getDeadlineNs(), call::complete));
+    switch (call.kind) {
+      case READ -> {
+        if (call.scope.isSaveable() || call.callee.reuseFilter.admitMiss(call.key)) {
+          deadlines.add(call);
+          coalescer.submit(call.key, call);
+        } else {
+          sendAlone(call, RequestKind.READ_UNSAVED, call::complete);
+        }
+      }
+      case READ_UNSAVED ->
+          interceptor.interceptRead(
+              call.key, responder -> sendAlone(call, call.kind, responder), call::complete);
+      case READ_UNCACHED, WRITE -> sendAlone(call, call.kind, call::complete);
     }
   }
 
-  private boolean shouldSave(Call<?> call) {
-    return untrackedCache != null
-        || call.scope.isSaveable()
-        || call.callee.reuseFilter.admitMiss(call.key);
+  private void sendAlone(Call<?> call, RequestKind kind, Consumer<Outcome> responder) {
+    startExchange(new Exchange(call, kind, call.getDeadlineNs(), responder));
   }
 
   /**
    * Sends {@code uncachedCall}, which no handler awaits, and compares its outcome with {@code hit}.
    */
   void auditHit(Call<?> uncachedCall, CachedResponse hit) {
-    startExchange(
-        new Exchange(
-            uncachedCall,
-            uncachedCall.kind,
-            uncachedCall.getDeadlineNs(),
-            fresh -> auditor.compareOutcome(uncachedCall.callee.name, hit, fresh)));
+    sendAlone(
+        uncachedCall,
+        uncachedCall.kind,
+        fresh -> auditor.compareOutcome(uncachedCall.callee.name, hit, fresh));
   }
 
   private void startExchange(Exchange exchange) {
@@ -159,11 +147,9 @@ public final class Caller {
     @Override
     public void start(Coalescer.Execution<Call<?>> execution) {
       // A response may have been installed since the call missed on its handler's thread.
-      Outcome cached =
-          hasUntrackedCache()
-              ? findUntracked(execution.getKey())
-              : manager.findEntry(execution.getKey());
-      if (cached != null && !execution.getReads().getFirst().scope.policy.isShadow()) {
+      Outcome cached = manager.findEntry(execution.getKey());
+      if (cached != null
+          && execution.getReads().getFirst().scope.policy.mode().cacheUse() != CacheUse.SHADOW) {
         coalescer.complete(execution, cached);
         return;
       }
@@ -173,10 +159,7 @@ public final class Caller {
               calls.getFirst(),
               RequestKind.READ,
               DeadlineList.getLatestDeadlineNs(calls),
-              outcome -> {
-                saveUntracked(execution.getKey(), outcome);
-                coalescer.complete(execution, outcome);
-              }));
+              outcome -> coalescer.complete(execution, outcome)));
     }
 
     @Override

@@ -71,12 +71,12 @@ final class Connection implements LinkListener {
     }
     RequestKind kind = exchange.kind;
     if (kind == RequestKind.READ) {
-      kind = caller.untrackedCache == null ? protocolLink.prepareRead() : RequestKind.READ_UNSAVED;
+      kind = protocolLink.prepareRead();
     }
     exchangesByRequestId.put(++lastRequestId, exchange);
     congestion.recordRequest(lastRequestId, caller.clock);
     if (congestion.isCongested()) {
-      exchange.policy.onCongestion().run();
+      exchange.policy.congestionListener().accept(CongestionSource.computeId(peer.getAddress()));
     }
     link.send(
         new Frame.Request(
@@ -147,7 +147,7 @@ final class Connection implements LinkListener {
   private void handleCongestion(Frame.Congestion notice) {
     Exchange exchange = exchangesByRequestId.get(notice.requestId());
     if (exchange != null) {
-      exchange.policy.onCongestion().run();
+      exchange.policy.congestionListener().accept(notice.sourceId());
     }
   }
 

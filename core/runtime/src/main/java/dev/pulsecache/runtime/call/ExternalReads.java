@@ -37,7 +37,7 @@ public final class ExternalReads {
   }
 
   public static boolean allowsWrites(CallScope scope) {
-    return scope.policy.allowsWrites();
+    return scope.allowsWrites();
   }
 
   public static long getDeadlineNs(CallScope scope) {

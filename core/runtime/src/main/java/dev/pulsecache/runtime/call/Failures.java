@@ -11,11 +11,10 @@ import dev.pulsecache.protocol.UnsavedReason;
 
 /** Creates failed outcomes, and converts between them and the API's exceptions. */
 public final class Failures {
-  /**
-   * The answer of an instance that shed the request itself. An overload further down has a longer
-   * message, so a caller can tell whether another instance may do better.
-   */
-  public static final Outcome SHED = create(Status.OVERLOADED, "the instance is overloaded");
+  private static final String SHED_MESSAGE = "the instance is overloaded";
+
+  /** The answer of an instance that shed the request itself. See {@link #isShed}. */
+  public static final Outcome SHED = create(Status.OVERLOADED, SHED_MESSAGE);
 
   /** With {@link Status#UNAVAILABLE}: the instance's own application did not get the request. */
   public static final String APPLICATION_DOWN_MESSAGE = "the application is down";
@@ -26,6 +25,19 @@ public final class Failures {
 
   public static Outcome create(Status status, String message) {
     return new Outcome.Unsaved(status, message.getBytes(UTF_8), UnsavedReason.ERROR);
+  }
+
+  /** Returns a variant of {@link #SHED} that names a limit. */
+  public static Outcome createShed(String reason) {
+    return create(Status.OVERLOADED, SHED_MESSAGE + ": " + reason);
+  }
+
+  /**
+   * Returns whether the called instance itself shed a request, so that another one may do better.
+   * The message of an overload further down starts with an endpoint's name.
+   */
+  public static boolean isShed(Status status, byte[] body) {
+    return status == Status.OVERLOADED && new String(body, UTF_8).startsWith(SHED_MESSAGE);
   }
 
   /** Returns the exception for a response of {@code endpoint} whose status is not OK. */

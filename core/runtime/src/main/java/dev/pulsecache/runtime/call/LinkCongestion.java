@@ -4,27 +4,32 @@ import dev.pulsecache.protocol.Clock;
 
 /**
  * Detects queueing between two processes, which neither one's event loop can observe. A link is
- * congested while consecutive pings take much longer than its fastest request did. Event loop only.
+ * congested while its pings take much longer than its fastest request did, and keep getting slower.
+ * A round trip that is long but steady is latency, which refusing requests would not shorten. Event
+ * loop only.
  */
 final class LinkCongestion {
   private static final long QUEUEING_LIMIT_NS = 100_000_000;
 
-  /** One slow ping can be a collector pause. */
-  private static final int MIN_SLOW_PING_COUNT = 2;
+  /** A pause, a new route or jitter rarely lengthens this many pings in a row. */
+  private static final int MIN_GROWTH_COUNT = 3;
+
+  private static final long MIN_GROWTH_NS = 25_000_000;
 
   private static final long NO_REQUEST = -1;
 
   private long minRoundTripNs = Long.MAX_VALUE;
   private long timedRequestId = NO_REQUEST;
   private long timedRequestSentNs;
-  private int slowPingCount;
+  private long lastPingNs;
+  private int growthCount;
 
   boolean isCongested() {
-    return slowPingCount >= MIN_SLOW_PING_COUNT;
+    return growthCount >= MIN_GROWTH_COUNT;
   }
 
   boolean needsPing() {
-    return slowPingCount > 0;
+    return growthCount > 0;
   }
 
   /** Times one request at a time. */
@@ -44,6 +49,10 @@ final class LinkCongestion {
 
   void recordPing(long roundTripNs) {
     minRoundTripNs = Math.min(minRoundTripNs, roundTripNs);
-    slowPingCount = roundTripNs - minRoundTripNs > QUEUEING_LIMIT_NS ? slowPingCount + 1 : 0;
+    boolean isGrowing =
+        roundTripNs - minRoundTripNs > QUEUEING_LIMIT_NS
+            && roundTripNs - lastPingNs >= MIN_GROWTH_NS;
+    growthCount = isGrowing ? growthCount + 1 : 0;
+    lastPingNs = roundTripNs;
   }
 }

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pulsecache.config.CacheMode;
-import dev.pulsecache.config.CacheModes;
+import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.protocol.CacheManager;
 import dev.pulsecache.protocol.CachedResponse;
 import dev.pulsecache.protocol.CallKey;
@@ -12,8 +12,6 @@ import dev.pulsecache.protocol.Clock;
 import dev.pulsecache.protocol.Coalescer;
 import dev.pulsecache.protocol.Expiry;
 import dev.pulsecache.protocol.Frame;
-import dev.pulsecache.protocol.FrameSink;
-import dev.pulsecache.protocol.GrantorLink;
 import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.RequestKind;
 import dev.pulsecache.protocol.Rerun;
@@ -23,7 +21,10 @@ import dev.pulsecache.runtime.call.Auditor;
 import dev.pulsecache.runtime.call.CallPolicy;
 import dev.pulsecache.runtime.call.Caller;
 import dev.pulsecache.runtime.call.DeadlineList;
+import dev.pulsecache.runtime.call.ExecutionMode;
+import dev.pulsecache.runtime.call.ExecutionMode.CacheUse;
 import dev.pulsecache.runtime.call.Failures;
+import dev.pulsecache.runtime.call.ReadInterceptor;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -34,12 +35,12 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The called side of an instance: it answers requests from saved results, or admits, coalesces and
- * runs them. Confined to the event loop unless a method says otherwise.
+ * The called side of an instance: it answers requests from saved results, or coalesces and runs
+ * those that {@link Admission} accepts. Confined to the event loop unless a method says otherwise.
  */
 public final class Dispatcher {
-  /** Keeps deadline arithmetic from overflowing. */
-  private static final long MAX_TIMEOUT_NS = TimeUnit.DAYS.toNanos(1);
+  /** Longer than a probe lasts. */
+  private static final long RERUN_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
 
   private static final long AUDIT_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
 
@@ -50,22 +51,24 @@ public final class Dispatcher {
   private final Map<String, HostedEndpoint> endpoints = new ConcurrentHashMap<>();
   private final DeadlineList deadlines = new DeadlineList();
   private final Coalescer<IncomingRequest> coalescer;
-  private final QueueDelayMonitor queueDelay;
+  private final Admission admission;
+  private final EntryAdmission entryAdmission;
+  private final long requestTimeoutNs;
   private final CacheSwitch cacheSwitch;
   private final Auditor auditor;
-  private int runningHandlerCount;
-  private long limitIntervalEndNs = Long.MIN_VALUE;
 
   public Dispatcher(
-      HandlerServices services, CacheManager manager, Clock clock, CacheModes cacheModes) {
+      HandlerServices services, CacheManager manager, Clock clock, ClusterConfig config) {
     this.services = services;
     this.caller = services.caller();
     this.manager = manager;
     this.clock = clock;
-    this.cacheSwitch = new CacheSwitch(manager, endpoints.values(), cacheModes);
+    this.cacheSwitch = new CacheSwitch(manager, endpoints.values(), config.cacheModes());
     this.auditor = caller.getAuditor();
     this.coalescer = new Coalescer<>(clock, new CoalescerDriver());
-    this.queueDelay = new QueueDelayMonitor(clock.getMonotonicNs());
+    this.admission = new Admission(endpoints.values(), clock);
+    this.entryAdmission = new EntryAdmission(clock, this::submit);
+    this.requestTimeoutNs = config.requestTimeout().toNanos();
     manager.setRerunExecutor(this::startRerun);
   }
 
@@ -73,7 +76,10 @@ public final class Dispatcher {
   @CanIgnoreReturnValue
   public HostedEndpoint addEndpoint(Registration<?, ?> registration) {
     var endpoint =
-        new HostedEndpoint(registration, cacheSwitch.getMode(registration.endpoint().getName()));
+        new HostedEndpoint(
+            registration,
+            cacheSwitch.getMode(registration.endpoint().getName()),
+            new QueueDelayMonitor(clock.getMonotonicNs(), requestTimeoutNs));
     if (endpoints.putIfAbsent(endpoint.getName(), endpoint) != null) {
       throw new IllegalArgumentException("endpoint " + endpoint.getName() + " is already served");
     }
@@ -94,18 +100,14 @@ public final class Dispatcher {
     return cacheSwitch;
   }
 
-  public int getRunningHandlerCount() {
-    return runningHandlerCount;
-  }
-
-  public long getStandingDelayNs() {
-    return queueDelay.getStandingDelayNs();
+  public Admission getAdmission() {
+    return admission;
   }
 
   /** Returns the cached answer to a local client's read. Lock-free, on any thread. */
   public @Nullable Outcome findHit(HostedEndpoint endpoint, CallKey key) {
-    Outcome hit =
-        caller.hasUntrackedCache() ? caller.findUntracked(key) : findResult(endpoint, key);
+    ReadInterceptor.Answer answer = caller.getInterceptor().findAnswer(key);
+    Outcome hit = answer != null ? answer.getOutcome() : findResult(endpoint, key);
     if (hit != null) {
       endpoint.counters.recordHit();
     }
@@ -116,40 +118,36 @@ public final class Dispatcher {
     Outcome hit = savesResults(endpoint) ? manager.findResult(key) : null;
     if (hit != null && auditor.shouldSample()) {
       var audit = new Frame.Request(0, RequestKind.READ_UNCACHED, key, AUDIT_TIMEOUT_NS, null);
-      services.loop().execute(() -> submit(endpoint, audit, null, _ -> {}));
+      services
+          .loop()
+          .execute(() -> submit(new IncomingRequest(endpoint, audit, clock.getMonotonicNs())));
     }
     return hit;
   }
 
-  private boolean savesResults(HostedEndpoint endpoint) {
-    return endpoint.mode != CacheMode.OFF && !caller.hasUntrackedCache();
+  private static boolean savesResults(HostedEndpoint endpoint) {
+    return endpoint.mode != CacheMode.OFF;
   }
 
   /** Handles a local client's write, or a read for which {@link #findHit} returned null. */
   public void handleLocalRequest(
       HostedEndpoint endpoint, Frame.Request frame, Consumer<Outcome> responder) {
-    if (!endpoint.entryLimit.tryAcquire()) {
-      endpoint.counters.recordMiss(Failures.SHED);
-      responder.accept(Failures.SHED);
-      return;
+    long nowNs = clock.getMonotonicNs();
+    Consumer<Consumer<Outcome>> sender =
+        next ->
+            entryAdmission.admitRequest(
+                new ClientRequest(endpoint, frame, nowNs, entryAdmission, next));
+    if (endpoint.isWrite()) {
+      sender.accept(responder);
+    } else {
+      caller.getInterceptor().interceptRead(frame.key(), sender, responder);
     }
-    submit(
-        endpoint,
-        frame,
-        null,
-        outcome -> {
-          endpoint.entryLimit.release();
-          if (frame.kind() == RequestKind.READ) {
-            caller.saveUntracked(frame.key(), outcome);
-          }
-          responder.accept(outcome);
-        });
   }
 
-  void handleLinkRequest(GrantorLink link, FrameSink sink, Frame.Request frame) {
+  void handleLinkRequest(InboundLinks.CallerLink link, Frame.Request frame) {
     HostedEndpoint endpoint = endpoints.get(frame.key().getEndpoint());
     if (endpoint == null) {
-      link.respond(
+      link.sendResponse(
           frame, Failures.create(Status.UNKNOWN_ENDPOINT, "the service has no such endpoint"));
       return;
     }
@@ -157,15 +155,15 @@ public final class Dispatcher {
       String message =
           "a %s endpoint cannot take a request of kind %s"
               .formatted(endpoint.isWrite() ? "write" : "read", frame.kind());
-      link.respond(frame, Failures.create(Status.INVALID_REQUEST, message));
+      link.sendResponse(frame, Failures.create(Status.INVALID_REQUEST, message));
       return;
     }
     Outcome hit = mayUseCache(frame) ? findResult(endpoint, frame.key()) : null;
     if (hit != null) {
       endpoint.counters.recordHit();
-      link.respond(frame, hit);
+      link.sendResponse(frame, hit);
     } else {
-      submit(endpoint, frame, sink, outcome -> link.respond(frame, outcome));
+      submit(new PeerRequest(endpoint, frame, clock.getMonotonicNs(), link));
     }
   }
 
@@ -173,32 +171,23 @@ public final class Dispatcher {
     return frame.kind() == RequestKind.READ || frame.kind() == RequestKind.READ_UNSAVED;
   }
 
-  private void submit(
-      HostedEndpoint endpoint,
-      Frame.Request frame,
-      @Nullable FrameSink sink,
-      Consumer<Outcome> responder) {
-    long deadlineNs = clock.getMonotonicNs() + Math.clamp(frame.timeoutNs(), 0, MAX_TIMEOUT_NS);
-    var request = new IncomingRequest(endpoint, frame, deadlineNs, sink, responder);
-    if (queueDelay.isCongested()) {
-      request.reportCongestion();
-    }
-    if (runningHandlerCount >= ConcurrencyLimit.MAX_LIMIT || queueDelay.isOverloaded()) {
-      request.complete(Failures.SHED);
+  private void submit(IncomingRequest request) {
+    Outcome refusal = admission.checkRequest(request);
+    if (refusal != null) {
+      request.complete(refusal);
       return;
     }
     deadlines.add(request);
-    if (mayUseCache(frame) && savesResults(endpoint) && request.shouldSave()) {
-      coalescer.submit(frame.key(), request);
+    if (mayUseCache(request.frame) && savesResults(request.endpoint) && request.shouldSave()) {
+      coalescer.submit(request.frame.key(), request);
     } else {
       startHandler(
           request,
-          deadlineNs,
+          request.getDeadlineNs(),
           false,
-          (status, body, readSet) -> {
-            runningHandlerCount--;
-            request.complete(new Outcome.Unsaved(status, body, request.getUnsavedReason(readSet)));
-          });
+          (status, body, readSet) ->
+              request.complete(
+                  new Outcome.Unsaved(status, body, request.getUnsavedReason(readSet))));
     }
   }
 
@@ -209,20 +198,17 @@ public final class Dispatcher {
       HandlerRun.Listener listener) {
     HostedEndpoint endpoint = request.endpoint;
     Frame.Request frame = request.frame;
-    CacheMode mode = caller.hasUntrackedCache() ? CacheMode.ON : endpoint.mode;
-    boolean isAudit = frame.kind() == RequestKind.READ_UNCACHED;
-    boolean isShadow = mode == CacheMode.SHADOW;
-    RequestKind readKind = mode == CacheMode.OFF ? RequestKind.READ_UNSAVED : RequestKind.READ;
-    var policy =
-        new CallPolicy(
-            isAudit ? RequestKind.READ_UNCACHED : readKind,
-            isShadow,
-            endpoint.isWrite(),
-            deadlineNs,
-            frame.traceContext(),
-            null,
-            request::reportCongestion);
-    CachedResponse expected = isAudit || isShadow ? manager.peekResult(frame.key()) : null;
+    CacheUse cacheUse =
+        frame.kind() == RequestKind.READ_UNCACHED ? CacheUse.BYPASS : CacheUse.of(endpoint.mode);
+    ExecutionMode mode =
+        endpoint.isWrite()
+            ? new ExecutionMode.ReadWrite(cacheUse)
+            : new ExecutionMode.ReadOnly(cacheUse);
+    var policy = new CallPolicy(mode, deadlineNs, frame.traceContext(), request::reportCongestion);
+    CachedResponse expected =
+        cacheUse == CacheUse.BYPASS || cacheUse == CacheUse.SHADOW
+            ? manager.peekResult(frame.key())
+            : null;
     startHandler(
         endpoint,
         frame.key(),
@@ -248,25 +234,26 @@ public final class Dispatcher {
       CallPolicy policy,
       boolean isSaveRequested,
       HandlerRun.Listener listener) {
-    runningHandlerCount++;
-    endpoint.handlerRunCount++;
-    new HandlerRun(services, endpoint, key, policy, listener).start(isSaveRequested);
+    new HandlerRun(services, admission.runningHandlers, endpoint, key, policy, listener)
+        .start(isSaveRequested);
   }
 
   /** R14: runs a handler against the value that its only dependency is about to take. */
   private void startRerun(Rerun rerun) {
     HostedEndpoint endpoint = requireNonNull(endpoints.get(rerun.getKey().getEndpoint()));
-    if (!endpoint.registration.isRerunnable() || queueDelay.isCongested()) {
+    if (!endpoint.registration.isRerunnable()
+        || endpoint.queueDelay.isCongested()
+        || admission.runningHandlers.isAtLimit(endpoint)) {
       rerun.fail();
       return;
     }
     startHandler(
         endpoint,
         rerun.getKey(),
-        new CallPolicy(RequestKind.READ_UNCACHED, false, false, Long.MIN_VALUE, null, rerun),
+        new CallPolicy(
+            new ExecutionMode.EarlyCutoff(rerun), clock.getMonotonicNs() + RERUN_TIMEOUT_NS, null),
         true,
         (status, body, readSet) -> {
-          runningHandlerCount--;
           if (status.isCacheable() && readSet.getUnsavedReason() == null) {
             rerun.complete(status, body);
           } else {
@@ -278,20 +265,13 @@ public final class Dispatcher {
   public void tick(long nowNs) {
     deadlines.expireOverdue(nowNs);
     coalescer.tick();
-    queueDelay.tick(
-        nowNs,
-        endpoints.values().stream()
-            .mapToLong(endpoint -> endpoint.schedule.checkWorkerDelayNs())
-            .max()
-            .orElse(0));
-    if (nowNs >= limitIntervalEndNs) {
-      limitIntervalEndNs = nowNs + ConcurrencyLimit.INTERVAL_NS;
-      endpoints.values().forEach(endpoint -> endpoint.entryLimit.finishInterval());
-    }
+    admission.tick(nowNs);
+    entryAdmission.tick(nowNs);
   }
 
   /** Fails every request in progress. */
   public void close() {
+    entryAdmission.refuseWaitingRequests(clock.getMonotonicNs());
     deadlines.expireOverdue(Long.MAX_VALUE);
   }
 
@@ -304,7 +284,6 @@ public final class Dispatcher {
           DeadlineList.getLatestDeadlineNs(requests),
           true,
           (status, body, readSet) -> {
-            runningHandlerCount--;
             if (requests.getFirst().endpoint.mode == CacheMode.SHADOW) {
               readSet.expireAt(Expiry.NEVER_SERVABLE);
             }

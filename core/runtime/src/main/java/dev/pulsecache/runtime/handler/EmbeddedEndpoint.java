@@ -9,11 +9,12 @@ import dev.pulsecache.protocol.Clock;
 import dev.pulsecache.protocol.Expiry;
 import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.ReadSet;
-import dev.pulsecache.protocol.RequestKind;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.runtime.call.Auditor;
 import dev.pulsecache.runtime.call.CallPolicy;
+import dev.pulsecache.runtime.call.ExecutionMode;
+import dev.pulsecache.runtime.call.ExecutionMode.CacheUse;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -80,15 +81,10 @@ public final class EmbeddedEndpoint {
   public Run startRun(
       byte[] argument, boolean isAudit, long timeoutNs, @Nullable String traceContext) {
     CacheMode mode = endpoint.mode;
-    RequestKind readKind = mode == CacheMode.OFF ? RequestKind.READ_UNSAVED : RequestKind.READ;
+    CacheUse cacheUse = isAudit ? CacheUse.BYPASS : CacheUse.of(mode);
     var policy =
         new CallPolicy(
-            isAudit ? RequestKind.READ_UNCACHED : readKind,
-            mode == CacheMode.SHADOW,
-            false,
-            clock.getMonotonicNs() + timeoutNs,
-            traceContext,
-            null);
+            new ExecutionMode.ReadOnly(cacheUse), clock.getMonotonicNs() + timeoutNs, traceContext);
     CallKey key = createKey(argument);
     CachedResponse expected = isAudit || mode == CacheMode.SHADOW ? manager.peekResult(key) : null;
     return new Run(services.createDetachedContext(policy), key, expected, isAudit);

@@ -5,11 +5,14 @@ import static java.util.Objects.requireNonNull;
 
 import dev.pulsecache.api.ServiceException;
 import dev.pulsecache.protocol.CallKey;
+import dev.pulsecache.protocol.Clock;
+import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.ReadSet;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.runtime.call.CallPolicy;
 import dev.pulsecache.runtime.call.CallScope;
+import dev.pulsecache.runtime.call.DeadlineList;
 import dev.pulsecache.runtime.call.Failures;
 import dev.pulsecache.runtime.scheduler.HandlerThread;
 import dev.pulsecache.transport.IoLoop;
@@ -23,31 +26,46 @@ import org.slf4j.LoggerFactory;
 /**
  * One run of a handler on its virtual thread, from decoding the request to the encoded response.
  */
-final class HandlerRun implements Runnable {
+final class HandlerRun implements Runnable, DeadlineList.Operation {
   private static final Logger logger = LoggerFactory.getLogger(HandlerRun.class);
+
+  /** A handler whose calls have timed out needs a moment to return. */
+  private static final long OVERDUE_DELAY_NS = 1_000_000_000;
 
   /** Receives the output on the event loop. */
   interface Listener {
     void onFinished(Status status, byte[] body, ReadSet readSet);
   }
 
+  final HostedEndpoint endpoint;
+  final CallKey key;
   private final IoLoop loop;
-  private final HostedEndpoint endpoint;
-  private final CallKey key;
+  private final Clock clock;
+  private final RunningHandlers runningHandlers;
+  private final long deadlineNs;
   private final Listener listener;
   private final HandlerThread thread;
   private final CallScope scope;
   private final HandlerContext context;
   private Status status = Status.OK;
   private byte @Nullable [] body;
+  private volatile boolean hasStarted;
+
+  // Confined to the event loop.
+  private boolean isOverdue;
+  private boolean isDone;
 
   HandlerRun(
       HandlerServices services,
+      RunningHandlers runningHandlers,
       HostedEndpoint endpoint,
       CallKey key,
       CallPolicy policy,
       Listener listener) {
     this.loop = services.loop();
+    this.clock = services.caller().getClock();
+    this.runningHandlers = runningHandlers;
+    this.deadlineNs = policy.deadlineNs();
     this.endpoint = endpoint;
     this.key = key;
     this.listener = listener;
@@ -66,7 +84,41 @@ final class HandlerRun implements Runnable {
     if (!isSaveRequested) {
       scope.markUnsaved(UnsavedReason.NOT_REQUESTED);
     }
+    runningHandlers.addRun(this);
     thread.start();
+  }
+
+  /** Returns whether the handler has started, and is neither blocked nor finished. */
+  boolean isComputing() {
+    return hasStarted && thread.isRunnable();
+  }
+
+  StackTraceElement[] getStackTrace() {
+    return thread.getStackTrace();
+  }
+
+  @Override
+  public long getDeadlineNs() {
+    return deadlineNs + OVERDUE_DELAY_NS;
+  }
+
+  @Override
+  public boolean isDone() {
+    return isDone;
+  }
+
+  @Override
+  public void complete(Outcome timeout) {
+    if (!isDone) {
+      isOverdue = true;
+      runningHandlers.markOverdue(this);
+    }
+  }
+
+  private void finishRun(ReadSet readSet) {
+    isDone = true;
+    runningHandlers.removeRun(this, isOverdue);
+    listener.onFinished(status, requireNonNull(body), readSet);
   }
 
   @Override
@@ -87,13 +139,18 @@ final class HandlerRun implements Runnable {
       finishWrites();
     }
     try {
-      loop.execute(() -> listener.onFinished(status, requireNonNull(body), readSet));
+      loop.execute(() -> finishRun(readSet));
     } catch (RejectedExecutionException e) {
       logger.debug("Handler {} finished after the instance had stopped", endpoint.getName(), e);
     }
   }
 
   private <Q, R> void invokeHandler(Registration<Q, R> registration) throws Exception {
+    if (clock.getMonotonicNs() >= deadlineNs) {
+      recordFailure(Status.OUTCOME_UNKNOWN, "the deadline passed before the handler started");
+      return;
+    }
+    hasStarted = true;
     Q request;
     try {
       request = registration.endpoint().getRequestCodec().decode(key.getArgument());

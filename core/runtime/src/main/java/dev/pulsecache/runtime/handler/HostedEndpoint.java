@@ -19,8 +19,14 @@ public final class HostedEndpoint {
   final ReuseFilter reuseFilter = new ReuseFilter(counters);
   final ConcurrencyLimit entryLimit = new ConcurrencyLimit();
 
-  /** Written by the event loop. */
+  final QueueDelayMonitor queueDelay;
+
+  // Written by the event loop.
   long handlerRunCount;
+  int runningHandlerCount;
+  int overdueHandlerCount;
+  long nextOverdueLogNs = Long.MIN_VALUE;
+  long nextRefusalLogNs = Long.MIN_VALUE;
 
   /** Limits the log to one stack trace a second. */
   volatile long lastLoggedSecond;
@@ -30,8 +36,9 @@ public final class HostedEndpoint {
   /** Null unless this is an {@link EmbeddedEndpoint}. */
   volatile EmbeddedEndpoint.@Nullable Options embeddedOptions;
 
-  HostedEndpoint(Registration<?, ?> registration, CacheMode mode) {
+  HostedEndpoint(Registration<?, ?> registration, CacheMode mode, QueueDelayMonitor queueDelay) {
     this.mode = mode;
+    this.queueDelay = queueDelay;
     this.registration = registration;
   }
 
@@ -79,5 +86,10 @@ public final class HostedEndpoint {
 
   public long getHandlerRunCount() {
     return handlerRunCount;
+  }
+
+  /** Returns the number of handlers that have not returned a second after their deadline. */
+  public int getOverdueHandlerCount() {
+    return overdueHandlerCount;
   }
 }

@@ -3,8 +3,13 @@ package dev.pulsecache.runtime.handler;
 import dev.pulsecache.protocol.CacheManager;
 import dev.pulsecache.protocol.Frame;
 import dev.pulsecache.protocol.GrantorLink;
+import dev.pulsecache.protocol.Outcome;
+import dev.pulsecache.protocol.RequestKind;
+import dev.pulsecache.protocol.Status;
+import dev.pulsecache.runtime.call.Failures;
 import dev.pulsecache.transport.Link;
 import dev.pulsecache.transport.LinkListener;
+import dev.pulsecache.transport.RetainedBodies;
 import java.util.LinkedHashSet;
 import java.util.Set;
 
@@ -12,10 +17,14 @@ import java.util.Set;
 public final class InboundLinks {
   private final CacheManager manager;
   private final Dispatcher dispatcher;
+  private final HandlerServices services;
+  private final RetainedBodies heldBodies =
+      new RetainedBodies(Runtime.getRuntime().maxMemory() / 8);
   private final Set<Link> openLinks = new LinkedHashSet<>();
   private boolean isGoingAway;
 
-  public InboundLinks(CacheManager manager, Dispatcher dispatcher) {
+  public InboundLinks(CacheManager manager, Dispatcher dispatcher, HandlerServices services) {
+    this.services = services;
     this.manager = manager;
     this.dispatcher = dispatcher;
   }
@@ -23,6 +32,7 @@ public final class InboundLinks {
   /** Registers an established link and returns its listener. */
   public LinkListener acceptLink(Link link) {
     GrantorLink protocolLink = manager.openGrantorLink(link, link.getPeerId());
+    var callerLink = new CallerLink(link, protocolLink);
     openLinks.add(link);
     if (isGoingAway) {
       link.send(new Frame.GoAway());
@@ -31,7 +41,7 @@ public final class InboundLinks {
       @Override
       public void onFrame(Frame frame) {
         if (frame instanceof Frame.Request request) {
-          dispatcher.handleLinkRequest(protocolLink, link, request);
+          dispatcher.handleLinkRequest(callerLink, request);
         } else if (frame instanceof Frame.Ping) {
           link.send(new Frame.Pong());
         } else {
@@ -55,5 +65,41 @@ public final class InboundLinks {
 
   public boolean isEmpty() {
     return openLinks.isEmpty();
+  }
+
+  /** Answers the requests of one link. */
+  final class CallerLink {
+    private final Link link;
+    private final GrantorLink protocolLink;
+    private final ResponsePacer pacer;
+
+    private CallerLink(Link link, GrantorLink protocolLink) {
+      this.link = link;
+      this.protocolLink = protocolLink;
+      this.pacer = new ResponsePacer(link, services.loop(), services.caller().getClock());
+    }
+
+    void sendCongestionNotice(Frame.Request request, int sourceId) {
+      link.send(new Frame.Congestion(request.requestId(), sourceId));
+    }
+
+    /** A held result gets its grant when it is sent, and only if it is still valid then (R1). */
+    void sendResponse(Frame.Request request, Outcome outcome) {
+      byte[] body = outcome.body();
+      if (!ResponsePacer.isLarge(body) || !pacer.isBacklogged()) {
+        protocolLink.respond(request, outcome);
+      } else if (heldBodies.retainBody(body) || request.kind() == RequestKind.WRITE) {
+        pacer.holdResponse(
+            request,
+            isAwaited -> {
+              heldBodies.releaseBody(body);
+              protocolLink.respond(request, isAwaited ? outcome : Failures.TIMEOUT);
+            });
+      } else {
+        heldBodies.releaseBody(body);
+        protocolLink.respond(
+            request, Failures.create(Status.OVERLOADED, heldBodies.describeLimit()));
+      }
+    }
   }
 }

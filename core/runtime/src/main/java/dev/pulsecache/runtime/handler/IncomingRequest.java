@@ -2,46 +2,39 @@ package dev.pulsecache.runtime.handler;
 
 import dev.pulsecache.config.CacheMode;
 import dev.pulsecache.protocol.Frame;
-import dev.pulsecache.protocol.FrameSink;
 import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.ReadSet;
-import dev.pulsecache.protocol.RequestKind;
 import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.runtime.call.DeadlineList;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.TimeUnit;
 
-/** A request that missed the cache, or a write, from a link or a local client. Event loop only. */
-final class IncomingRequest implements DeadlineList.Operation {
+/**
+ * A request that missed the cache, or a write. Subclasses answer its sender; an instance of this
+ * class is an audit, which has none. Event loop only.
+ */
+sealed class IncomingRequest implements DeadlineList.Operation permits ClientRequest, PeerRequest {
+  /** Keeps deadline arithmetic from overflowing. */
+  private static final long MAX_TIMEOUT_NS = TimeUnit.DAYS.toNanos(1);
+
   final HostedEndpoint endpoint;
   final Frame.Request frame;
-
-  private final long deadlineNs;
-  private final Consumer<Outcome> responder;
-
-  /** The caller's link, or null for a local client. */
-  private final @Nullable FrameSink sink;
-
+  final long arrivalNs;
   private boolean hasReportedCongestion;
   private boolean isDone;
 
-  IncomingRequest(
-      HostedEndpoint endpoint,
-      Frame.Request frame,
-      long deadlineNs,
-      @Nullable FrameSink sink,
-      Consumer<Outcome> responder) {
+  IncomingRequest(HostedEndpoint endpoint, Frame.Request frame, long arrivalNs) {
     this.endpoint = endpoint;
     this.frame = frame;
-    this.deadlineNs = deadlineNs;
-    this.sink = sink;
-    this.responder = responder;
+    this.arrivalNs = arrivalNs;
   }
 
-  /** Returns whether the caller asks for a save, or else the result is likely to be reused. */
+  void sendOutcome(Outcome outcome) {}
+
+  void sendCongestionNotice(int sourceId) {}
+
+  /** Returns whether the result is likely to be reused. */
   boolean shouldSave() {
-    return (sink != null && frame.kind() == RequestKind.READ)
-        || endpoint.reuseFilter.admitMiss(frame.key());
+    return endpoint.reuseFilter.admitMiss(frame.key());
   }
 
   /** A caller that coalesces must learn of a nondeterministic result even if nothing saves it. */
@@ -54,21 +47,16 @@ final class IncomingRequest implements DeadlineList.Operation {
   }
 
   /** Tells the entry service, once, that this request has met a congested instance. */
-  void reportCongestion() {
-    if (hasReportedCongestion || isDone) {
-      return;
-    }
-    hasReportedCongestion = true;
-    if (sink == null) {
-      endpoint.entryLimit.recordCongestion();
-    } else {
-      sink.send(new Frame.Congestion(frame.requestId(), 0));
+  void reportCongestion(int sourceId) {
+    if (!hasReportedCongestion && !isDone) {
+      hasReportedCongestion = true;
+      sendCongestionNotice(sourceId);
     }
   }
 
   @Override
   public long getDeadlineNs() {
-    return deadlineNs;
+    return arrivalNs + Math.clamp(frame.timeoutNs(), 0, MAX_TIMEOUT_NS);
   }
 
   @Override
@@ -81,7 +69,7 @@ final class IncomingRequest implements DeadlineList.Operation {
     if (!isDone) {
       isDone = true;
       endpoint.counters.recordMiss(outcome);
-      responder.accept(outcome);
+      sendOutcome(outcome);
     }
   }
 }

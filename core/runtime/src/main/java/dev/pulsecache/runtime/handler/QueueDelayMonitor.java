@@ -1,5 +1,6 @@
 package dev.pulsecache.runtime.handler;
 
+import dev.pulsecache.protocol.Frame;
 import dev.pulsecache.protocol.Manager;
 
 /**
@@ -8,23 +9,39 @@ import dev.pulsecache.protocol.Manager;
  * event loop's delay is the lateness of its tick. Event loop only.
  */
 public final class QueueDelayMonitor {
-  private static final long INTERVAL_NS = 100_000_000;
+  private static final long INTERVAL_NS = 60_000_000;
   private static final int MIN_SAMPLE_COUNT = 3;
+  private static final long QUEUEING_DELAY_NS = 2_000_000;
   private static final long CONGESTION_DELAY_NS = 20_000_000;
-  private static final long OVERLOAD_DELAY_NS = 500_000_000;
+  private static final long OVERLOAD_DELAY_NS = 100_000_000;
 
+  /** Requests that start this soon after congestion began may be its only cause. */
+  private static final long GRACE_PERIOD_NS = 500_000_000;
+
+  /** Shedding shortens the queue at once, so a period of congestion outlasts such gaps. */
+  private static final long RECOVERY_PERIOD_NS = 1_000_000_000;
+
+  private final long requestTimeoutNs;
   private long lastTickNs;
   private long intervalStartNs;
   private int sampleCount;
   private long minDelayNs = Long.MAX_VALUE;
   private long standingDelayNs;
+  private long congestionStartNs;
+  private long congestionEndNs = Long.MIN_VALUE;
 
-  public QueueDelayMonitor(long nowNs) {
+  /** Creates a monitor for a cluster whose client requests start with {@code requestTimeoutNs}. */
+  public QueueDelayMonitor(long nowNs, long requestTimeoutNs) {
+    this.requestTimeoutNs = requestTimeoutNs;
     this.lastTickNs = nowNs;
     this.intervalStartNs = nowNs;
   }
 
-  /** Returns whether entry services should admit fewer requests. */
+  /** Returns whether requests are to be reported to their entry services. */
+  public boolean isQueueing() {
+    return standingDelayNs > QUEUEING_DELAY_NS;
+  }
+
   public boolean isCongested() {
     return standingDelayNs > CONGESTION_DELAY_NS;
   }
@@ -32,6 +49,15 @@ public final class QueueDelayMonitor {
   /** Returns whether to shed even calls from other services, for which work was already spent. */
   boolean isOverloaded() {
     return standingDelayNs > OVERLOAD_DELAY_NS;
+  }
+
+  /**
+   * Returns whether the client request behind a call that arrives now started during the present
+   * congestion. An older one is never shed, so an idle cluster completes a request of any size.
+   */
+  public boolean isSheddable(Frame.Request request) {
+    long ageNs = Math.max(0, requestTimeoutNs - request.timeoutNs());
+    return lastTickNs < congestionEndNs && lastTickNs - ageNs > congestionStartNs + GRACE_PERIOD_NS;
   }
 
   long getStandingDelayNs() {
@@ -53,6 +79,10 @@ public final class QueueDelayMonitor {
       minDelayNs = Long.MAX_VALUE;
       sampleCount = 0;
       intervalStartNs = nowNs;
+    }
+    if (isCongested()) {
+      congestionStartNs = nowNs < congestionEndNs ? congestionStartNs : nowNs;
+      congestionEndNs = nowNs + RECOVERY_PERIOD_NS;
     }
   }
 }

@@ -6,7 +6,6 @@ import dev.pulsecache.runtime.call.Failures;
 import dev.pulsecache.runtime.call.Peer;
 import dev.pulsecache.runtime.call.Route;
 import dev.pulsecache.runtime.call.Router;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class ServiceRouter implements Router {
   private static final int MAX_ATTEMPT_COUNT = 8;
+
+  /** A request that crashes its instance must not be repeated on every other one. */
+  private static final int MAX_LOST_ATTEMPT_COUNT = 3;
 
   /** With no healthy instance, a call fails quickly instead of waiting for its deadline. */
   private static final int MAX_UNHEALTHY_ATTEMPT_COUNT = 2;
@@ -110,6 +112,9 @@ final class ServiceRouter implements Router {
     private int unhealthyAttemptCount;
     private boolean wasShed;
 
+    /** Attempts that an instance received before it stalled or failed, perhaps because of them. */
+    private int lostAttemptCount;
+
     ServiceRoute(long routingHash, boolean isWrite) {
       this.routingHash = routingHash;
       this.isWrite = isWrite;
@@ -138,7 +143,7 @@ final class ServiceRouter implements Router {
         peer.recordApplicationDown();
         return hasAlternative(peer) ? 0 : NO_RETRY;
       }
-      if (wasShed || status != Status.OVERLOADED || !Arrays.equals(body, Failures.SHED.body())) {
+      if (wasShed || !Failures.isShed(status, body)) {
         return NO_RETRY;
       }
       wasShed = true;
@@ -149,17 +154,20 @@ final class ServiceRouter implements Router {
     public long handleLinkFailure(Peer peer, boolean wasSent) {
       boolean hasAttemptsLeft =
           attemptCount < MAX_ATTEMPT_COUNT && unhealthyAttemptCount < MAX_UNHEALTHY_ATTEMPT_COUNT;
-      return hasAttemptsLeft && !(isWrite && wasSent) ? 0 : NO_RETRY;
+      boolean mayRepeat = !wasSent || (!isWrite && ++lostAttemptCount < MAX_LOST_ATTEMPT_COUNT);
+      return hasAttemptsLeft && mayRepeat ? 0 : NO_RETRY;
     }
 
     @Override
     public boolean shouldRetryStalled(Peer peer) {
       if (isWrite
+          || lostAttemptCount > 0
           || retryDeficit >= STALL_RETRY_BURST_COUNT * CALLS_PER_STALL_RETRY
           || !hasAlternative(peer)) {
         return false;
       }
       retryDeficit += CALLS_PER_STALL_RETRY;
+      lostAttemptCount++;
       return true;
     }
 

@@ -10,16 +10,16 @@ class LinkCongestionTest {
   private final LinkCongestion congestion = new LinkCongestion();
 
   @Test
-  void congestionLastsFromTheSecondSlowPingToTheNextFastOne() {
-    assertThat(recordPings(2, 500)).isFalse();
-    assertThat(recordPings(150)).isTrue();
-    assertThat(recordPings(50)).isFalse();
+  void congestionLastsWhileRoundTripsGrow() {
+    assertThat(recordPings(2, 150, 300)).isFalse();
+    assertThat(recordPings(500)).isTrue();
+    assertThat(recordPings(450)).isFalse();
     assertThat(congestion.needsPing()).isFalse();
   }
 
   @Test
   void constantLongRoundTripIsNotCongestion() {
-    assertThat(recordPings(200, 210, 220)).isFalse();
+    assertThat(recordPings(2, 200, 210, 220, 205)).isFalse();
   }
 
   /** Returns whether the link is congested afterwards. */

@@ -36,8 +36,7 @@ class ServiceRouterTest {
           new CacheManager(
               SystemClock.INSTANCE, LeaseSettings.DEFAULT, new MemoryLimits(1 << 20, 1 << 20)),
           SystemClock.INSTANCE,
-          new Random(0),
-          null);
+          new Random(0));
 
   private ServiceRouter createRouter(String callerId, int instanceCount, int subsetSize) {
     var router = new ServiceRouter(callerId);

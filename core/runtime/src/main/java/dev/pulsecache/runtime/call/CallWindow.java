@@ -1,0 +1,67 @@
+package dev.pulsecache.runtime.call;
+
+import dev.pulsecache.protocol.Outcome;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Limits the calls that one handler run has in flight, and holds the rest in order. One bulk call
+ * therefore cannot fill a link or a callee's queue. Event loop only.
+ */
+final class CallWindow {
+  private static final int MAX_CALL_COUNT = 4096;
+  private static final int MAX_REQUEST_BYTES = 4 << 20;
+
+  private int callCount;
+  private long requestBytes;
+  private @Nullable Queue<Call<?>> heldCalls;
+
+  /** Prevents recursion when a call completes as it is dispatched. */
+  private boolean isReleasing;
+
+  void addCall(Call<?> call) {
+    if (isOpen() && (heldCalls == null || heldCalls.isEmpty())) {
+      occupy(call);
+      call.scope.caller.dispatch(call);
+    } else {
+      if (heldCalls == null) {
+        heldCalls = new ArrayDeque<>();
+      }
+      heldCalls.add(call);
+    }
+  }
+
+  /**
+   * Lets held calls replace {@code completed}.
+   *
+   * @param refusal if not null, the outcome of all held calls
+   */
+  void removeCall(Call<?> completed, @Nullable Outcome refusal) {
+    callCount--;
+    requestBytes -= completed.key.getArgument().length;
+    if (heldCalls == null || isReleasing) {
+      return;
+    }
+    isReleasing = true;
+    while (!heldCalls.isEmpty() && (refusal != null || isOpen())) {
+      Call<?> call = heldCalls.remove();
+      occupy(call);
+      if (refusal == null) {
+        call.scope.caller.dispatch(call);
+      } else {
+        call.complete(refusal);
+      }
+    }
+    isReleasing = false;
+  }
+
+  private boolean isOpen() {
+    return callCount < MAX_CALL_COUNT && requestBytes < MAX_REQUEST_BYTES;
+  }
+
+  private void occupy(Call<?> call) {
+    callCount++;
+    requestBytes += call.key.getArgument().length;
+  }
+}

@@ -1,0 +1,110 @@
+package dev.pulsecache.runtime.handler;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.pulsecache.config.Address;
+import dev.pulsecache.protocol.Clock;
+import dev.pulsecache.protocol.Outcome;
+import dev.pulsecache.runtime.call.CongestionSource;
+import dev.pulsecache.runtime.call.Failures;
+import java.util.Collection;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides whether this instance takes on the work of a request, and whether it can serve at all.
+ * Each endpoint has its own queue and limits. Event loop only, unless a method says otherwise.
+ */
+public final class Admission {
+  private static final Logger logger = LoggerFactory.getLogger(Admission.class);
+
+  /** Shedding does not shorten a queue of fewer requests than this by much. */
+  private static final int MIN_SHEDDING_HANDLER_COUNT = 32;
+
+  /** An event loop or a worker queue that does not move for this long is stuck. */
+  private static final long STALL_TIMEOUT_NS = 5_000_000_000L;
+
+  final RunningHandlers runningHandlers;
+  private final Collection<HostedEndpoint> endpoints;
+  private final Clock clock;
+  private final AtomicBoolean wasServing = new AtomicBoolean(true);
+  private volatile int sourceId;
+  private volatile long lastTickNs;
+  private volatile boolean areAllEndpointsStuck;
+  private long standingDelayNs;
+
+  Admission(Collection<HostedEndpoint> endpoints, Clock clock) {
+    this.endpoints = endpoints;
+    this.clock = clock;
+    this.runningHandlers = new RunningHandlers(clock, Runtime.getRuntime().maxMemory());
+    this.lastTickNs = clock.getMonotonicNs();
+  }
+
+  /** Sets the address by which congestion notices identify this instance. Thread-safe. */
+  public void setLinkAddress(Address linkAddress) {
+    sourceId = CongestionSource.computeId(linkAddress);
+  }
+
+  public int getRunningHandlerCount() {
+    return runningHandlers.getRunCount();
+  }
+
+  /** Returns the longest standing delay of any endpoint. */
+  public long getStandingDelayNs() {
+    return standingDelayNs;
+  }
+
+  /** Reports any congestion that {@code request} meets here, and returns its refusal or null. */
+  @Nullable Outcome checkRequest(IncomingRequest request) {
+    QueueDelayMonitor queueDelay = request.endpoint.queueDelay;
+    if (queueDelay.isQueueing()) {
+      request.reportCongestion(sourceId);
+      if (queueDelay.isOverloaded()
+          && request.endpoint.runningHandlerCount >= MIN_SHEDDING_HANDLER_COUNT
+          && queueDelay.isSheddable(request.frame)) {
+        return Failures.SHED;
+      }
+    }
+    return runningHandlers.findRefusal(request);
+  }
+
+  void tick(long nowNs) {
+    lastTickNs = nowNs;
+    runningHandlers.tick(nowNs);
+    long maxDelayNs = 0;
+    boolean areAllStuck = !endpoints.isEmpty();
+    for (HostedEndpoint endpoint : endpoints) {
+      long workerDelayNs = endpoint.schedule.checkWorkerDelayNs();
+      endpoint.queueDelay.tick(nowNs, workerDelayNs);
+      maxDelayNs = Math.max(maxDelayNs, endpoint.queueDelay.getStandingDelayNs());
+      areAllStuck &=
+          endpoint.overdueHandlerCount > 0
+              && (runningHandlers.isAtLimit(endpoint) || workerDelayNs > STALL_TIMEOUT_NS);
+    }
+    standingDelayNs = maxDelayNs;
+    if (areAllStuck != areAllEndpointsStuck) {
+      areAllEndpointsStuck = areAllStuck;
+      checkServing();
+    }
+  }
+
+  /** Returns whether any endpoint can serve, and logs each change. Thread-safe. */
+  @CanIgnoreReturnValue
+  public boolean checkServing() {
+    boolean isLoopStuck = clock.getMonotonicNs() - lastTickNs > STALL_TIMEOUT_NS;
+    boolean isServing = !isLoopStuck && !areAllEndpointsStuck;
+    if (wasServing.getAndSet(isServing) != isServing) {
+      if (isServing) {
+        logger.info("The instance is ready again");
+      } else {
+        logger.error(
+            "The instance is not ready: {}",
+            isLoopStuck
+                ? "its event loop is stalled"
+                : "handlers that do not return block every endpoint");
+      }
+    }
+    return isServing;
+  }
+}

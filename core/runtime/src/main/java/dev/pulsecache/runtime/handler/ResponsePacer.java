@@ -1,0 +1,70 @@
+package dev.pulsecache.runtime.handler;
+
+import dev.pulsecache.protocol.Clock;
+import dev.pulsecache.protocol.Frame;
+import dev.pulsecache.transport.IoLoop;
+import dev.pulsecache.transport.Link;
+import dev.pulsecache.transport.RetainedBodies;
+import it.unimi.dsi.fastutil.booleans.BooleanConsumer;
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/**
+ * Holds the large responses of one link while its socket is backlogged. Small responses and control
+ * frames therefore wait behind one large response at most, and the send queue never overflows.
+ * Event loop only.
+ */
+public final class ResponsePacer {
+  private static final int MAX_BACKLOG_BYTES = 256 << 10;
+  private static final long POLL_INTERVAL_NS = 1_000_000;
+
+  /** Bounds the time that one link takes from the loop. */
+  private static final long MAX_POLL_DURATION_NS = 2_000_000;
+
+  private record HeldResponse(long deadlineNs, BooleanConsumer sender) {}
+
+  private final Link link;
+  private final IoLoop loop;
+  private final Clock clock;
+  private final Queue<HeldResponse> heldResponses = new ArrayDeque<>();
+
+  public ResponsePacer(Link link, IoLoop loop, Clock clock) {
+    this.link = link;
+    this.loop = loop;
+    this.clock = clock;
+  }
+
+  public static boolean isLarge(byte[] body) {
+    return body.length >= RetainedBodies.MIN_BODY_BYTES;
+  }
+
+  /** Returns whether a large response must be held. */
+  public boolean isBacklogged() {
+    return !heldResponses.isEmpty() || link.getQueuedBytes() >= MAX_BACKLOG_BYTES;
+  }
+
+  /**
+   * Calls {@code sender} once: with true when it is the response's turn, or with false when the
+   * link has closed or the request has timed out.
+   */
+  public void holdResponse(Frame.Request request, BooleanConsumer sender) {
+    if (heldResponses.isEmpty()) {
+      loop.schedule(this::sendHeldResponses, POLL_INTERVAL_NS);
+    }
+    heldResponses.add(new HeldResponse(clock.getMonotonicNs() + request.timeoutNs(), sender));
+  }
+
+  private void sendHeldResponses() {
+    long startNs = clock.getMonotonicNs();
+    while (!heldResponses.isEmpty()) {
+      long nowNs = clock.getMonotonicNs();
+      boolean isAwaited = link.isOpen() && nowNs < heldResponses.element().deadlineNs;
+      if (nowNs - startNs > MAX_POLL_DURATION_NS
+          || (isAwaited && link.getQueuedBytes() >= MAX_BACKLOG_BYTES)) {
+        loop.schedule(this::sendHeldResponses, POLL_INTERVAL_NS);
+        return;
+      }
+      heldResponses.remove().sender.accept(isAwaited);
+    }
+  }
+}

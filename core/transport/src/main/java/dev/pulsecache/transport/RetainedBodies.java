@@ -1,0 +1,64 @@
+package dev.pulsecache.transport;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import java.util.IdentityHashMap;
+
+/**
+ * Limits the memory of large responses that wait for slow receivers. An array that several
+ * responses share, as cache hits do, counts once. Thread-safe.
+ */
+public final class RetainedBodies {
+  /** Smaller bodies are neither counted nor refused. */
+  public static final int MIN_BODY_BYTES = 32 << 10;
+
+  private final long limitBytes;
+
+  @GuardedBy("this")
+  private final IdentityHashMap<byte[], Integer> referenceCounts = new IdentityHashMap<>();
+
+  @GuardedBy("this")
+  private long usedBytes;
+
+  public RetainedBodies(long limitBytes) {
+    this.limitBytes = limitBytes;
+  }
+
+  /**
+   * Counts {@code body} until {@link #releaseBody}, and returns whether it is within the limit. The
+   * caller releases it in either case.
+   */
+  public boolean retainBody(byte[] body) {
+    if (body.length < MIN_BODY_BYTES) {
+      return true;
+    }
+    synchronized (this) {
+      return referenceCounts.merge(body, 1, Integer::sum) > 1 || addBytes(body.length);
+    }
+  }
+
+  @GuardedBy("this")
+  private boolean addBytes(int byteCount) {
+    usedBytes += byteCount;
+    return usedBytes <= Math.max(limitBytes, byteCount);
+  }
+
+  public void releaseBody(byte[] body) {
+    if (body.length < MIN_BODY_BYTES) {
+      return;
+    }
+    synchronized (this) {
+      if (referenceCounts.compute(body, (_, count) -> count == 1 ? null : count - 1) == null) {
+        usedBytes -= body.length;
+      }
+    }
+  }
+
+  /** Returns whether more than half of the limit is used. */
+  public synchronized boolean isScarce() {
+    return usedBytes > limitBytes / 2;
+  }
+
+  public String describeLimit() {
+    return "responses that wait for slow receivers are at the limit of " + limitBytes + " bytes";
+  }
+}
