@@ -11,6 +11,7 @@ import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -99,18 +100,16 @@ class MemoryCapTest {
 
   @Test
   void reportsHandlersThatNeverReturnAndServesOtherEndpoints() throws Exception {
-    for (int index = 0; index < 80; index++) {
-      openConnections(
-          1,
-          IntStream.range(64 * index, 64 * index + 64)
-              .mapToObj(key -> formatRequest("GET /shop/hang?value=" + key))
-              .collect(Collectors.joining()));
-    }
     Awaitility.await()
         .forever()
+        .pollInterval(Duration.ofMillis(10))
         .until(
             () -> {
-              openConnections(1, formatRequest("GET /shop/hang?value=-" + clients.size()));
+              openConnections(
+                  1,
+                  IntStream.range(64 * clients.size(), 64 * clients.size() + 64)
+                      .mapToObj(key -> formatRequest("GET /shop/hang?value=" + key))
+                      .collect(Collectors.joining()));
               return Files.readString(directory.resolve("log"))
                   .contains("shop.hang is at its limit");
             });

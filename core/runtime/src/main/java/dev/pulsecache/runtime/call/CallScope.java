@@ -288,12 +288,22 @@ public final class CallScope {
     tasks.forEach(Runnable::run);
   }
 
-  /** Refuses further calls and returns what the handler consumed. */
-  public synchronized ReadSet close() {
-    isClosed = true;
+  /** Counts the handler's output until {@link #releaseMemory}. Returns its refusal, or null. */
+  public synchronized @Nullable Outcome chargeOutput(int byteCount) {
+    return account == null ? null : account.tryCharge(byteCount);
+  }
+
+  /** Returns the run's share of the response budget. Call it after {@link #close}. */
+  public synchronized void releaseMemory() {
     if (account != null) {
       account.release();
     }
+  }
+
+  /** Refuses further calls and returns what the handler consumed. */
+  public synchronized ReadSet close() {
+    isClosed = true;
+
     for (Call<?> call : calls) {
       // The handler may have stopped waiting for it and returned a fallback.
       if (!call.isJoined) {

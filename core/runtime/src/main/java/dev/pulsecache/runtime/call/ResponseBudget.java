@@ -6,8 +6,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Limits the memory of the responses that running handlers have received. Large consumers are
- * refused first, so ordinary requests continue. Thread-safe.
+ * Limits the memory of the responses that running handlers have received or produced. Large
+ * consumers are refused first, so ordinary requests continue. Thread-safe.
  */
 final class ResponseBudget {
   /** What a call retains besides its response. */

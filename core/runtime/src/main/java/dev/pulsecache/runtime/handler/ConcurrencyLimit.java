@@ -29,7 +29,11 @@ final class ConcurrencyLimit {
   /** The limit is removed after this many intervals in which no request has met a queue. */
   private static final int RECOVERY_INTERVAL_COUNT = 10;
 
+  /** From this many such intervals on, each admits a request, even if slow ones fill the limit. */
+  private static final int PROBE_INTERVAL_COUNT = 5;
+
   private double limit = UNLIMITED;
+  private boolean needsProbe;
   private int requestCount;
   private int quietIntervalCount;
 
@@ -50,10 +54,11 @@ final class ConcurrencyLimit {
   private int delayedCount;
 
   boolean hasCapacity() {
-    return requestCount < limit;
+    return requestCount < limit || needsProbe;
   }
 
   void addRequest(ClientRequest request, long nowNs) {
+    needsProbe = false;
     request.isAdmitted = true;
     request.admittedNs = nowNs;
     peakRequestCount = Math.max(peakRequestCount, ++requestCount);
@@ -102,13 +107,15 @@ final class ConcurrencyLimit {
     if (delayedShare > MAX_DELAYED_SHARE) {
       limit = Math.max(MIN_LIMIT, Math.min(limit, peakRequestCount) * (0.9 - 0.4 * delayedShare));
       lastDecreaseNs = nowNs;
+      quietIntervalCount = 0;
+    } else if (quietIntervalCount >= RECOVERY_INTERVAL_COUNT) {
+      limit = UNLIMITED;
     } else if (sampleCount > 0 || requestCount < limit + 1) {
       // An interval in which a backlog only drains says nothing about the limit.
-      limit =
-          ++quietIntervalCount >= RECOVERY_INTERVAL_COUNT
-              ? UNLIMITED
-              : Math.min(UNLIMITED, limit * (queuedCount == 0 ? 1.25 : 1.1));
+      limit = Math.min(UNLIMITED, limit * (queuedCount == 0 ? 1.25 : 1.1));
     }
+    quietIntervalCount = Math.min(quietIntervalCount + 1, RECOVERY_INTERVAL_COUNT);
+    needsProbe = quietIntervalCount >= PROBE_INTERVAL_COUNT;
     peakRequestCount = requestCount;
     sampleCount = 0;
     queuedCount = 0;

@@ -117,6 +117,7 @@ final class HandlerRun implements Runnable, DeadlineList.Operation {
 
   private void finishRun(ReadSet readSet) {
     isDone = true;
+    scope.releaseMemory();
     runningHandlers.removeRun(this, isOverdue);
     listener.onFinished(status, requireNonNull(body), readSet);
   }
@@ -137,6 +138,9 @@ final class HandlerRun implements Runnable, DeadlineList.Operation {
     }
     if (endpoint.isWrite()) {
       finishWrites();
+    } else if (scope.chargeOutput(body.length) instanceof Outcome refusal) {
+      status = refusal.status();
+      body = refusal.body();
     }
     try {
       loop.execute(() -> finishRun(readSet));
