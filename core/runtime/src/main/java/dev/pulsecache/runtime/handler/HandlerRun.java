@@ -138,9 +138,12 @@ final class HandlerRun implements Runnable, DeadlineList.Operation {
     }
     if (endpoint.isWrite()) {
       finishWrites();
-    } else if (scope.chargeOutput(body.length) instanceof Outcome refusal) {
-      status = refusal.status();
-      body = refusal.body();
+    } else {
+      Outcome refusal = scope.chargeOutput(body.length);
+      if (refusal != null) {
+        status = refusal.status();
+        body = refusal.body();
+      }
     }
     try {
       loop.execute(() -> finishRun(readSet));
