@@ -11,6 +11,7 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPromise;
+import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
@@ -127,10 +128,7 @@ public final class ChannelFactory implements TransportFactory {
         new ServerBootstrap()
             .group(EpollLoop.getNettyLoop(loop))
             .channel(EpollServerSocketChannel.class)
-            .option(
-                ChannelOption.RECVBUF_ALLOCATOR,
-                new ServerChannelRecvByteBufAllocator()
-                    .maxMessagesPerRead(MAX_ACCEPTS_PER_ITERATION))
+            .option(ChannelOption.RECVBUF_ALLOCATOR, createAcceptPolicy())
             .childHandler(new Acceptor(maxConnectionCount, initializer))
             .bind(resolveAddress(address))
             .awaitUninterruptibly();
@@ -221,6 +219,13 @@ public final class ChannelFactory implements TransportFactory {
               + " is not a loopback address: set security.tls or security.allow_plaintext");
     }
     return new InetSocketAddress(host, address.getPort());
+  }
+
+  private static RecvByteBufAllocator createAcceptPolicy() {
+    var policy = new ServerChannelRecvByteBufAllocator();
+    policy.maxMessagesPerRead(MAX_ACCEPTS_PER_ITERATION);
+    policy.respectMaybeMoreData(false); // On epoll, this heuristic stops after one connection.
+    return policy;
   }
 
   private void configureChannel(Channel channel) {

@@ -2,8 +2,17 @@ package dev.pulsecache.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.channel.Channel;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.SocketAddress;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -33,6 +42,39 @@ class IoLoopTest {
   private void resubmitUntilDone(CompletableFuture<?> future) {
     if (!future.isDone()) {
       loop.execute(() -> resubmitUntilDone(future));
+    }
+  }
+
+  @Test
+  void acceptsAllWaitingConnectionsInOneIteration() throws Exception {
+    var iterationCount = new AtomicInteger();
+    var acceptIterations = new LinkedBlockingQueue<Integer>();
+    loop.addIterationHook(iterationCount::incrementAndGet);
+    Channel server =
+        ChannelFactory.LOOPBACK.listen(
+            loop,
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            100,
+            channel -> {
+              acceptIterations.add(iterationCount.get());
+              var _ = channel.close();
+            });
+    SocketAddress address = server.localAddress();
+
+    loop.runUnlessStopped(
+        () -> {
+          for (int index = 0; index < 20; index++) {
+            try (var client = new Socket()) {
+              client.connect(address);
+            } catch (IOException e) {
+              throw new UncheckedIOException(e);
+            }
+          }
+        });
+
+    Integer firstIteration = acceptIterations.take();
+    for (int index = 1; index < 20; index++) {
+      assertThat(acceptIterations.take()).isEqualTo(firstIteration);
     }
   }
 }

@@ -81,8 +81,7 @@ public final class SimulatedProcess implements Clock, TransportFactory {
         ChannelFactory.LOOPBACK,
         this,
         this::executeSlice,
-        name -> List.of(InetAddress.ofLiteral(name)),
-        null);
+        name -> List.of(InetAddress.ofLiteral(name)));
   }
 
   private void executeSlice(Runnable slice) {
