@@ -22,6 +22,19 @@ Only the last was built; the others fail on paper.
 The cost is that one replica down plus one restarted is an outage, which plain Raft survives. It is not avoidable: B and C
 cannot distinguish that case from the one above.
 
+## Why that outage stays
+
+With C down and B restarted, A hears the same in two histories. In one, B's disk is intact. In the other, B and C elected C while A
+was cut off and acknowledged a write, and B then came back with an older disk. A and B must not serve in the second, so they cannot
+in the first. Nothing on B's disk helps, since a copy contains it too. Evidence has to be held by A, and two designs provide it:
+
+| Design | Covers | Why it is not built |
+|---|---|---|
+| A draining B sends its final term and log position to exactly one peer, which vouches for one restart. With two such peers, a second restart could use the stale copy | Planned restarts | Stopping B while C is down is already an outage, which a rolling restart avoids by waiting for `/readyz` |
+| While C is unreachable, B promises A not to talk to C until A releases it | Crashes too | If C was only cut off and A then dies, B and C cannot elect. That outage is new, and as likely |
+
+The remedy is to replace C, which needs no data from it.
+
 ## Details that the first sketch lacked
 
 - **Two rounds.** In a single round, C can answer, then receive an entry that the leader commits with B's old

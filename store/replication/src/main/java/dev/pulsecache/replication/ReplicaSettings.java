@@ -21,7 +21,7 @@ public record ReplicaSettings(
     Duration leaderTimeout,
     long snapshotThresholdBytes,
     long maxLogHeapBytes) {
-  public static final Duration DEFAULT_LEADER_TIMEOUT = Duration.ofMillis(1200);
+  public static final Duration DEFAULT_LEADER_TIMEOUT = Duration.ofMillis(600);
   public static final long DEFAULT_SNAPSHOT_THRESHOLD_BYTES = 8 << 20;
   public static final long DEFAULT_MAX_LOG_HEAP_BYTES = Runtime.getRuntime().maxMemory() / 4;
 

@@ -18,7 +18,7 @@ class RandomFaultTest extends GroupTestBase {
   @Test
   void keepsEveryAcknowledgedEntry() throws Exception {
     group.snapshotThresholdBytes = 2048;
-    group.leaderTimeout = Duration.ofMillis(300);
+    group.leaderTimeout = Duration.ofMillis(150);
     group.startAll();
     try (var writer = new BackgroundWriter(group)) {
       for (int round = Integer.getInteger("fault.rounds", 6); round > 0; round--) {

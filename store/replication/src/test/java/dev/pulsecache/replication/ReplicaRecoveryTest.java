@@ -91,7 +91,7 @@ class ReplicaRecoveryTest extends GroupTestBase {
 
   @Test
   void leaderForgetsWhatARestartedFollowerAcknowledged() throws IOException {
-    group.leaderTimeout = Duration.ofSeconds(6);
+    group.leaderTimeout = Duration.ofSeconds(3);
     group.startAll();
     TestReplica leader = group.waitForLeader();
     String followerId = group.getIdsExcept(leader.id).getFirst();
@@ -138,7 +138,7 @@ class ReplicaRecoveryTest extends GroupTestBase {
             .max()
             .orElseThrow();
     createWait()
-        .during(group.leaderTimeout.multipliedBy(2))
+        .during(group.leaderTimeout.multipliedBy(4))
         .failFast(
             () -> {
               for (TestReplica replica : replicas) {

@@ -187,7 +187,7 @@ class ReplicatedLogTest extends GroupTestBase {
   @Test
   @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void entryProposedDuringLeadershipCheckNeedsNoHeartbeat() throws IOException {
-    group.leaderTimeout = Duration.ofSeconds(6);
+    group.leaderTimeout = Duration.ofSeconds(3);
     group.startAll();
     TestReplica leader = group.waitForLeader();
 

@@ -8,7 +8,10 @@ import dev.pulsecache.config.ClusterFile;
 import dev.pulsecache.transport.ChannelFactory;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.util.ReferenceCountUtil;
+import io.netty.util.concurrent.GlobalEventExecutor;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -38,6 +41,8 @@ public final class TestGroup implements AutoCloseable {
   private final Map<String, Member> members = new ConcurrentSkipListMap<>();
   private final Map<String, TestReplica> replicas = new ConcurrentSkipListMap<>();
   private final Set<String> isolatedIds = ConcurrentHashMap.newKeySet();
+
+  private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
 
   long snapshotThresholdBytes = ReplicaSettings.DEFAULT_SNAPSHOT_THRESHOLD_BYTES;
   long maxLogHeapBytes = ReplicaSettings.DEFAULT_MAX_LOG_HEAP_BYTES;
@@ -105,7 +110,11 @@ public final class TestGroup implements AutoCloseable {
   TestReplica startReplica(String id, RecordingStateMachine stateMachine) throws IOException {
     var channelFactory =
         ChannelFactory.create(
-            CLUSTER, channel -> channel.pipeline().addLast(new PartitionHandler(id)));
+            CLUSTER,
+            channel -> {
+              channel.pipeline().addLast(new PartitionHandler(id));
+              channels.add(channel);
+            });
     var replica = new TestReplica(getSettings(id), channelFactory, stateMachine);
     replicas.put(id, replica);
     return replica;
@@ -135,6 +144,13 @@ public final class TestGroup implements AutoCloseable {
 
   void isolateReplica(String id) {
     isolatedIds.add(id);
+  }
+
+  /** Closes the connections that other replicas have with {@code id}. */
+  void resetConnections(String id) {
+    channels
+        .close(channel -> id.equals(channel.attr(ChannelFactory.PEER_ID).get()))
+        .syncUninterruptibly();
   }
 
   void healPartition() {

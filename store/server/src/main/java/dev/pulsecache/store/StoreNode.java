@@ -18,6 +18,8 @@ import dev.pulsecache.runtime.diagnostics.AwaitedHolder;
 import dev.pulsecache.runtime.store.KeyValue;
 import dev.pulsecache.runtime.store.Shard;
 import dev.pulsecache.transport.IoLoop;
+import dev.pulsecache.transport.Link;
+import dev.pulsecache.transport.LinkListener;
 import dev.pulsecache.transport.LinkSettings;
 import dev.pulsecache.transport.Transport;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -36,6 +38,9 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
   private final Replica replica;
   private final ReplicatedLog log;
   private final Transport transport;
+  private final String localId;
+  private final Relays relays;
+  private final ElectionWait electionWait;
   private final ShardCountCheck shardCountCheck;
   private final IoLoop.Timer tickTimer;
   private final CompletableFuture<@Nullable Void> drained = new CompletableFuture<>();
@@ -67,9 +72,13 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
         options
             .transportFactory()
             .createTransport(loop, config.name(), local.id(), LinkSettings.DEFAULT);
+    this.localId = local.id();
+    this.electionWait = new ElectionWait(options.clock());
+    this.relays =
+        new Relays(
+            transport, replica, local.id(), config.store().shards().get(shardIndex).replicas());
     this.tickTimer =
-        loop.scheduleWithFixedDelay(
-            () -> replica.runOrStop(replica::tick), Manager.TICK_INTERVAL_NS);
+        loop.scheduleWithFixedDelay(() -> replica.runOrStop(this::tick), Manager.TICK_INTERVAL_NS);
     Runnable iterationHook = this::finishIteration;
     loop.addIterationHook(() -> replica.runOrStop(iterationHook));
     Runnable confirmShardCount = () -> replica.runOrStop(replica::confirmShardCount);
@@ -109,7 +118,7 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
         new StoreContext(loop, config, shard, registry, options.clock(), new StoreMetrics());
     var node = new StoreNode(loop, context, local, options, logFactory);
     try {
-      node.transport.listen(local.linkAddress().toSocketAddress(), node.replica::acceptLink);
+      node.transport.listen(local.linkAddress().toSocketAddress(), node::acceptLink);
       return node;
     } catch (IOException | RuntimeException e) {
       node.close();
@@ -117,7 +126,24 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
     }
   }
 
+  private void tick() {
+    replica.tick();
+    relays.tick();
+  }
+
+  private LinkListener acceptLink(Link link) {
+    return electionWait.wrapListener(link::isOpen, relays.acceptLink(link));
+  }
+
+  private boolean hasLeader() {
+    String leaderId = replica.getLeaderHint();
+    return leaderId.equals(localId)
+        ? replica.readLeaderGauge(term -> term.manager.canServeReads() ? 1 : 0) == 1
+        : !leaderId.isEmpty();
+  }
+
   private void finishIteration() {
+    electionWait.updateLeader(hasLeader());
     if (replica.runPendingWork()) {
       loop.execute(() -> {});
     }
@@ -148,6 +174,7 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
               .formatted(shardCount, config.store().shards().size()));
     }
     log.updateMembers(getMembers(config));
+    loop.execute(() -> relays.updateMembers(config.store().shards().get(shardIndex).replicas()));
   }
 
   /** Returns whether the replica has caught up, knows a leader and is not stopping. */

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
@@ -141,18 +142,42 @@ final class StoreFaultTest {
   }
 
   @Test
+  void clientCutOffFromTheLeaderGoesThroughAFollower() {
+    cluster = TestApplication.startCluster(directory, 1, Map.of());
+    cluster.callUntilCached(READER, GET, "key");
+    String leaderId = cluster.awaitLeaderId(0);
+    cluster
+        .getNetwork()
+        .blockTraffic(
+            (sender, receiver) -> Set.of(leaderId, READER).equals(Set.of(sender, receiver)));
+
+    for (long sum = 1; sum <= 6; sum++) {
+      assertThat(cluster.call(sum % 2 == 0 ? READER : WRITER, INCREMENT, "key")).isEqualTo(sum);
+      assertThat(cluster.call(READER, GET, "key")).isEqualTo(sum);
+      assertThat(cluster.callUntilCached(READER, GET, "key")).isEqualTo(sum);
+    }
+
+    // The relaying follower may become the leader.
+    cluster.stopProcess(cluster.awaitLeaderId(0));
+    assertThat(cluster.call(WRITER, INCREMENT, "key")).isEqualTo(7);
+    assertThat(cluster.call(READER, GET, "key")).isEqualTo(7);
+  }
+
+  @Test
   void successorReturnsTheStoredReply() {
     cluster = TestApplication.startCluster(directory, 1, Map.of("caching", false));
     cluster.call(WRITER, INCREMENT, "key");
     String leaderId = cluster.awaitLeaderId(0);
     cluster
         .getNetwork()
-        .blockTraffic((sender, receiver) -> sender.equals(leaderId) && receiver.equals(WRITER));
+        .blockTraffic((sender, receiver) -> sender.startsWith("store") && receiver.equals(WRITER));
     CompletableFuture<Outcome> write = cluster.invoke(WRITER, INCREMENT, "key", TIMEOUT);
     waitUntil(() -> cluster.call(READER, GET, "key") == 2);
     assertThat(cluster.getReplica(leaderId).getStats().join().resultCount()).isZero();
     cluster.stopProcess(leaderId);
-
+    cluster
+        .getNetwork()
+        .blockTraffic((sender, receiver) -> sender.equals(leaderId) && receiver.equals(WRITER));
     assertThat(write.join().body()).asString().isEqualTo("2");
     assertThat(cluster.call(READER, GET, "key")).isEqualTo(2);
   }

@@ -71,6 +71,10 @@ final class StressTest {
         partitionNetwork(
             (sender, receiver) -> sender.equals(leaderId) || receiver.equals(leaderId));
         runUndisturbed(clients);
+        String relayedLeaderId = cluster.awaitLeaderId(random.nextInt(2));
+        partitionNetwork(
+            (sender, receiver) -> sender.equals(relayedLeaderId) && receiver.startsWith("rows"));
+        runUndisturbed(clients);
         String senderId = selectProcessId("");
         String receiverPrefix = SERVICES.get(random.nextInt(SERVICES.size()));
         partitionNetwork(

@@ -3,12 +3,16 @@ package dev.pulsecache.runtime.store;
 import dev.pulsecache.api.Key;
 import dev.pulsecache.protocol.CallKey;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The endpoints of one shard. Their names include the shard's index and the shard count, so one
  * prefix is a distinct call per shard, and a replica refuses a client with another shard count.
  */
 public final class Shard {
+  /** Marks a call that a follower should pass on to its leader. */
+  private static final String RELAY_PREFIX = "$relay/";
+
   private final int index;
   private final int shardCount;
   private final String valueEndpoint;
@@ -27,6 +31,18 @@ public final class Shard {
   /** Returns the index of the shard that holds {@code key}. Part of the data format. */
   public static int computeIndex(Key<?> key, int shardCount) {
     return Math.floorMod(key.getPartitionHash(), shardCount);
+  }
+
+  static CallKey createRelayCall(CallKey call) {
+    return new CallKey(RELAY_PREFIX + call.getEndpoint(), call.getArgument());
+  }
+
+  /** Returns the call that {@link #createRelayCall} wrapped, or null if {@code call} is direct. */
+  public static @Nullable CallKey findRelayedCall(CallKey call) {
+    String endpoint = call.getEndpoint();
+    return endpoint.startsWith(RELAY_PREFIX)
+        ? new CallKey(endpoint.substring(RELAY_PREFIX.length()), call.getArgument())
+        : null;
   }
 
   public String getValueEndpoint() {

@@ -1,6 +1,7 @@
 package dev.pulsecache.runtime.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import dev.pulsecache.config.ReplicaConfig;
 import dev.pulsecache.protocol.CallKey;
@@ -10,6 +11,7 @@ import dev.pulsecache.runtime.call.Caller;
 import dev.pulsecache.runtime.call.Peer;
 import dev.pulsecache.runtime.call.Route;
 import dev.pulsecache.runtime.call.Router;
+import dev.pulsecache.runtime.store.LeaderLocator.Target;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +22,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A call goes to the presumed leader, follows a follower's hint, and otherwise tries the
  * replicas in turn until its deadline. While the leader is stalled, one call at a time polls the
  * other replicas, and the rest wait until a successor answers: a leader that is only overloaded
- * must not get more work. Every attempt of a write has the same id, so retrying is always safe.
+ * must not get more work. If a follower names a leader that this client cannot reach, the calls go
+ * through that follower until the leader answers a ping. Every attempt of a write has the same id,
+ * so retrying is always safe.
  */
 final class ShardRouter implements Router {
   private static final int IMMEDIATE_RETRY_COUNT = 2;
@@ -32,41 +36,20 @@ final class ShardRouter implements Router {
 
   private static final long POLL_INTERVAL_NS = 100_000_000;
 
-  private final Caller caller;
   private final Clock clock;
-  private List<Peer> replicas = List.of();
-  private int leaderIndex;
-  private int polledIndex;
+  private final LeaderLocator locator;
   private long nextPollNs = Long.MIN_VALUE;
   private long lastAnswerNs = Long.MIN_VALUE;
   private ClientSession session = new ClientSession(0);
 
   ShardRouter(Caller caller, Clock clock, List<ReplicaConfig> configs) {
-    this.caller = caller;
     this.clock = clock;
+    this.locator = new LeaderLocator(caller);
     updateReplicas(configs);
   }
 
   void updateReplicas(List<ReplicaConfig> configs) {
-    replicas = configs.stream().map(this::findOrCreatePeer).toList();
-    leaderIndex = leaderIndex < replicas.size() ? leaderIndex : 0;
-  }
-
-  private Peer findOrCreatePeer(ReplicaConfig config) {
-    int index = findReplicaIndex(config.id());
-    return index >= 0 && replicas.get(index).getAddress().equals(config.linkAddress())
-        ? replicas.get(index)
-        : new Peer(caller, config.linkAddress(), config.id());
-  }
-
-  private int findReplicaIndex(String id) {
-    return replicas.stream().map(Peer::getId).toList().indexOf(id);
-  }
-
-  private void skipReplica(Peer peer) {
-    if (replicas.indexOf(peer) == leaderIndex) {
-      leaderIndex = (leaderIndex + 1) % replicas.size();
-    }
+    locator.updateReplicas(configs);
   }
 
   @Override
@@ -78,28 +61,28 @@ final class ShardRouter implements Router {
     private int failureCount;
     private long attemptStartNs;
     private @Nullable Peer stalledPeer;
+    private @Nullable Target target;
 
     @Override
     public @Nullable Peer selectPeer() {
-      if (replicas.isEmpty()) {
-        return null;
-      }
       attemptStartNs = clock.getMonotonicNs();
-      if (stalledPeer == null) {
-        return replicas.get(leaderIndex);
-      }
-      polledIndex = (polledIndex + 1) % replicas.size();
-      if (replicas.get(polledIndex).equals(stalledPeer)) {
-        polledIndex = (polledIndex + 1) % replicas.size();
-      }
+      target = stalledPeer == null ? locator.findLeader() : locator.selectAlternative(stalledPeer);
       stalledPeer = null;
-      return replicas.get(polledIndex);
+      return target == null ? null : target.peer();
+    }
+
+    @Override
+    public CallKey prepareAttempt(CallKey key, boolean isEarlierAttemptInDoubt) {
+      return getTarget().isRelay() ? Shard.createRelayCall(key) : key;
     }
 
     @Override
     public void handleAnswer(Peer peer) {
-      leaderIndex = Math.max(0, replicas.indexOf(peer));
-      lastAnswerNs = clock.getMonotonicNs();
+      // An earlier attempt may answer too, but its path is no longer known.
+      if (peer.equals(getTarget().peer())) {
+        locator.recordAnswer(getTarget());
+        lastAnswerNs = clock.getMonotonicNs();
+      }
     }
 
     @Override
@@ -107,18 +90,16 @@ final class ShardRouter implements Router {
       if (status != Status.NOT_LEADER) {
         return NO_RETRY;
       }
-      int hintIndex = findReplicaIndex(new String(body, UTF_8));
-      if (hintIndex >= 0) {
-        leaderIndex = hintIndex;
-      } else {
-        skipReplica(peer);
-      }
+      locator.recordRedirect(getTarget(), new String(body, UTF_8));
       return recordFailure();
     }
 
     @Override
     public long handleLinkFailure(Peer peer, boolean wasSent) {
-      skipReplica(peer);
+      if (!wasSent) {
+        locator.recordUnreachable(getTarget());
+      }
+      locator.recordFailure(getTarget());
       return recordFailure();
     }
 
@@ -128,15 +109,20 @@ final class ShardRouter implements Router {
       if (nowNs - attemptStartNs < MIN_STALLED_ATTEMPT_NS) {
         return false;
       }
-      if (lastAnswerNs > attemptStartNs && !peer.equals(replicas.get(leaderIndex))) {
+      if (lastAnswerNs > attemptStartNs && !getTarget().equals(locator.findLeader())) {
         return true;
       }
+      locator.recordUnreachable(getTarget());
       if (nowNs < nextPollNs) {
         return false;
       }
       nextPollNs = nowNs + POLL_INTERVAL_NS;
       stalledPeer = peer;
       return true;
+    }
+
+    private Target getTarget() {
+      return requireNonNull(target);
     }
 
     /** Returns the delay before the next attempt. */
@@ -153,7 +139,8 @@ final class ShardRouter implements Router {
     @Override
     public CallKey prepareAttempt(CallKey key, boolean isEarlierAttemptInDoubt) {
       isInDoubt = isEarlierAttemptInDoubt;
-      return new CallKey(key.getEndpoint(), WriteRequest.appendId(key.getArgument(), id));
+      return super.prepareAttempt(
+          new CallKey(key.getEndpoint(), WriteRequest.appendId(key.getArgument(), id)), isInDoubt);
     }
 
     @Override

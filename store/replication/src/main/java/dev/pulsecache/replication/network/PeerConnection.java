@@ -105,6 +105,9 @@ final class PeerConnection extends ByteToMessageDecoder {
       throw new CorruptedFrameException("frame length " + length + " exceeds " + maxLength);
     }
     if (input.readableBytes() < HEADER_BYTES + length) {
+      if (peerId != null) {
+        network.reportPartialMessage(peerId);
+      }
       return;
     }
     int expectedChecksum = input.skipBytes(Integer.BYTES).readInt();

@@ -11,6 +11,8 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.codec.DecoderException;
@@ -46,6 +48,9 @@ public final class PeerNetwork {
 
     void onDisconnected(String peerId);
 
+    /** Part of a message has arrived, and the rest is outstanding. */
+    void onPartialMessage(String peerId);
+
     /** {@code message} is valid during the call. An exception closes the connection. */
     void onMessage(String peerId, ByteBuf message);
   }
@@ -58,6 +63,7 @@ public final class PeerNetwork {
   private final NavigableMap<String, Member> members = new TreeMap<>();
   private final Map<String, PeerConnection> connections = new HashMap<>();
   private final Map<String, Channel> outboundChannels = new HashMap<>();
+  private final Map<String, Channel> probes = new HashMap<>();
   private final ChannelGroup channels =
       new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE, /* stayClosed= */ true);
   private long failureCount;
@@ -88,11 +94,33 @@ public final class PeerNetwork {
       Channel channel = outboundChannels.get(peer.id());
       if (channel == null || !channel.isOpen()) {
         try {
-          outboundChannels.put(peer.id(), connectPeer(peer));
+          outboundChannels.put(peer.id(), connectPeer(peer, this::initializeChannel));
         } catch (ChannelException e) {
           reportFailure(e);
         }
       }
+    }
+  }
+
+  /**
+   * Opens an idle connection to a disconnected peer, and runs {@code onFailure} if that is refused
+   * or closed before the peer is connected again.
+   */
+  public void probePeer(String peerId, Runnable onFailure) {
+    closeProbe(peerId);
+    try {
+      Channel probe = connectPeer(requireNonNull(members.get(peerId)), this::initializeProbe);
+      probes.put(peerId, probe);
+      probe
+          .closeFuture()
+          .addListener(
+              _ -> {
+                if (probes.remove(peerId, probe)) {
+                  onFailure.run();
+                }
+              });
+    } catch (ChannelException e) {
+      reportFailure(e);
     }
   }
 
@@ -138,6 +166,7 @@ public final class PeerNetwork {
   /** Stops listening and closes every connection. */
   public void close() {
     connections.clear();
+    probes.clear();
     channels.close();
   }
 
@@ -162,6 +191,7 @@ public final class PeerNetwork {
     if (previous != null) {
       previous.close();
     }
+    closeProbe(peerId);
     failureCount = 0;
     listener.onConnected(peerId);
   }
@@ -179,6 +209,10 @@ public final class PeerNetwork {
     }
   }
 
+  void reportPartialMessage(String peerId) {
+    listener.onPartialMessage(peerId);
+  }
+
   void reportFailure(Throwable cause) {
     // Connections are retried many times a second, so log only at powers of two.
     if (Long.bitCount(++failureCount) == 1) {
@@ -186,14 +220,15 @@ public final class PeerNetwork {
     }
   }
 
-  private Channel connectPeer(Member peer) {
+  private Channel connectPeer(Member peer, Consumer<Channel> initializer) {
     ChannelFuture connection =
         channelFactory.connect(
             loop,
             peer.address(),
             channel -> {
               channel.attr(ChannelFactory.PEER_ID).set(peer.id());
-              initializeChannel(channel);
+              channels.add(channel);
+              initializer.accept(channel);
             });
     connection.addListener(
         _ -> {
@@ -207,6 +242,28 @@ public final class PeerNetwork {
   private void initializeChannel(Channel channel) {
     PeerConnection.attachTo(channel, this, loop);
     channels.add(channel);
+  }
+
+  private void initializeProbe(Channel channel) {
+    channel
+        .pipeline()
+        .addLast(
+            new SimpleChannelInboundHandler<ByteBuf>() {
+              @Override
+              protected void channelRead0(ChannelHandlerContext context, ByteBuf handshake) {}
+
+              @Override
+              public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+                context.close();
+              }
+            });
+  }
+
+  private void closeProbe(String peerId) {
+    Channel probe = probes.remove(peerId);
+    if (probe != null) {
+      probe.close();
+    }
   }
 
   private Member getLocalMember() {

@@ -101,7 +101,7 @@ public final class RaftReplica implements ReplicatedLog {
     RaftConfig config =
         RaftConfig.newBuilder()
             .setLeaderHeartbeatPeriodSecs(1)
-            .setLeaderHeartbeatTimeoutSecs(RaftScheduler.LEADER_TIMEOUT_TICKS)
+            .setLeaderHeartbeatTimeoutSecs(RaftScheduler.QUORUM_TIMEOUT_TICKS)
             .setLeaderElectionTimeoutMillis(
                 TimeUnit.SECONDS.toMillis(RaftScheduler.ELECTION_TIMEOUT_TICKS))
             .setCommitCountToTakeSnapshot(compactor.getPlaceholderInterval())
@@ -275,8 +275,7 @@ public final class RaftReplica implements ReplicatedLog {
 
   private void handleTick() throws IOException {
     commitIndexAtTick = node.state().commitIndex();
-    transport.getNetwork().connectPeers();
-    transport.getGate().handleTick();
+    transport.handleTick();
     compactor.compactIfDue(node.state().log(), driver.getLastApplied());
     admitProposals();
   }

@@ -21,7 +21,14 @@ import java.util.concurrent.TimeUnit;
  * on this clock.
  */
 final class RaftScheduler implements RaftNodeExecutor {
-  static final int LEADER_TIMEOUT_TICKS = 12;
+  /** The silence after which a follower stands for election; see {@link ElectionTrigger}. */
+  static final int LEADER_TIMEOUT_TICKS = 6;
+
+  /**
+   * The silence after which a leader steps down. It is longer, as followers block on their disks.
+   */
+  static final int QUORUM_TIMEOUT_TICKS = 12;
+
   static final int ELECTION_TIMEOUT_TICKS = 2;
 
   private static final int MAX_ELECTION_TIMEOUT_FACTOR = 16;
@@ -31,7 +38,7 @@ final class RaftScheduler implements RaftNodeExecutor {
   private final TaskRunner runner;
   private final Runnable leaderSync;
   private final long tickIntervalNs;
-  private long tickCount = LEADER_TIMEOUT_TICKS;
+  private long tickCount = QUORUM_TIMEOUT_TICKS;
   private int electionTimeoutFactor = 1;
 
   /** Creates a scheduler that runs {@code leaderSync} instead of MicroRaft's blocking flush. */
@@ -61,8 +68,9 @@ final class RaftScheduler implements RaftNodeExecutor {
         });
   }
 
-  void expireLeaderTimeout() {
-    tickCount += LEADER_TIMEOUT_TICKS;
+  /** MicroRaft refuses every vote until this timeout has passed since the last heartbeat. */
+  void expireQuorumTimeout() {
+    tickCount += QUORUM_TIMEOUT_TICKS;
   }
 
   void resetElectionTimeout() {

@@ -19,6 +19,7 @@ import io.microraft.model.message.AppendEntriesRequest;
 import io.microraft.model.message.AppendEntriesSuccessResponse;
 import io.microraft.model.message.InstallSnapshotRequest;
 import io.microraft.model.message.InstallSnapshotResponse;
+import io.microraft.model.message.PreVoteRequest;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.transport.Transport;
 import io.netty.buffer.ByteBuf;
@@ -53,6 +54,7 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
   private final MessageCodec codec;
   private final PeerNetwork network;
   private final RecoveryGate gate;
+  private final ElectionTrigger elections;
   private final Map<String, SendState> sendStates = new HashMap<>();
 
   RaftTransport(
@@ -74,6 +76,7 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
     codec = new MessageCodec(settings.groupId(), new RaftModels(settings));
     network = new PeerNetwork(settings, loop, channelFactory, this);
     gate = new RecoveryGate(settings, node, directory, this::sendMessage, network::formatMembers);
+    elections = new ElectionTrigger(settings.localId(), node, runner, scheduler, network);
     settings.getPeerIds().forEach(id -> sendStates.put(id, new SendState()));
   }
 
@@ -83,6 +86,12 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
 
   RecoveryGate getGate() {
     return gate;
+  }
+
+  void handleTick() throws IOException {
+    network.connectPeers();
+    gate.handleTick();
+    elections.handleTick();
   }
 
   @Override
@@ -121,10 +130,12 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
 
   @Override
   public void onDisconnected(String peerId) {
-    // A crashed leader's sockets close at once. If it is alive, the pre-vote fails harmlessly.
-    if (new Endpoint(peerId).equals(node.get().getLeaderEndpoint())) {
-      scheduler.expireLeaderTimeout();
-    }
+    elections.handleDisconnection(peerId);
+  }
+
+  @Override
+  public void onPartialMessage(String peerId) {
+    elections.recordReplication(peerId);
   }
 
   @Override
@@ -141,7 +152,10 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
   }
 
   private void handleRaftMessage(RaftMessage message, long senderLastIndex) throws IOException {
-    if (!gate.isAllowed(message)) {
+    if (!gate.isAllowed(message)
+        || (message instanceof PreVoteRequest rival
+            && gate.isRecovered()
+            && elections.tryPreempt(rival))) {
       return;
     }
     RaftNodeImpl raft = node.get();
@@ -160,6 +174,9 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
       raft.handle(RaftModels.createHeartbeat(request));
     } else {
       raft.handle(message);
+    }
+    if (message instanceof AppendEntriesRequest || message instanceof InstallSnapshotRequest) {
+      elections.recordReplication(Endpoint.getIdOf(message.getSender()));
     }
     if (!runner.isStopped()) {
       if (follower != null && message instanceof AppendEntriesSuccessResponse) {

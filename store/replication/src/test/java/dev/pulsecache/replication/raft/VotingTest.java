@@ -101,6 +101,9 @@ class VotingTest {
     public void onConnected(String peerId) {}
 
     @Override
+    public void onPartialMessage(String peerId) {}
+
+    @Override
     public void onDisconnected(String peerId) {}
 
     @Override
