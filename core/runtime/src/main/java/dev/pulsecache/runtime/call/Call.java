@@ -30,6 +30,9 @@ final class Call<R> implements CallFuture<R>, Runnable, DeadlineList.Operation {
   /** Runs when the outcome is set. Event loop only. */
   @Nullable Runnable completionTask;
 
+  /** If not null, it replaces that of the policy. Set before the call is submitted. */
+  @Nullable String traceContext;
+
   private final ResponseDecoder<R> decoder;
 
   Call(

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +52,10 @@ public final class CallScope {
 
   private volatile boolean isClosed;
 
+  /** Replaces the policy's trace context in the calls that {@link #startTraced} starts. */
+  @GuardedBy("this")
+  private @Nullable String callTraceContext;
+
   public CallScope(Caller caller, @Nullable HandlerThread handlerThread, CallPolicy policy) {
     this.caller = caller;
     this.waiter = new CallWaiter(handlerThread);
@@ -62,6 +67,16 @@ public final class CallScope {
   /** Returns the request's W3C trace context, for an integration to pass on. */
   public @Nullable String getTraceContext() {
     return policy.traceContext();
+  }
+
+  /** Gives the calls that the non-blocking {@code starter} starts their own trace context. */
+  public synchronized <T> T startTraced(@Nullable String traceContext, Supplier<T> starter) {
+    callTraceContext = traceContext;
+    try {
+      return starter.get();
+    } finally {
+      callTraceContext = null;
+    }
   }
 
   /** Starts a read: looks it up in the cache, and sends it on a miss. */
@@ -184,6 +199,7 @@ public final class CallScope {
     synchronized (this) {
       checkOpen();
       chargeOrThrow(call.callee, (long) ResponseBudget.CALL_OVERHEAD_BYTES + requestBytes);
+      call.traceContext = callTraceContext;
       calls.add(call);
     }
     caller.loop.execute(call);

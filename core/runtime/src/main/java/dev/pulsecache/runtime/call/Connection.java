@@ -80,11 +80,7 @@ final class Connection implements LinkListener {
     }
     link.send(
         new Frame.Request(
-            lastRequestId,
-            kind,
-            exchange.prepareAttempt(),
-            timeoutNs,
-            exchange.policy.traceContext()));
+            lastRequestId, kind, exchange.prepareAttempt(), timeoutNs, exchange.traceContext));
     return true;
   }
 

@@ -13,6 +13,7 @@ final class Exchange implements DeadlineList.Operation {
   final CallKey key;
   final RequestKind kind;
   final CallPolicy policy;
+  final @Nullable String traceContext;
 
   private final Caller caller;
   private final Route route;
@@ -31,6 +32,7 @@ final class Exchange implements DeadlineList.Operation {
     this.key = call.key;
     this.kind = kind;
     this.policy = call.scope.policy;
+    this.traceContext = call.traceContext == null ? policy.traceContext() : call.traceContext;
     this.caller = call.scope.caller;
     this.route = call.callee.router.createRoute(call.routingHash, kind == RequestKind.WRITE);
     this.deadlineNs = deadlineNs;

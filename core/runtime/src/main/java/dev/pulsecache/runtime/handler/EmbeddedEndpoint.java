@@ -1,6 +1,7 @@
 package dev.pulsecache.runtime.handler;
 
-import dev.pulsecache.api.ReadContext;
+import static java.util.Objects.requireNonNull;
+
 import dev.pulsecache.config.CacheMode;
 import dev.pulsecache.protocol.CacheManager;
 import dev.pulsecache.protocol.CachedResponse;
@@ -15,6 +16,7 @@ import dev.pulsecache.runtime.call.Auditor;
 import dev.pulsecache.runtime.call.CallPolicy;
 import dev.pulsecache.runtime.call.ExecutionMode;
 import dev.pulsecache.runtime.call.ExecutionMode.CacheUse;
+import dev.pulsecache.runtime.integration.IntegrationContext;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -109,27 +111,28 @@ public final class EmbeddedEndpoint {
       this.isAudit = isAudit;
     }
 
-    public ReadContext getContext() {
+    public IntegrationContext getContext() {
       return context;
     }
 
     /**
-     * Closes the context, and saves {@code output} unless the context prevents it.
+     * Saves {@code output} unless the context prevents it. With a {@code reason}, the context stays
+     * usable for tasks that outlive the run.
      *
      * @param argument may differ from the initial one, if the run found further inputs
      * @param reason why the caller prohibits the save, or null
      */
     public CompletableFuture<Outcome> finish(
         byte[] argument, byte[] output, @Nullable UnsavedReason reason) {
-      ReadSet readSet = context.getScope().close();
-      if (reason != null) {
-        readSet.markUnsaved(reason);
-      }
+      ReadSet readSet = reason == null ? context.getScope().close() : null;
       return services
           .loop()
           .submit(
               () -> {
-                Outcome outcome = saveOutput(createKey(argument), output, readSet);
+                Outcome outcome =
+                    reason != null
+                        ? new Outcome.Unsaved(Status.OK, output, reason)
+                        : saveOutput(createKey(argument), output, requireNonNull(readSet));
                 endpoint.handlerRunCount++;
                 endpoint.counters.recordMiss(outcome);
                 return outcome;

@@ -5,20 +5,21 @@ import dev.pulsecache.api.Codec;
 import dev.pulsecache.api.Endpoint;
 import dev.pulsecache.api.ReadEndpoint;
 import dev.pulsecache.api.StoreWriter;
-import dev.pulsecache.api.WriteContext;
 import dev.pulsecache.api.WriteEndpoint;
 import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.runtime.call.CallScope;
 import dev.pulsecache.runtime.call.Callee;
 import dev.pulsecache.runtime.call.ResponseDecoder;
+import dev.pulsecache.runtime.integration.IntegrationContext;
 import dev.pulsecache.runtime.routing.RoutingHash;
 import java.time.Instant;
 import java.util.List;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** The typed view of a {@link CallScope} that a handler receives. Thread-safe. */
-public final class HandlerContext implements WriteContext {
+public final class HandlerContext implements IntegrationContext {
   private static final Instant MAX_EXPIRY = Instant.ofEpochMilli(Long.MAX_VALUE);
 
   private final HandlerServices services;
@@ -58,6 +59,24 @@ public final class HandlerContext implements WriteContext {
         key,
         hashRequest(endpoint, request, key),
         new CodecDecoder<>(endpoint.getResponseCodec()));
+  }
+
+  @Override
+  public <Q, R> R callTraced(Endpoint<Q, R> endpoint, Q request, @Nullable String traceContext) {
+    return scope
+        .startTraced(
+            traceContext,
+            () ->
+                switch (endpoint) {
+                  case ReadEndpoint<Q, R> read -> callAsync(read, request);
+                  case WriteEndpoint<Q, R> write -> callAsync(write, request);
+                })
+        .join();
+  }
+
+  @Override
+  public void markUnsaved(UnsavedReason reason) {
+    scope.markUnsaved(reason);
   }
 
   @Override
