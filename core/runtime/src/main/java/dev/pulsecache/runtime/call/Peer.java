@@ -10,6 +10,7 @@ public final class Peer {
   private final Caller caller;
   private final Address address;
   private final @Nullable String id;
+  private final SlowStart slowStart;
   private @Nullable Connection connection;
 
   /** Whether the last link was lost, and no later one has carried a response. */
@@ -29,10 +30,15 @@ public final class Peer {
     this.caller = caller;
     this.address = address;
     this.id = id;
+    this.slowStart = new SlowStart(caller.clock);
   }
 
   public Address getAddress() {
     return address;
+  }
+
+  public SlowStart getSlowStart() {
+    return slowStart;
   }
 
   public @Nullable String getId() {
@@ -89,6 +95,7 @@ public final class Peer {
   void recordResponse(Connection source) {
     if (isDown && source.equals(connection)) {
       isDown = false;
+      slowStart.recordLinkRestored();
     }
   }
 
@@ -97,6 +104,7 @@ public final class Peer {
     if (source.equals(connection)) {
       connection = null;
       isDown = true;
+      slowStart.recordLinkLost();
       nextProbeNs = caller.clock.getMonotonicNs() + PROBE_INTERVAL_NS;
     }
   }

@@ -4,7 +4,7 @@ import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import org.jspecify.annotations.Nullable;
 
-/** The hashes of rendezvous routing. They are the same in every process. */
+/** The hashes of routing. They are the same in every process. */
 public final class RoutingHash {
   private static final Hasher64 HASHER = Hashing.komihash5_0();
 
@@ -24,8 +24,7 @@ public final class RoutingHash {
     return HASHER.hashCharsToLong(name);
   }
 
-  /** Returns the rendezvous weight of an instance for a key. The greatest weight wins. */
-  static long getWeight(long instanceHash, long keyHash) {
-    return HASHER.hashLongLongToLong(instanceHash, keyHash);
+  static long hashPair(long first, long second) {
+    return HASHER.hashLongLongToLong(first, second);
   }
 }

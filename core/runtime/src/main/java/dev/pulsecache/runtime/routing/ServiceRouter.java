@@ -6,19 +6,21 @@ import dev.pulsecache.runtime.call.Failures;
 import dev.pulsecache.runtime.call.Peer;
 import dev.pulsecache.runtime.call.Route;
 import dev.pulsecache.runtime.call.Router;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Routes the calls to one service. Event loop only.
  *
  * <p>A call goes to the best healthy instance for its routing key, or spills to the runner-up if
- * that instance is much busier or sheds the call. A small service uses a {@link
- * RendezvousAssignment}, and a large one a {@link RangeAssignment}, which bounds the links.
+ * that instance is much busier or sheds the call. An instance that is warming up leaves some of its
+ * calls to the runner-up.
  */
 final class ServiceRouter implements Router {
   private static final int MAX_ATTEMPT_COUNT = 8;
@@ -39,14 +41,12 @@ final class ServiceRouter implements Router {
 
   private static final int CALLS_PER_STALL_RETRY = 20;
 
-  private static final int MAX_RENDEZVOUS_INSTANCE_COUNT = 8;
-
   /** Completes when the instances are known, or could not be looked up. Thread-safe. */
   final CompletableFuture<@Nullable Void> firstLookup = new CompletableFuture<>();
 
   private final long callerHash;
   private List<Peer> members = List.of();
-  private KeyAssignment assignment = new RendezvousAssignment(List.of());
+  private Subset subset = new Subset(new KeyRing(List.of()), 1, 0);
   private int subsetSize;
 
   /** The new calls that are needed to restore the whole burst of retries. */
@@ -64,23 +64,29 @@ final class ServiceRouter implements Router {
   void setPeers(List<Peer> peers, int newSubsetSize) {
     Map<Address, Peer> previous = new LinkedHashMap<>();
     members.forEach(member -> previous.put(member.getAddress(), member));
-    if (peers.size() <= Math.min(newSubsetSize, MAX_RENDEZVOUS_INSTANCE_COUNT)) {
-      assignment = new RendezvousAssignment(peers.stream().map(Peer::toString).toList());
-    } else if (peers.size() != members.size() || newSubsetSize != subsetSize) {
-      assignment = new RangeAssignment(peers.size(), newSubsetSize, callerHash);
+    List<Peer> newMembers = new ArrayList<>();
+    for (Peer peer : peers) {
+      Peer member = previous.get(peer.getAddress());
+      if (member != null && Objects.equals(member.getId(), peer.getId())) {
+        newMembers.add(previous.remove(peer.getAddress()));
+      } else {
+        newMembers.add(peer);
+        if (!members.isEmpty()) {
+          peer.getSlowStart().beginWarmUp();
+        }
+      }
+    }
+    previous.values().forEach(Peer::closeLink);
+    if (!newMembers.equals(members) || newSubsetSize != subsetSize) {
+      var ring = new KeyRing(peers.stream().map(Peer::toString).toList());
+      if (newSubsetSize == subsetSize) {
+        subset.setRing(ring);
+      } else {
+        subset = new Subset(ring, newSubsetSize, callerHash);
+      }
     }
     subsetSize = newSubsetSize;
-    members =
-        peers.stream()
-            .map(
-                peer -> {
-                  Peer member = previous.get(peer.getAddress());
-                  return member != null && Objects.equals(member.getId(), peer.getId())
-                      ? previous.remove(peer.getAddress())
-                      : peer;
-                })
-            .toList();
-    previous.values().forEach(Peer::closeLink);
+    members = newMembers;
   }
 
   @Override
@@ -91,13 +97,13 @@ final class ServiceRouter implements Router {
 
   private @Nullable Peer findBestPeer(
       long routingHash, @Nullable Peer excluded, boolean mustBeHealthy) {
-    int found =
-        assignment.findInstance(
-            routingHash,
-            index ->
-                !members.get(index).equals(excluded)
-                    && (!mustBeHealthy || members.get(index).checkHealth()));
-    return found == KeyAssignment.NO_INSTANCE ? null : members.get(found);
+    return findPeer(
+        routingHash, peer -> !peer.equals(excluded) && (!mustBeHealthy || peer.checkHealth()));
+  }
+
+  private @Nullable Peer findPeer(long routingHash, Predicate<Peer> isUsable) {
+    int found = subset.findInstance(routingHash, index -> isUsable.test(members.get(index)));
+    return found == KeyRing.NO_INSTANCE ? null : members.get(found);
   }
 
   /**
@@ -127,6 +133,12 @@ final class ServiceRouter implements Router {
       if (peer == null) {
         unhealthyAttemptCount++;
         peer = findBestPeer(routingHash, members.size() > 1 ? lastPeer : null, false);
+      } else if (lastPeer == null && !peer.getSlowStart().admitCall()) {
+        peer =
+            Objects.requireNonNullElse(
+                findPeer(
+                    routingHash, other -> other.getSlowStart().isWarm() && other.checkHealth()),
+                peer);
       } else if (lastPeer == null && peer.getPendingCount() >= SPILL_MIN_PENDING_COUNT) {
         Peer next = findBestPeer(routingHash, peer, true);
         if (next != null && next.getPendingCount() * SPILL_LOAD_RATIO < peer.getPendingCount()) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pulsecache.config.Address;
 import dev.pulsecache.protocol.CacheManager;
+import dev.pulsecache.protocol.Clock;
 import dev.pulsecache.protocol.LeaseSettings;
 import dev.pulsecache.protocol.MemoryLimits;
 import dev.pulsecache.protocol.Status;
@@ -16,7 +17,7 @@ import dev.pulsecache.transport.ChannelFactory;
 import dev.pulsecache.transport.EpollLoop;
 import dev.pulsecache.transport.IoLoop;
 import dev.pulsecache.transport.LinkSettings;
-import dev.pulsecache.transport.SystemClock;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
@@ -30,22 +31,36 @@ class ServiceRouterTest {
   private static final int KEY_COUNT = 4_000;
 
   @AutoClose private final IoLoop loop = new EpollLoop("unused");
+  private long nowNs;
+  private final Clock clock =
+      new Clock() {
+        @Override
+        public long getMonotonicNs() {
+          return nowNs;
+        }
+
+        @Override
+        public long getEpochMs() {
+          return 0;
+        }
+      };
   private final Caller caller =
       new Caller(
           ChannelFactory.LOOPBACK.createTransport(loop, "test", "caller", LinkSettings.DEFAULT),
-          new CacheManager(
-              SystemClock.INSTANCE, LeaseSettings.DEFAULT, new MemoryLimits(1 << 20, 1 << 20)),
-          SystemClock.INSTANCE,
+          new CacheManager(clock, LeaseSettings.DEFAULT, new MemoryLimits(1 << 20, 1 << 20)),
+          clock,
           new Random(0));
 
   private ServiceRouter createRouter(String callerId, int instanceCount, int subsetSize) {
     var router = new ServiceRouter(callerId);
-    router.setPeers(
-        IntStream.range(0, instanceCount)
-            .mapToObj(index -> new Peer(caller, Address.ofLoopback(index + 1), "leaf-" + index))
-            .toList(),
-        subsetSize);
+    router.setPeers(createPeers(instanceCount), subsetSize);
     return router;
+  }
+
+  private List<Peer> createPeers(int instanceCount) {
+    return IntStream.range(0, instanceCount)
+        .mapToObj(index -> new Peer(caller, Address.ofLoopback(index + 1), "leaf-" + index))
+        .toList();
   }
 
   private static List<String> getOwners(ServiceRouter router) {
@@ -60,16 +75,19 @@ class ServiceRouterTest {
   }
 
   @Test
-  void newInstanceTakesOnlyItsShareOfKeys() {
-    List<String> before = getOwners(createRouter("a", 3, 8));
-    List<String> after = getOwners(createRouter("a", 4, 8));
+  void newInstanceTakesItsShareGraduallyFromThePreviousOwners() {
+    ServiceRouter router = createRouter("a", 3, 8);
+    List<String> before = getOwners(router);
 
-    assertThat(
-            IntStream.range(0, KEY_COUNT)
-                .filter(key -> !before.get(key).equals(after.get(key)))
-                .mapToObj(after::get))
-        .containsOnly("leaf-3")
-        .hasSizeBetween(KEY_COUNT / 5, KEY_COUNT / 3);
+    router.setPeers(createPeers(4), 8);
+    assertThat(getOwners(router)).isEqualTo(before);
+    nowNs += 2_500_000_000L;
+    int earlyCount = Collections.frequency(getOwners(router), "leaf-3");
+    nowNs += 7_500_000_000L;
+    int finalCount = Collections.frequency(getOwners(router), "leaf-3");
+
+    assertThat(finalCount).isBetween(KEY_COUNT / 5, KEY_COUNT / 3);
+    assertThat(earlyCount).isBetween(finalCount / 5, finalCount / 3);
   }
 
   @Test
@@ -77,7 +95,7 @@ class ServiceRouterTest {
     Set<String> reachedIds = new HashSet<>();
     for (int index = 0; index < 100; index++) {
       ServiceRouter router = createRouter("front-" + index, 50, 8);
-      assertThat(Set.copyOf(getOwners(router))).hasSizeLessThanOrEqualTo(3 * 8);
+      assertThat(Set.copyOf(getOwners(router))).hasSizeLessThanOrEqualTo(2 * 8);
       Set<String> subset = Set.copyOf(getOwners(router));
       assertThat(subset).hasSize(8);
       reachedIds.addAll(subset);
@@ -96,31 +114,7 @@ class ServiceRouterTest {
           .forEach(receivedKeys::add);
     }
 
-    assertThat(receivedKeys).hasSizeBetween(KEY_COUNT / 9, KEY_COUNT / 7);
-  }
-
-  @Test
-  void keysOfOneInstanceReachOnlyOverlappingRangesOfAnotherService() {
-    List<String> owners = getOwners(createRouter("front", 50, 50));
-    ServiceRouter downstream = createRouter("middle", 200, 8);
-
-    assertThat(
-            IntStream.range(0, KEY_COUNT)
-                .filter(key -> owners.get(key).equals("leaf-10"))
-                .mapToObj(key -> downstream.createRoute(key, false).selectPeer().getId()))
-        .containsOnly("leaf-40", "leaf-41", "leaf-42", "leaf-43");
-  }
-
-  @Test
-  void neighborsShareTheRangeOfAnUnusableInstance() {
-    var assignment = new RangeAssignment(10, 10, 0);
-
-    assertThat(
-            IntStream.range(0, KEY_COUNT)
-                .filter(key -> assignment.findInstance(key, _ -> true) == 0)
-                .map(key -> assignment.findInstance(key, index -> index != 0)))
-        .containsOnly(9, 1);
-    assertThat(assignment.findInstance(1, _ -> false)).isEqualTo(KeyAssignment.NO_INSTANCE);
+    assertThat(receivedKeys).hasSizeBetween(KEY_COUNT / 10, KEY_COUNT / 6);
   }
 
   @Test

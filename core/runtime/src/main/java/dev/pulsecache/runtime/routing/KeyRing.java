@@ -1,0 +1,195 @@
+package dev.pulsecache.runtime.routing;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/**
+ * Divides a ring of key positions into ranges, each owned by one instance of a service. It depends
+ * only on the set of names, so all callers agree, and one more or one fewer of n instances moves
+ * about 1/n of the keys. Immutable. See journal/key-ranges.md.
+ *
+ * <p>Instances named {@code NAME-0}, {@code NAME-1} and so on are added in that order, and each
+ * takes part of the two largest shares. Every service splits the ring in the same way, so an
+ * instance that passes its routing key on calls only the few whose ranges overlap its own. Other
+ * names, such as addresses, have no order that survives a change. Each of those owns the keys
+ * nearest to its {@link #TOKEN_COUNT} hashes, which is less even and needs more links.
+ */
+final class KeyRing {
+  static final int NO_INSTANCE = -1;
+
+  /** 2^64 divided by the golden ratio. Its multiples spread consecutive keys almost evenly. */
+  private static final long FIBONACCI_MULTIPLIER = 0x9E3779B97F4A7C15L;
+
+  private static final int POSITION_BITS = 60;
+  private static final long RING_SIZE = 1L << POSITION_BITS;
+  private static final int TOKEN_COUNT = 16;
+  private static final int DONOR_COUNT = 2;
+  private static final Pattern ORDINAL = Pattern.compile(".*-(\\d{1,6})");
+
+  /** By instance index: its ordinal or the hash of its name, which no other instance affects. */
+  private final long[] instanceNumbers;
+
+  /** In ascending order, from 0. */
+  private final long[] rangeStarts;
+
+  /** For each range, its owner, and then the instances that would own it without that one. */
+  private final int[][] rangeOwners;
+
+  KeyRing(List<String> instanceNames) {
+    long[] ordinals = instanceNames.stream().mapToLong(KeyRing::parseOrdinal).toArray();
+    boolean hasOrdinals =
+        LongStream.of(ordinals)
+                .filter(ordinal -> ordinal >= 0 && ordinal <= 2L * ordinals.length)
+                .distinct()
+                .count()
+            == ordinals.length;
+    instanceNumbers =
+        hasOrdinals ? ordinals : instanceNames.stream().mapToLong(RoutingHash::hashName).toArray();
+    var ownersByStart = hasOrdinals ? splitInOrder(ordinals) : splitAtTokens(instanceNumbers);
+    rangeStarts = ownersByStart.keySet().stream().mapToLong(Long::longValue).toArray();
+    rangeOwners = ownersByStart.values().toArray(int[][]::new);
+  }
+
+  private static long parseOrdinal(String name) {
+    Matcher matcher = ORDINAL.matcher(name);
+    return matcher.matches() ? Long.parseLong(matcher.group(1)) : -1;
+  }
+
+  private static SortedMap<Long, int[]> splitInOrder(long[] ordinals) {
+    var shares =
+        new PriorityQueue<>(
+            Comparator.comparingLong((Share share) -> -share.size)
+                .thenComparingInt(share -> share.ordinal));
+    shares.add(new Share(0, List.of(new Range(0, RING_SIZE, new int[0]))));
+    long maxOrdinal = LongStream.of(ordinals).max().orElse(0);
+    for (int ordinal = 1; ordinal <= maxOrdinal; ordinal++) {
+      List<Share> donors =
+          Stream.generate(shares::remove).limit(Math.min(DONOR_COUNT, ordinal)).toList();
+      long equalSize = donors.stream().mapToLong(donor -> donor.size).sum() / (donors.size() + 1);
+      List<Range> donated = new ArrayList<>();
+      donors.forEach(donor -> donor.shrinkTo(equalSize, donated));
+      shares.addAll(donors);
+      shares.add(new Share(ordinal, donated));
+    }
+    int[] indexesByOrdinal = new int[shares.size()];
+    Arrays.fill(indexesByOrdinal, NO_INSTANCE);
+    for (int index = 0; index < ordinals.length; index++) {
+      indexesByOrdinal[(int) ordinals[index]] = index;
+    }
+    SortedMap<Long, int[]> ownersByStart = new TreeMap<>();
+    for (Share share : shares) {
+      for (Range range : share.ranges) {
+        ownersByStart.put(
+            range.start,
+            IntStream.of(share.listOwners(range))
+                .map(ordinal -> indexesByOrdinal[ordinal])
+                .filter(index -> index != NO_INSTANCE)
+                .toArray());
+      }
+    }
+    return ownersByStart;
+  }
+
+  private static SortedMap<Long, int[]> splitAtTokens(long[] nameHashes) {
+    SortedMap<Long, Integer> ownersByToken = new TreeMap<>();
+    for (int index = 0; index < nameHashes.length; index++) {
+      for (int token = 0; token < TOKEN_COUNT; token++) {
+        ownersByToken.put(
+            RoutingHash.hashPair(nameHashes[index], token) >>> (Long.SIZE - POSITION_BITS), index);
+      }
+    }
+    SortedMap<Long, int[]> ownersByStart = new TreeMap<>();
+    var tokens = List.copyOf(ownersByToken.entrySet());
+    for (int rank = 0; rank < tokens.size(); rank++) {
+      var previous = tokens.get(Math.max(0, rank - 1));
+      var token = tokens.get(rank);
+      var next = tokens.get(Math.min(rank + 1, tokens.size() - 1));
+      // The first token has no lower neighbor, and the last no upper one.
+      ownersByStart.put(
+          rank == 0 ? 0 : (previous.getKey() + token.getKey()) / 2,
+          new int[] {token.getValue(), (rank == 0 ? next : previous).getValue()});
+      if (rank > 0 && rank + 1 < tokens.size()) {
+        ownersByStart.put(
+            (previous.getKey() + next.getKey()) / 2, new int[] {token.getValue(), next.getValue()});
+      }
+    }
+    return ownersByStart;
+  }
+
+  int getInstanceCount() {
+    return instanceNumbers.length;
+  }
+
+  long getInstanceNumber(int index) {
+    return instanceNumbers[index];
+  }
+
+  /**
+   * Returns the index of the best instance for {@code routingHash} that {@code isUsable} accepts,
+   * or {@link #NO_INSTANCE}. After a range's own list come those of the ranges on the key's side.
+   */
+  int findInstance(long routingHash, IntPredicate isUsable) {
+    long position = (routingHash * FIBONACCI_MULTIPLIER) >>> (Long.SIZE - POSITION_BITS);
+    int found = Arrays.binarySearch(rangeStarts, position);
+    int range = found >= 0 ? found : -found - 2;
+    long rangeEnd = range + 1 < rangeStarts.length ? rangeStarts[range + 1] : RING_SIZE;
+    int direction = position - rangeStarts[range] < rangeEnd - position ? -1 : 1;
+    for (int distance = 0; distance < rangeOwners.length; distance++) {
+      for (int owner :
+          rangeOwners[Math.floorMod(range + direction * distance, rangeOwners.length)]) {
+        if (isUsable.test(owner)) {
+          return owner;
+        }
+      }
+    }
+    return NO_INSTANCE;
+  }
+
+  /** {@code donorOrdinals} are its earlier owners, the latest first. */
+  @SuppressWarnings("ArrayRecordComponent") // Never modified.
+  private record Range(long start, long size, int[] donorOrdinals) {}
+
+  /** The ranges of one ordinal, while the ring is being split. */
+  private static final class Share {
+    final int ordinal;
+    final List<Range> ranges;
+    long size;
+
+    Share(int ordinal, List<Range> ranges) {
+      this.ordinal = ordinal;
+      this.ranges = new ArrayList<>(ranges);
+      this.size = ranges.stream().mapToLong(Range::size).sum();
+    }
+
+    int[] listOwners(Range range) {
+      return IntStream.concat(IntStream.of(ordinal), IntStream.of(range.donorOrdinals)).toArray();
+    }
+
+    /** Moves the excess to {@code donated}, from the end of the largest range. */
+    void shrinkTo(long newSize, List<Range> donated) {
+      while (size > newSize) {
+        Range largest = Collections.max(ranges, Comparator.comparingLong(Range::size));
+        long keptSize = Math.max(0, largest.size - (size - newSize));
+        ranges.remove(largest);
+        if (keptSize > 0) {
+          ranges.add(new Range(largest.start, keptSize, largest.donorOrdinals));
+        }
+        donated.add(
+            new Range(largest.start + keptSize, largest.size - keptSize, listOwners(largest)));
+        size -= largest.size - keptSize;
+      }
+    }
+  }
+}
