@@ -4,6 +4,8 @@ import dev.pulsecache.runtime.handler.HandlerContext;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +29,10 @@ public final class CachePolicy {
 
   /** {@code requestTime} is when the request was sent. */
   public CachePolicy(int statusCode, HttpHeaders headers, Instant requestTime) {
-    directives = new CacheDirectives(headers.getAll(HttpHeaderNames.CACHE_CONTROL));
+    // Where the header for gateway caches (RFC 9213) disagrees, the stricter directive applies.
+    List<String> values = new ArrayList<>(headers.getAll(HttpHeaderNames.CACHE_CONTROL));
+    values.addAll(headers.getAll("CDN-Cache-Control"));
+    directives = new CacheDirectives(values);
     expiryTime = Freshness.findExpiryTime(headers, directives, requestTime);
     hasPulseExpiry = headers.contains(Freshness.EXPIRY_HEADER);
     uncachedReason = findUncachedReason(statusCode, headers);

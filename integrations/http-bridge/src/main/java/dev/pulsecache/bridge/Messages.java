@@ -27,6 +27,8 @@ public final class Messages {
           "Keep-Alive",
           "Proxy-Connection",
           "Proxy-Authorization",
+          "Proxy-Authenticate",
+          "Proxy-Authentication-Info",
           "TE",
           "Trailer",
           "Transfer-Encoding",

@@ -90,6 +90,7 @@ class InboundProxyTest extends SidecarTestBase {
     "/constant/a, 200, Pulse-Expires, tomorrow",
     "/constant/a, 200, Cache-Control, max-age=-1",
     "/constant/a, 200, Expires, 0",
+    "/constant/a, 200, CDN-Cache-Control, private",
     "/constant/a, 302, Location, /other",
     "/cached/a, 200, X-Other, 1",
     "/cached/a, 200, Cache-Control, 'public, max-age=60'",

@@ -1,0 +1,50 @@
+# What the sidecar may cache, and how it notices a restart
+
+Release 0.1.0 cached every successful response on a listed path. Four things made those responses stale: no input was tracked at
+all, the application was redeployed without its sidecar, the response or its credentials had expired, or the response was a fallback
+after the sidecar itself had refused an outbound request. Timings are from a shared 32-core machine, and rough.
+
+## Noticing a restart
+
+| Option | Result |
+|---|---|
+| Keep an idle connection, and watch for its close | Not built. Servers close idle connections themselves, and a silent connection blocks a single-threaded server or a synchronous Gunicorn worker. |
+| Poll a version header | Not built. It needs the application's help, so the default would stay wrong. |
+| Poll `/proc/net/tcp` and `tcp6` for the listener's inode | 30 ms per poll with `cat`, and 5.5 ms when reading only the first 600 bytes of each, because the kernel walks its table of established connections. |
+| `sock_diag` dump of the listeners on one port | 0.12 ms per query from Python. **Chosen**, every 20 ms on its own thread. |
+
+An exact `sock_diag` lookup would be cheaper still, but returns one socket of an `SO_REUSEPORT` group, and so can miss the exit of the old
+process in an overlapping deploy. The dump also gives readiness with no request to the application. It misses a reload that keeps
+the socket; the manual says so.
+
+## RFC 9111
+
+Checked with `http-tests/cache-tests` 0.4.6 against a real sidecar and the suite's origin server.
+
+| | 0.1.0 | Now |
+|---|--:|--:|
+| Required cases passed, of 177 | 94 | 149 |
+| of which `Expires`, of 15 | 0 | 15 |
+| Optimal cases passed, of 151 | 94 | 95 |
+
+The suite needs three adjustments. Its request counter `Req-Num` differs in every request, and every header is in the key, so it was sent
+as `X-Request-Id`; listing it in `ignored_headers` hid it from the origin and failed 122 cases as retries. Its set-up check that
+caching headers are forwarded unchanged was skipped for those that the sidecar removes. And `audit_sample_rate` was 0: the origin
+numbers its responses, so the audit stopped all caching in one run of 0.1.0, which then passed every `Expires` case by accident.
+
+The 28 others: revalidation, ranges and stale responses (14), `Age` and `Date` on a hit (7), headers that are removed, refused or prevent
+caching (5), a CDN directive that is laxer than `Cache-Control` (1), and one case on interim responses that did not run for lack of a Node.js package. The suite found one omission: `CDN-Cache-Control: private` was removed but not obeyed.
+
+`Cookie` is treated almost like `Authorization`, although the RFC does not ask for it: a session expires with no write, just as a token does.
+Netty's date parser was rejected because it follows the lenient cookie grammar.
+
+## Failover
+
+The first plan was to send `GO_AWAY` while the application is down. But a closed link drops everything cached over it and makes writes
+wait for a lease, which one slow route of a single-threaded application would then cause again and again. Instead the sidecar answers
+"the application is down", which is safe to retry even for a write, and the caller avoids that peer for 200 ms. Without that pause a call
+could alternate between two dead instances of three, since the router excludes only the last one. Requests that
+a paused application has already received are not retried, because a request that hangs one instance would hang them all.
+
+One faulty route broke the others because bytes after a response stayed in the decoder, and became the start of the next response on
+that connection. Such a connection is now closed.
