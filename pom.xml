@@ -30,6 +30,7 @@
     <module>benchmarks/workload-format</module>
     <module>benchmarks/checker</module>
     <module>benchmarks/harness</module>
+    <module>benchmarks/cli</module>
     <module>benchmarks/jmh</module>
     <module>examples/grocery</module>
     <module>examples/spring-postgres</module>
@@ -188,6 +189,23 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.6.1</version>
         </plugin>
+        <plugin>
+          <artifactId>maven-assembly-plugin</artifactId>
+          <version>3.8.0</version>
+          <configuration>
+            <appendAssemblyId>false</appendAssemblyId>
+            <attach>false</attach>
+            <tarLongFileMode>posix</tarLongFileMode>
+          </configuration>
+          <executions>
+            <execution>
+              <phase>package</phase>
+              <goals>
+                <goal>single</goal>
+              </goals>
+            </execution>
+          </executions>
+        </plugin>
       </plugins>
     </pluginManagement>
   </build>
@@ -260,6 +278,60 @@
                 <goals>
                   <goal>check</goal>
                 </goals>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+    <!-- Outside test scope, the product depends on nothing in benchmarks/, testing/ or examples/. -->
+    <profile>
+      <id>product-dependencies</id>
+      <activation>
+        <property>
+          <name>!quick</name>
+        </property>
+        <file>
+          <missing>${basedir}/../.unrestricted-dependencies</missing>
+        </file>
+      </activation>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-enforcer-plugin</artifactId>
+            <version>3.6.2</version>
+            <executions>
+              <execution>
+                <id>product-dependencies</id>
+                <goals>
+                  <goal>enforce</goal>
+                </goals>
+                <configuration>
+                  <rules>
+                    <bannedDependencies>
+                      <message>A product module may depend only on the product modules that the parent POM lists.</message>
+                      <excludes>
+                        <exclude>dev.pulsecache</exclude>
+                      </excludes>
+                      <includes>
+                        <include>dev.pulsecache:*:*:*:test</include>
+                        <include>dev.pulsecache:pulse-api</include>
+                        <include>dev.pulsecache:pulse-protocol</include>
+                        <include>dev.pulsecache:pulse-config</include>
+                        <include>dev.pulsecache:pulse-transport</include>
+                        <include>dev.pulsecache:pulse-runtime</include>
+                        <include>dev.pulsecache:pulse-http*</include>
+                        <include>dev.pulsecache:pulse-replication</include>
+                        <include>dev.pulsecache:pulse-store*</include>
+                        <include>dev.pulsecache:pulse-postgres*</include>
+                        <include>dev.pulsecache:pulse-sidecar</include>
+                        <include>dev.pulsecache:pulse-spring*</include>
+                        <include>dev.pulsecache:pulse-dashboard</include>
+                        <include>dev.pulsecache:pulse-launcher</include>
+                      </includes>
+                    </bannedDependencies>
+                  </rules>
+                </configuration>
               </execution>
             </executions>
           </plugin>

@@ -2,7 +2,7 @@
 name: grocery
 application:
   class: dev.pulsecache.grocery.GroceryApplication
-  # The example is on pulse's own classpath. Your application lists its jars:
+  # The example is in pulse's lib/applications. Your application lists its jars:
   # classpath: [target/shop.jar]
 services:
   gateway: {entry: true, instances: 2}

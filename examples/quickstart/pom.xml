@@ -27,7 +27,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.pulsecache</groupId>
-      <artifactId>pulse-runtime</artifactId>
+      <artifactId>pulse-api</artifactId>
     </dependency>
   </dependencies>
 </project>

@@ -14,17 +14,12 @@
   <dependencies>
     <dependency>
       <groupId>dev.pulsecache</groupId>
-      <artifactId>pulse-bench</artifactId>
+      <artifactId>pulse-launcher</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>dev.pulsecache</groupId>
       <artifactId>pulse-dashboard</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>dev.pulsecache</groupId>
-      <artifactId>pulse-grocery</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
@@ -101,24 +96,12 @@
         <plugins>
           <plugin>
             <artifactId>maven-assembly-plugin</artifactId>
-            <version>3.8.0</version>
             <configuration>
               <finalName>pulse-cache-${project.version}</finalName>
-              <appendAssemblyId>false</appendAssemblyId>
-              <attach>false</attach>
-              <tarLongFileMode>posix</tarLongFileMode>
               <descriptors>
                 <descriptor>src/main/assembly/distribution.xml</descriptor>
               </descriptors>
             </configuration>
-            <executions>
-              <execution>
-                <phase>package</phase>
-                <goals>
-                  <goal>single</goal>
-                </goals>
-              </execution>
-            </executions>
           </plugin>
         </plugins>
       </build>

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -82,6 +83,9 @@ final class TypeInspector {
 
   private int visitClass(
       JavaType type, @Nullable AnnotatedMember member, @Nullable String typeProperty) {
+    checkJacksonVersion(type.getRawClass());
+    Arrays.stream(type.getRawClass().getAnnotations())
+        .forEach(annotation -> checkJacksonVersion(annotation.annotationType()));
     ValueDeserializer<?> deserializer = decoding.findNonContextualValueDeserializer(type);
     if (deserializer instanceof AbstractDeserializer) {
       throw createError(
@@ -188,6 +192,7 @@ final class TypeInspector {
         annotations.findDeserializer(config, member) != null
             || annotations.findDeserializationConverter(config, member) != null
             || annotations.findDeserializationContentConverter(config, member) != null;
+    member.annotations().forEach(annotation -> checkJacksonVersion(annotation.annotationType()));
     String outerLocation = location;
     location = member.getDeclaringClass().getSimpleName() + "." + property.getName();
     fields.put(
@@ -211,6 +216,16 @@ final class TypeInspector {
       names.addAll(ignorals.getIgnored());
     }
     return names;
+  }
+
+  /** The application's class loader may hold its own Jackson, whose types this one would ignore. */
+  private void checkJacksonVersion(Class<?> type) {
+    if (type.getName().startsWith("tools.jackson.")
+        && !Objects.equals(type.getClassLoader(), JavaType.class.getClassLoader())) {
+      throw createError(
+          "%s is from another version of Jackson; use version %s, or a custom Codec"
+              .formatted(type.getName(), CanonicalJson.MAPPER.version()));
+    }
   }
 
   private void checkMapKey(JavaType type) {

@@ -1,14 +1,12 @@
 package dev.pulsecache.cli;
 
-import dev.pulsecache.bench.BenchCommand;
-import dev.pulsecache.bench.ReportCommand;
-import dev.pulsecache.bench.multihost.MultihostCommand;
-import dev.pulsecache.cli.demo.DemoCommand;
 import dev.pulsecache.config.InvalidInputException;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
+import java.util.Arrays;
+import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -24,32 +22,37 @@ import picocli.CommandLine.UnmatchedArgumentException;
     scope = ScopeType.INHERIT,
     versionProvider = PulseCommand.ManifestVersion.class,
     usageHelpWidth = 100,
-    footer = "%nExit status: 0 success, 1 failure, 2 invalid usage or input.",
-    subcommands = {
-      DemoCommand.class,
-      UpCommand.class,
-      StatusCommand.class,
-      StartCommand.class,
-      StopCommand.class,
-      DownCommand.class,
-      RunCommand.class,
-      CacheCommand.class,
-      ExplainCommand.class,
-      DashboardCommand.class,
-      PostgresCommand.class,
-      BenchCommand.class,
-      ReportCommand.class,
-      MultihostCommand.class,
-      ValidateCommand.class,
-      CertificatesCommand.class,
-      CommandLine.HelpCommand.class,
-    })
+    footer = "%nExit status: 0 success, 1 failure, 2 invalid usage or input.")
 public final class PulseCommand {
+  private static final List<Class<?>> SUBCOMMANDS =
+      List.of(
+          StatusCommand.class,
+          StartCommand.class,
+          StopCommand.class,
+          DownCommand.class,
+          RunCommand.class,
+          CacheCommand.class,
+          ExplainCommand.class,
+          DashboardCommand.class,
+          PostgresCommand.class,
+          CertificatesCommand.class);
+
   private PulseCommand() {}
 
   public static void main(String[] arguments) {
+    runMain(arguments, new UpCommand(), new ValidateCommand());
+  }
+
+  /** Runs the command with further subcommands, and exits the JVM. */
+  public static void runMain(
+      String[] arguments, UpCommand up, ValidateCommand validate, Object... others) {
+    var commandLine = new CommandLine(new PulseCommand()).addSubcommand(up);
+    SUBCOMMANDS.forEach(commandLine::addSubcommand);
+    commandLine.addSubcommand(validate);
+    Arrays.stream(others).forEach(commandLine::addSubcommand);
+    commandLine.addSubcommand(CommandLine.HelpCommand.class);
     System.exit(
-        new CommandLine(new PulseCommand())
+        commandLine
             .setCaseInsensitiveEnumValuesAllowed(true)
             .setParameterExceptionHandler((error, _) -> reportUsageError(error))
             .setExecutionExceptionHandler((error, command, _) -> reportFailure(error, command))

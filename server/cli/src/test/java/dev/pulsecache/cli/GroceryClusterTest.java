@@ -9,7 +9,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.jar.JarFile;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -38,6 +40,20 @@ class GroceryClusterTest {
   @AfterAll
   static void stopCluster() throws Exception {
     pulse.getOutput("down");
+  }
+
+  @Test
+  void processesLoadNoBenchmarkOrDemoCode() throws Exception {
+    long pid = pulse.getProcess("gateway-0").get("pid").asLong();
+    List<String> command =
+        List.of(Files.readString(Path.of("/proc/" + pid + "/cmdline")).split("\0"));
+
+    try (var jar = new JarFile(command.get(command.indexOf("-cp") + 1))) {
+      assertThat(jar.getManifest().getMainAttributes().getValue("Class-Path"))
+          .contains("pulse-runtime")
+          .doesNotContainPattern("pulse-(bench|checker|workload|grocery|tools)");
+      assertThat(jar.stream()).noneMatch(entry -> entry.getName().contains("demo"));
+    }
   }
 
   @Test

@@ -6,8 +6,8 @@ import dev.pulsecache.config.InvalidInputException;
 import dev.pulsecache.runtime.ApplicationRegistry;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
+import java.net.URI;
 import java.net.URL;
-import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -30,12 +30,13 @@ final class ApplicationLoader {
       return ApplicationRegistry.load(_ -> {}, Map.of());
     }
     List<URL> urls = new ArrayList<>();
-    for (Path entry : config.classpath()) {
+    for (Path entry : config.classpath().isEmpty() ? getDefaultClassPath() : config.classpath()) {
       for (Path file : expandEntry(entry)) {
         urls.add(file.toUri().toURL());
       }
     }
-    var loader = new URLClassLoader(urls.toArray(URL[]::new), Application.class.getClassLoader());
+    var loader =
+        new ApplicationClassLoader(urls.toArray(URL[]::new), Application.class.getClassLoader());
     Thread.currentThread().setContextClassLoader(loader);
     try {
       return ApplicationRegistry.load(createInstance(config, loader), config.settings());
@@ -45,6 +46,13 @@ final class ApplicationLoader {
       }
       throw e;
     }
+  }
+
+  /** Returns the installation's {@code lib/applications/*}, if it exists. */
+  private static List<Path> getDefaultClassPath() {
+    URL jar = ApplicationLoader.class.getProtectionDomain().getCodeSource().getLocation();
+    Path directory = Path.of(URI.create(jar.toString())).resolveSibling("applications");
+    return Files.isDirectory(directory) ? List.of(directory.resolve("*")) : List.of();
   }
 
   /** As on a java command line, {@code DIRECTORY/*} stands for the jars in that directory. */

@@ -38,12 +38,13 @@ public final class ProcessRunner {
    */
   public static void runMain(
       String[] arguments, BiFunction<ClusterConfig, ProcessConfig, ProcessOptions> optionsFactory) {
+    System.setErr(new SingleLineStream(System.err));
     int exitStatus = 1;
     try {
       runProcess(arguments, optionsFactory);
       exitStatus = 0;
     } catch (InvalidInputException e) {
-      System.err.println(e.getMessage());
+      String.valueOf(e.getMessage()).lines().forEach(System.err::println);
       exitStatus = 2;
     } catch (IOException e) {
       logger.error("Cannot start: {}", e.toString());

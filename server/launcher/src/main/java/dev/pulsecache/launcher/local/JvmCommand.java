@@ -56,7 +56,7 @@ public final class JvmCommand {
 
   private JvmCommand() {}
 
-  /** Returns the command that runs {@code process} on this JVM's JDK and classpath. */
+  /** Returns the command that runs {@code process} on this JVM's JDK. */
   public static List<String> build(
       Path clusterFile, ClusterConfig config, ProcessConfig process, LaunchOptions options) {
     List<String> userOptions = new ArrayList<>(config.jvmOptions());
@@ -92,9 +92,17 @@ public final class JvmCommand {
       command.add("-Xmx" + (getHeapBytes(config.memory()) >> 20) + "m");
     }
     command.addAll(userOptions);
-    command.addAll(List.of("-cp", System.getProperty("java.class.path"), options.mainClassName()));
+    command.addAll(List.of("-cp", getClassPath(options), options.mainClassName()));
     command.addAll(List.of("--config", clusterFile.toString(), "--id", process.id()));
     return command;
+  }
+
+  /** A production process gets only the product, which bin/pulse names, and none of the tools. */
+  private static String getClassPath(LaunchOptions options) {
+    String classPath = System.getProperty("java.class.path");
+    return options.mainClassName().equals(LaunchOptions.DEFAULT.mainClassName())
+        ? System.getProperty("pulse.productJar", classPath)
+        : classPath;
   }
 
   private static long countProcessesOnHost(ClusterConfig config, ProcessConfig process) {
