@@ -2,7 +2,11 @@ package dev.pulsecache.protocol;
 
 import static dev.pulsecache.protocol.CachedResponse.NO_BYTES;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -20,16 +24,31 @@ import org.jspecify.annotations.Nullable;
  * #save}. Either outcome goes to {@link GrantorLink#respond}, or straight to a local client.
  */
 public final class CacheManager extends Manager {
+  private static final Outcome NO_RESENDER =
+      new Outcome.Unsaved(Status.UNAVAILABLE, NO_BYTES, UnsavedReason.ERROR);
+
   final Holder holder;
   final EarlyCutoff earlyCutoff;
 
+  final List<Migration> migrations = new ArrayList<>();
+  final List<GuardRelease> guardReleases = new ArrayList<>();
+  boolean isDraining;
+
+  private final long incarnationId;
+  private final Map<String, LinkGroup> groupsByName = new HashMap<>();
   private final AtomicInteger clearCount = new AtomicInteger();
   private final long[] minDeadlinesNs = new long[Deadlines.HEIGHT_COUNT];
   private final long[] minRounds = new long[Deadlines.HEIGHT_COUNT];
+  private Consumer<Resend> resender = resend -> resend.listener().accept(NO_RESENDER);
   private @Nullable Runnable onDrained;
 
-  public CacheManager(Clock clock, LeaseSettings settings, MemoryLimits limits) {
+  /**
+   * Creates a manager. {@code incarnationId} is a random number, from which it numbers its links.
+   */
+  public CacheManager(
+      Clock clock, LeaseSettings settings, MemoryLimits limits, long incarnationId) {
     super(clock, settings, limits);
+    this.incarnationId = incarnationId;
     this.holder = new Holder(this);
     this.earlyCutoff = new EarlyCutoff(this, holder);
     leaseLimits.addHeight(0);
@@ -43,15 +62,42 @@ public final class CacheManager extends Manager {
     earlyCutoff.executor = executor;
   }
 
+  /** Sets what sends the calls of a {@link Migration}. Without it, no result survives a failure. */
+  public void setResender(Consumer<Resend> newResender) {
+    resender = newResender;
+  }
+
+  void resend(CallKey key, long routingHash, Consumer<Outcome> listener) {
+    var resend =
+        new Resend(
+            key,
+            routingHash,
+            settings.leaseDurationNs(),
+            outcome -> runStep(() -> listener.accept(outcome)));
+    runBeforeFlush(() -> resender.accept(resend));
+  }
+
   /** Sets the number of dependents from which an entry gets a guard (R15). Simulations lower it. */
   public void setGuardThreshold(int dependentCount) {
     holder.guards.threshold = dependentCount;
   }
 
-  /** Registers a connection, established or not, to the callee {@code peerName}. */
-  public HolderLink openHolderLink(FrameSink sink, String peerName) {
-    var link = new HolderLink(this, sink, peerName);
-    runStep(() -> holder.links.put(link.id, link));
+  /**
+   * Registers a connection, established or not, to the callee {@code peerName}.
+   *
+   * @param leaderRead null for a service instance. For a store replica, a read that only the leader
+   *     of its shard answers, whose endpoint identifies that shard.
+   */
+  public HolderLink openHolderLink(FrameSink sink, String peerName, @Nullable CallKey leaderRead) {
+    String groupName = leaderRead == null ? peerName : leaderRead.getEndpoint();
+    LinkGroup group = groupsByName.computeIfAbsent(groupName, _ -> new LinkGroup(this, leaderRead));
+    var link = new HolderLink(this, sink, peerName, group, incarnationId);
+    runStep(
+        () -> {
+          holder.links.put(link.id, link);
+          group.links.add(link);
+          link.send(new Frame.Identify(link.publicId));
+        });
     return link;
   }
 
@@ -75,6 +121,10 @@ public final class CacheManager extends Manager {
   /** Returns an empty read set for a handler that is about to start. Callable on any thread. */
   public ReadSet newReadSet() {
     return new ReadSet(clearCount.get());
+  }
+
+  int getClearCount() {
+    return clearCount.get();
   }
 
   /** R1: saves a handler's output as a result if everything that it consumed is still valid. */
@@ -144,8 +194,7 @@ public final class CacheManager extends Manager {
       } else if (!entry.isValid()) {
         return UnsavedReason.INVALIDATED;
       }
-      HolderLink link = holder.getLink(entry.slot);
-      if (!link.isCurrent() || link.deadlines.getNs(entry.height) < leaseLimitNs) {
+      if (!holder.getLink(entry.slot).lease.coversLimit(entry.height, leaseLimitNs)) {
         return UnsavedReason.LEASE_BEHIND; // R6
       }
     }
@@ -193,22 +242,40 @@ public final class CacheManager extends Manager {
   }
 
   @Override
-  void continueDrain() {
+  boolean continueWork() {
+    boolean hasMoreWork = false;
+    for (int index = 0; index < migrations.size(); index++) {
+      hasMoreWork |= migrations.get(index).advance();
+    }
+    migrations.removeIf(Migration::isStopped);
+    guardReleases.removeIf(GuardRelease::tryRelease);
     if (onDrained != null
         && grantor.results.getRecordCount() == 0
         && holder.entries.getRecordCount() == 0) {
       runBeforeFlush(onDrained);
       onDrained = null;
     }
+    return hasMoreWork;
   }
 
   @Override
   void handleTick(long nowNs) {
     super.handleTick(nowNs);
-    holder.links.values().removeIf(link -> link.isClosed && link.entriesByGrantId.isEmpty());
+    holder.links.values().removeIf(link -> retireIfUnused(link, nowNs));
+    groupsByName.values().removeIf(group -> !group.removeExpiredIds(nowNs));
     for (HolderLink link : holder.links.values()) {
       link.tick(nowNs);
     }
+  }
+
+  private boolean retireIfUnused(HolderLink link, long nowNs) {
+    boolean isUnused = link.isClosed && link.entriesByGrantId.isEmpty();
+    if (isUnused) {
+      // An election may take as long as a lease, and the new leader then waits for another.
+      link.group.retireLink(
+          link, nowNs + 2 * Math.max(settings.leaseDurationNs(), link.lease.getDurationNs()));
+    }
+    return isUnused;
   }
 
   /** R5: the lease limit of a height is the earliest deadline of any lower height. */
@@ -217,11 +284,12 @@ public final class CacheManager extends Manager {
     Arrays.fill(minDeadlinesNs, Long.MAX_VALUE);
     Arrays.fill(minRounds, Long.MAX_VALUE);
     for (HolderLink link : holder.links.values()) {
-      if (link.limitsLeaseLimits()) {
-        for (int mask = link.deadlines.heightMask; mask != 0; mask &= mask - 1) {
+      Deadlines deadlines = link.lease.deadlines;
+      if (link.lease.boundsLeaseLimits()) {
+        for (int mask = deadlines.heightMask; mask != 0; mask &= mask - 1) {
           int height = Integer.numberOfTrailingZeros(mask);
-          minDeadlinesNs[height] = Math.min(minDeadlinesNs[height], link.deadlines.getNs(height));
-          minRounds[height] = Math.min(minRounds[height], link.deadlines.rounds[height]);
+          minDeadlinesNs[height] = Math.min(minDeadlinesNs[height], deadlines.getNs(height));
+          minRounds[height] = Math.min(minRounds[height], deadlines.rounds[height]);
         }
       }
     }

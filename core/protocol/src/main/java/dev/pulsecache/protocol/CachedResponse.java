@@ -37,8 +37,14 @@ public final class CachedResponse implements Outcome {
   private final Status status;
   private final byte[] body;
 
-  /** The link's deadlines for an entry; the manager's lease limits for a result. */
-  private final AtomicLongArray deadlinesNs;
+  /**
+   * The link's deadlines for an entry, which may move to another (R17); the manager's lease limits
+   * for a result.
+   */
+  volatile AtomicLongArray deadlinesNs;
+
+  /** The SHA-256 of a dropped body, for as long as results depend on the entry (R16). */
+  byte @Nullable [] bodyDigest;
 
   private final int[] stampPage;
   private final short stampOffset;
@@ -108,6 +114,7 @@ public final class CachedResponse implements Outcome {
 
   /** R8: reads the deadline, then the validity, then the clock. */
   private boolean isValidUnderLease(Clock clock) {
+    AtomicLongArray deadlinesNs = this.deadlinesNs;
     long deadlineNs = deadlinesNs.get(height);
     for (CachedResponse guard : guards) {
       deadlineNs = Math.min(deadlineNs, deadlinesNs.get(guard.height));

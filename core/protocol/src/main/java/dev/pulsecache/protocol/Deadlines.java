@@ -29,6 +29,15 @@ final class Deadlines {
     return timesNs.getPlain(height);
   }
 
+  /** Returns the latest deadline of any height above {@code height}. */
+  long getLatestAboveNs(int height) {
+    long latestNs = EXPIRED;
+    for (int above = height + 1; above < HEIGHT_COUNT; above++) {
+      latestNs = Math.max(latestNs, getNs(above));
+    }
+    return latestNs;
+  }
+
   boolean hasHeight(int height) {
     return (heightMask & (1 << height)) != 0;
   }

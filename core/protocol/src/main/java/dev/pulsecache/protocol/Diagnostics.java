@@ -47,6 +47,9 @@ public final class Diagnostics {
     for (int edge = manager.grantor.results.get(result.slot, Grantor.FIRST_EDGE);
         edge != NONE;
         edge = holder.edges.get(edge, EdgeTable.NEXT_OF_RESULT)) {
+      if (holder.edges.isDetached(edge)) {
+        continue;
+      }
       int entry = holder.edges.get(edge, EdgeTable.ENTRY);
       CallKey key = holder.entries.getHandle(entry).key;
       if (!Guards.isGuard(key)) {

@@ -68,9 +68,7 @@ final class EarlyCutoff {
     int entry = link.entriesByGrantId.get(probe.grantId());
     RecordList dependents = holder.edges.edgesByEntry;
     int dependentCount =
-        entry != NONE && holder.canBeProbed(entry)
-            ? dependents.count(entry, MAX_DEPENDENTS + 1)
-            : 0;
+        entry != NONE && holder.isIntact(entry) ? dependents.count(entry, MAX_DEPENDENTS + 1) : 0;
     if (dependentCount == 0 || dependentCount > MAX_DEPENDENTS) {
       invalidate(link, probe.grantId());
       return;

@@ -34,12 +34,10 @@ final class EdgeTable extends RecordTable {
 
   void add(int result, int entry) {
     int edge = allocate();
-    set(edge, ENTRY, entry);
     set(edge, RESULT, result);
     set(edge, NEXT_OF_RESULT, results.get(result, Grantor.FIRST_EDGE));
     results.set(result, Grantor.FIRST_EDGE, edge);
-    edgesByEntry.addFirst(entry, edge);
-    edgesByEntry.owners().add(entry, Holder.EDGE_COUNT, 1);
+    attach(edge, entry);
     budget.dependencyBytes += RECORD_BYTES;
   }
 
@@ -54,6 +52,22 @@ final class EdgeTable extends RecordTable {
     set(edge, PREVIOUS, DETACHED);
   }
 
+  boolean isDetached(int edge) {
+    return get(edge, PREVIOUS) == DETACHED;
+  }
+
+  /** Makes {@code edge} lead to another entry. */
+  void move(int edge, int entry) {
+    detach(edge);
+    attach(edge, entry);
+  }
+
+  private void attach(int edge, int entry) {
+    set(edge, ENTRY, entry);
+    edgesByEntry.addFirst(entry, edge);
+    edgesByEntry.owners().add(entry, Holder.EDGE_COUNT, 1);
+  }
+
   /** Adds a detached edge to its result's waiting edges. */
   void addWaiting(int edge) {
     int result = get(edge, RESULT);
@@ -66,7 +80,7 @@ final class EdgeTable extends RecordTable {
     int edge = results.get(result, Grantor.FIRST_EDGE);
     results.set(result, Grantor.FIRST_EDGE, get(edge, NEXT_OF_RESULT));
     int entry = NONE;
-    if (get(edge, PREVIOUS) != DETACHED) {
+    if (!isDetached(edge)) {
       entry = get(edge, ENTRY);
       detach(edge);
     }

@@ -30,6 +30,14 @@ public record Expiry(long epochMs, long monotonicNs) {
             Math.min(first.monotonicNs, second.monotonicNs));
   }
 
+  /** Returns whether {@code first} passes no earlier than {@code second}. Null never passes. */
+  static boolean isNoEarlier(@Nullable Expiry first, @Nullable Expiry second) {
+    return first == null
+        || (second != null
+            && first.epochMs >= second.epochMs
+            && first.monotonicNs >= second.monotonicNs);
+  }
+
   boolean hasPassed(Clock clock) {
     return clock.getMonotonicNs() >= monotonicNs || clock.getEpochMs() >= epochMs;
   }

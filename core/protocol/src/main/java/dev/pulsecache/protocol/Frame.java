@@ -1,5 +1,6 @@
 package dev.pulsecache.protocol;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A message on a link. Arrays are never modified after a frame is constructed. */
@@ -72,9 +73,38 @@ public sealed interface Frame {
    * @param heightMask bit h is set if height h is included
    * @param deadlinesNs on the holder's clock, one per set bit, in ascending order of height
    * @param rounds the round number of each deadline (R13)
+   * @param position from an origin: the grants that this frame extends hold at this position (R17)
    */
-  record Lease(long leaseDurationNs, int heightMask, long[] deadlinesNs, long[] rounds)
+  record Lease(
+      long leaseDurationNs,
+      int heightMask,
+      long[] deadlinesNs,
+      long[] rounds,
+      @Nullable StorePosition position)
       implements Frame {}
+
+  /** Holder to grantor, as the first frame: an id that no other link in the cluster has (R18). */
+  record Identify(long linkId) implements Frame {}
+
+  /** Holder to grantor: these links are closed, and nothing depends on their grants (R18). */
+  record Retire(long[] linkIds) implements Frame {}
+
+  /**
+   * Holder to origin: grant these calls again if they are unchanged since {@code position} (R17).
+   */
+  record Reclaim(StorePosition position, List<CallKey> calls) implements Frame {}
+
+  /**
+   * Origin to holder: for each call of the oldest unanswered {@link Reclaim}, a grant id or a
+   * constant.
+   */
+  record Reclaimed(long[] grantIds) implements Frame {
+    /** The answer may have changed. */
+    public static final long REFUSED = -1;
+
+    /** The call is no read of a single key. Its content shows whether it has changed. */
+    public static final long RESEND = -2;
+  }
 
   /** Asks the peer's event loop to answer at once. */
   record Ping() implements Frame {}

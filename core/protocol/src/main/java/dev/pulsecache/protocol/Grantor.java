@@ -84,6 +84,11 @@ final class Grantor implements ResponseTable.Owner {
     return result;
   }
 
+  /** Counts {@code edgeCount} edges that a live result has gained since its save (R16). */
+  void countAddedEdges(int result, int edgeCount) {
+    results.add(result, BYTE_COUNT, edgeCount * EdgeTable.RECORD_BYTES);
+  }
+
   /** Returns the id of a new grant of {@code result} on {@code link}. */
   long addGrant(int result, GrantorLink link) {
     int grant = grants.allocate();
@@ -191,7 +196,7 @@ final class Grantor implements ResponseTable.Owner {
   }
 
   @Override
-  public void onBodyDropped(int result) {
+  public void onBodyDropped(int result, byte[] body) {
     if (grantsByResult.isEmpty(result)) {
       revoke(result);
     } else if (!isRevoking(result)) {
@@ -222,7 +227,7 @@ final class Grantor implements ResponseTable.Owner {
   void tick(long nowNs) {
     lastTickNs = nowNs;
     awaitedResults.tick(nowNs);
-    links.values().removeIf(link -> link.isClosed && link.grantCount == 0);
+    links.values().removeIf(this::removeIfUnused);
     boolean hasLapsedGrants = grants.hasAnyTimedOut(nowNs);
     for (GrantorLink link : links.values()) {
       link.tick(nowNs);
@@ -233,6 +238,26 @@ final class Grantor implements ResponseTable.Owner {
       isScanningTimeouts = true;
       manager.work.addScan(grants.getSlotLimit(), grant -> removeIfLapsed(grant, nowNs));
       manager.work.runAfterEarlierTasks(() -> isScanningTimeouts = false);
+    }
+  }
+
+  private boolean removeIfUnused(GrantorLink link) {
+    boolean isUnused = link.isClosed && link.grantCount == 0;
+    if (isUnused) {
+      manager.onLinkRemoved(link);
+    }
+    return isUnused;
+  }
+
+  /** R18: the holder has closed these links, and nothing depends on their grants. */
+  void retireLinks(long[] holderLinkIds) {
+    for (long linkId : holderLinkIds) {
+      for (GrantorLink link : links.values()) {
+        if (link.holderLinkId != null && link.holderLinkId == linkId) {
+          link.retire();
+        }
+      }
+      manager.onLinkRetired(linkId);
     }
   }
 

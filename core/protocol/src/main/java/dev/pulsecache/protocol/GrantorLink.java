@@ -1,6 +1,7 @@
 package dev.pulsecache.protocol;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import org.jspecify.annotations.Nullable;
 
 /** The grantor's end of a link: it sends invalidations and leases (R2, R5, R13). */
 public final class GrantorLink extends ProtocolLink {
@@ -9,7 +10,14 @@ public final class GrantorLink extends ProtocolLink {
 
   int grantCount;
 
+  /** The id that the holder gave this link, or null before its first frame (R18). */
+  @Nullable Long holderLinkId;
+
+  /** Whether an origin has committed {@link #holderLinkId} (R10). */
+  boolean isRegistered;
+
   private final LongArrayList pendingInvalidations = new LongArrayList();
+  private boolean isRetired;
   private boolean hasClockSample;
   private long sampleTimestampNs;
   private long sampleReceivedNs;
@@ -45,7 +53,7 @@ public final class GrantorLink extends ProtocolLink {
     send(new Frame.UnsavedResponse(request.requestId(), outcome.status(), outcome.body(), reason));
   }
 
-  private long addGrant(CachedResponse result) {
+  long addGrant(CachedResponse result) {
     if (!sentLimits.hasHeight(result.height)) {
       sentLimits.addHeight(result.height);
       sendLease(manager.clock.getMonotonicNs());
@@ -86,6 +94,8 @@ public final class GrantorLink extends ProtocolLink {
       case Frame.Release release -> manager.grantor.removeGrants(this, release.grantIds());
       case Frame.Keep keep -> manager.grantor.awaitedResults.handleKeep(this, keep.grantId());
       case Frame.ClockSample sample -> handleClockSample(sample.timestampNs(), nowNs);
+      case Frame.Identify identify when holderLinkId == null -> holderLinkId = identify.linkId();
+      case Frame.Retire retire -> manager.grantor.retireLinks(retire.linkIds());
       default -> rejectFrame(frame);
     }
   }
@@ -173,12 +183,25 @@ public final class GrantorLink extends ProtocolLink {
     }
     lastLeaseNs = nowNs;
     manager.leaseFrameCount++;
-    send(new Frame.Lease(manager.settings.leaseDurationNs(), heightMask, deadlinesNs, rounds));
+    send(
+        new Frame.Lease(
+            manager.settings.leaseDurationNs(),
+            heightMask,
+            deadlinesNs,
+            rounds,
+            manager.getPosition()));
   }
 
-  /** Returns whether the link is closed and every lease limit sent on it has passed. */
+  void retire() {
+    close("the holder has retired it");
+    isRetired = true;
+  }
+
+  /**
+   * Returns whether the link is retired, or closed with every lease limit that it sent in the past.
+   */
   boolean hasLapsed(long nowNs) {
     // No lease limit is later than the one at height 0.
-    return isClosed && nowNs > sentLimits.getNs(0);
+    return isRetired || (isClosed && nowNs > sentLimits.getNs(0));
   }
 }

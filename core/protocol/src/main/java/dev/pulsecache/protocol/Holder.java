@@ -10,6 +10,10 @@ import static dev.pulsecache.protocol.RecordTable.NONE;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Arrays;
+import java.util.function.IntConsumer;
 
 /** The entries of a manager and the edges of the results that depend on them. */
 final class Holder implements ResponseTable.Owner {
@@ -18,10 +22,10 @@ final class Holder implements ResponseTable.Owner {
   static final int FIRST_EDGE = 1;
   static final int WAITING_EDGE_COUNT = 2;
   private static final int LINK = 3;
-  private static final int GRANT_ID_HIGH = 4;
-  private static final int GRANT_ID_LOW = 5;
-  static final int EDGE_COUNT = 6;
-  private static final int WIDTH = 7;
+  private static final int GRANT_ID = 4;
+  private static final int ROUTING_HASH = 6;
+  static final int EDGE_COUNT = 8;
+  private static final int WIDTH = 9;
 
   final ResponseTable<EntryState> entries;
   final EdgeTable edges;
@@ -29,6 +33,8 @@ final class Holder implements ResponseTable.Owner {
 
   /** Open links, and closed links that still have entries. */
   final Int2ObjectMap<HolderLink> links = new Int2ObjectLinkedOpenHashMap<>();
+
+  long migratedEntryCount;
 
   private final Grantor grantor;
   private final IntArrayList deadEntries = new IntArrayList();
@@ -41,16 +47,18 @@ final class Holder implements ResponseTable.Owner {
   }
 
   CachedResponse addEntry(
-      HolderLink link, CallKey key, Frame.SavedResponse response, CachedResponse[] entryGuards) {
+      HolderLink link,
+      CallKey key,
+      long routingHash,
+      Frame.SavedResponse response,
+      CachedResponse[] entryGuards) {
     int slot = entries.allocate();
     entries.set(slot, FIRST_EDGE, NONE);
     entries.set(slot, EDGE_COUNT, 0);
     entries.set(slot, WAITING_EDGE_COUNT, 0);
-    entries.set(slot, LINK, link.id);
-    entries.set(slot, GRANT_ID_HIGH, (int) (response.grantId() >>> Integer.SIZE));
-    entries.set(slot, GRANT_ID_LOW, (int) response.grantId());
+    entries.setLong(slot, ROUTING_HASH, routingHash);
+    setGrant(slot, link, response.grantId());
     entries.transitionTo(slot, VALID);
-    link.entriesByGrantId.put(response.grantId(), slot);
     var entry =
         new CachedResponse(
             entries,
@@ -61,9 +69,38 @@ final class Holder implements ResponseTable.Owner {
             response.height(),
             response.expiry(),
             entryGuards,
-            link.deadlines.timesNs);
+            link.lease.deadlines.timesNs);
     entries.publish(entry);
     return entry;
+  }
+
+  private void setGrant(int entry, HolderLink link, long grantId) {
+    entries.set(entry, LINK, link.id);
+    entries.setLong(entry, GRANT_ID, grantId);
+    link.entriesByGrantId.put(grantId, entry);
+  }
+
+  /** R17: makes {@code entry}, whose link is closed, that of a grant on another link. */
+  void moveEntry(int entry, HolderLink link, long grantId) {
+    getLink(entry).entriesByGrantId.remove(getGrantId(entry));
+    setGrant(entry, link, grantId);
+    link.lease.deadlines.addHeight(0);
+    entries.getHandle(entry).deadlinesNs = link.lease.deadlines.timesNs;
+    migratedEntryCount++;
+  }
+
+  /** Passes each edge from a result that is not revoked to {@code visitor}, which may detach it. */
+  void visitLiveDependents(int entry, IntConsumer visitor) {
+    for (int edge = edges.edgesByEntry.getFirst(entry), next; edge != NONE; edge = next) {
+      next = edges.edgesByEntry.getNext(edge);
+      if (grantor.isLive(edges.get(edge, EdgeTable.RESULT))) {
+        visitor.accept(edge);
+      }
+    }
+  }
+
+  long getRoutingHash(int entry) {
+    return entries.getLong(entry, ROUTING_HASH);
   }
 
   HolderLink getLink(int entry) {
@@ -71,8 +108,7 @@ final class Holder implements ResponseTable.Owner {
   }
 
   long getGrantId(int entry) {
-    return ((long) entries.get(entry, GRANT_ID_HIGH) << Integer.SIZE)
-        | Integer.toUnsignedLong(entries.get(entry, GRANT_ID_LOW));
+    return entries.getLong(entry, GRANT_ID);
   }
 
   /** Revokes one dependent of {@code entry}. Returns false if it has none left. */
@@ -120,10 +156,10 @@ final class Holder implements ResponseTable.Owner {
     return state == INVALIDATED || state == PROBED;
   }
 
-  /** Returns whether no revocation through {@code entry} is in progress. */
-  boolean canBeProbed(int entry) {
+  /** Returns whether {@code entry} is neither probed nor given up, so that its dependents hold. */
+  boolean isIntact(int entry) {
     var state = entries.getState(entry);
-    return (state == VALID || state == KEPT) && entries.get(entry, WAITING_EDGE_COUNT) == 0;
+    return state == VALID || state == KEPT;
   }
 
   boolean hasDependents(int entry) {
@@ -153,8 +189,31 @@ final class Holder implements ResponseTable.Owner {
   }
 
   @Override
-  public void onBodyDropped(int entry) {
+  public void onBodyDropped(int entry, byte[] body) {
     removeIfUnused(entry);
+    if (entries.getState(entry) == VALID) {
+      entries.getHandle(entry).bodyDigest = computeDigest(body);
+    }
+  }
+
+  /**
+   * Returns whether {@code entry}, which may have lost its body, has the content of {@code
+   * response}.
+   */
+  boolean hasContent(int entry, CachedResponse response) {
+    CachedResponse handle = entries.getHandle(entry);
+    return handle.status() == response.status()
+        && (handle.isStored
+            ? Arrays.equals(handle.body(), response.body())
+            : Arrays.equals(handle.bodyDigest, computeDigest(response.body())));
+  }
+
+  private static byte[] computeDigest(byte[] body) {
+    try {
+      return MessageDigest.getInstance("SHA-256").digest(body);
+    } catch (NoSuchAlgorithmException e) {
+      throw new AssertionError("every JDK has SHA-256", e);
+    }
   }
 
   @Override

@@ -1,39 +1,49 @@
 package dev.pulsecache.protocol;
 
+import dev.pulsecache.protocol.HolderLease.State;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The holder's end of a link: it installs entries, tracks the lease and acknowledges. */
+/**
+ * The holder's end of a link: it installs entries, tracks the lease and acknowledges. When the link
+ * is late, closed or about to close, a {@link Migration} moves what depends on it to other links.
+ */
 public final class HolderLink extends ProtocolLink {
   private static final int RELEASE_BATCH_SIZE = 256;
 
-  /** The lease states of R9, in the order of their transitions. LATE may return to CURRENT. */
-  private enum State {
-    /** No read has asked for a save. */
-    UNLEASED,
-    AWAITING_LEASE,
-    CURRENT,
-    /** No longer current, but it limits the lease limits until its dependents are revoked. */
-    REVOKING,
-    LATE
-  }
+  final HolderLease lease;
+  final LinkGroup group;
 
-  final Deadlines deadlines = new Deadlines();
+  /** The id under which the grantor knows this link (R18). */
+  final long publicId;
+
   final Long2IntOpenHashMap entriesByGrantId = new Long2IntOpenHashMap();
 
+  private final CacheManager cache;
   private final Holder holder;
-  private final EarlyCutoff earlyCutoff;
   private final LongArrayList pendingAcks = new LongArrayList();
   private final LongArrayList pendingReleases = new LongArrayList();
-  private State state = State.UNLEASED;
-  private long grantorLeaseDurationNs;
+  private final Queue<Consumer<long[]>> reclaimListeners = new ArrayDeque<>(0);
+  private @Nullable Migration migration;
+  private boolean isGoingAway;
+
+  /** Whether the peer has sent a lease or an answer, unlike a store follower or a dead process. */
+  private boolean isConfirmed;
+
   private long lastSampleNs;
 
-  HolderLink(CacheManager manager, FrameSink sink, String peerName) {
+  HolderLink(
+      CacheManager manager, FrameSink sink, String peerName, LinkGroup group, long incarnationId) {
     super(manager, sink, peerName);
+    this.cache = manager;
     this.holder = manager.holder;
-    this.earlyCutoff = manager.earlyCutoff;
+    this.lease = new HolderLease(manager);
+    this.group = group;
+    this.publicId = incarnationId + id;
     entriesByGrantId.defaultReturnValue(RecordTable.NONE);
   }
 
@@ -43,35 +53,58 @@ public final class HolderLink extends ProtocolLink {
    */
   public RequestKind prepareRead() {
     requestLease();
-    return manager.isDraining || state == State.REVOKING || state == State.LATE
+    State state = lease.getState();
+    return cache.isDraining || state == State.REVOKING || state == State.LATE
         ? RequestKind.READ_UNSAVED
         : RequestKind.READ;
   }
 
   /** Starts the lease exchange, which also drives {@link #isLate}. Idempotent. */
   public void requestLease() {
-    if (state == State.UNLEASED) {
-      state = State.AWAITING_LEASE;
+    if (lease.getState() == State.UNLEASED) {
+      lease.transitionTo(State.AWAITING_LEASE);
       manager.runStep(this::sendClockSample);
     }
   }
 
   /** Returns whether the grantor's lease is overdue, so that calls should prefer another peer. */
   public boolean isLate() {
-    return switch (state) {
-      case UNLEASED, CURRENT -> false;
-      case AWAITING_LEASE ->
-          manager.clock.getMonotonicNs() - lastSampleNs > manager.settings.linkTimeoutNs();
-      case REVOKING, LATE -> true;
-    };
+    return lease.isLate();
   }
 
-  /** Handles the response to the read {@code key}, and installs an entry if it is saved. */
-  public Outcome install(CallKey key, Frame.Response response) {
-    return manager.callStep(() -> tryInstall(key, response));
+  /**
+   * Moves the dependents of this link's entries to other links, because the grantor is leaving.
+   * Idempotent.
+   */
+  public void migrateEntries() {
+    if (!isGoingAway) {
+      isGoingAway = true;
+      manager.runStep(
+          () -> {
+            flushReplies();
+            startMigration();
+          });
+    }
   }
 
-  private Outcome tryInstall(CallKey key, Frame.Response response) {
+  /** Returns whether closing the link would revoke no result and leave no grant behind. */
+  public boolean isUnused() {
+    return entriesByGrantId.isEmpty() && pendingAcks.isEmpty() && pendingReleases.isEmpty();
+  }
+
+  /**
+   * Handles the response to the call {@code key}, and installs an entry if it is saved.
+   *
+   * @param routingHash whatever is needed to route a {@link Resend} of the call
+   */
+  public Outcome install(CallKey key, long routingHash, Frame.Response response) {
+    return manager.callStep(() -> tryInstall(key, routingHash, response));
+  }
+
+  private Outcome tryInstall(CallKey key, long routingHash, Frame.Response response) {
+    if (response.status().isCacheable()) {
+      confirmPeer();
+    }
     UnsavedReason reason;
     if (!(response instanceof Frame.SavedResponse saved)) {
       reason = ((Frame.UnsavedResponse) response).reason();
@@ -82,15 +115,15 @@ public final class HolderLink extends ProtocolLink {
         || entriesByGrantId.containsKey(saved.grantId())) {
       rejectFrame(saved);
       reason = UnsavedReason.ERROR;
-    } else if (isClosed || manager.isDraining) {
+    } else if (isClosed || isGoingAway || cache.isDraining) {
       reason = UnsavedReason.DISABLED;
     } else if (!manager.tryReserve(ResponseTable.getRecordBytes(key), saved.body().length)) {
       reason = UnsavedReason.OUT_OF_BUDGET;
     } else {
       CachedResponse[] guards = findGuards(saved.guardIds());
       if (guards != null) {
-        deadlines.addHeight(saved.height());
-        return holder.addEntry(this, key, saved, guards);
+        lease.deadlines.addHeight(saved.height());
+        return holder.addEntry(this, key, routingHash, saved, guards);
       }
       reason = UnsavedReason.INVALIDATED;
     }
@@ -114,8 +147,9 @@ public final class HolderLink extends ProtocolLink {
   }
 
   private void installGuard(Frame.Guard guard) {
-    install(
+    tryInstall(
         holder.guards.createKey(),
+        0,
         new Frame.SavedResponse(
             0,
             Status.OK,
@@ -133,79 +167,115 @@ public final class HolderLink extends ProtocolLink {
     }
   }
 
-  boolean isCurrent() {
-    return state == State.CURRENT;
-  }
-
-  /** Unlike {@link #isLate}, false for a peer that never sent a lease, such as a store follower. */
-  boolean isRenewalOverdue() {
-    return state == State.REVOKING || state == State.LATE;
-  }
-
-  boolean limitsLeaseLimits() {
-    return state == State.CURRENT || state == State.REVOKING;
-  }
-
   @Override
   void handleControlFrame(Frame frame, long nowNs) {
     switch (frame) {
       case Frame.Invalidate invalidate ->
           scheduleRevocation(invalidate.grantIds(), RevocationTask.Mode.INVALIDATE);
       case Frame.Guard guard -> installGuard(guard);
-      case Frame.Probe probe -> earlyCutoff.handleProbe(this, probe);
-      case Frame.Lease lease when isWellFormed(lease) ->
+      case Frame.Probe probe -> cache.earlyCutoff.handleProbe(this, probe);
+      case Frame.Reclaimed reclaimed when !reclaimListeners.isEmpty() ->
+          reclaimListeners.remove().accept(reclaimed.grantIds());
+      case Frame.Lease renewal when HolderLease.isWellFormed(renewal) ->
           // R5: a lease takes effect only after the invalidations that precede it.
-          manager.work.runAfterEarlierTasks(() -> applyLease(lease));
+          manager.work.runAfterEarlierTasks(() -> applyLease(renewal));
       default -> rejectFrame(frame);
     }
   }
 
-  private static boolean isWellFormed(Frame.Lease lease) {
-    return (lease.heightMask() >>> Deadlines.HEIGHT_COUNT) == 0
-        && lease.leaseDurationNs() > 0
-        && lease.deadlinesNs().length == Integer.bitCount(lease.heightMask())
-        && lease.rounds().length == lease.deadlinesNs().length;
-  }
-
-  private void applyLease(Frame.Lease lease) {
+  private void applyLease(Frame.Lease renewal) {
     if (isClosed) {
       return;
     }
-    grantorLeaseDurationNs = lease.leaseDurationNs();
-    for (int mask = lease.heightMask(), index = 0; mask != 0; mask &= mask - 1, index++) {
-      int height = Integer.numberOfTrailingZeros(mask);
-      deadlines.raise(height, lease.deadlinesNs()[index], lease.rounds()[index]);
-    }
-    if (!limitsLeaseLimits()) {
-      state = isLeaseOnTime(manager.clock.getMonotonicNs()) ? State.CURRENT : State.LATE;
+    lease.extend(renewal);
+    confirmPeer();
+    boolean isOnTime = lease.isOnTime(manager.clock.getMonotonicNs());
+    if (!lease.boundsLeaseLimits()) {
+      lease.transitionTo(isOnTime ? State.CURRENT : State.LATE);
       // The previous sample may have waited for the connection, which shortens every deadline.
       sendClockSample();
+    } else if (lease.getState() == State.RECOVERING && isOnTime) {
+      lease.transitionTo(State.CURRENT);
+      if (!isGoingAway) {
+        stopMigration();
+      }
     }
+    group.closeSupersededLinks(this);
     manager.requestLeaseRenewal();
   }
 
-  /** R9. The timeout scales with the grantor's lease, whose renewals may be less frequent. */
-  private boolean isLeaseOnTime(long nowNs) {
-    LeaseSettings settings = manager.settings;
-    double requiredShare = 1 - (double) settings.linkTimeoutNs() / settings.leaseDurationNs();
-    return deadlines.getNs(0) >= nowNs + (long) (grantorLeaseDurationNs * requiredShare);
+  private void confirmPeer() {
+    if (!isConfirmed) {
+      isConfirmed = true;
+      reportRetiredLinks(group.getRetiredIds());
+    }
+  }
+
+  void reportRetiredLinks(long[] linkIds) {
+    if (isConfirmed && !isClosed && linkIds.length > 0) {
+      send(new Frame.Retire(linkIds));
+    }
+  }
+
+  /**
+   * Sends {@code frame}, and passes the answer to {@code listener} unless the link closes first.
+   */
+  void sendReclaim(Frame.Reclaim frame, Consumer<long[]> listener) {
+    reclaimListeners.add(listener);
+    send(frame);
   }
 
   @Override
   void handleClose() {
     pendingAcks.clear();
     pendingReleases.clear();
-    revokeDependents(RevocationTask.Mode.RELEASE);
+    if (isConfirmed) {
+      group.searchLeader();
+    }
+    startRecovery();
   }
 
-  /** R9: revokes what depends on this link, and only then leaves it out of the lease limits. */
-  private void revokeDependents(RevocationTask.Mode mode) {
-    scheduleRevocation(entriesByGrantId.keySet().toLongArray(), mode);
-    if (state == State.CURRENT) {
-      state = State.REVOKING;
+  private void startRecovery() {
+    if (lease.getState() == State.CURRENT) {
+      lease.transitionTo(State.RECOVERING);
+    }
+    startMigration();
+  }
+
+  private void startMigration() {
+    if (!lease.acceptsDependents()) {
+      releaseEntries();
+    } else if (migration == null) {
+      migration = new Migration(cache, this);
+    }
+  }
+
+  private void stopMigration() {
+    if (migration != null) {
+      migration.stop();
+      migration = null;
+    }
+  }
+
+  /** Returns whether the link will not recover, so that entries which cannot migrate are lost. */
+  boolean isEnding() {
+    return isClosed || isGoingAway;
+  }
+
+  /**
+   * R9: revokes what still depends on this link, and only then leaves it out of the lease limits.
+   */
+  void releaseEntries() {
+    stopMigration();
+    long[] grantIds = entriesByGrantId.keySet().toLongArray();
+    scheduleRevocation(grantIds, RevocationTask.Mode.RELEASE_RESPONSES);
+    manager.work.runAfterEarlierTasks(
+        () -> cache.guardReleases.add(new GuardRelease(holder, this, grantIds)));
+    if (lease.acceptsDependents()) {
+      lease.transitionTo(State.REVOKING);
       manager.work.runAfterEarlierTasks(
           () -> {
-            state = State.LATE;
+            lease.transitionTo(State.LATE);
             manager.requestLeaseRenewal();
           });
     }
@@ -216,20 +286,24 @@ public final class HolderLink extends ProtocolLink {
   }
 
   void tick(long nowNs) {
+    State state = lease.getState();
+    if (state == State.CURRENT && !lease.isOnTime(nowNs)) {
+      manager.linkTimeoutCount++;
+      group.searchLeader();
+      startRecovery();
+    } else if (state == State.RECOVERING && lease.hasRecoveryTimedOut(nowNs)) {
+      releaseEntries();
+    }
     if (isClosed || state == State.UNLEASED || state == State.AWAITING_LEASE) {
       return;
     }
-    if (state == State.CURRENT && !isLeaseOnTime(nowNs)) {
-      manager.linkTimeoutCount++;
-      revokeDependents(RevocationTask.Mode.RETAIN);
-    }
-    long intervalNs = Math.min(manager.settings.clockIntervalNs(), grantorLeaseDurationNs / 2);
-    if (nowNs - lastSampleNs >= intervalNs) {
+    if (nowNs - lastSampleNs
+        >= Math.min(manager.settings.clockIntervalNs(), lease.getDurationNs() / 2)) {
       sendClockSample();
       flushReplies();
     }
     // A grantor with a longer lease renews less often.
-    closeIfSilent(nowNs, Math.max(manager.settings.getSilenceTimeoutNs(), grantorLeaseDurationNs));
+    closeIfSilent(nowNs, Math.max(manager.settings.getSilenceTimeoutNs(), lease.getDurationNs()));
   }
 
   private void sendClockSample() {
@@ -251,7 +325,7 @@ public final class HolderLink extends ProtocolLink {
   void enqueueRelease(long grantId) {
     if (!isClosed) {
       pendingReleases.add(grantId);
-      if (pendingReleases.size() == (manager.isDraining ? 1 : RELEASE_BATCH_SIZE)) {
+      if (pendingReleases.size() == (cache.isDraining || isGoingAway ? 1 : RELEASE_BATCH_SIZE)) {
         manager.runBeforeFlush(this::flushReplies);
       }
     }

@@ -37,7 +37,7 @@ public abstract sealed class Manager permits CacheManager, OriginManager {
   final WorkQueue work = new WorkQueue();
 
   @Nullable BiConsumer<Enum<?>, Enum<?>> transitionListener;
-  boolean isDraining;
+
   long unchangedResultCount;
   long linkTimeoutCount;
   long leaseFrameCount;
@@ -155,9 +155,7 @@ public abstract sealed class Manager permits CacheManager, OriginManager {
         link.renewLeaseIfDue(nowNs);
       }
     }
-    if (isDraining) {
-      continueDrain();
-    }
+    hasMoreWork |= continueWork();
     while (!deferredActions.isEmpty() && !hasFailed) {
       deferredActions.remove().run();
     }
@@ -181,7 +179,7 @@ public abstract sealed class Manager permits CacheManager, OriginManager {
             ? 0
             : (int)
                 holder.links.values().stream()
-                    .filter(link -> !link.isClosed && link.isRenewalOverdue())
+                    .filter(link -> !link.isClosed && link.lease.isOverdue())
                     .count(),
         grantor.revokedResultCount,
         unchangedResultCount,
@@ -189,6 +187,7 @@ public abstract sealed class Manager permits CacheManager, OriginManager {
         grantor.timedOutGrantCount,
         evictor.getEvictionCount(),
         linkTimeoutCount,
+        holder == null ? 0 : holder.migratedEntryCount,
         leaseFrameCount,
         clockFrameCount);
   }
@@ -196,8 +195,21 @@ public abstract sealed class Manager permits CacheManager, OriginManager {
   /** Called when the last grant of a revoked result is gone. */
   void onResultFreed(int result) {}
 
-  /** Called at the end of every slice while {@link #isDraining}. */
-  abstract void continueDrain();
+  /** Called near the end of every slice. Returns whether work remains. */
+  boolean continueWork() {
+    return false;
+  }
+
+  /** Returns the position that leases carry, or null unless this is an origin (R17). */
+  @Nullable StorePosition getPosition() {
+    return null;
+  }
+
+  /** Called when a holder retires a link, which may be that of an earlier term (R18). */
+  void onLinkRetired(long linkId) {}
+
+  /** Called when {@code link} is closed and has no grants. */
+  void onLinkRemoved(GrantorLink link) {}
 
   /** Frees up to {@code stepLimit} edges of a dead result, and returns their number. */
   int removeEdges(int result, int stepLimit) {

@@ -9,6 +9,7 @@ package dev.pulsecache.protocol;
  * @param unchangedResultCount results that survived a write by early cutoff
  * @param timedOutGrantCount grants removed because their lease passed without an acknowledgement
  * @param linkTimeoutCount times that a downstream link ceased to be current by lateness
+ * @param migratedEntryCount entries whose dependents survived the loss of their link
  */
 public record ManagerStats(
     long resultBytes,
@@ -27,5 +28,6 @@ public record ManagerStats(
     long timedOutGrantCount,
     long evictionCount,
     long linkTimeoutCount,
+    long migratedEntryCount,
     long leaseFrameCount,
     long clockFrameCount) {}

@@ -10,9 +10,17 @@ public interface OriginLog {
   void checkLeadership(Runnable onConfirmed);
 
   /**
-   * Commits the time for which a later leader must delay writes. The state machine keeps the last
-   * such value (initially 0), in snapshots too. Like a write, the record is a no-op if it is logged
-   * in another term.
+   * Commits {@code record} and applies it to the {@link OriginState}. Records commit in order. Like
+   * a write, one that is logged in another term is a no-op.
    */
-  void commitSuccessorWait(long waitNs, Runnable onApplied);
+  void commitRecord(OriginRecord record, Runnable onApplied);
+
+  /** Returns the state to which the log is applied. */
+  OriginState getState();
+
+  /** Returns this term's {@link StorePosition#termId}. */
+  long getTermId();
+
+  /** Returns this replica's {@link OriginRecord#valueVersion}. */
+  long getValueVersion();
 }

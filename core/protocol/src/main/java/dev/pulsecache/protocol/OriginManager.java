@@ -2,11 +2,11 @@ package dev.pulsecache.protocol;
 
 import static dev.pulsecache.protocol.CachedResponse.NO_BYTES;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,58 +16,32 @@ import org.jspecify.annotations.Nullable;
 public final class OriginManager extends Manager {
   private static final String KEY = "key";
   private static final String PREFIX = "prefix";
-
-  private enum State {
-    /** The wait that this term's leases impose on a successor is not committed yet. */
-    STARTING,
-    SERVING,
-    /** Everything is revoked for a handover, and no read is served. */
-    HANDING_OVER,
-    CLOSED
-  }
+  private static final Outcome NOT_LEADER =
+      new Outcome.Unsaved(Status.NOT_LEADER, NO_BYTES, UnsavedReason.ERROR);
 
   final BlockedKeys blockedKeys = new BlockedKeys();
 
   private final OriginLog log;
-  private final long inheritedWaitNs;
-  private final long ownWaitNs;
-  private final long startNs;
+  private final LinkRegistry registry;
   private final BitSet scannedPrefixLengths = new BitSet();
   private final HotKeyTable hotKeys = new HotKeyTable();
-  private final List<WriteBarrier> barriersAwaitingPredecessor = new ArrayList<>();
-
-  private State state = State.STARTING;
-  private boolean hasPredecessorLapsed;
+  private boolean isStarted;
+  private boolean isClosed;
   private long lastCheckNs;
   private long lastCheckRound;
   private @Nullable Runnable onHandedOver;
 
-  /**
-   * Starts a term. Call it after an entry of that term has been applied.
-   *
-   * @param inheritedWaitNs the last value applied from {@link OriginLog#commitSuccessorWait}
-   */
-  public OriginManager(
-      Clock clock,
-      LeaseSettings settings,
-      MemoryLimits limits,
-      OriginLog log,
-      long inheritedWaitNs) {
+  /** Starts a term. Call it after an entry of that term has been applied. */
+  public OriginManager(Clock clock, LeaseSettings settings, MemoryLimits limits, OriginLog log) {
     super(clock, settings, limits);
     this.log = log;
-    this.inheritedWaitNs = inheritedWaitNs;
-    this.ownWaitNs = (long) Math.ceil(settings.leaseDurationNs() / (1 - settings.maxClockDrift()));
-    this.startNs = clock.getMonotonicNs();
-    this.hasPredecessorLapsed = inheritedWaitNs == 0;
-    log.commitSuccessorWait(
-        Math.max(inheritedWaitNs, ownWaitNs), () -> runStep(this::startServing));
+    this.registry = new LinkRegistry(this, log);
+    registry.commitRecord(this::startServing);
   }
 
   private void startServing() {
-    if (state == State.STARTING) {
-      state = State.SERVING;
-      checkLeadership();
-    }
+    isStarted = true;
+    checkLeadership();
   }
 
   private void checkLeadership() {
@@ -87,15 +61,40 @@ public final class OriginManager extends Manager {
    * applied state before this call, with no proposal on its key outstanding, is then current.
    */
   public boolean canServeReads() {
-    return state == State.SERVING && !hasFailed() && clock.getMonotonicNs() < leaseLimits.getNs(0);
+    return !isClosed && !hasFailed() && clock.getMonotonicNs() < leaseLimits.getNs(0);
   }
 
   /**
-   * Answers a read of {@code key}, or of every key that starts with it, once the earlier proposals
-   * on those keys have an outcome. Without a leader lease it answers {@link Status#NOT_LEADER} with
-   * an empty body. Only {@link RequestKind#READ} causes bookkeeping.
+   * Runs {@code action} once a {@link #read} on {@code link} need not wait for the link's
+   * registration. A caller that paces its reads passes them through here first.
+   */
+  public void runWhenRegistered(GrantorLink link, Runnable action) {
+    if (link.isRegistered || !canServeReads()) {
+      action.run();
+    } else {
+      runStep(() -> registry.runWhenRegistered(link, action));
+    }
+  }
+
+  /**
+   * * Answers a read of {@code key}, or of every key that starts with it, once the earlier
+   * proposals on those keys have an outcome. Without a leader lease it answers {@link
+   * Status#NOT_LEADER} with an empty body. Only {@link RequestKind#READ} causes bookkeeping.
    */
   public void read(
+      GrantorLink link, Frame.Request request, byte[] key, boolean isPrefix, OriginRead source) {
+    runStep(
+        () -> {
+          if (canServeReads()) {
+            registry.runWhenRegistered(
+                link, () -> answerRead(link, request, key, isPrefix, source));
+          } else {
+            link.respond(request, NOT_LEADER);
+          }
+        });
+  }
+
+  private void answerRead(
       GrantorLink link, Frame.Request request, byte[] key, boolean isPrefix, OriginRead source) {
     Runnable answer = () -> link.respond(request, evaluate(request.kind(), key, isPrefix, source));
     for (WriteBarrier barrier : blockedKeys.find(key, isPrefix)) {
@@ -104,12 +103,12 @@ public final class OriginManager extends Manager {
         answer = () -> barrier.runWhenReleased(next);
       }
     }
-    runStep(answer);
+    answer.run();
   }
 
   private Outcome evaluate(RequestKind kind, byte[] key, boolean isPrefix, OriginRead source) {
     if (!canServeReads()) {
-      return new Outcome.Unsaved(Status.NOT_LEADER, NO_BYTES, UnsavedReason.ERROR);
+      return NOT_LEADER;
     }
     byte[] body = source.readBody();
     Status status = source.getStatus();
@@ -118,8 +117,7 @@ public final class OriginManager extends Manager {
       reason = UnsavedReason.ERROR;
     } else if (kind != RequestKind.READ) {
       reason = UnsavedReason.NOT_REQUESTED;
-    } else if (isDraining) {
-      reason = UnsavedReason.DISABLED;
+
     } else if (!blockedKeys.find(key, isPrefix).isEmpty()) {
       reason = UnsavedReason.WRITE_IN_PROGRESS;
     } else {
@@ -147,7 +145,45 @@ public final class OriginManager extends Manager {
   }
 
   /**
-   * R4 (a) and (b): blocks the saves of {@code keys} and revokes them and the scans that cover
+   * R17: grants each key of {@code frame} that has not changed since the frame's position.
+   *
+   * @param isKeyRead tells a read of the key in the call's argument from other calls, such as scans
+   */
+  public void reclaim(GrantorLink link, Frame.Reclaim frame, Predicate<CallKey> isKeyRead) {
+    // The grants and their frame are one step, so that no invalidation can precede the frame.
+    runStep(
+        () ->
+            registry.runWhenRegistered(
+                link, () -> work.addSlice(() -> answerReclaim(link, frame, isKeyRead))));
+  }
+
+  private void answerReclaim(GrantorLink link, Frame.Reclaim frame, Predicate<CallKey> isKeyRead) {
+    if (link.isClosed) {
+      return;
+    }
+    long[] grantIds = new long[frame.calls().size()];
+    for (int index = 0; index < grantIds.length; index++) {
+      CallKey call = frame.calls().get(index);
+      grantIds[index] =
+          isKeyRead.test(call)
+              ? reclaimKey(link, frame.position(), call.getArgument())
+              : Frame.Reclaimed.RESEND;
+    }
+    link.send(new Frame.Reclaimed(grantIds));
+  }
+
+  private long reclaimKey(GrantorLink link, StorePosition position, byte[] key) {
+    return log.getState().isUnchangedSince(position, key)
+            && blockedKeys.find(key, false).isEmpty()
+            && findOrAddResult(new CallKey(KEY, key), Status.OK, NO_BYTES)
+                instanceof CachedResponse result
+            && budget.hasDependencyCapacity(GrantTable.RECORD_BYTES)
+        ? link.addGrant(result)
+        : Frame.Reclaimed.REFUSED;
+  }
+
+  /**
+   * * R4 (a) and (b): blocks the saves of {@code keys} and revokes them and the scans that cover
    * them. {@code onReady} runs from {@link #runPendingWork} when nothing derived from them is
    * servable.
    */
@@ -185,11 +221,7 @@ public final class OriginManager extends Manager {
       }
       hotKeys.recordBarrier(key, getNotifiedGrantCount() - initialGrantCount, grantor.lastTickNs);
     }
-    if (hasPredecessorLapsed) {
-      barrier.satisfyPrecondition();
-    } else {
-      barriersAwaitingPredecessor.add(barrier);
-    }
+    registry.runWhenPredecessorLapsed(barrier::satisfyPrecondition);
   }
 
   /** Returns the number of invalidations and probes of grants in this term. */
@@ -219,19 +251,13 @@ public final class OriginManager extends Manager {
 
   @Override
   void handleTick(long nowNs) {
-    if (state == State.CLOSED) {
+    if (isClosed) {
       return;
     }
     super.handleTick(nowNs);
-    if (!hasPredecessorLapsed && nowNs - startNs > inheritedWaitNs) {
-      hasPredecessorLapsed = true;
-      barriersAwaitingPredecessor.forEach(WriteBarrier::satisfyPrecondition);
-      barriersAwaitingPredecessor.clear();
-      if (inheritedWaitNs > ownWaitNs) {
-        log.commitSuccessorWait(ownWaitNs, () -> {});
-      }
-    }
-    if (state == State.SERVING
+    registry.tick(nowNs);
+    continueHandover();
+    if (isStarted
         && (getLocalRound() != lastCheckRound
             || nowNs - lastCheckNs >= settings.getRenewalTimeoutNs())) {
       checkLeadership();
@@ -239,25 +265,36 @@ public final class OriginManager extends Manager {
   }
 
   /**
-   * R10: prepares a planned transfer of leadership, after which the successor need not wait. It
-   * stops saving, revokes everything, stops serving reads and commits a wait of 0. The replica must
-   * then transfer leadership or step down: this term never serves again.
+   * Prepares a planned transfer of leadership. {@code onReadyToTransfer} runs when every registered
+   * link is open, so that the successor need not wait for the lease of a holder that has gone.
    */
   public void beginHandover(Runnable onReadyToTransfer) {
-    isDraining = true;
     onHandedOver = onReadyToTransfer;
-    runStep(() -> grantor.revokeAll(_ -> true));
+  }
+
+  private void continueHandover() {
+    if (onHandedOver != null
+        && registry.hasPredecessorLapsed()
+        && registry.isIdle()
+        && grantor.links.values().stream().noneMatch(link -> link.isClosed)) {
+      runBeforeFlush(onHandedOver);
+      onHandedOver = null;
+    }
   }
 
   @Override
-  void continueDrain() {
-    if (onHandedOver != null
-        && state == State.SERVING
-        && hasPredecessorLapsed
-        && grantor.grants.getRecordCount() == 0) {
-      state = State.HANDING_OVER;
-      log.commitSuccessorWait(0, onHandedOver);
-    }
+  StorePosition getPosition() {
+    return log.getState().getPosition();
+  }
+
+  @Override
+  void onLinkRetired(long linkId) {
+    registry.retireLink(linkId);
+  }
+
+  @Override
+  void onLinkRemoved(GrantorLink link) {
+    registry.removeLink(link);
   }
 
   /**
@@ -265,7 +302,7 @@ public final class OriginManager extends Manager {
    * applying any entry of a later term.
    */
   public void close() {
-    state = State.CLOSED;
+    isClosed = true;
     for (GrantorLink link : grantor.links.values()) {
       if (!link.isClosed) {
         link.close("the store replica stopped leading");
@@ -274,7 +311,7 @@ public final class OriginManager extends Manager {
   }
 
   boolean isClosed() {
-    return state == State.CLOSED;
+    return isClosed;
   }
 
   @Override

@@ -61,6 +61,16 @@ class RecordTable {
     getPage(slot)[getOffset(slot) + field] = value;
   }
 
+  /** Returns the value of {@code field} and the field after it. */
+  final long getLong(int slot, int field) {
+    return ((long) get(slot, field) << Integer.SIZE) | Integer.toUnsignedLong(get(slot, field + 1));
+  }
+
+  final void setLong(int slot, int field, long value) {
+    set(slot, field, (int) (value >>> Integer.SIZE));
+    set(slot, field + 1, (int) value);
+  }
+
   final void add(int slot, int field, int delta) {
     getPage(slot)[getOffset(slot) + field] += delta;
   }

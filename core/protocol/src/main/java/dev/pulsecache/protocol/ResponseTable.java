@@ -11,11 +11,11 @@ import org.jspecify.annotations.Nullable;
 final class ResponseTable<S extends Enum<S> & RecordState<S>> extends StampedTable<S> {
 
   /** Heap bytes of a record, its handle, its key, two array headers and its index nodes. */
-  private static final int OVERHEAD_BYTES = 224;
+  private static final int OVERHEAD_BYTES = 240;
 
   /** The protocol role whose records a table holds. */
   interface Owner {
-    void onBodyDropped(int slot);
+    void onBodyDropped(int slot, byte[] body);
 
     /** Starts removing the record, or returns false if others depend on it. */
     boolean tryEvict(int slot);
@@ -83,7 +83,7 @@ final class ResponseTable<S extends Enum<S> & RecordState<S>> extends StampedTab
   void dropBody(CachedResponse response) {
     unpublish(response);
     handles.set(response.slot, response.withContent(response.status(), CachedResponse.NO_BYTES));
-    owner.onBodyDropped(response.slot);
+    owner.onBodyDropped(response.slot, response.body());
   }
 
   @Override

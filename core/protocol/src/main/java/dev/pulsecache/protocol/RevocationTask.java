@@ -11,8 +11,8 @@ final class RevocationTask implements WorkQueue.Task {
     INVALIDATE,
     /** They become invalid and are released. */
     RELEASE,
-    /** They stay as they are. */
-    RETAIN
+    /** As {@link #RELEASE}, but the dependents of guards are left to a {@link GuardRelease}. */
+    RELEASE_RESPONSES
   }
 
   private final Holder holder;
@@ -49,9 +49,13 @@ final class RevocationTask implements WorkQueue.Task {
       nextIndex++;
       return 1;
     }
-    if (mode != Mode.RETAIN) {
-      boolean needsAck = mode == Mode.INVALIDATE || holder.isAnswerAwaited(entry);
-      holder.entries.transitionTo(entry, needsAck ? EntryState.INVALIDATED : EntryState.RELEASING);
+    boolean needsAck = mode == Mode.INVALIDATE || holder.isAnswerAwaited(entry);
+    holder.entries.transitionTo(entry, needsAck ? EntryState.INVALIDATED : EntryState.RELEASING);
+    if (mode == Mode.RELEASE_RESPONSES
+        && !needsAck
+        && Guards.isGuard(holder.entries.getHandle(entry).key)) {
+      nextIndex++;
+      return 1;
     }
     // Another task may have started on this entry. Leases wait for this one, so it continues too.
     for (int stepCount = 1; stepCount <= stepLimit; stepCount++) {

@@ -29,6 +29,24 @@ final class WorkQueue {
     tasks.add(new NumberedTask(nextSequence++, task));
   }
 
+  /** Adds an action that takes a slice of its own. Such actions run in order. */
+  void addSlice(Runnable action) {
+    add(
+        new Task() {
+          private boolean hasRun;
+
+          @Override
+          public int run(int stepLimit) {
+            if (hasRun) {
+              return 0;
+            }
+            hasRun = true;
+            action.run();
+            return stepLimit;
+          }
+        });
+  }
+
   /** Adds a task that passes each slot below {@code slotLimit} to {@code visitor}. */
   void addScan(int slotLimit, IntConsumer visitor) {
     add(

@@ -33,7 +33,7 @@ class ConcurrentHitTest {
   public static final class LapsedCache {
     private final ManualClock clock = new ManualClock();
     private final CacheManager manager =
-        new CacheManager(clock, LeaseSettings.DEFAULT, new MemoryLimits(6, 4096));
+        new CacheManager(clock, LeaseSettings.DEFAULT, new MemoryLimits(6, 4096), 0);
     private final ScriptedLink callee = new ScriptedLink(manager);
     private final Outcome oldEntry;
 

@@ -19,7 +19,7 @@ class ManagerRaceTest {
 
   private final ManualClock clock = new ManualClock();
   private final CacheManager manager =
-      new CacheManager(clock, LeaseSettings.DEFAULT, new MemoryLimits(1 << 14, 1 << 14));
+      new CacheManager(clock, LeaseSettings.DEFAULT, new MemoryLimits(1 << 14, 1 << 14), 0);
   private final ScriptedLink callee = new ScriptedLink(manager);
   private final TestChain.Pipe toCaller = new TestChain.Pipe();
   private final GrantorLink caller = manager.openGrantorLink(toCaller, "caller");
@@ -129,7 +129,7 @@ class ManagerRaceTest {
   void lateLinkLimitsTheLeaseLimitUntilItsDependentsAreRevoked() {
     saveResult(createKey("revoked first"), manager.findEntry(createKey("row")));
     advanceMs(1600);
-
+    advanceMs(200);
     manager.runPendingWork(1);
 
     assertThat(result.isValid()).isTrue();
@@ -138,7 +138,7 @@ class ManagerRaceTest {
 
   @Test
   void linkThatNeverHadALeaseIsNotCountedAsLate() {
-    manager.openHolderLink(new TestChain.Pipe(), "follower").requestLease();
+    manager.openHolderLink(new TestChain.Pipe(), "follower", null).requestLease();
     advanceMs(600);
 
     assertThat(manager.getStats().holderLinkCount()).isEqualTo(2);
@@ -149,7 +149,8 @@ class ManagerRaceTest {
   void entryOfLateLinkIsNotSaved() {
     Outcome entry = manager.findEntry(createKey("row"));
     advanceMs(600);
-
+    assertThat(saveResult(createKey("recovering"), entry)).isInstanceOf(CachedResponse.class);
+    advanceMs(600);
     assertUnsaved(saveResult(createKey("other"), entry), UnsavedReason.LEASE_BEHIND);
   }
 
@@ -203,20 +204,6 @@ class ManagerRaceTest {
     reruns.getLast().complete(Status.OK, BODY);
     manager.runPendingWork();
     assertThat(callee.output.frames).endsWith(new Frame.Keep(ENTRY_GRANT_ID));
-  }
-
-  @Test
-  void keepWaitsForRevocationThatBeganWhileTheLinkWasLate() {
-    advanceMs(600);
-    manager.runPendingWork();
-    callee.receiveLease(2000);
-    assertThat(saveResult(createKey("other"), manager.findEntry(createKey("row"))))
-        .isInstanceOf(CachedResponse.class);
-
-    receiveProbe();
-    reruns.forEach(rerun -> rerun.complete(Status.OK, BODY));
-
-    assertProbeUnanswered();
   }
 
   @Test

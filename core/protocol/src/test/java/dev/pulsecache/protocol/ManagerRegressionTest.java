@@ -39,7 +39,7 @@ class ManagerRegressionTest {
   @Test
   void queuedLeaseDoesNotReviveTheEntryOfAResumedHolder() {
     // The chain never ticks this holder.
-    var holder = new CacheManager(chain.clock, LeaseSettings.DEFAULT, TestChain.LARGE);
+    var holder = new CacheManager(chain.clock, LeaseSettings.DEFAULT, TestChain.LARGE, 0);
     TestChain.Connection connection = chain.new Connection(holder, chain.origin);
     chain.runUntilIdle();
     CallKey key = createKey("row");
@@ -66,7 +66,7 @@ class ManagerRegressionTest {
   /** Regression case 7. A million keys include about a hundred pairs with equal hash codes. */
   @Test
   void millionCallsEachGetTheirOwnAnswer() {
-    var manager = new CacheManager(chain.clock, LeaseSettings.DEFAULT, TestChain.LARGE);
+    var manager = new CacheManager(chain.clock, LeaseSettings.DEFAULT, TestChain.LARGE, 0);
     List<CallKey> keys =
         IntStream.range(0, 1_000_000).mapToObj(index -> createKey("call" + index)).toList();
     assertThat(keys.stream().mapToInt(CallKey::hashCode).distinct().count())
@@ -86,6 +86,7 @@ class ManagerRegressionTest {
     for (int round = 0; round < bytesByRound.length; round++) {
       for (int holder = 0; holder < 100; holder++) {
         GrantorLink link = chain.origin.openGrantorLink(new TestChain.Pipe(), "holder");
+        link.receive(new Frame.Identify(1000L * round + holder + 1000));
         link.receive(new Frame.ClockSample(0));
         List.of("a", "b", "c").forEach(row -> readAtOrigin(link, createKey(row)));
         link.onClosed();
@@ -124,5 +125,6 @@ class ManagerRegressionTest {
 
   private void readAtOrigin(GrantorLink link, CallKey key) {
     chain.origin.read(link, createRequest(key), key.getArgument(), false, () -> new byte[1]);
+    chain.origin.runPendingWork();
   }
 }

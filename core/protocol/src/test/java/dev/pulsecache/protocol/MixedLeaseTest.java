@@ -10,7 +10,7 @@ class MixedLeaseTest {
   void holderWithShortLeaseKeepsItsLinkToGrantorWithLongLease() {
     var chain = new TestChain(TestChain.LARGE);
     var shortLease = new LeaseSettings(200_000_000, 50_000_000, 100_000_000, 100_000_000, 0.01);
-    var holder = new CacheManager(chain.clock, shortLease, TestChain.LARGE);
+    var holder = new CacheManager(chain.clock, shortLease, TestChain.LARGE, 0);
     TestChain.Connection connection = chain.new Connection(holder, chain.origin);
 
     for (int tick = 0; tick < 200; tick++) {

@@ -8,37 +8,42 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 /** Orders of events at one origin manager that random schedules rarely produce. */
-class OriginRaceTest implements OriginLog {
+class OriginRaceTest {
   private static final long LEASE_NS = LeaseSettings.DEFAULT.leaseDurationNs();
   private static final CallKey KEY = TestChain.createKey("row");
   private static final List<byte[]> STORE_KEYS = List.of(KEY.getArgument());
 
+  private static final long[] OLD_LINK_IDS = {7, 8};
+
   private final ManualClock clock = new ManualClock();
-  private final ArrayDeque<Runnable> quorumAnswers = new ArrayDeque<>();
+  private final ScriptedLog log = new ScriptedLog();
+  private final ArrayDeque<Runnable> quorumAnswers = log.quorumAnswers;
   private final TestChain.Pipe toHolder = new TestChain.Pipe();
   private OriginManager origin;
   private GrantorLink holder;
-  private long successorWaitNs;
-
-  @Override
-  public void checkLeadership(Runnable onConfirmed) {
-    quorumAnswers.add(onConfirmed);
-  }
-
-  @Override
-  public void commitSuccessorWait(long waitNs, Runnable onApplied) {
-    quorumAnswers.add(
-        () -> {
-          successorWaitNs = waitNs;
-          onApplied.run();
-        });
-  }
 
   private void startTerm(long inheritedWaitNs) {
-    origin =
-        new OriginManager(clock, LeaseSettings.DEFAULT, TestChain.LARGE, this, inheritedWaitNs);
+    if (inheritedWaitNs > 0) {
+      log.state.applyRecord(
+          new OriginRecord(
+              new StorePosition(log.termId, 0), 0, inheritedWaitNs, OLD_LINK_IDS, new long[0]));
+    }
+    log.termId++;
+    log.isQueueing = true;
+    origin = new OriginManager(clock, LeaseSettings.DEFAULT, TestChain.LARGE, log);
     holder = origin.openGrantorLink(toHolder, "holder");
+    holder.receive(new Frame.Identify(100 + log.termId));
     holder.receive(new Frame.ClockSample(clock.nowNs));
+  }
+
+  private long getSuccessorWaitNs() {
+    return log.state.exportRecord().successorWaitNs();
+  }
+
+  private long reclaimRow(StorePosition position) {
+    origin.reclaim(holder, new Frame.Reclaim(position, List.of(KEY)), _ -> true);
+    runUntilIdle();
+    return ((Frame.Reclaimed) toHolder.frames.getLast()).grantIds()[0];
   }
 
   private void startServing(long inheritedWaitNs) {
@@ -57,7 +62,11 @@ class OriginRaceTest implements OriginLog {
 
   private Frame readRow() {
     origin.read(holder, TestChain.createRequest(KEY), KEY.getArgument(), false, () -> new byte[1]);
-    return toHolder.frames.getLast();
+    runUntilIdle();
+    return toHolder.frames.reversed().stream()
+        .filter(Frame.Response.class::isInstance)
+        .findFirst()
+        .orElseThrow();
   }
 
   private AtomicBoolean beginWrite(OriginRead nextValue) {
@@ -88,14 +97,14 @@ class OriginRaceTest implements OriginLog {
       quorumAnswers.removeLast().run();
     }
 
-    assertThat(successorWaitNs).isGreaterThanOrEqualTo(LEASE_NS);
+    assertThat(getSuccessorWaitNs()).isGreaterThanOrEqualTo(LEASE_NS);
   }
 
   @Test
   void successorWaitAllowsForDrift() {
     startServing(0);
 
-    assertThat(successorWaitNs).isGreaterThanOrEqualTo(LEASE_NS * 100 / 99);
+    assertThat(getSuccessorWaitNs()).isGreaterThanOrEqualTo(LEASE_NS * 100 / 99);
   }
 
   @Test
@@ -107,7 +116,7 @@ class OriginRaceTest implements OriginLog {
     origin.tick();
     runUntilIdle();
     assertThat(isReady).isFalse();
-    assertThat(successorWaitNs).isEqualTo(3 * LEASE_NS);
+    assertThat(getSuccessorWaitNs()).isEqualTo(3 * LEASE_NS);
 
     clock.nowNs++;
     origin.tick();
@@ -116,28 +125,90 @@ class OriginRaceTest implements OriginLog {
   }
 
   @Test
-  void handoverWaitsForEveryGrantAndThenStopsReads() {
+  void linkIsRegisteredBeforeItsFirstRead() {
     startServing(0);
-    long grantId = ((Frame.SavedResponse) readRow()).grantId();
-
-    origin.beginHandover(() -> {});
+    origin.read(
+        holder,
+        new Frame.Request(0, RequestKind.READ_UNSAVED, KEY, 1, null),
+        KEY.getArgument(),
+        false,
+        () -> new byte[1]);
+    origin.runPendingWork();
+    assertThat(toHolder.frames).doesNotHaveAnyElementsOfTypes(Frame.Response.class);
     runUntilIdle();
-    assertThat(successorWaitNs).isPositive();
-
-    holder.receive(new Frame.Ack(new long[] {grantId}));
-    runUntilIdle();
-    assertThat(successorWaitNs).isZero();
-    assertThat(origin.canServeReads()).isFalse();
+    assertThat(toHolder.frames.getLast()).isInstanceOf(Frame.Response.class);
+    assertThat(log.state.exportRecord().addedLinkIds()).containsExactly(holder.holderLinkId);
   }
 
   @Test
-  void handoverWaitsForTheLeasesOfThePredecessor() {
+  void writesResumeWhenEveryEarlierLinkIsRetired() {
     startServing(LEASE_NS);
-
-    origin.beginHandover(() -> {});
+    AtomicBoolean isReady = beginWrite(null);
+    holder.receive(new Frame.Retire(new long[] {7, 9}));
     runUntilIdle();
+    assertThat(isReady).isFalse();
+    holder.receive(new Frame.Retire(new long[] {8}));
+    runUntilIdle();
+    assertThat(isReady).isTrue();
+  }
 
-    assertThat(successorWaitNs).isPositive();
+  @Test
+  void keyIsReclaimedOnlyIfItIsKnownToBeUnchanged() {
+    startServing(0);
+    StorePosition beforeWrite = log.state.getPosition();
+    log.state.recordChange(KEY.getArgument());
+    StorePosition afterWrite = log.state.getPosition();
+    startServing(0);
+    assertThat(reclaimRow(afterWrite)).isNotNegative();
+    assertThat(reclaimRow(beforeWrite)).isEqualTo(Frame.Reclaimed.REFUSED);
+    assertThat(reclaimRow(new StorePosition(99, 5))).isEqualTo(Frame.Reclaimed.REFUSED);
+  }
+
+  @Test
+  void keyIsNotReclaimedOnceItsChangeHasLeftTheHistory() {
+    startServing(0);
+    StorePosition position = log.state.getPosition();
+    log.state.recordChange(KEY.getArgument());
+    for (int index = 0; index < 70_000; index++) {
+      log.state.recordChange(TestChain.createKey("other" + index).getArgument());
+    }
+    assertThat(reclaimRow(position)).isEqualTo(Frame.Reclaimed.REFUSED);
+  }
+
+  @Test
+  void keyIsNotReclaimedFromALeaderWithOtherInitialValues() {
+    startServing(0);
+    StorePosition position = log.state.getPosition();
+    log.valueVersion++;
+    startServing(0);
+    assertThat(reclaimRow(position)).isEqualTo(Frame.Reclaimed.REFUSED);
+  }
+
+  @Test
+  void closedLinkStaysRegisteredUntilItsLeaseHasPassed() {
+    startServing(0);
+    readRow();
+    holder.onClosed();
+    origin.tick();
+    runUntilIdle();
+    assertThat(log.state.exportRecord().addedLinkIds()).hasSize(1);
+  }
+
+  @Test
+  void handoverWaitsForTheGrantsOfAClosedLink() {
+    startServing(0);
+    readRow();
+    holder.onClosed();
+    var isReady = new AtomicBoolean();
+    origin.beginHandover(() -> isReady.set(true));
+    for (long elapsedNs = 0; elapsedNs < 2 * LEASE_NS; elapsedNs += LEASE_NS / 10) {
+      assertThat(isReady.get() && elapsedNs < LEASE_NS).isFalse();
+      clock.nowNs += LEASE_NS / 10;
+      origin.tick();
+      runUntilIdle();
+    }
+    assertThat(isReady).isTrue();
+    assertThat(log.state.exportRecord().addedLinkIds()).isEmpty();
   }
 
   @Test

@@ -5,16 +5,23 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.stream.LongStream;
 
-/** A downstream link whose grantor is the test. No method runs the manager's pending work. */
+/** A link whose grantor is the test. No method runs the manager's pending work. */
 final class ScriptedLink {
   final TestChain.Pipe output = new TestChain.Pipe();
   final HolderLink link;
 
   private final Clock clock;
 
+  /** Sent with each lease, if the test plays an origin. */
+  StorePosition position;
+
   ScriptedLink(CacheManager holder) {
+    this(holder, null);
+  }
+
+  ScriptedLink(CacheManager holder, CallKey leaderRead) {
     this.clock = holder.clock;
-    this.link = holder.openHolderLink(output, "grantor");
+    this.link = holder.openHolderLink(output, "grantor", leaderRead);
     link.requestLease();
   }
 
@@ -32,12 +39,14 @@ final class ScriptedLink {
             MILLISECONDS.toNanos(durationMs),
             (1 << remainingMs.length) - 1,
             deadlinesNs,
-            new long[remainingMs.length]));
+            new long[remainingMs.length],
+            position));
   }
 
   Outcome installEntry(String name, long grantId, int height, String body, long... guardIds) {
     return link.install(
         TestChain.createKey(name),
+        0,
         new Frame.SavedResponse(
             0, Status.OK, body.getBytes(UTF_8), grantId, height, null, guardIds));
   }

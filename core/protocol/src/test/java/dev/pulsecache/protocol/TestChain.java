@@ -48,36 +48,25 @@ final class TestChain {
 
     Connection(CacheManager holder, Manager grantor) {
       upstream = grantor.openGrantorLink(toHolder, "holder");
-      downstream = holder.openHolderLink(toGrantor, "grantor");
+      downstream = holder.openHolderLink(toGrantor, "grantor", null);
       toHolder.receiver = downstream;
       toGrantor.receiver = upstream;
       pipes.addAll(List.of(toHolder, toGrantor));
       downstream.requestLease();
+      toGrantor.deliverControlFrames();
     }
 
     Outcome receiveResponse(CallKey key) {
       toHolder.deliverControlFrames();
-      return downstream.install(key, (Frame.Response) toHolder.frames.remove());
-    }
-  }
-
-  private static final class ImmediateLog implements OriginLog {
-    @Override
-    public void checkLeadership(Runnable onConfirmed) {
-      onConfirmed.run();
-    }
-
-    @Override
-    public void commitSuccessorWait(long waitNs, Runnable onApplied) {
-      onApplied.run();
+      return downstream.install(key, 0, (Frame.Response) toHolder.frames.remove());
     }
   }
 
   final ManualClock clock = new ManualClock();
   final Map<String, String> rows = new HashMap<>();
   final OriginManager origin =
-      new OriginManager(clock, LeaseSettings.DEFAULT, LARGE, new ImmediateLog(), 0);
-  final CacheManager gateway = new CacheManager(clock, LeaseSettings.DEFAULT, LARGE);
+      new OriginManager(clock, LeaseSettings.DEFAULT, LARGE, new ScriptedLog());
+  final CacheManager gateway = new CacheManager(clock, LeaseSettings.DEFAULT, LARGE, 0);
   final CacheManager service;
   final Connection serviceToOrigin;
   final Connection gatewayToService;
@@ -85,7 +74,7 @@ final class TestChain {
   private final List<Pipe> pipes = new ArrayList<>();
 
   TestChain(MemoryLimits serviceLimits) {
-    service = new CacheManager(clock, LeaseSettings.DEFAULT, serviceLimits);
+    service = new CacheManager(clock, LeaseSettings.DEFAULT, serviceLimits, 0);
     serviceToOrigin = new Connection(service, origin);
     gatewayToService = new Connection(gateway, service);
     runUntilIdle();
@@ -112,6 +101,9 @@ final class TestChain {
         key.getArgument(),
         false,
         () -> rows.getOrDefault(row, "").getBytes(UTF_8));
+    if (!serviceToOrigin.upstream.isRegistered) {
+      origin.runPendingWork();
+    }
     return serviceToOrigin.receiveResponse(key);
   }
 

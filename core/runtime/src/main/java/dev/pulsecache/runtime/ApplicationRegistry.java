@@ -88,6 +88,10 @@ public final class ApplicationRegistry implements Registry {
     return updateFunctions.get(name);
   }
 
+  public boolean hasInitialValues() {
+    return !initialValuesByTable.isEmpty();
+  }
+
   /** Returns the encoded initial value of the encoded {@code key}, or null if it has none. */
   public byte @Nullable [] findInitialValue(byte[] key) {
     int nameLength = 0;

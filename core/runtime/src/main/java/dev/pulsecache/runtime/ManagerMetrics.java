@@ -52,6 +52,7 @@ public final class ManagerMetrics implements MeterBinder {
     meters.addGauge("results", read(ManagerStats::resultCount));
     meters.addGauge("grants", read(ManagerStats::grantCount));
     meters.addGauge("revoking.results", read(ManagerStats::revokingResultCount));
+    meters.addCounter("migrated.entries", read(ManagerStats::migratedEntryCount));
     meters.addGauge("upstream.links", read(ManagerStats::grantorLinkCount));
     meters.addGauge("downstream.links", read(ManagerStats::holderLinkCount));
     meters.addGauge("late.links", read(ManagerStats::lateLinkCount));

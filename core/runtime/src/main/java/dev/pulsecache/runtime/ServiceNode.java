@@ -37,6 +37,7 @@ import dev.pulsecache.transport.Transport;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.MeterBinder;
 import java.io.IOException;
+import java.security.SecureRandom;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -74,8 +75,8 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
   private volatile ClusterConfig config;
 
-  /** When callers were asked to close their links, or null before that. Event loop only. */
-  private @Nullable Long goAwayNs;
+  /** Event loop only. */
+  private @Nullable Drain drain;
 
   private ServiceNode(IoLoop loop, ClusterConfig config, String instanceId, NodeOptions options) {
     this.loop = loop;
@@ -85,7 +86,8 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
         options
             .transportFactory()
             .createTransport(loop, config.name(), instanceId, LinkSettings.DEFAULT);
-    this.manager = new CacheManager(clock, config.lease(), config.memory());
+    this.manager =
+        new CacheManager(clock, config.lease(), config.memory(), new SecureRandom().nextLong());
     this.scheduler = new HandlerScheduler(loop, options.handlerCarrier());
     this.caller = new Caller(transport, manager, clock, options.random());
     this.membership = new Membership(loop, caller, instanceId, options.nameResolver(), config);
@@ -273,22 +275,26 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
   }
 
   /**
-   * Prepares a stop that fails no request and makes no write wait for a lease. The node revokes its
-   * results and releases its entries, then asks its callers to close their links. It serves every
-   * request that still arrives. The future completes when links and handlers are finished, or a
-   * request timeout after the callers were asked. Idempotent.
+   * Prepares a stop that fails no request and makes no write wait for a lease. The node asks its
+   * callers to move their entries to other instances, and then releases its own. It serves every
+   * request that still arrives. Idempotent.
    */
   public CompletableFuture<@Nullable Void> drain() {
     if (isReady.getAndSet(false)) {
-      loop.execute(() -> manager.drain(this::sendGoAway));
+      loop.execute(this::startDrain);
     }
     return drained;
   }
 
-  private void sendGoAway() {
-    goAwayNs = clock.getMonotonicNs();
+  private void startDrain() {
     transport.stopListening();
-    inboundLinks.sendGoAway();
+    drain =
+        new Drain(
+            manager,
+            inboundLinks,
+            dispatcher.getAdmission(),
+            clock.getMonotonicNs(),
+            config.requestTimeout().toNanos());
   }
 
   private void tick() {
@@ -296,14 +302,8 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
     manager.tick();
     caller.tick(nowNs);
     dispatcher.tick(nowNs);
-    if (goAwayNs != null) {
-      boolean isIdle =
-          inboundLinks.isEmpty() && dispatcher.getAdmission().getRunningHandlerCount() == 0;
-      // One tick lets a connection that was accepted last finish its handshake.
-      long waitNs = isIdle ? Manager.TICK_INTERVAL_NS : config.requestTimeout().toNanos();
-      if (nowNs - goAwayNs >= waitNs) {
-        drained.complete(null);
-      }
+    if (drain != null && drain.advance(nowNs)) {
+      drained.complete(null);
     }
   }
 

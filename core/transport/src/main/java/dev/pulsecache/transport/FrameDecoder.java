@@ -12,6 +12,7 @@ import dev.pulsecache.protocol.Expiry;
 import dev.pulsecache.protocol.Frame;
 import dev.pulsecache.protocol.RequestKind;
 import dev.pulsecache.protocol.Status;
+import dev.pulsecache.protocol.StorePosition;
 import dev.pulsecache.protocol.UnsavedReason;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
@@ -81,6 +82,10 @@ final class FrameDecoder {
       case FrameHeader.PONG -> new Frame.Pong();
       case FrameHeader.GO_AWAY -> new Frame.GoAway();
       case FrameHeader.CONGESTION -> new Frame.Congestion(input.readLong(), input.readInt());
+      case FrameHeader.IDENTIFY -> new Frame.Identify(input.readLong());
+      case FrameHeader.RETIRE -> new Frame.Retire(GrantIdCodec.readGrantIds(input));
+      case FrameHeader.RECLAIM -> readReclaim(input);
+      case FrameHeader.RECLAIMED -> new Frame.Reclaimed(GrantIdCodec.readGrantIds(input));
       default -> throw new WireFormatException("frame type " + type + " is unknown");
     };
   }
@@ -131,7 +136,23 @@ final class FrameDecoder {
         leaseDurationNs,
         heightMask,
         readDeltas(input, heightCount),
-        readDeltas(input, heightCount));
+        readDeltas(input, heightCount),
+        input.readBoolean() ? readPosition(input) : null);
+  }
+
+  private static StorePosition readPosition(ByteBuf input) {
+    return new StorePosition(input.readLong(), readVarint(input));
+  }
+
+  private Frame readReclaim(ByteBuf input) {
+    StorePosition position = readPosition(input);
+    List<CallKey> calls = new ArrayList<>();
+    for (int count = readBoundedVarint(input, "call count", WireLimits.MAX_GRANT_IDS_PER_FRAME);
+        count > 0;
+        count--) {
+      calls.add(new CallKey(readEndpoint(input), readPayload(input)));
+    }
+    return new Frame.Reclaim(position, calls);
   }
 
   private static long[] readDeltas(ByteBuf input, int count) {

@@ -5,8 +5,10 @@ import static dev.pulsecache.transport.WirePrimitives.writePayload;
 import static dev.pulsecache.transport.WirePrimitives.writeString;
 import static dev.pulsecache.transport.WirePrimitives.writeVarint;
 
+import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Expiry;
 import dev.pulsecache.protocol.Frame;
+import dev.pulsecache.protocol.StorePosition;
 import io.netty.buffer.ByteBuf;
 import java.util.HashMap;
 import java.util.Map;
@@ -39,6 +41,11 @@ final class FrameEncoder {
       case Frame.Probe probe -> writeProbe(output, probe);
       case Frame.Keep(long grantId) ->
           output.writeInt(FrameHeader.encode(FrameHeader.KEEP, Long.BYTES)).writeLong(grantId);
+      case Frame.Identify(long linkId) ->
+          output.writeInt(FrameHeader.encode(FrameHeader.IDENTIFY, Long.BYTES)).writeLong(linkId);
+      case Frame.Retire(long[] linkIds) -> writeBatch(output, FrameHeader.RETIRE, linkIds);
+      case Frame.Reclaim reclaim -> writeReclaim(output, reclaim);
+      case Frame.Reclaimed(long[] grantIds) -> writeBatch(output, FrameHeader.RECLAIMED, grantIds);
       case Frame.Ping _ -> output.writeInt(FrameHeader.encode(FrameHeader.PING, 0));
       case Frame.Pong _ -> output.writeInt(FrameHeader.encode(FrameHeader.PONG, 0));
       case Frame.GoAway _ -> output.writeInt(FrameHeader.encode(FrameHeader.GO_AWAY, 0));
@@ -128,7 +135,27 @@ final class FrameEncoder {
     output.writeInt(lease.heightMask());
     writeDeltas(output, lease.deadlinesNs());
     writeDeltas(output, lease.rounds());
+    StorePosition position = lease.position();
+    output.writeBoolean(position != null);
+    if (position != null) {
+      writePosition(output, position);
+    }
     finishFrame(output, headerIndex, FrameHeader.LEASE);
+  }
+
+  private static void writePosition(ByteBuf output, StorePosition position) {
+    writeVarint(output.writeLong(position.termId()), position.changeCount());
+  }
+
+  private void writeReclaim(ByteBuf output, Frame.Reclaim reclaim) {
+    int headerIndex = startFrame(output);
+    writePosition(output, reclaim.position());
+    writeVarint(output, reclaim.calls().size());
+    for (CallKey call : reclaim.calls()) {
+      writeEndpoint(output, call.getEndpoint());
+      writePayload(output, call.getArgument());
+    }
+    finishFrame(output, headerIndex, FrameHeader.RECLAIM);
   }
 
   private static void writeDeltas(ByteBuf output, long[] values) {

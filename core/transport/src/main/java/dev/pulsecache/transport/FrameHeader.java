@@ -19,6 +19,10 @@ final class FrameHeader {
   static final int PONG = 13;
   static final int GO_AWAY = 14;
   static final int CONGESTION = 15;
+  static final int IDENTIFY = 20;
+  static final int RETIRE = 21;
+  static final int RECLAIM = 22;
+  static final int RECLAIMED = 23;
 
   private FrameHeader() {}
 

@@ -9,6 +9,7 @@ import dev.pulsecache.protocol.Expiry;
 import dev.pulsecache.protocol.Frame;
 import dev.pulsecache.protocol.RequestKind;
 import dev.pulsecache.protocol.Status;
+import dev.pulsecache.protocol.StorePosition;
 import dev.pulsecache.protocol.UnsavedReason;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -45,13 +46,22 @@ class FrameCodecTest {
           new Frame.Release(new long[] {9, 3, (1L << 32) | 3}),
           new Frame.Probe(6, Status.OK, new byte[] {9}),
           new Frame.Keep(6),
+          new Frame.Identify(-8),
+          new Frame.Retire(EXTREME_VALUES),
+          new Frame.Reclaim(new StorePosition(-1, 9), List.of(KEY, KEY)),
+          new Frame.Reclaimed(new long[] {4, Frame.Reclaimed.REFUSED, Frame.Reclaimed.RESEND}),
+          new Frame.Lease(1, 1, new long[] {2}, new long[] {3}, null),
           new Frame.Ping(),
           new Frame.Pong(),
           new Frame.GoAway(),
           new Frame.Congestion(7, -3),
           new Frame.ClockSample(-42),
           new Frame.Lease(
-              2_000_000_000L, 0x8001_000F, EXTREME_VALUES, new long[] {5, 5, 4, 5, 6, 0}));
+              2_000_000_000L,
+              0x8001_000F,
+              EXTREME_VALUES,
+              new long[] {5, 5, 4, 5, 6, 0},
+              new StorePosition(1L << 40, 7)));
 
   @Test
   void decodesEveryFrameFromSingleBytes() {

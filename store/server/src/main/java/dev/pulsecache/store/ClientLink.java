@@ -21,7 +21,8 @@ final class ClientLink implements LinkListener {
   private final ResponsePacer pacer;
   private @Nullable Attachment attachment;
 
-  /** A holder sends no second sample before its first lease, so a follower keeps the first. */
+  // A holder sends these only once before its first lease, so a follower keeps them.
+  private Frame.@Nullable Identify identity;
   private Frame.@Nullable ClockSample clockSample;
 
   private record Attachment(LeaderTerm term, GrantorLink protocolLink) {}
@@ -36,6 +37,9 @@ final class ClientLink implements LinkListener {
   void attachToTerm(LeaderTerm term) {
     if (attachment == null) {
       attachment = new Attachment(term, term.manager.openGrantorLink(link, link.getPeerId()));
+      if (identity != null) {
+        attachment.protocolLink.receive(identity);
+      }
       if (clockSample != null) {
         // Like a sample that was delayed in the network, it can only shorten a lease.
         attachment.protocolLink.receive(clockSample);
@@ -52,8 +56,15 @@ final class ClientLink implements LinkListener {
       handleRequest(request);
     } else if (frame instanceof Frame.Ping) {
       link.send(new Frame.Pong());
+    } else if (attachment != null && frame instanceof Frame.Reclaim reclaim) {
+      attachment.term.manager.reclaim(
+          attachment.protocolLink,
+          reclaim,
+          call -> call.getEndpoint().equals(shard.getValueEndpoint()));
     } else if (attachment != null) {
       attachment.protocolLink.receive(frame);
+    } else if (frame instanceof Frame.Identify identify) {
+      identity = identify;
     } else if (frame instanceof Frame.ClockSample sample) {
       clockSample = sample;
     }

@@ -1,5 +1,6 @@
 package dev.pulsecache.store;
 
+import dev.pulsecache.protocol.OriginRecord;
 import dev.pulsecache.runtime.store.KeyValue;
 import dev.pulsecache.runtime.store.WriteId;
 import io.netty.buffer.ByteBuf;
@@ -12,7 +13,11 @@ sealed interface Command {
   byte SET_ROW_TYPE = 1;
   byte RECORD_REPLY_TYPE = 2;
   byte RAISE_SESSION_GENERATION_TYPE = 3;
+
+  /** Written only by version 1 of the disk format, which did not register links. */
   byte SET_SUCCESSOR_WAIT_TYPE = 4;
+
+  byte UPDATE_ORIGIN_TYPE = 5;
 
   /** An upper bound on the encoded size of a command, apart from keys, values and reply bodies. */
   int MAX_OVERHEAD_BYTES = 80;
@@ -26,8 +31,8 @@ sealed interface Command {
   /** Restores {@link SessionTable}'s generation from a snapshot. */
   record RaiseSessionGeneration(long generation) implements Command {}
 
-  /** Sets the time for which a later leader must delay writes (R10). */
-  record SetSuccessorWait(long waitNs) implements Command {}
+  /** Changes what a leader passes on to its successors (R10). */
+  record UpdateOrigin(OriginRecord record) implements Command {}
 
   static Command readFrom(ByteBuf input) {
     byte type = input.readByte();
@@ -36,7 +41,8 @@ sealed interface Command {
       case RECORD_REPLY_TYPE ->
           new RecordReply(WriteId.readFrom(input), WriteReply.readFrom(input));
       case RAISE_SESSION_GENERATION_TYPE -> new RaiseSessionGeneration(input.readLong());
-      case SET_SUCCESSOR_WAIT_TYPE -> new SetSuccessorWait(input.readLong());
+      case SET_SUCCESSOR_WAIT_TYPE -> new UpdateOrigin(OriginRecordCodec.readSuccessorWait(input));
+      case UPDATE_ORIGIN_TYPE -> new UpdateOrigin(OriginRecordCodec.readRecord(input));
       default -> throw new IllegalArgumentException("unknown store command type " + type);
     };
   }
@@ -50,8 +56,8 @@ sealed interface Command {
       }
       case RaiseSessionGeneration(long generation) ->
           output.writeByte(RAISE_SESSION_GENERATION_TYPE).writeLong(generation);
-      case SetSuccessorWait(long waitNs) ->
-          output.writeByte(SET_SUCCESSOR_WAIT_TYPE).writeLong(waitNs);
+      case UpdateOrigin(OriginRecord record) ->
+          OriginRecordCodec.writeRecord(record, output.writeByte(UPDATE_ORIGIN_TYPE));
     }
   }
 
@@ -61,6 +67,8 @@ sealed interface Command {
         + switch (this) {
           case SetRow(KeyValue row) -> row.getEncodedBytes();
           case RecordReply(_, WriteReply reply) -> reply.body().length;
+          case UpdateOrigin(OriginRecord record) ->
+              Long.BYTES * (record.addedLinkIds().length + record.removedLinkIds().length);
           default -> 0;
         };
   }

@@ -7,7 +7,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Decides when a leader hands over to its shard's first listed replica, so that the cluster file
- * can spread leaders over machines. A handover revokes every result derived from the shard, so it
+ * can spread leaders over machines. A handover delays writes while every grant is reclaimed, so it
  * needs a stable target on another host and a nearly empty cache, and is rate-limited.
  */
 final class LeaderPreference {

@@ -19,9 +19,9 @@ final class LeaderTerm {
   /** In the order of their transitions. */
   private enum State {
     SERVING,
-    /** A handover is revoking every grant. Requests are still served. */
-    REVOKING,
-    /** The handover is committed. Accepted writes finish, and new ones are refused. */
+    /** A handover waits for the leases of holders that have gone. Requests are still served. */
+    AWAITING_LEASES,
+    /** Accepted writes finish, and new ones are refused. */
     FINISHING_WRITES,
     TRANSFERRING
   }
@@ -43,11 +43,7 @@ final class LeaderTerm {
     this.log = log;
     this.manager =
         new OriginManager(
-            context.clock(),
-            context.config().lease(),
-            context.config().memory(),
-            log,
-            shardState.getSuccessorWaitNs());
+            context.clock(), context.config().lease(), context.config().memory(), log);
     this.blocks = new ExternalBlocks(manager, shardState.rows);
     this.reads = new ReadQueue(context.clock());
     this.pipeline = new WritePipeline(context, shardState, manager, log, blocks);
@@ -59,7 +55,7 @@ final class LeaderTerm {
       Frame.Request request,
       boolean isScan,
       boolean isSheddable) {
-    reads.addRead(
+    var read =
         new ReadQueue.Read() {
           @Override
           public void evaluateRead() {
@@ -76,7 +72,8 @@ final class LeaderTerm {
             context.metrics().recordShedRead();
             link.respond(request, READ_SHED);
           }
-        });
+        };
+    manager.runWhenRegistered(link, () -> reads.addRead(read));
   }
 
   private void answerRead(
@@ -133,11 +130,11 @@ final class LeaderTerm {
     return hasMoreWork;
   }
 
-  /** Ends the term in a way that spares the successor its wait. Idempotent. */
+  /** Ends the term when the successor would wait only for holders that answer. Idempotent. */
   void beginHandover(String preferredId) {
     if (state == State.SERVING) {
       preferredSuccessorId = preferredId;
-      state = State.REVOKING;
+      state = State.AWAITING_LEASES;
       manager.beginHandover(() -> state = State.FINISHING_WRITES);
     }
   }

@@ -79,7 +79,7 @@ final class Relays {
       } else if (relay != null) {
         relay.leaderLink.send(frame);
       } else {
-        if (frame instanceof Frame.ClockSample) {
+        if (frame instanceof Frame.Identify || frame instanceof Frame.ClockSample) {
           openingFrames.put(frame.getClass(), frame);
         }
         local.onFrame(frame);

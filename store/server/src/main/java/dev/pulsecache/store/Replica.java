@@ -82,7 +82,10 @@ final class Replica implements StateMachine {
   private void startLeadingIfElected() {
     boolean mayServe = isShardCountConfirmed || state.rows.getRowCount() > 0;
     if (log != null && electedTerm != null && leaderTerm == null && mayServe) {
-      var term = new LeaderTerm(context, state, new TermLog(log, electedTerm));
+      var term =
+          new LeaderTerm(
+              context, state, new TermLog(log, electedTerm, state.origin, context.valueVersion()));
+      term.manager.setFailureListener(log::stopAfterFailure);
       leaderTerm = term;
       links.forEach(link -> link.attachToTerm(term));
       continueDrain();

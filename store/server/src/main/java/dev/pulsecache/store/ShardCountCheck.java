@@ -2,6 +2,7 @@ package dev.pulsecache.store;
 
 import dev.pulsecache.config.ReplicaConfig;
 import dev.pulsecache.config.StoreConfig;
+import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Frame;
 import dev.pulsecache.protocol.RequestKind;
 import dev.pulsecache.protocol.Status;
@@ -48,8 +49,9 @@ final class ShardCountCheck {
               replica.linkAddress().host(), replica.linkAddress().port());
       Link link = transport.connect(address, replica.id(), new Query(replica));
       links.put(replica, link);
-      var call = new Shard(0, config.shardCount()).createGetCall(new byte[0]);
-      link.send(new Frame.Request(1, RequestKind.READ_UNCACHED, call, RETRY_DELAY_NS, null));
+      // A replica with the same count refuses this malformed write at once.
+      var call = new CallKey(new Shard(0, config.shardCount()).getWriteEndpoint(), new byte[0]);
+      link.send(new Frame.Request(1, RequestKind.WRITE, call, RETRY_DELAY_NS, null));
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.pulsecache.store;
 
+import dev.pulsecache.protocol.OriginState;
 import dev.pulsecache.replication.StateMachine;
 import dev.pulsecache.runtime.store.KeyValue;
 import java.io.IOException;
@@ -12,7 +13,7 @@ final class ShardState {
   final RowTable rows = new RowTable();
   final SessionTable sessions = new SessionTable();
 
-  private long successorWaitNs;
+  final OriginState origin = new OriginState();
 
   static ShardState readSnapshot(InputStream input) throws IOException {
     var state = new ShardState();
@@ -23,7 +24,13 @@ final class ShardState {
   /** Applies an entry that was logged in {@code term}. */
   void applyEntry(long term, LogEntry entry) {
     if (entry.barrierTerm() == term) {
-      entry.commands().forEach(this::applyCommand);
+      for (Command command : entry.commands()) {
+        applyCommand(command);
+        if (command instanceof Command.SetRow(KeyValue row)) {
+          origin.recordChange(row.key());
+          ExternalBlocks.getBlockedKeys(row).forEach(origin::recordChange);
+        }
+      }
     }
   }
 
@@ -32,24 +39,20 @@ final class ShardState {
       case Command.SetRow(KeyValue row) -> rows.setRow(row);
       case Command.RecordReply(var id, var reply) -> sessions.recordReply(id, reply);
       case Command.RaiseSessionGeneration(long generation) -> sessions.raiseGeneration(generation);
-      case Command.SetSuccessorWait(long waitNs) -> successorWaitNs = waitNs;
+      case Command.UpdateOrigin(var record) -> origin.applyRecord(record);
     }
-  }
-
-  long getSuccessorWaitNs() {
-    return successorWaitNs;
   }
 
   /** Copies the bounded session table, but no row. */
   StateMachine.Snapshot captureSnapshot() {
-    var successorWait = new Command.SetSuccessorWait(successorWaitNs);
+    var originCommand = new Command.UpdateOrigin(origin.exportRecord());
     List<Command> sessionCommands = sessions.exportCommands();
     RowTable.Snapshot rowSnapshot = rows.openSnapshot();
     return new StateMachine.Snapshot() {
       @Override
       public void writeTo(OutputStream output) throws IOException {
         var writer = new SnapshotFormat.Writer(output);
-        writer.writeCommand(successorWait);
+        writer.writeCommand(originCommand);
         for (Command command : sessionCommands) {
           writer.writeCommand(command);
         }

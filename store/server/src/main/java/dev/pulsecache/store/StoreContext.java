@@ -12,5 +12,6 @@ record StoreContext(
     ClusterConfig config,
     Shard shard,
     ApplicationRegistry registry,
+    long valueVersion,
     Clock clock,
     StoreMetrics metrics) {}

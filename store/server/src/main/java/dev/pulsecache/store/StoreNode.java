@@ -115,7 +115,14 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
       throws IOException {
     var shard = new Shard(local.shardIndex(), config.store().shardCount());
     var context =
-        new StoreContext(loop, config, shard, registry, options.clock(), new StoreMetrics());
+        new StoreContext(
+            loop,
+            config,
+            shard,
+            registry,
+            ValueVersion.computeVersion(config.application(), registry),
+            options.clock(),
+            new StoreMetrics());
     var node = new StoreNode(loop, context, local, options, logFactory);
     try {
       node.transport.listen(local.linkAddress().toSocketAddress(), node::acceptLink);

@@ -1,7 +1,10 @@
 package dev.pulsecache.store;
 
 import dev.pulsecache.protocol.OriginLog;
+import dev.pulsecache.protocol.OriginRecord;
+import dev.pulsecache.protocol.OriginState;
 import dev.pulsecache.replication.ReplicatedLog;
+import java.security.SecureRandom;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -16,11 +19,18 @@ final class TermLog implements OriginLog {
 
   private final ReplicatedLog log;
   private final long term;
+  private final long termId;
+  private final OriginState state;
+  private final long valueVersion;
   private boolean isClosed;
 
-  TermLog(ReplicatedLog log, long term) {
+  TermLog(ReplicatedLog log, long term, OriginState state, long valueVersion) {
     this.log = log;
     this.term = term;
+    // The random half tells this term from that of the same number in a restored store.
+    this.termId = (term << Integer.SIZE) | Integer.toUnsignedLong(new SecureRandom().nextInt());
+    this.state = state;
+    this.valueVersion = valueVersion;
   }
 
   void commitCommands(List<Command> commands, Runnable onApplied) {
@@ -37,8 +47,23 @@ final class TermLog implements OriginLog {
   }
 
   @Override
-  public void commitSuccessorWait(long waitNs, Runnable onApplied) {
-    commitCommands(List.of(new Command.SetSuccessorWait(waitNs)), onApplied);
+  public void commitRecord(OriginRecord record, Runnable onApplied) {
+    commitCommands(List.of(new Command.UpdateOrigin(record)), onApplied);
+  }
+
+  @Override
+  public OriginState getState() {
+    return state;
+  }
+
+  @Override
+  public long getTermId() {
+    return termId;
+  }
+
+  @Override
+  public long getValueVersion() {
+    return valueVersion;
   }
 
   @Override

@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.pulsecache.protocol.OriginRecord;
 import dev.pulsecache.protocol.Status;
+import dev.pulsecache.protocol.StorePosition;
 import dev.pulsecache.replication.StateMachine;
 import dev.pulsecache.runtime.ApplicationRegistry;
 import dev.pulsecache.runtime.store.KeyValue;
@@ -104,7 +106,9 @@ final class ShardStateTest {
   @Test
   void snapshotExcludesChangesMadeWhileItIsWritten() throws IOException {
     changeRandomRows();
-    state.applyEntry(TERM, new LogEntry(TERM, List.of(new Command.SetSuccessorWait(7))));
+    var record =
+        new OriginRecord(new StorePosition(3, 0), 5, 7, new long[] {11, 13}, new long[] {11});
+    state.applyEntry(TERM, new LogEntry(TERM, List.of(new Command.UpdateOrigin(record))));
     byte[] expectedRows = encodeRows(state);
     StateMachine.Snapshot snapshot = state.captureSnapshot();
     changeRandomRows();
@@ -120,7 +124,9 @@ final class ShardStateTest {
 
     ShardState restored = ShardState.readSnapshot(new ByteArrayInputStream(output.toByteArray()));
     assertThat(encodeRows(restored)).isEqualTo(expectedRows).isNotEqualTo(encodeRows(state));
-    assertThat(restored.getSuccessorWaitNs()).isEqualTo(7);
+    assertThat(restored.origin.exportRecord())
+        .usingRecursiveComparison()
+        .isEqualTo(new OriginRecord(new StorePosition(3, 0), 5, 7, new long[] {13}, new long[0]));
   }
 
   @Test

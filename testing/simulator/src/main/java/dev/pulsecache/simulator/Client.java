@@ -4,9 +4,11 @@ import static dev.pulsecache.simulator.environment.Scheduler.MILLISECOND_NS;
 
 import dev.pulsecache.protocol.CacheManager;
 import dev.pulsecache.protocol.CachedResponse;
+import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Frame;
 import dev.pulsecache.protocol.HolderLink;
 import dev.pulsecache.protocol.Outcome;
+import dev.pulsecache.protocol.Resend;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.simulator.Coverage.Path;
@@ -15,7 +17,9 @@ import dev.pulsecache.simulator.model.Call;
 import dev.pulsecache.simulator.model.ServiceCall;
 import dev.pulsecache.simulator.model.StoreRead;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -39,16 +43,49 @@ final class Client {
   private final ManagerLoop loop;
   private final Map<Server, Connection> connections = new LinkedHashMap<>();
   private final Map<Long, PendingRequest> requests = new LinkedHashMap<>();
+  private final Set<Connection> leavingConnections = new LinkedHashSet<>();
   private long nextRequestId;
 
   Client(Cluster cluster, CacheManager manager, ManagerLoop loop) {
     this.cluster = cluster;
     this.manager = manager;
     this.loop = loop;
+    manager.setResender(this::resendCall);
+  }
+
+  private void resendCall(Resend resend) {
+    Call call = cluster.findResentCall(resend.key());
+    Server server = selectServer(call);
+    // Like the runtime's router, this usually avoids an instance that is late or leaving.
+    for (int attempt = 0;
+        attempt < 3 && call instanceof ServiceCall serviceCall && !isHealthy(server);
+        attempt++) {
+      server = cluster.random.nextElement(cluster.services.get(serviceCall.serviceIndex()));
+    }
+    sendRequest(
+        server,
+        call,
+        outcome -> {
+          if (outcome instanceof CachedResponse entry) {
+            cluster.freshness.trackResponse(loop.process, call, entry);
+          }
+          resend.listener().accept(outcome);
+        });
+  }
+
+  private boolean isHealthy(Server server) {
+    Connection connection = connections.get(server);
+    return server.getProcess().isAlive()
+        && (connection == null
+            || !(connection.link().isLate() || leavingConnections.contains(connection)));
   }
 
   void sendRequest(Call call, Consumer<Outcome> listener) {
-    Connection connection = connections.computeIfAbsent(selectServer(call), this::openConnection);
+    sendRequest(selectServer(call), call, listener);
+  }
+
+  private void sendRequest(Server server, Call call, Consumer<Outcome> listener) {
+    Connection connection = connections.computeIfAbsent(server, this::openConnection);
     HolderLink link = connection.link();
     long id = nextRequestId++;
     long timeoutNs = cluster.random.nextLong(MIN_TIMEOUT_NS, MAX_TIMEOUT_NS);
@@ -74,14 +111,22 @@ final class Client {
   private Connection openConnection(Server server) {
     SimulatedSocket socket =
         cluster.network.connect(loop.process, server.getProcess(), server::acceptConnection);
-    HolderLink link = manager.openHolderLink(socket, socket.getPeerName());
+    CallKey leaderRead = server instanceof StoreReplica replica ? replica.shard.leaderRead : null;
+    var connection =
+        new Connection(socket, manager.openHolderLink(socket, socket.getPeerName(), leaderRead));
     socket.setListeners(
-        frame -> loop.execute(() -> handleFrame(link, frame)),
-        () -> loop.execute(() -> handleClose(server, link)));
-    return new Connection(socket, link);
+        frame -> loop.execute(() -> handleFrame(connection, frame)),
+        () -> loop.execute(() -> handleClose(server, connection.link())));
+    return connection;
   }
 
-  private void handleFrame(HolderLink link, Frame frame) {
+  private void handleFrame(Connection connection, Frame frame) {
+    HolderLink link = connection.link();
+    if (frame instanceof Frame.GoAway) {
+      leavingConnections.add(connection);
+      link.migrateEntries();
+      return;
+    }
     if (!(frame instanceof Frame.Response response)) {
       link.receive(frame);
       return;
@@ -97,7 +142,7 @@ final class Client {
       cluster.coverage.incrementIf(saved.guardIds().length > 0, Path.SAVED_WITH_GUARD);
       cluster.coverage.incrementIf(saved.guardIds().length == 4, Path.SAVED_WITH_FOUR_GUARDS);
     }
-    Outcome outcome = link.install(request.call().key(), response);
+    Outcome outcome = link.install(request.call().key(), 0, response);
     if (request.call() instanceof StoreRead read) {
       cluster.freshness.checkAnswer(loop.process, read, outcome, request.startVersion());
       if (outcome instanceof CachedResponse) {
@@ -109,12 +154,17 @@ final class Client {
   }
 
   private void handleClose(Server server, HolderLink link) {
-    connections.remove(server);
+    leavingConnections.remove(connections.remove(server));
     link.onClosed();
     failRequests(request -> request.link().equals(link));
   }
 
-  void expireRequests() {
+  void tick() {
+    for (Connection connection : leavingConnections) {
+      if (connection.link().isUnused()) {
+        connection.socket().close("the peer is draining");
+      }
+    }
     if (!requests.isEmpty()) {
       failRequests(request -> request.deadlineNs() <= cluster.scheduler.getNowNs());
     }

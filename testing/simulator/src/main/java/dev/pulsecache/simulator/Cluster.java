@@ -1,10 +1,12 @@
 package dev.pulsecache.simulator;
 
+import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.simulator.environment.Network;
 import dev.pulsecache.simulator.environment.Scheduler;
 import dev.pulsecache.simulator.environment.SeededRandom;
 import dev.pulsecache.simulator.environment.SimulatedClock;
 import dev.pulsecache.simulator.environment.SimulatedProcess;
+import dev.pulsecache.simulator.model.Call;
 import dev.pulsecache.simulator.model.CallGraph;
 import dev.pulsecache.simulator.model.ServiceCall;
 import java.util.ArrayList;
@@ -79,6 +81,17 @@ final class Cluster {
     process.kill();
     network.resetConnections(
         (client, server) -> client.equals(process) || server.equals(process), maxDetectionDelayNs);
+  }
+
+  /**
+   * Returns the call of {@code key}, or a read of any row of the shard whose leader it looks for.
+   */
+  Call findResentCall(CallKey key) {
+    return graph.getRows().stream()
+        .filter(row -> shards.get(row.getShardIndex()).leaderRead.equals(key))
+        .<Call>map(row -> row)
+        .findFirst()
+        .orElseGet(() -> graph.getCall(key));
   }
 
   ServiceInstance getPreferredInstance(ServiceCall call) {

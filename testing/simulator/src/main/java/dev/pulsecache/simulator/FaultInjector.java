@@ -71,14 +71,14 @@ final class FaultInjector {
     Shard shard = random.nextElement(cluster.shards);
     switch (fault) {
       case CRASH -> crashInstance(instance, durationNs);
-      case DRAIN ->
-          instance.loop.schedule(0, () -> instance.manager.drain(() -> finishDrain(instance)));
+      case DRAIN -> instance.drain(durationNs, () -> finishDrain(instance));
       case CACHE_CLEAR -> clearCache(instance);
       case HANDLER_STALL -> instance.stallHandlers(durationNs);
       case EXCEPTION -> {
-        Leadership leadership = shard.getLeader().leadership;
+        StoreReplica leader = shard.getLeader();
+        Leadership leadership = leader.leadership;
         if (leadership != null && random.nextBoolean(0.25)) {
-          injectException(leadership.loop, durationNs, () -> shard.restartLeader(0));
+          injectException(leadership.loop, durationNs, () -> shard.restartReplica(leader, 0));
         } else {
           injectException(instance.loop, durationNs, () -> crashInstance(instance, 0));
         }
@@ -92,7 +92,7 @@ final class FaultInjector {
           selectProcess()
               .getClock()
               .setWallClockErrorNs(random.nextLong(-10 * SECOND_NS, 10 * SECOND_NS));
-      case LEADER_CRASH -> shard.restartLeader(durationNs);
+      case LEADER_CRASH -> shard.restartReplica(shard.getLeader(), durationNs);
       case LEADER_FLAPPING -> {
         for (int count = random.nextInt(1, 4); count > 0; count--) {
           long delayNs = cluster.nextDelayNs(durationNs);

@@ -1,9 +1,12 @@
 package dev.pulsecache.simulator;
 
+import dev.pulsecache.protocol.Frame;
 import dev.pulsecache.protocol.MemoryLimits;
 import dev.pulsecache.protocol.OriginLog;
 import dev.pulsecache.protocol.OriginManager;
 import dev.pulsecache.protocol.OriginRead;
+import dev.pulsecache.protocol.OriginRecord;
+import dev.pulsecache.protocol.OriginState;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.protocol.WriteBarrier;
 import dev.pulsecache.simulator.Coverage.Path;
@@ -14,6 +17,7 @@ import dev.pulsecache.simulator.model.RowUpdate;
 import dev.pulsecache.simulator.model.Snapshot;
 import dev.pulsecache.simulator.model.StoreRead;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /** One term of a store leader: a production {@link OriginManager} on a simulated log. */
@@ -55,7 +59,10 @@ final class Leadership implements OriginLog {
     private void propose() {
       isProposed = true;
       barrier.markProposed();
+      cluster.coverage.incrementIf(
+          cluster.scheduler.getNowNs() < inheritedWaitEndNs, Path.COMMIT_BEFORE_INHERITED_WAIT);
       submitProposal(
+          state -> updates.forEach(update -> state.recordChange(update.row().key().getArgument())),
           () -> cluster.freshness.commitUpdates(updates),
           () -> {
             liftBarrier();
@@ -83,20 +90,26 @@ final class Leadership implements OriginLog {
   private final int term;
   private final OrderedChannel quorumAnswers;
   private final OriginManager manager;
+  private final OriginState originState;
+  private final long inheritedWaitEndNs;
   private Snapshot appliedState;
   private int pendingWriteCount;
 
   Leadership(
-      Cluster cluster, StoreReplica replica, int term, Snapshot state, long inheritedWaitNs) {
+      Cluster cluster, StoreReplica replica, int term, Snapshot state, OriginState originState) {
+    OriginRecord inherited = originState.exportRecord();
+    this.originState = originState;
+    this.inheritedWaitEndNs =
+        inherited.addedLinkIds().length == 0
+            ? 0
+            : cluster.scheduler.getNowNs() + inherited.successorWaitNs();
     this.cluster = cluster;
     this.shard = replica.shard;
     this.term = term;
     this.appliedState = state;
     this.quorumAnswers = new OrderedChannel(cluster.scheduler, replica.process);
     MemoryLimits limits = cluster.profile.generateMemoryLimits(cluster.random);
-    this.manager =
-        new OriginManager(
-            replica.process.getClock(), replica.settings, limits, this, inheritedWaitNs);
+    this.manager = new OriginManager(replica.process.getClock(), replica.settings, limits, this);
     this.loop = new ManagerLoop(cluster, replica.process, manager, limits);
     loop.startTicks(replica.settings, () -> {});
   }
@@ -107,19 +120,39 @@ final class Leadership implements OriginLog {
   }
 
   @Override
-  public void commitSuccessorWait(long waitNs, Runnable onApplied) {
-    submitProposal(() -> shard.successorWaitNs = waitNs, onApplied);
+  public void commitRecord(OriginRecord record, Runnable onApplied) {
+    submitProposal(state -> state.applyRecord(record), () -> {}, onApplied);
   }
 
-  private void submitProposal(Runnable commitAction, Runnable onApplied) {
+  @Override
+  public OriginState getState() {
+    return originState;
+  }
+
+  @Override
+  public long getTermId() {
+    return term;
+  }
+
+  @Override
+  public long getValueVersion() {
+    return 0;
+  }
+
+  private void submitProposal(
+      Consumer<OriginState> command, Runnable commitAction, Runnable onApplied) {
     shard.submitProposal(
         term,
-        commitAction,
+        () -> {
+          shard.committedCommands.add(command);
+          commitAction.run();
+        },
         () -> {
           Snapshot state = cluster.freshness.getCommittedState();
           answerLeader(
               () -> {
                 appliedState = state;
+                command.accept(originState);
                 onApplied.run();
               });
         });
@@ -132,7 +165,14 @@ final class Leadership implements OriginLog {
   void acceptConnection(SimulatedSocket socket) {
     loop.acceptLink(
         socket,
-        (link, request) -> {
+        (link, frame) -> {
+          if (frame instanceof Frame.Reclaim reclaim) {
+            cluster.coverage.increment(Path.RECLAIM);
+            manager.reclaim(
+                link, reclaim, key -> !((StoreRead) cluster.graph.getCall(key)).isScan());
+            return;
+          }
+          var request = (Frame.Request) frame;
           var read = (StoreRead) cluster.graph.getCall(request.key());
           cluster.coverage.incrementIf(!shard.isCurrentTerm(term), Path.READ_AT_DEPOSED_LEADER);
           var answer = new Answer(read, () -> appliedState.getValue(read));

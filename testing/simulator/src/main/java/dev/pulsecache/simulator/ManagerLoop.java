@@ -144,17 +144,22 @@ final class ManagerLoop {
         stats.timedOutGrantCount() > lastStats.timedOutGrantCount(), Path.TIMED_OUT_GRANT);
     coverage.incrementIf(
         stats.unchangedResultCount() > lastStats.unchangedResultCount(), Path.UNCHANGED_RERUN);
+    coverage.incrementIf(
+        stats.migratedEntryCount() > lastStats.migratedEntryCount(), Path.MIGRATED_ENTRY);
     lastStats = stats;
   }
 
-  /** Opens the grantor's end of a link on {@code socket}. */
-  void acceptLink(SimulatedSocket socket, BiConsumer<GrantorLink, Frame.Request> onRequest) {
+  /**
+   * Opens the grantor's end of a link on {@code socket}. {@code onRequest} gets its requests and
+   * reclaims.
+   */
+  void acceptLink(SimulatedSocket socket, BiConsumer<GrantorLink, Frame> onRequest) {
     GrantorLink link = manager.openGrantorLink(socket, socket.getPeerName());
     socket.setListeners(
         frame ->
             execute(
-                frame instanceof Frame.Request request
-                    ? () -> onRequest.accept(link, request)
+                frame instanceof Frame.Request || frame instanceof Frame.Reclaim
+                    ? () -> onRequest.accept(link, frame)
                     : () -> link.receive(frame)),
         () -> execute(link::onClosed));
   }

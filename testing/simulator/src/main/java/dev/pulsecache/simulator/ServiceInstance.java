@@ -2,6 +2,7 @@ package dev.pulsecache.simulator;
 
 import dev.pulsecache.protocol.CacheManager;
 import dev.pulsecache.protocol.CachedResponse;
+import dev.pulsecache.protocol.Frame;
 import dev.pulsecache.protocol.LeaseSettings;
 import dev.pulsecache.protocol.MemoryLimits;
 import dev.pulsecache.protocol.Outcome;
@@ -13,6 +14,7 @@ import dev.pulsecache.simulator.environment.SimulatedSocket;
 import dev.pulsecache.simulator.model.Body;
 import dev.pulsecache.simulator.model.Call;
 import dev.pulsecache.simulator.model.ServiceCall;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +30,7 @@ final class ServiceInstance implements Server {
   private final Client client;
   private final CheckedCoalescer outgoingReads;
   private final CheckedCoalescer incomingReads;
+  private final List<SimulatedSocket> inboundSockets = new ArrayList<>();
   private long handlersStalledUntilNs;
 
   ServiceInstance(Cluster cluster, int serviceIndex) {
@@ -36,7 +39,9 @@ final class ServiceInstance implements Server {
     this.process = cluster.createProcess("service" + serviceIndex);
     MemoryLimits limits = cluster.profile.generateMemoryLimits(cluster.random);
     LeaseSettings settings = cluster.profile.generateLeaseSettings(cluster.random);
-    this.manager = new CacheManager(process.getClock(), settings, limits);
+    this.manager =
+        new CacheManager(
+            process.getClock(), settings, limits, cluster.random.nextLong(Long.MAX_VALUE));
     this.loop = new ManagerLoop(cluster, process, manager, limits);
     this.client = new Client(cluster, manager, loop);
     this.outgoingReads = new CheckedCoalescer(cluster, process, client::sendRequest);
@@ -50,7 +55,7 @@ final class ServiceInstance implements Server {
     loop.startTicks(
         settings,
         () -> {
-          client.expireRequests();
+          client.tick();
           outgoingReads.tick();
           incomingReads.tick();
         });
@@ -63,11 +68,20 @@ final class ServiceInstance implements Server {
 
   @Override
   public void acceptConnection(SimulatedSocket socket) {
+    inboundSockets.add(socket);
     loop.acceptLink(
         socket,
-        (link, request) ->
-            serveRead(
-                cluster.graph.getCall(request.key()), outcome -> link.respond(request, outcome)));
+        (link, frame) -> {
+          var request = (Frame.Request) frame;
+          serveRead(
+              cluster.graph.getCall(request.key()), outcome -> link.respond(request, outcome));
+        });
+  }
+
+  /** Asks the callers to move to other instances, and drains after {@code migrationNs}. */
+  void drain(long migrationNs, Runnable onDrained) {
+    loop.schedule(0, () -> inboundSockets.forEach(socket -> socket.send(new Frame.GoAway())));
+    loop.schedule(migrationNs, () -> manager.drain(onDrained));
   }
 
   /** Submits a read from an external client. {@code listener} is not called after a crash. */

@@ -1,10 +1,14 @@
 package dev.pulsecache.simulator;
 
+import dev.pulsecache.protocol.CallKey;
+import dev.pulsecache.protocol.OriginRecord;
+import dev.pulsecache.protocol.OriginState;
 import dev.pulsecache.simulator.Coverage.Path;
 import dev.pulsecache.simulator.model.Snapshot;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * A Raft group, modelled by what Raft guarantees rather than by its messages.
@@ -21,8 +25,8 @@ final class Shard {
 
   final List<StoreReplica> replicas = new ArrayList<>();
 
-  /** The last committed value of {@link dev.pulsecache.protocol.OriginLog#commitSuccessorWait}. */
-  long successorWaitNs;
+  final List<Consumer<OriginState>> committedCommands = new ArrayList<>();
+  final CallKey leaderRead;
 
   private final Cluster cluster;
   private final String role;
@@ -33,6 +37,7 @@ final class Shard {
   Shard(Cluster cluster, int shardIndex) {
     this.cluster = cluster;
     this.role = "store" + shardIndex;
+    this.leaderRead = new CallKey(role, new byte[0]);
     for (int index = 0; index < REPLICA_COUNT; index++) {
       replicas.add(new StoreReplica(cluster, this, role));
     }
@@ -71,16 +76,37 @@ final class Shard {
     cluster.scheduler.writeTrace(() -> leader.process + " is elected in term " + newTerm);
     // Nothing commits on this shard until the new leader proposes it.
     Snapshot state = cluster.freshness.getCommittedState();
-    long inheritedWaitNs = successorWaitNs;
+    OriginState originState = replayLog();
     leader.process.schedule(
-        nextQuorumDelayNs(), () -> leader.startLeading(newTerm, state, inheritedWaitNs));
+        nextQuorumDelayNs(), () -> leader.startLeading(newTerm, state, originState));
   }
 
-  /** Kills and restarts the leader's process, and elects a new leader. */
-  void restartLeader(long maxDetectionDelayNs) {
-    cluster.killProcess(getLeader().process, maxDetectionDelayNs);
-    replicas.set(leaderIndex, new StoreReplica(cluster, this, role));
-    electLeader(0);
+  /** Returns the state of a replica that may have restored a snapshot shortly before. */
+  private OriginState replayLog() {
+    int snapshotIndex =
+        cluster.random.nextBoolean(0.3) ? committedCommands.size() - cluster.random.nextInt(8) : 0;
+    var state = new OriginState();
+    for (int index = 0; index < committedCommands.size(); index++) {
+      committedCommands.get(index).accept(state);
+      if (index + 1 == snapshotIndex) {
+        OriginRecord snapshot = state.exportRecord();
+        state = new OriginState();
+        state.applyRecord(snapshot);
+      }
+    }
+    return state;
+  }
+
+  /**
+   * Kills and restarts the process of {@code replica}, if it is still running, and elects a new
+   * leader.
+   */
+  void restartReplica(StoreReplica replica, long maxDetectionDelayNs) {
+    if (replica.process.isAlive()) {
+      cluster.killProcess(replica.process, maxDetectionDelayNs);
+      replicas.set(replicas.indexOf(replica), new StoreReplica(cluster, this, role));
+      electLeader(0);
+    }
   }
 
   /**

@@ -1,6 +1,7 @@
 package dev.pulsecache.simulator;
 
 import dev.pulsecache.protocol.LeaseSettings;
+import dev.pulsecache.protocol.OriginState;
 import dev.pulsecache.simulator.environment.SimulatedProcess;
 import dev.pulsecache.simulator.environment.SimulatedSocket;
 import dev.pulsecache.simulator.model.Snapshot;
@@ -47,10 +48,10 @@ final class StoreReplica implements Server {
     }
   }
 
-  void startLeading(int term, Snapshot state, long inheritedWaitNs) {
+  void startLeading(int term, Snapshot state, OriginState originState) {
     observeTerm(term);
     if (term == observedTerm) {
-      leadership = new Leadership(cluster, this, term, state, inheritedWaitNs);
+      leadership = new Leadership(cluster, this, term, state, originState);
     }
   }
 }

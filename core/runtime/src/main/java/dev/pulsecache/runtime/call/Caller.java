@@ -1,11 +1,15 @@
 package dev.pulsecache.runtime.call;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.pulsecache.protocol.CacheManager;
 import dev.pulsecache.protocol.CachedResponse;
+import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Clock;
 import dev.pulsecache.protocol.Coalescer;
 import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.RequestKind;
+import dev.pulsecache.protocol.Resend;
 import dev.pulsecache.runtime.call.ExecutionMode.CacheUse;
 import dev.pulsecache.transport.IoLoop;
 import dev.pulsecache.transport.Transport;
@@ -50,6 +54,7 @@ public final class Caller {
     this.auditor = new Auditor(manager, clock, random);
 
     this.coalescer = new Coalescer<>(clock, new CoalescerDriver());
+    manager.setResender(this::resendCall);
   }
 
   /** Returns the callee with this endpoint name, or null. Thread-safe. */
@@ -136,6 +141,24 @@ public final class Caller {
         uncachedCall,
         uncachedCall.kind,
         fresh -> auditor.compareOutcome(uncachedCall.callee.name, hit, fresh));
+  }
+
+  private void resendCall(Resend resend) {
+    CallKey key = resend.key();
+    long deadlineNs = clock.getMonotonicNs() + resend.timeoutNs();
+    var policy = new CallPolicy(new ExecutionMode.ReadOnly(CacheUse.ON), deadlineNs, null);
+    Callee callee = requireNonNull(callees.get(key.getEndpoint()));
+    startExchange(
+        new Exchange(
+            this,
+            callee,
+            key,
+            resend.routingHash(),
+            RequestKind.READ,
+            policy,
+            null,
+            deadlineNs,
+            resend.listener()));
   }
 
   private void startExchange(Exchange exchange) {

@@ -52,7 +52,7 @@ final class Connection implements LinkListener {
     this.link =
         caller.transport.connect(
             InetSocketAddress.createUnresolved(address.host(), address.port()), peer.getId(), this);
-    this.protocolLink = caller.manager.openHolderLink(link, peer.toString());
+    this.protocolLink = caller.manager.openHolderLink(link, peer.toString(), peer.leaderRead);
     this.lastCheckNs = caller.clock.getMonotonicNs();
     caller.connections.add(this);
   }
@@ -108,10 +108,15 @@ final class Connection implements LinkListener {
       case Frame.GoAway _ -> {
         isGoingAway = true;
         peer.detachConnection(this);
+        protocolLink.migrateEntries();
       }
       default -> protocolLink.receive(frame);
     }
-    if (isGoingAway && exchangesByRequestId.isEmpty()) {
+    closeIfDrained();
+  }
+
+  private void closeIfDrained() {
+    if (isGoingAway && exchangesByRequestId.isEmpty() && protocolLink.isUnused()) {
       link.close("the peer is draining");
     }
   }
@@ -158,6 +163,7 @@ final class Connection implements LinkListener {
   }
 
   void tick(long nowNs) {
+    closeIfDrained();
     if (isPeerRemoved) {
       closeAfterWrites();
     }

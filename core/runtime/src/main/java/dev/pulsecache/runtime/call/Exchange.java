@@ -16,6 +16,7 @@ final class Exchange implements DeadlineList.Operation {
   final @Nullable String traceContext;
 
   private final Caller caller;
+  private final long routingHash;
   private final Route route;
   private final long deadlineNs;
   private final Consumer<Outcome> onDone;
@@ -29,12 +30,35 @@ final class Exchange implements DeadlineList.Operation {
   private boolean isDone;
 
   Exchange(Call<?> call, RequestKind kind, long deadlineNs, Consumer<Outcome> onDone) {
-    this.key = call.key;
+    this(
+        call.scope.caller,
+        call.callee,
+        call.key,
+        call.routingHash,
+        kind,
+        call.scope.policy,
+        call.traceContext == null ? call.scope.policy.traceContext() : call.traceContext,
+        deadlineNs,
+        onDone);
+  }
+
+  Exchange(
+      Caller caller,
+      Callee callee,
+      CallKey key,
+      long routingHash,
+      RequestKind kind,
+      CallPolicy policy,
+      @Nullable String traceContext,
+      long deadlineNs,
+      Consumer<Outcome> onDone) {
+    this.key = key;
     this.kind = kind;
-    this.policy = call.scope.policy;
-    this.traceContext = call.traceContext == null ? policy.traceContext() : call.traceContext;
-    this.caller = call.scope.caller;
-    this.route = call.callee.router.createRoute(call.routingHash, kind == RequestKind.WRITE);
+    this.policy = policy;
+    this.traceContext = traceContext;
+    this.caller = caller;
+    this.routingHash = routingHash;
+    this.route = callee.router.createRoute(routingHash, kind == RequestKind.WRITE);
     this.deadlineNs = deadlineNs;
     this.onDone = onDone;
   }
@@ -69,7 +93,7 @@ final class Exchange implements DeadlineList.Operation {
       source.protocolLink.discard(response);
       return;
     }
-    Outcome outcome = source.protocolLink.install(key, response);
+    Outcome outcome = source.protocolLink.install(key, routingHash, response);
     if (Failures.isAnswer(response.status())) {
       route.handleAnswer(source.peer);
       complete(outcome);

@@ -1,11 +1,15 @@
 package dev.pulsecache.runtime.call;
 
 import dev.pulsecache.config.Address;
+import dev.pulsecache.protocol.CallKey;
 import org.jspecify.annotations.Nullable;
 
 /** A process that this instance may call. Its link is opened on demand. Event loop only. */
 public final class Peer {
   private static final long PROBE_INTERVAL_NS = 200_000_000;
+
+  /** For a store replica, a read that only the leader of its shard answers. */
+  final @Nullable CallKey leaderRead;
 
   private final Caller caller;
   private final Address address;
@@ -27,6 +31,12 @@ public final class Peer {
    * @param id the instance id that the process must report, or null to accept any
    */
   public Peer(Caller caller, Address address, @Nullable String id) {
+    this(caller, address, id, null);
+  }
+
+  /** Creates the peer of a store replica, without connecting. */
+  public Peer(Caller caller, Address address, @Nullable String id, @Nullable CallKey leaderRead) {
+    this.leaderRead = leaderRead;
     this.caller = caller;
     this.address = address;
     this.id = id;

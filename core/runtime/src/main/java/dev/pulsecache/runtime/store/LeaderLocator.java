@@ -1,6 +1,7 @@
 package dev.pulsecache.runtime.store;
 
 import dev.pulsecache.config.ReplicaConfig;
+import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.runtime.call.Caller;
 import dev.pulsecache.runtime.call.Peer;
 import java.util.LinkedHashSet;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LeaderLocator {
   private final Caller caller;
+  private final CallKey leaderRead;
   private List<Peer> replicas = List.of();
   private int leaderIndex;
   private int polledIndex;
@@ -27,7 +29,8 @@ final class LeaderLocator {
   /** Where one attempt goes: to a presumed leader, or to a follower that relays it. */
   record Target(Peer peer, boolean isRelay) {}
 
-  LeaderLocator(Caller caller) {
+  LeaderLocator(Caller caller, CallKey leaderRead) {
+    this.leaderRead = leaderRead;
     this.caller = caller;
   }
 
@@ -105,7 +108,7 @@ final class LeaderLocator {
     int index = findReplicaIndex(config.id());
     return index >= 0 && replicas.get(index).getAddress().equals(config.linkAddress())
         ? replicas.get(index)
-        : new Peer(caller, config.linkAddress(), config.id());
+        : new Peer(caller, config.linkAddress(), config.id(), leaderRead);
   }
 
   private int findReplicaIndex(String id) {

@@ -42,9 +42,9 @@ final class ShardRouter implements Router {
   private long lastAnswerNs = Long.MIN_VALUE;
   private ClientSession session = new ClientSession(0);
 
-  ShardRouter(Caller caller, Clock clock, List<ReplicaConfig> configs) {
+  ShardRouter(Caller caller, Clock clock, Shard shard, List<ReplicaConfig> configs) {
     this.clock = clock;
-    this.locator = new LeaderLocator(caller);
+    this.locator = new LeaderLocator(caller, shard.createGetCall(new byte[0]));
     updateReplicas(configs);
   }
 

@@ -32,7 +32,7 @@ public final class StoreClient {
     this.clock = clock;
     for (ShardConfig shardConfig : config.shards()) {
       var shard = new Shard(shardConfig.index(), config.shardCount());
-      var router = new ShardRouter(caller, clock, shardConfig.replicas());
+      var router = new ShardRouter(caller, clock, shard, shardConfig.replicas());
       targets.add(
           new ShardTarget(
               shard,

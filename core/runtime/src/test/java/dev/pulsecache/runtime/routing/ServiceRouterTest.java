@@ -47,7 +47,7 @@ class ServiceRouterTest {
   private final Caller caller =
       new Caller(
           ChannelFactory.LOOPBACK.createTransport(loop, "test", "caller", LinkSettings.DEFAULT),
-          new CacheManager(clock, LeaseSettings.DEFAULT, new MemoryLimits(1 << 20, 1 << 20)),
+          new CacheManager(clock, LeaseSettings.DEFAULT, new MemoryLimits(1 << 20, 1 << 20), 0),
           clock,
           new Random(0));
 

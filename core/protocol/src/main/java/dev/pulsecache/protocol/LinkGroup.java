@@ -1,0 +1,72 @@
+package dev.pulsecache.protocol;
+
+import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A holder's links to one service instance, or to the replicas of one shard, over time. */
+final class LinkGroup {
+  /** A read that only the shard's leader answers, or null for a service instance. */
+  final @Nullable CallKey leaderRead;
+
+  final List<HolderLink> links = new ArrayList<>(1);
+
+  private final CacheManager manager;
+
+  /** The links that were retired recently, each with the time when its leases no longer matter. */
+  private final Long2LongLinkedOpenHashMap expiriesByRetiredId = new Long2LongLinkedOpenHashMap(0);
+
+  private boolean isSearching;
+
+  LinkGroup(CacheManager manager, @Nullable CallKey leaderRead) {
+    this.manager = manager;
+    this.leaderRead = leaderRead;
+  }
+
+  /** R18: tells the grantor, or the next one, that {@code link} is closed and has no entries. */
+  void retireLink(HolderLink link, long expiryNs) {
+    links.remove(link);
+    expiriesByRetiredId.put(link.publicId, expiryNs);
+    for (HolderLink other : links) {
+      other.reportRetiredLinks(new long[] {link.publicId});
+    }
+  }
+
+  long[] getRetiredIds() {
+    return expiriesByRetiredId.keySet().toLongArray();
+  }
+
+  /** Returns whether the group still has a link, or a retirement to report. */
+  boolean removeExpiredIds(long nowNs) {
+    expiriesByRetiredId.values().removeIf((long expiryNs) -> nowNs > expiryNs);
+    return !links.isEmpty() || !expiriesByRetiredId.isEmpty();
+  }
+
+  /** Makes sure that an idle holder also obtains a lease from the shard's present leader. */
+  void searchLeader() {
+    if (leaderRead != null && !isSearching) {
+      isSearching = true;
+      manager.resend(leaderRead, 0, _ -> isSearching = false);
+    }
+  }
+
+  /** Returns a link on which the entries of {@code link} can be reclaimed, or null (R17). */
+  @Nullable HolderLink findSuccessor(HolderLink link) {
+    for (HolderLink other : links) {
+      if (!other.equals(link) && !other.isClosed && other.lease.canSucceed(link.lease)) {
+        return other;
+      }
+    }
+    return null;
+  }
+
+  /** Closes the links to deposed leaders, once {@code link} has a lease from a later one. */
+  void closeSupersededLinks(HolderLink link) {
+    for (HolderLink other : links) {
+      if (!other.isClosed && link.lease.isOfLaterTerm(other.lease)) {
+        other.close("a later term has begun");
+      }
+    }
+  }
+}

@@ -1,0 +1,136 @@
+package dev.pulsecache.protocol;
+
+import static java.util.Objects.requireNonNull;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * R10: delays the writes of a term until no lease of an earlier term matters.
+ *
+ * <p>A link is registered in the log before it is served a read. A new leader therefore knows every
+ * link on which its predecessors may still be believed. It waits until the holders have retired all
+ * of them, or else until the predecessors' leases have passed.
+ */
+final class LinkRegistry {
+  private final Manager manager;
+  private final OriginLog log;
+  private final LongLinkedOpenHashSet inheritedLinkIds;
+  private final long inheritedWaitNs;
+  private final long ownWaitNs;
+  private final long startNs;
+  private final List<Runnable> waitingWrites = new ArrayList<>();
+  private final Map<GrantorLink, List<Runnable>> waitingReadsByLink = new HashMap<>();
+
+  // The next record.
+  private final List<GrantorLink> addedLinks = new ArrayList<>();
+  private final LongArrayList removedLinkIds = new LongArrayList();
+
+  private boolean isCommitting;
+
+  LinkRegistry(Manager manager, OriginLog log) {
+    OriginRecord inherited = log.getState().exportRecord();
+    LeaseSettings settings = manager.settings;
+    this.manager = manager;
+    this.log = log;
+    this.inheritedLinkIds = new LongLinkedOpenHashSet(inherited.addedLinkIds());
+    this.inheritedWaitNs = inherited.successorWaitNs();
+    this.ownWaitNs = (long) Math.ceil(settings.leaseDurationNs() / (1 - settings.maxClockDrift()));
+    this.startNs = manager.clock.getMonotonicNs();
+  }
+
+  boolean hasPredecessorLapsed() {
+    return inheritedLinkIds.isEmpty();
+  }
+
+  /** Returns whether every change is committed. */
+  boolean isIdle() {
+    return !isCommitting;
+  }
+
+  void runWhenPredecessorLapsed(Runnable write) {
+    if (hasPredecessorLapsed()) {
+      write.run();
+    } else {
+      waitingWrites.add(write);
+    }
+  }
+
+  /** Registers {@code link} if necessary, and runs {@code read} once that is committed. */
+  void runWhenRegistered(GrantorLink link, Runnable read) {
+    if (link.isRegistered) {
+      read.run();
+    } else if (link.holderLinkId == null) {
+      link.close("a read preceded the IDENTIFY frame");
+    } else if (!link.isClosed) {
+      if (!waitingReadsByLink.containsKey(link)) {
+        waitingReadsByLink.put(link, new ArrayList<>());
+        addedLinks.add(link);
+        manager.runBeforeFlush(this::commitChanges);
+      }
+      waitingReadsByLink.get(link).add(read);
+    }
+  }
+
+  /** Call it when {@code link} is closed and has no grants. */
+  void removeLink(GrantorLink link) {
+    if (link.isRegistered || waitingReadsByLink.containsKey(link)) {
+      removedLinkIds.add(requireNonNull(link.holderLinkId).longValue());
+    }
+  }
+
+  void retireLink(long linkId) {
+    if (inheritedLinkIds.remove(linkId)) {
+      removedLinkIds.add(linkId);
+      if (hasPredecessorLapsed()) {
+        waitingWrites.forEach(Runnable::run);
+        waitingWrites.clear();
+      }
+    }
+  }
+
+  void tick(long nowNs) {
+    while (!inheritedLinkIds.isEmpty() && nowNs - startNs > inheritedWaitNs) {
+      retireLink(inheritedLinkIds.firstLong());
+    }
+    commitChanges();
+  }
+
+  private void commitChanges() {
+    if (!isCommitting && !(addedLinks.isEmpty() && removedLinkIds.isEmpty())) {
+      commitRecord(() -> {});
+    }
+  }
+
+  /**
+   * Commits the pending changes, and the wait that the leases of this term impose on a successor.
+   */
+  void commitRecord(Runnable onApplied) {
+    List<GrantorLink> links = List.copyOf(addedLinks);
+    var record =
+        new OriginRecord(
+            new StorePosition(log.getTermId(), 0),
+            log.getValueVersion(),
+            hasPredecessorLapsed() ? ownWaitNs : Math.max(inheritedWaitNs, ownWaitNs),
+            links.stream().mapToLong(link -> requireNonNull(link.holderLinkId)).toArray(),
+            removedLinkIds.toLongArray());
+    addedLinks.clear();
+    removedLinkIds.clear();
+    isCommitting = true;
+    log.commitRecord(record, () -> manager.runStep(() -> handleCommit(links, onApplied)));
+  }
+
+  private void handleCommit(List<GrantorLink> links, Runnable onApplied) {
+    isCommitting = false;
+    onApplied.run();
+    for (GrantorLink link : links) {
+      link.isRegistered = true;
+      requireNonNull(waitingReadsByLink.remove(link)).forEach(Runnable::run);
+    }
+    commitChanges();
+  }
+}

@@ -1,0 +1,13 @@
+package dev.pulsecache.protocol;
+
+import java.util.function.Consumer;
+
+/**
+ * A read that the manager wants sent, uncoalesced and without a cache lookup, to whichever process
+ * now serves it (R16, R17).
+ *
+ * @param routingHash as it was passed to {@link HolderLink#install}
+ * @param listener receives the outcome once, on the manager's thread, at the latest after about
+ *     {@code timeoutNs}
+ */
+public record Resend(CallKey key, long routingHash, long timeoutNs, Consumer<Outcome> listener) {}

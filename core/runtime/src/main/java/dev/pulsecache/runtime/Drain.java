@@ -1,0 +1,57 @@
+package dev.pulsecache.runtime;
+
+import dev.pulsecache.protocol.CacheManager;
+import dev.pulsecache.protocol.Manager;
+import dev.pulsecache.runtime.handler.Admission;
+import dev.pulsecache.runtime.handler.InboundLinks;
+import java.util.concurrent.TimeUnit;
+
+/** The steps of a stop that fails no request and keeps the callers' results. Event loop only. */
+final class Drain {
+  /** How long callers may take to move their entries to other instances (R16). */
+  private static final long MIGRATION_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
+
+  /** In the order of their transitions. */
+  private enum State {
+    /** Callers have been asked to leave. Leases are still renewed. */
+    MIGRATING,
+    /** The manager revokes its remaining results and releases its entries. */
+    RELEASING,
+    FINISHING_REQUESTS
+  }
+
+  private final CacheManager manager;
+  private final InboundLinks inboundLinks;
+  private final Admission admission;
+  private final long startNs;
+  private final long requestTimeoutNs;
+  private State state = State.MIGRATING;
+
+  Drain(
+      CacheManager manager,
+      InboundLinks inboundLinks,
+      Admission admission,
+      long startNs,
+      long requestTimeoutNs) {
+    this.manager = manager;
+    this.inboundLinks = inboundLinks;
+    this.admission = admission;
+    this.startNs = startNs;
+    this.requestTimeoutNs = requestTimeoutNs;
+    inboundLinks.sendGoAway();
+  }
+
+  /** Returns whether the instance can stop. */
+  boolean advance(long nowNs) {
+    long elapsedNs = nowNs - startNs;
+    // One tick lets a connection that was accepted last finish its handshake.
+    boolean hasNoCallers = inboundLinks.isEmpty() && elapsedNs >= Manager.TICK_INTERVAL_NS;
+    if (state == State.MIGRATING && (hasNoCallers || elapsedNs >= MIGRATION_TIMEOUT_NS)) {
+      state = State.RELEASING;
+      manager.drain(() -> state = State.FINISHING_REQUESTS);
+    }
+    return state == State.FINISHING_REQUESTS
+        && ((hasNoCallers && admission.getRunningHandlerCount() == 0)
+            || elapsedNs >= requestTimeoutNs);
+  }
+}
