@@ -10,7 +10,16 @@ the planned remedy. A 100-process benchmark cannot show their cost, because no s
 A cached replay of the full data set would need hundreds of millions of entries. Links therefore come from an uncached replay
 of the full data set, and hit rates from a cached replay of 1% of the stores and users on all instances. With a subset that
 covers every callee, the replay gives 2.49 handler runs per request; an independent replay through one shared ideal cache gave
-2.45. The table is in [Performance](../docs/performance.md).
+2.45. The [simulation of the real runtime](scale-simulation.md) has since replaced this estimate.
+
+| Instances | Subset | Links | Handler runs | Remote calls |
+|--:|--:|--:|--:|--:|
+| 2,500 | 8 | 72,695 | 6.66 | 10.75 |
+| 2,500 | 32 | 182,897 | 3.66 | 5.47 |
+| 2,500 | 64 | 225,558 | 2.92 | 4.05 |
+| 2,500 | 256 | 232,045 | 2.49 | 3.38 |
+| 10,000 | 8 | 289,350 | 13.65 | 22.64 |
+| 10,000 | 32 | 775,846 | 7.02 | 11.69 |
 
 ## Result
 

@@ -28,8 +28,9 @@ import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A load generator behind a random load balancer. It sends every n-th arrival of each stream, with
- * its retries and follow-ups. Confined to its loop, and to the driver.
+ * A load generator behind a load balancer, which is random or hashes the first argument. It sends
+ * every n-th arrival of each stream, with its retries and follow-ups. Confined to its loop, and to
+ * the driver.
  */
 final class Client {
   private static final long TIMEOUT_CHECK_INTERVAL_NS = 20_000_000;
@@ -45,6 +46,7 @@ final class Client {
   private final SimulatedCluster cluster;
   private final ScaledWorkload scaled;
   private final SimulatedProcess process;
+  private final boolean hasAffinity;
   private final int clientIndex;
   private final int clientCount;
   private final @Nullable Recorder recorder;
@@ -64,7 +66,9 @@ final class Client {
       ScaledWorkload scaled,
       int clientIndex,
       int clientCount,
+      boolean hasAffinity,
       @Nullable Recorder recorder) {
+    this.hasAffinity = hasAffinity;
     this.cluster = cluster;
     this.scaled = scaled;
     this.process = cluster.simulation.createProcess("client-" + clientIndex);
@@ -123,15 +127,20 @@ final class Client {
   }
 
   private void sendAttempt(Request request, int retryCount, @Nullable Node previousGateway) {
-    var attempt = new Attempt(request, retryCount, selectGateway(previousGateway));
+    var attempt =
+        new Attempt(request, retryCount, selectGateway(request.invocation, previousGateway));
     attempts.add(attempt);
     process.sendMessage(attempt.gateway.process, attempt::handleAtGateway);
   }
 
   /** A stopped gateway refuses the connection, and a follow-up goes through another gateway. */
-  private Node selectGateway(@Nullable Node previousGateway) {
+  private Node selectGateway(Invocation invocation, @Nullable Node previousGateway) {
     List<Node> gateways = cluster.getHealthyGateways();
-    int firstIndex = process.getRandom().nextInt(gateways.size());
+    int firstIndex =
+        hasAffinity && invocation.arguments().size() > 0
+            ? new SplittableRandom(invocation.arguments().get(0).hashCode())
+                .nextInt(gateways.size())
+            : process.getRandom().nextInt(gateways.size());
     for (int offset = 0; offset < gateways.size(); offset++) {
       Node gateway = gateways.get((firstIndex + offset) % gateways.size());
       if (!gateway.equals(previousGateway) && !gateway.process.isStopped()) {

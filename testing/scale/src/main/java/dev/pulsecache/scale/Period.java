@@ -1,5 +1,7 @@
 package dev.pulsecache.scale;
 
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import org.HdrHistogram.Histogram;
@@ -19,6 +21,11 @@ final class Period {
   final Map<String, Long> frameCountsByHost = new TreeMap<>();
   final Map<String, Long> packetCountsByHost = new TreeMap<>();
   final Map<String, Long> busyNsByProcess = new TreeMap<>();
+  final Map<String, Long> evictionCountsByService = new TreeMap<>();
+
+  /** By sender, the processes that were sent a lease. */
+  private final Map<Node, BitSet> leaseReceivers = new HashMap<>();
+
   long durationNs;
   long errorCount;
   long callCount;
@@ -34,6 +41,7 @@ final class Period {
 
   void addTraffic(Node node) {
     TrafficCounters traffic = node.traffic;
+    leaseReceivers.computeIfAbsent(node, _ -> new BitSet()).or(traffic.leaseReceivers);
     callCount += traffic.callCount;
     frameCount += traffic.frameCount;
     leaseFrameCount += traffic.leaseFrameCount;
@@ -64,6 +72,10 @@ final class Period {
 
   double divideByRequests(long count) {
     return (double) count / Math.max(1, getSuccessCount());
+  }
+
+  long countLeasedLinks() {
+    return leaseReceivers.values().stream().mapToLong(BitSet::cardinality).sum();
   }
 
   long getBusyNs() {

@@ -13,8 +13,9 @@ final class Sampler {
   /** A node answers a request for statistics on its loop, so the request precedes the sample. */
   private static final Duration STATS_DELAY = Duration.ofMillis(2);
 
-  private record Totals(long busyNs, long handlerRunCount, long revokedResultCount) {
-    static final Totals ZERO = new Totals(0, 0, 0);
+  private record Totals(
+      long busyNs, long handlerRunCount, long revokedResultCount, long evictionCount) {
+    static final Totals ZERO = new Totals(0, 0, 0, 0);
   }
 
   private final SimulatedCluster cluster;
@@ -37,13 +38,18 @@ final class Sampler {
           new Totals(
               node.process.getBusyNs(),
               node.countHandlerRuns(),
-              node.stats == null ? 0 : node.stats.revokedResultCount());
+              node.stats == null ? 0 : node.stats.revokedResultCount(),
+              node.stats == null ? 0 : node.stats.evictionCount());
       Totals previous = Objects.requireNonNullElse(previousTotals.put(node, totals), Totals.ZERO);
       for (Period period : periods) {
         period.addTraffic(node);
         period.busyNsByProcess.merge(node.config.id(), totals.busyNs - previous.busyNs, Long::sum);
         period.handlerRunCount += totals.handlerRunCount - previous.handlerRunCount;
-        // A replica's count restarts with each term.
+        // A replica's counts restart with each term.
+        period.evictionCountsByService.merge(
+            node.getServiceName(),
+            Math.max(0, totals.evictionCount - previous.evictionCount),
+            Long::sum);
         period.revokedResultCount +=
             Math.max(0, totals.revokedResultCount - previous.revokedResultCount);
       }

@@ -104,6 +104,11 @@ public final class ScaleCommand implements Callable<Integer> {
   boolean isCacheOff;
 
   @Option(
+      names = "--affinity",
+      description = "Balances by a hash of the first argument, not at random.")
+  boolean hasAffinity;
+
+  @Option(
       names = "--round-trip-ms",
       paramLabel = "MS",
       description = "The round trip between any two processes.")
@@ -242,7 +247,7 @@ public final class ScaleCommand implements Callable<Integer> {
         var history = isCheckOff ? null : new HistoryWriter(historyFile)) {
       var cluster = new SimulatedCluster(simulation, workload, counts, usedHostCount);
       return new ScaleRun(scaled, cluster, history, System.out::println)
-          .runWorkload(seed, Duration.ofSeconds(idleS));
+          .runWorkload(seed, hasAffinity, Duration.ofSeconds(idleS));
     }
   }
 

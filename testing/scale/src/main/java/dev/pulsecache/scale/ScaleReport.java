@@ -44,6 +44,7 @@ record ScaleReport(
       double readP99Ms,
       double writeP99Ms,
       long linkCount,
+      long leasedLinkCount,
       long cachedRecordCount,
       double handlerRunsPerRequest,
       double remoteCallsPerRequest,
@@ -65,6 +66,7 @@ record ScaleReport(
           period.readLatenciesUs.getValueAtPercentile(99) / 1e3,
           period.writeLatenciesUs.getValueAtPercentile(99) / 1e3,
           sampler.countLinks(),
+          period.countLeasedLinks(),
           sampler.countRecords(),
           period.divideByRequests(period.handlerRunCount),
           period.divideByRequests(period.callCount),
@@ -102,6 +104,7 @@ record ScaleReport(
       Map<String, Double> framesPerRequestByEdge,
       Map<String, Double> remoteCallsPerRequestByEdge,
       Map<String, Long> linkCountByEdge,
+      Map<String, Double> evictionsPerRequestByService,
       Spread framesPerHostPerSecond,
       Spread writesToOtherHostsPerHostPerSecond,
       Map<String, Double> coresOfBusiestProcesses) {
@@ -111,6 +114,8 @@ record ScaleReport(
           sortDescending(period.frameCountsByEdge, period::divideByRequests, Integer.MAX_VALUE),
           sortDescending(period.callCountsByEdge, period::divideByRequests, Integer.MAX_VALUE),
           sortDescending(sampler.countLinksByEdge(), count -> count, Integer.MAX_VALUE),
+          sortDescending(
+              period.evictionCountsByService, period::divideByRequests, Integer.MAX_VALUE),
           Spread.summarize(period, period.frameCountsByHost),
           Spread.summarize(period, period.packetCountsByHost),
           sortDescending(

@@ -41,7 +41,7 @@ final class ScaleRun {
     this.sampler = new Sampler(cluster, clients);
   }
 
-  ScaleReport runWorkload(long seed, Duration idleDuration) {
+  ScaleReport runWorkload(long seed, boolean hasAffinity, Duration idleDuration) {
     Workload workload = cluster.workload;
     int processCount = cluster.getNodes().size();
     sampler.runAndSample(START_UP_NS);
@@ -52,6 +52,7 @@ final class ScaleRun {
               scaled,
               index,
               CLIENT_COUNT,
+              hasAffinity,
               history == null ? null : history.createRecorder()));
     }
     FaultSchedule.scheduleFaults(cluster, scaled);

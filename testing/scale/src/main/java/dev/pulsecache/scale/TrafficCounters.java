@@ -4,6 +4,7 @@ import dev.pulsecache.inmemory.SimulatedProcess;
 import dev.pulsecache.inmemory.WriteObserver;
 import dev.pulsecache.protocol.Frame;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +16,10 @@ final class TrafficCounters implements WriteObserver {
   final Map<String, Object2LongOpenHashMap<Class<?>>> frameCountsByPeerService = new HashMap<>();
 
   final Object2LongOpenHashMap<String> callCountsByEndpoint = new Object2LongOpenHashMap<>();
+
+  /** The indexes of the processes that were sent a lease. */
+  final BitSet leaseReceivers = new BitSet();
+
   long frameCount;
   long leaseFrameCount;
   long callCount;
@@ -48,6 +53,9 @@ final class TrafficCounters implements WriteObserver {
             receiver.store == null ? request.key().getEndpoint() : Node.STORE, 1);
       } else if (frame instanceof Frame.Lease || frame instanceof Frame.ClockSample) {
         leaseFrameCount++;
+        if (frame instanceof Frame.Lease) {
+          leaseReceivers.set(process.getIndex());
+        }
       }
     }
   }
@@ -55,6 +63,7 @@ final class TrafficCounters implements WriteObserver {
   void reset() {
     frameCountsByPeerService.clear();
     callCountsByEndpoint.clear();
+    leaseReceivers.clear();
     frameCount = 0;
     leaseFrameCount = 0;
     callCount = 0;
