@@ -6,15 +6,19 @@ import dev.pulsecache.http.server.ResponseHead;
 import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.Status;
+import dev.pulsecache.runtime.call.Failures;
 import dev.pulsecache.runtime.handler.HostedEndpoint;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
-/** Converts one endpoint's requests and outcomes from and to HTTP. Confined to the event loop. */
+/** Converts one endpoint's requests and outcomes from and to HTTP. Thread-safe. */
 final class GatewayRoute {
   private final HostedEndpoint endpoint;
-  private final Map<String, ResponseHead> headsByCacheStatus = new HashMap<>();
+  private final Map<String, ResponseHead> headsByCacheStatus = new ConcurrentHashMap<>();
+
+  /** A refusal must cost less than the request that it avoids. */
+  private final Map<String, ProblemException> shedProblemsByCacheStatus = new ConcurrentHashMap<>();
 
   GatewayRoute(HostedEndpoint endpoint) {
     this.endpoint = endpoint;
@@ -55,6 +59,10 @@ final class GatewayRoute {
     if (outcome.status() == Status.OK) {
       exchange.sendResponse(
           headsByCacheStatus.computeIfAbsent(cacheStatus, this::createHead), outcome.body());
+    } else if (outcome.equals(Failures.SHED)) {
+      exchange.sendProblem(
+          shedProblemsByCacheStatus.computeIfAbsent(
+              cacheStatus, status -> Outcomes.toProblem(outcome, status)));
     } else {
       exchange.sendProblem(Outcomes.toProblem(outcome, cacheStatus));
     }

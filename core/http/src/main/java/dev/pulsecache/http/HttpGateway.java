@@ -1,8 +1,11 @@
 package dev.pulsecache.http;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.pulsecache.http.server.HttpExchange;
 import dev.pulsecache.http.server.HttpLimits;
 import dev.pulsecache.http.server.HttpServer;
+import dev.pulsecache.http.server.LoopPolicy;
 import dev.pulsecache.http.server.ProblemException;
 import dev.pulsecache.http.server.RequestTarget;
 import dev.pulsecache.runtime.ServiceNode;
@@ -11,17 +14,21 @@ import dev.pulsecache.transport.ChannelFactory;
 import dev.pulsecache.transport.IoLoop;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Serves the endpoints of one {@link ServiceNode} as {@code /{service}/{endpoint}}. It shares the
- * node's event loop, so a hit needs no thread hand-off. Public methods are thread-safe.
+ * node's event loop until that is busy, and then parses requests and answers hits on further loops.
+ * Public methods are thread-safe.
  */
 public final class HttpGateway implements AutoCloseable {
+  /** A larger request body would take milliseconds to decode, and is decoded off the loop. */
+  private static final int MAX_INLINE_BODY_BYTES = 64 << 10;
+
   private final ServiceNode node;
-  private final Map<String, GatewayRoute> routesByPath = new HashMap<>();
+  private final Map<String, GatewayRoute> routesByPath = new ConcurrentHashMap<>();
   private final HttpServer server;
 
   /**
@@ -41,6 +48,7 @@ public final class HttpGateway implements AutoCloseable {
             address,
             HttpLimits.DEFAULT,
             this::handleExchange);
+    server.setLoopPolicy(LoopPolicy.ELASTIC);
   }
 
   public InetSocketAddress getAddress() {
@@ -58,6 +66,21 @@ public final class HttpGateway implements AutoCloseable {
   }
 
   private void handleExchange(HttpExchange exchange) {
+    if (exchange.getRequestBody().length <= MAX_INLINE_BODY_BYTES) {
+      startCall(exchange);
+    } else {
+      var _ =
+          CompletableFuture.runAsync(() -> startCall(exchange), Thread::startVirtualThread)
+              .exceptionally(
+                  failure -> {
+                    exchange.runOnLoop(
+                        () -> server.sendFailure(exchange, requireNonNull(failure.getCause())));
+                    return null;
+                  });
+    }
+  }
+
+  private void startCall(HttpExchange exchange) {
     try {
       RequestTarget target = RequestTarget.parse(exchange.getRequest().uri());
       GatewayRoute route = routesByPath.computeIfAbsent(target.path(), this::createRoute);
@@ -66,7 +89,8 @@ public final class HttpGateway implements AutoCloseable {
           route.getEndpoint(),
           route.createKey(exchange, target.parameters()),
           exchange.getTraceparent(),
-          (outcome, cacheStatus) -> route.sendOutcome(exchange, outcome, cacheStatus));
+          (outcome, cacheStatus) ->
+              exchange.runOnLoop(() -> route.sendOutcome(exchange, outcome, cacheStatus)));
     } catch (ProblemException problem) {
       throw problem.withHeader(Outcomes.CACHE_STATUS, "pulse; detail=invalid_request");
     }

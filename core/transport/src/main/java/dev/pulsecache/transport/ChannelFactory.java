@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -168,6 +169,11 @@ public final class ChannelFactory implements TransportFactory {
     serverChannel.close();
   }
 
+  /** Attaches a new or deregistered channel to {@code loop}, on which the future completes. */
+  public static ChannelFuture registerChannel(IoLoop loop, Channel channel) {
+    return EpollLoop.getNettyLoop(loop).register(channel);
+  }
+
   /**
    * Starts to connect, and resolves an unresolved {@code address} on another thread. A failure
    * closes the returned future's channel.
@@ -190,7 +196,7 @@ public final class ChannelFactory implements TransportFactory {
                 initializer.accept(channel);
               }
             });
-    EpollLoop.getNettyLoop(loop).register(channel);
+    registerChannel(loop, channel);
     ChannelPromise connection = channel.newPromise();
     connection.addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
     boolean needsLookup =
@@ -240,7 +246,7 @@ public final class ChannelFactory implements TransportFactory {
   private final class Acceptor extends ChannelInitializer<Channel> {
     private final int maxConnectionCount;
     private final Consumer<Channel> initializer;
-    private int connectionCount;
+    private final AtomicInteger connectionCount = new AtomicInteger();
     private long refusedCount;
 
     Acceptor(int maxConnectionCount, Consumer<Channel> initializer) {
@@ -250,7 +256,7 @@ public final class ChannelFactory implements TransportFactory {
 
     @Override
     protected void initChannel(Channel channel) {
-      if (connectionCount == maxConnectionCount) {
+      if (connectionCount.get() == maxConnectionCount) {
         // Logging only at powers of two keeps a connection flood out of the log.
         if (Long.bitCount(++refusedCount) == 1) {
           logger.warn(
@@ -262,8 +268,8 @@ public final class ChannelFactory implements TransportFactory {
         channel.close();
         return;
       }
-      connectionCount++;
-      channel.closeFuture().addListener(_ -> connectionCount--);
+      connectionCount.incrementAndGet();
+      channel.closeFuture().addListener(_ -> connectionCount.decrementAndGet());
       configureChannel(channel);
       if (serverContext != null) {
         channel.pipeline().addLast(serverContext.newHandler(channel.alloc()));

@@ -10,10 +10,10 @@ import java.util.concurrent.locks.LockSupport;
  */
 final class LoopWatchdog {
   /** A run is preempted after one to two intervals. */
-  private static final long POLL_INTERVAL_NS = 25_000_000;
+  private static final long POLL_INTERVAL_NS = 50_000_000;
 
   /** After this many polls without a run, the watchdog sleeps until the next run. */
-  private static final int MAX_IDLE_POLL_COUNT = 8;
+  private static final int MAX_IDLE_POLL_COUNT = 4;
 
   private final Thread thread = Thread.currentThread();
 

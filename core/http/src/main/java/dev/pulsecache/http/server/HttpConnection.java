@@ -1,5 +1,7 @@
 package dev.pulsecache.http.server;
 
+import dev.pulsecache.transport.ChannelFactory;
+import dev.pulsecache.transport.IoLoop;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
@@ -13,7 +15,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Orders the exchanges of one connection. Confined to the server's event loop.
+ * Orders the exchanges of one connection. Confined to the event loop of its group, which changes
+ * only between exchanges.
  *
  * <p>Pipelined GET requests run concurrently; any other method runs alone (RFC 9112, section
  * 9.3.2), so a read behind a write sees that write. A request that cannot start yet pauses the
@@ -32,6 +35,7 @@ final class HttpConnection {
 
   private final HttpServer server;
   private final Channel channel;
+  private final int number;
   private final RequestReader reader;
   private final ResponseWriter writer;
   private final Runnable flushTask = this::flushResponses;
@@ -45,12 +49,16 @@ final class HttpConnection {
   /** The exchange whose body the writer is copying. */
   private @Nullable HttpExchange writingExchange;
 
+  private ConnectionGroup group;
   private long idleMs;
+  private boolean isMoving;
   private boolean flushRequested;
   private boolean inputEnded;
   private boolean outputEnded;
 
-  HttpConnection(HttpServer server, Channel channel) {
+  HttpConnection(HttpServer server, ConnectionGroup group, Channel channel, int number) {
+    this.group = group;
+    this.number = number;
     this.server = server;
     this.channel = channel;
     this.reader = new RequestReader(server, this);
@@ -61,6 +69,10 @@ final class HttpConnection {
 
   HttpServer getServer() {
     return server;
+  }
+
+  IoLoop getLoop() {
+    return group.loop;
   }
 
   Channel getChannel() {
@@ -91,7 +103,7 @@ final class HttpConnection {
 
   void requestFlush() {
     if (!flushRequested) {
-      server.getLoop().requestFlush(flushTask);
+      group.loop.requestFlush(flushTask);
       flushRequested = true;
     }
   }
@@ -133,6 +145,7 @@ final class HttpConnection {
 
   /** Frees the memory of a closed connection. Its running requests complete without a response. */
   void releaseResources() {
+    group.removeConnection(this);
     reader.discardInput();
     writer.discardOutput();
     releaseWrittenResponse();
@@ -185,14 +198,49 @@ final class HttpConnection {
       writer.flush();
       if (blockedExchange != null && canStart(blockedExchange)) {
         // In the next iteration, so that a pipelining client cannot monopolize this one.
-        server.getLoop().execute(this::startBlockedExchange);
+        group.loop.execute(this::startBlockedExchange);
       }
       if ((inputEnded || reader.isDiscarding()) && isIdle()) {
         endOutput();
+      } else {
+        moveIfReassigned();
       }
     } catch (RuntimeException | Error e) {
       closeOnFailure(e);
     }
+  }
+
+  private boolean canMove() {
+    return isIdle()
+        && !flushRequested
+        && !inputEnded
+        && !reader.isDiscarding()
+        && channel.isActive();
+  }
+
+  private void moveIfReassigned() {
+    ConnectionGroup target = server.selectGroup(number);
+    if (!target.equals(group) && !isMoving && !server.isDraining() && canMove()) {
+      isMoving = true;
+      channel.config().setAutoRead(false);
+      // Netty deregisters in a later task, and an end of input is still read until then.
+      channel.deregister().addListener(_ -> finishMove(canMove() ? target : group));
+    }
+  }
+
+  private void finishMove(ConnectionGroup target) {
+    if (!channel.isOpen()) {
+      return;
+    }
+    group.removeConnection(this);
+    group = target;
+    ChannelFactory.registerChannel(target.loop, channel)
+        .addListener(
+            _ -> {
+              isMoving = false;
+              target.addConnection(this);
+              channel.config().setAutoRead(blockedExchange == null);
+            });
   }
 
   private void startBlockedExchange() {

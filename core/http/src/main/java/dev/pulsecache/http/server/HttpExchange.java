@@ -1,20 +1,23 @@
 package dev.pulsecache.http.server;
 
 import dev.pulsecache.config.Address;
+import dev.pulsecache.transport.IoLoop;
 import dev.pulsecache.transport.RetainedBodies;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.ssl.SslHandler;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.regex.Pattern;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 
-/** One complete request and its response, confined to the server's event loop. */
+/** One complete request and its response, confined to its connection's event loop. */
 public final class HttpExchange {
   private static final Pattern TRACEPARENT =
       Pattern.compile("(?!ff)[0-9a-f]{2}-(?!0{32})[0-9a-f]{32}-(?!0{16})[0-9a-f]{16}-[0-9a-f]{2}");
 
   private final HttpConnection connection;
+  private final IoLoop loop;
   private final HttpRequest request;
   private final byte[] requestBody;
   private @Nullable Response response;
@@ -25,8 +28,22 @@ public final class HttpExchange {
 
   HttpExchange(HttpConnection connection, HttpRequest request, byte[] requestBody) {
     this.connection = connection;
+    this.loop = connection.getLoop();
     this.request = request;
     this.requestBody = requestBody;
+  }
+
+  /** Runs {@code task} on the exchange's loop, at once if possible. Thread-safe. */
+  public void runOnLoop(Runnable task) {
+    if (loop.inEventLoop()) {
+      task.run();
+      return;
+    }
+    try {
+      loop.execute(task);
+    } catch (RejectedExecutionException _) {
+      // The server has stopped, and has closed the connection.
+    }
   }
 
   public HttpRequest getRequest() {
@@ -108,7 +125,7 @@ public final class HttpExchange {
       if (!bodies.retainBody(body) && isSafe()) {
         releaseResponse();
         var problem = new ProblemException(503, "The " + bodies.describeLimit());
-        response = new Response(problem.getHead(), problem.encodeBody(), 0);
+        response = new Response(problem.getHead(), problem.getBody(), 0);
       }
     }
   }
@@ -122,7 +139,7 @@ public final class HttpExchange {
   }
 
   public void sendProblem(ProblemException problem) {
-    sendResponse(problem.getHead(), problem.encodeBody());
+    sendResponse(problem.getHead(), problem.getBody());
   }
 
   @Nullable Response getResponse() {

@@ -3,6 +3,7 @@ package dev.pulsecache.http.server;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.pulsecache.transport.ChannelFactory;
+import dev.pulsecache.transport.EpollLoop;
 import dev.pulsecache.transport.IoLoop;
 import dev.pulsecache.transport.RetainedBodies;
 import io.netty.channel.Channel;
@@ -11,40 +12,51 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Instant;
 import java.util.Date;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A listening HTTP/1.1 server. Public methods are thread-safe; state is confined to the loop. */
-@SuppressWarnings("FutureReturnValueIgnored") // Netty reports these failures through the channel.
+/**
+ * A listening HTTP/1.1 server. It accepts on its main loop, and moves idle connections among the
+ * loops that its {@link LoopPolicy} asks for. Thread-safe.
+ */
 public final class HttpServer implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(HttpServer.class);
-  private static final long TIMER_INTERVAL_MS = 500;
+  private static final long DRAINING_KEEP_ALIVE_MS = 500;
 
   private final IoLoop loop;
   private final HttpLimits limits;
   private final Consumer<HttpExchange> handler;
-  private final Set<HttpConnection> connections = new HashSet<>();
+  private final ConnectionGroup mainGroup;
+  private final List<ConnectionGroup> additionalGroups = new CopyOnWriteArrayList<>();
+  private final AtomicInteger connectionCount = new AtomicInteger();
+  private final AtomicLong reservedBodyBytes = new AtomicLong();
   private final CompletableFuture<Void> drained = new CompletableFuture<>();
   private final RetainedBodies responseBodies =
       new RetainedBodies(Runtime.getRuntime().maxMemory() / 8);
   private final Channel serverChannel;
-  private final IoLoop.Timer timer;
+
   private volatile Runnable rejectionListener = () -> {};
-  private byte[] dateHeader = formatDateHeader();
-  private long reservedBodyBytes;
-  private boolean draining;
+  private volatile LoopPolicy loopPolicy = LoopPolicy.MAIN_LOOP_ONLY;
+  private volatile byte[] dateHeader = formatDateHeader();
+  private volatile boolean draining;
+
+  /** How many of {@link #additionalGroups} are in use. Written on the main loop. */
+  private volatile int additionalLoopCount;
+
+  /** Confined to the main loop. */
+  private int nextConnectionNumber;
 
   /**
    * Binds {@code address}. Blocks, so it must not be called on {@code loop}.
    *
-   * @param handler runs on {@code loop}. It answers each exchange on that loop, at once or later,
-   *     or throws {@link ProblemException}.
+   * @param handler runs on the exchange's loop, which is {@code loop} unless a policy is set. It
+   *     answers on that loop, at once or later, or throws {@link ProblemException}.
    */
   public HttpServer(
       IoLoop loop,
@@ -56,11 +68,14 @@ public final class HttpServer implements AutoCloseable {
     this.loop = loop;
     this.limits = limits;
     this.handler = handler;
-    this.serverChannel =
-        channelFactory.listen(loop, address, limits.maxConnectionCount(), this::addConnection);
-    this.timer =
-        loop.scheduleWithFixedDelay(
-            this::handleTimer, TimeUnit.MILLISECONDS.toNanos(TIMER_INTERVAL_MS));
+    this.mainGroup = new ConnectionGroup(loop, this::handleTimer);
+    try {
+      this.serverChannel =
+          channelFactory.listen(loop, address, limits.maxConnectionCount(), this::addConnection);
+    } catch (IOException e) {
+      loop.runUnlessStopped(mainGroup::close);
+      throw e;
+    }
   }
 
   public InetSocketAddress getAddress() {
@@ -70,6 +85,11 @@ public final class HttpServer implements AutoCloseable {
   /** Sets what runs on the loop when a malformed or oversized request bypasses the handler. */
   public void setRejectionListener(Runnable listener) {
     rejectionListener = listener;
+  }
+
+  /** Lets the server use more loops. Its handler must then be thread-safe. */
+  public void setLoopPolicy(LoopPolicy policy) {
+    loopPolicy = policy;
   }
 
   void reportRejection() {
@@ -91,12 +111,20 @@ public final class HttpServer implements AutoCloseable {
     loop.runUnlessStopped(
         () -> {
           startDraining();
-          List.copyOf(connections).forEach(connection -> connection.getChannel().close());
+          mainGroup.close();
         });
+    for (ConnectionGroup group : additionalGroups) {
+      group.loop.runUnlessStopped(group::close);
+      group.loop.close();
+    }
   }
 
-  IoLoop getLoop() {
-    return loop;
+  /** Returns the group to which the connection with this number belongs now. */
+  ConnectionGroup selectGroup(int connectionNumber) {
+    int loopCount = additionalLoopCount;
+    return loopCount == 0
+        ? mainGroup
+        : additionalGroups.get(Math.floorMod(connectionNumber, loopCount));
   }
 
   HttpLimits getLimits() {
@@ -116,67 +144,93 @@ public final class HttpServer implements AutoCloseable {
   }
 
   long getKeepAliveTimeoutMs() {
-    return draining ? TIMER_INTERVAL_MS : limits.idleTimeout().toMillis();
+    return draining ? DRAINING_KEEP_ALIVE_MS : limits.idleTimeout().toMillis();
   }
 
   void reserveBodyBytes(int byteCount) {
-    if (reservedBodyBytes + byteCount > limits.maxTotalBodyBytes()) {
+    if (reservedBodyBytes.addAndGet(byteCount) > limits.maxTotalBodyBytes()) {
+      releaseBodyBytes(byteCount);
       throw new ProblemException(
           503,
           "Request bodies in progress are at the limit of "
               + limits.maxTotalBodyBytes()
               + " bytes");
     }
-    reservedBodyBytes += byteCount;
   }
 
   void releaseBodyBytes(int byteCount) {
-    reservedBodyBytes -= byteCount;
+    if (byteCount > 0) {
+      reservedBodyBytes.addAndGet(-byteCount);
+    }
   }
 
   void dispatchExchange(HttpExchange exchange) {
     try {
       handler.accept(exchange);
-    } catch (ProblemException problem) {
-      exchange.sendProblem(problem);
     } catch (RuntimeException e) {
-      logger.error("HTTP handler failed", e);
+      sendFailure(exchange, e);
+    }
+  }
+
+  /** Answers {@code exchange} as if its handler had thrown {@code failure}. Call it on its loop. */
+  public void sendFailure(HttpExchange exchange, Throwable failure) {
+    if (failure instanceof ProblemException problem) {
+      exchange.sendProblem(problem);
+    } else {
+      logger.error("HTTP handler failed", failure);
       exchange.sendProblem(
           new ProblemException(500, "Internal error; see the log of this process"));
     }
   }
 
   private void addConnection(Channel channel) {
-    var connection = new HttpConnection(this, channel);
-    connections.add(connection);
+    var connection = new HttpConnection(this, mainGroup, channel, nextConnectionNumber++);
+    connectionCount.incrementAndGet();
+    mainGroup.addConnection(connection);
     channel
         .closeFuture()
         .addListener(
             _ -> {
               connection.releaseResources();
-              connections.remove(connection);
+              connectionCount.decrementAndGet();
               checkDrained();
             });
   }
 
   private void startDraining() {
+    if (draining) {
+      return;
+    }
     ChannelFactory.stopListening(serverChannel);
     draining = true;
     // Clients are about to reuse their idle connections, because each response now ends one.
-    connections.forEach(HttpConnection::resetIdleTime);
+    mainGroup.resetIdleTimes();
+    additionalGroups.forEach(group -> group.loop.execute(group::resetIdleTimes));
     checkDrained();
   }
 
   private void checkDrained() {
-    if (draining && connections.isEmpty()) {
-      timer.cancel();
+    if (draining && connectionCount.get() == 0) {
       drained.complete(null);
     }
   }
 
   private void handleTimer() {
     dateHeader = formatDateHeader();
-    List.copyOf(connections).forEach(connection -> connection.checkTimeout(TIMER_INTERVAL_MS));
+    double totalUtilization = 0;
+    for (int index = 0; index < additionalLoopCount; index++) {
+      totalUtilization += additionalGroups.get(index).getUtilization();
+    }
+    int loopCount =
+        loopPolicy.computeLoopCount(
+            additionalLoopCount, mainGroup.getUtilization(), totalUtilization);
+    if (!draining) {
+      while (additionalGroups.size() < loopCount) {
+        additionalGroups.add(
+            new ConnectionGroup(new EpollLoop("pulse-http-" + additionalGroups.size()), () -> {}));
+      }
+      additionalLoopCount = loopCount;
+    }
   }
 
   private static byte[] formatDateHeader() {

@@ -1,12 +1,14 @@
 package dev.pulsecache.http.server;
 
 import io.netty.handler.codec.http.HttpResponseStatus;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
 /** An error that is answered as {@code application/problem+json} (RFC 9457). */
 public final class ProblemException extends RuntimeException {
   private final int statusCode;
   private final transient ResponseHead head;
+  private transient volatile byte @Nullable [] body;
 
   /** Creates a problem. Status 503 carries {@code Retry-After}. */
   public ProblemException(int statusCode, String detail) {
@@ -30,7 +32,16 @@ public final class ProblemException extends RuntimeException {
     return head;
   }
 
-  byte[] encodeBody() {
+  byte[] getBody() {
+    byte[] encoded = body;
+    if (encoded == null) {
+      encoded = encodeBody();
+      body = encoded;
+    }
+    return encoded;
+  }
+
+  private byte[] encodeBody() {
     JsonMapper mapper = JsonMapper.shared();
     return mapper.writeValueAsBytes(
         mapper

@@ -13,11 +13,14 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -47,6 +50,32 @@ class HttpServerTest {
     sendEcho(deferredExchanges.take());
     sendEcho(first);
     assertNextBodies("/deferred/1", "/deferred/2", "/3");
+  }
+
+  @Test
+  void keepsConnectionsWorkingWhileTheyMoveBetweenLoops() throws Exception {
+    var intervalCount = new AtomicInteger();
+    server.setLoopPolicy((_, _, _) -> intervalCount.incrementAndGet() % 3);
+    Set<String> threadNames = new HashSet<>();
+    try (var other = new RawHttpClient(server.getAddress())) {
+      while (threadNames.size() < 3 || intervalCount.get() < 7) {
+        for (RawHttpClient sender : List.of(client, other)) {
+          sender.sendText(formatRequest("GET /deferred/1") + formatRequest("POST /2"));
+          HttpExchange exchange = deferredExchanges.take();
+          var threadName = new CompletableFuture<String>();
+          exchange.runOnLoop(
+              () -> {
+                threadName.complete(Thread.currentThread().getName());
+                exchange.sendResponse(OK, new byte[0]);
+              });
+          threadNames.add(threadName.join());
+          assertThat(sender.readResponse().body()).isEmpty();
+          assertThat(sender.readResponse().body()).isEqualTo("/2");
+        }
+      }
+    }
+    client.close();
+    server.drain().join();
   }
 
   @Test
@@ -228,7 +257,7 @@ class HttpServerTest {
 
   private void sendEcho(HttpExchange exchange) {
     String text = exchange.getRequest().uri() + new String(exchange.getRequestBody(), UTF_8);
-    loop.runUnlessStopped(() -> exchange.sendResponse(OK, text.getBytes(UTF_8)));
+    exchange.runOnLoop(() -> exchange.sendResponse(OK, text.getBytes(UTF_8)));
   }
 
   private void assertNextBodies(String... expectedBodies) throws IOException {
