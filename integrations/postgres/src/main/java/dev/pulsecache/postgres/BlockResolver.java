@@ -1,88 +1,96 @@
 package dev.pulsecache.postgres;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.pulsecache.api.Row;
-import dev.pulsecache.runtime.store.StoreClient;
-import java.sql.Connection;
+import dev.pulsecache.api.StoreWriter;
 import java.sql.SQLException;
-import java.util.HashSet;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import javax.sql.DataSource;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Deletes the blocks whose writers did not, once PostgreSQL says that their transactions have
  * ended. Every instance that uses a database does this, so the store needs no credentials.
- * Thread-safe.
+ * Thread-safe, but only one thread may call {@link #resolveBlocks} at a time.
  */
-final class BlockResolver implements AutoCloseable {
-  static final long STORE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
+final class BlockResolver {
+  /** A younger block costs no query. No transaction joins an older one. */
+  static final long MIN_BLOCK_AGE_NS = TimeUnit.SECONDS.toNanos(1);
 
-  private static final Logger logger = LoggerFactory.getLogger(BlockResolver.class);
-  private static final long SCAN_INTERVAL_MS = 1000;
+  /** A block that a scan listed. */
+  private static final class Observation {
+    final long firstSeenNs;
 
-  private final DataSource dataSource;
-  private final Map<Long, StoreClient> clientsBySourceId = new ConcurrentHashMap<>();
-  private final ScheduledExecutorService executor =
-      Executors.newSingleThreadScheduledExecutor(
-          Thread.ofPlatform().name("pulse-block-resolver").daemon().factory());
+    /** For a shared block: an id above those of all its transactions, or 0 if none was drawn. */
+    long horizonId;
 
-  /** Confined to the executor. */
-  private Set<Block> previousBlocks = Set.of();
-
-  BlockResolver(DataSource dataSource) {
-    this.dataSource = dataSource;
-    var _ =
-        executor.scheduleWithFixedDelay(
-            this::scanBlocks, SCAN_INTERVAL_MS, SCAN_INTERVAL_MS, TimeUnit.MILLISECONDS);
-  }
-
-  void watchSource(long sourceId, StoreClient client) {
-    if (!client.equals(clientsBySourceId.get(sourceId))) {
-      clientsBySourceId.put(sourceId, client);
+    Observation(long firstSeenNs) {
+      this.firstSeenNs = firstSeenNs;
     }
   }
 
-  /** Only a block that two consecutive scans list costs a query. */
-  private void scanBlocks() {
-    Set<Block> blocks = new HashSet<>();
-    clientsBySourceId.forEach(
-        (sourceId, client) -> {
-          try {
-            for (Row<Block> row :
-                client.createDetachedStore(STORE_TIMEOUT_NS).scan(Block.INDEX.getKey(sourceId))) {
-              blocks.add(row.value());
-              if (previousBlocks.contains(row.value())) {
-                deleteIfEnded(client, row.value());
-              }
-            }
-          } catch (SQLException | RuntimeException e) {
-            logger.warn("Cannot resolve blocks; their rows stay uncached: {}", e.toString());
-          }
-        });
-    previousBlocks = blocks;
+  private final DataSource dataSource;
+  private final StoreAccess store;
+  private Map<Block, Observation> observations = Map.of();
+
+  BlockResolver(DataSource dataSource, StoreAccess store) {
+    this.dataSource = dataSource;
+    this.store = store;
   }
 
-  void deleteIfEnded(StoreClient client, Block block) throws SQLException {
-    try (Connection connection = dataSource.getConnection()) {
-      if (block.hasTransactionEnded(connection)) {
-        deleteBlock(client, block);
+  void resolveBlocks(long sourceId) throws SQLException {
+    StoreWriter reader = store.createStore(store.getMonotonicNs() + StoreAccess.READ_TIMEOUT_NS);
+    List<Row<Block>> rows = reader.scan(Block.INDEX.getKey(sourceId));
+    long nowNs = store.getMonotonicNs();
+    Map<Block, Observation> current = new HashMap<>();
+    for (Row<Block> row : rows) {
+      current.put(row.value(), observations.getOrDefault(row.value(), new Observation(nowNs)));
+    }
+    observations = current;
+    for (Map.Entry<Block, Observation> entry : current.entrySet()) {
+      if (nowNs - entry.getValue().firstSeenNs >= MIN_BLOCK_AGE_NS
+          && haveTransactionsEnded(entry.getKey(), entry.getValue())) {
+        deleteBlock(entry.getKey());
       }
     }
   }
 
-  /** Does not wait: if the deletion fails, a later scan repeats it. */
-  void deleteBlock(StoreClient client, Block block) {
-    var _ = client.createDetachedStore(STORE_TIMEOUT_NS).commitAsync(block.createDeletion());
+  private boolean haveTransactionsEnded(Block block, Observation observation) throws SQLException {
+    if (block.transactionId() != Block.SHARED) {
+      return hasEnded(block.systemId(), block.transactionId(), /* includesEarlier= */ false);
+    }
+    if (observation.horizonId == 0) {
+      observation.horizonId =
+          Connections.useConnection(
+              dataSource,
+              /* isAutoCommit= */ true,
+              connection ->
+                  Long.valueOf(
+                      requireNonNull(
+                          Connections.queryText(connection, "SELECT pg_current_xact_id()"))));
+    }
+    return hasEnded(block.systemId(), observation.horizonId, /* includesEarlier= */ true);
   }
 
-  @Override
-  public void close() {
-    executor.shutdownNow();
+  /** Returns whether every later snapshot shows the final outcome of a transaction. */
+  boolean hasEnded(long systemId, long transactionId, boolean includesEarlier) throws SQLException {
+    return Connections.useConnection(
+        dataSource,
+        /* isAutoCommit= */ true,
+        connection ->
+            Connections.queryBoolean(
+                connection,
+                "pulse.has_ended(?, ?::text::xid8, ?)",
+                systemId,
+                transactionId,
+                includesEarlier));
+  }
+
+  /** Does not wait: if the deletion fails, a later scan repeats it. */
+  void deleteBlock(Block block) {
+    var _ = store.createBackgroundStore().commitAsync(block.createDeletion());
   }
 }

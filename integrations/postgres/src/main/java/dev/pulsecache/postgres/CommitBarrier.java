@@ -1,18 +1,7 @@
 package dev.pulsecache.postgres;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import dev.pulsecache.api.Key;
-import dev.pulsecache.api.StoreWriter;
-import dev.pulsecache.runtime.store.ExternalKeys;
-import dev.pulsecache.runtime.store.StoreClient;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.sql.SQLException;
-import java.util.Arrays;
-import java.util.HexFormat;
-import java.util.List;
-import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * The write barrier that one transaction has passed: nothing derived from its changed rows is
@@ -20,47 +9,16 @@ import java.util.UUID;
  * about two seconds after its transaction ends. Thread-safe.
  */
 public final class CommitBarrier {
-  private static final int HEADER_FIELD_COUNT = 3;
 
-  private final BlockResolver resolver;
-  private final StoreClient client;
-  private final Block block;
   private final String receipt;
+  private final SqlAction<Boolean> endCheck;
+  private final Runnable releaseAction;
+  private final AtomicBoolean isReleased = new AtomicBoolean();
 
-  private CommitBarrier(BlockResolver resolver, StoreClient client, Block block, String receipt) {
-    this.resolver = resolver;
-    this.client = client;
-    this.block = block;
+  CommitBarrier(String receipt, SqlAction<Boolean> endCheck, Runnable releaseAction) {
     this.receipt = receipt;
-  }
-
-  /**
-   * Blocks the keys in {@code changes}, and waits until no result derived from them is servable.
-   */
-  static CommitBarrier blockChanges(
-      BlockResolver resolver, StoreClient client, StoreWriter store, String changes) {
-    long[] fields = Arrays.stream(changes.split(" ", -1)).mapToLong(Long::parseLong).toArray();
-    if (fields.length <= HEADER_FIELD_COUNT) {
-      throw new IllegalArgumentException(
-          "changes is not a result of pulse.get_changes(): " + changes);
-    }
-    var block = new Block(fields[0], UUID.randomUUID().toString(), fields[1], fields[2]);
-    List<Key<byte[]>> keys =
-        Arrays.stream(fields, HEADER_FIELD_COUNT, fields.length)
-            .mapToObj(key -> ExternalKeys.KEYS.getKey(block.sourceId(), key))
-            .toList();
-    resolver.watchSource(block.sourceId(), client);
-    store.commit(block.createInsertion(keys));
-    return new CommitBarrier(resolver, client, block, computeDigest(changes));
-  }
-
-  private static String computeDigest(String changes) {
-    try {
-      return HexFormat.of()
-          .formatHex(MessageDigest.getInstance("SHA-256").digest(changes.getBytes(UTF_8)));
-    } catch (NoSuchAlgorithmException e) {
-      throw new AssertionError("every Java platform has SHA-256", e);
-    }
+    this.endCheck = endCheck;
+    this.releaseAction = releaseAction;
   }
 
   /** Returns the argument of {@code pulse.confirm_barrier}, without which the commit is refused. */
@@ -73,11 +31,15 @@ public final class CommitBarrier {
    * ROLLBACK} has <em>succeeded</em>: after an exception, the commit may still be in progress.
    */
   public void release() {
-    resolver.deleteBlock(client, block);
+    if (!isReleased.getAndSet(true)) {
+      releaseAction.run();
+    }
   }
 
   /** Releases the barrier if PostgreSQL says that the transaction has ended. Always safe. */
   public void releaseIfEnded() throws SQLException {
-    resolver.deleteIfEnded(client, block);
+    if (endCheck.run()) {
+      release();
+    }
   }
 }

@@ -7,11 +7,11 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.sql.Connection;
-import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
 import java.sql.Statement;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,31 +19,89 @@ import org.slf4j.LoggerFactory;
 public final class PostgresSchema {
   private static final Logger logger = LoggerFactory.getLogger(PostgresSchema.class);
   private static final String WARNING_STATE = "01000";
+  private static final int VERSION = 2;
+  private static final List<String> SCRIPT_NAMES =
+      List.of("schema.sql", "writers.sql", "tracking.sql", "readers.sql", "ddl.sql");
 
   private PostgresSchema() {}
 
   /**
    * Tracks {@code table}, so that the database refuses every change to it that skips the barrier.
-   * Idempotent. The connection's role must own the table.
+   * Installs or upgrades the schema if necessary. Idempotent. The connection's role must own the
+   * table.
    *
-   * @param columns the columns by which a {@link Dependency} may select rows, in addition to those
-   *     that are tracked already
+   * @param columns the columns by which queries select rows, in addition to the indexed ones and
+   *     those that are tracked already
    */
   public static void trackTable(Connection connection, String table, List<String> columns)
       throws SQLException {
-    installSchema(connection);
-    try (PreparedStatement tracking =
-        connection.prepareStatement("SELECT pulse.track_table(?::regclass, ?)")) {
-      tracking.setString(1, table);
-      tracking.setArray(2, connection.createArrayOf("text", columns.toArray()));
-      tracking.execute();
+    installIfOutdated(connection);
+    Connections.queryText(
+        connection,
+        "SELECT pulse.track_table(?::regclass, ?)",
+        table,
+        columns.toArray(String[]::new));
+  }
+
+  /** Tracks each table of {@code schema} that can be tracked, and returns their names. */
+  public static List<String> trackSchema(Connection connection, String schema) throws SQLException {
+    installIfOutdated(connection);
+    List<String> tables =
+        Connections.queryColumn(
+            connection,
+            """
+            SELECT oid::regclass::text FROM pg_catalog.pg_class
+            WHERE relnamespace = ?::regnamespace AND pulse.is_trackable(oid)
+              AND NOT EXISTS (SELECT FROM pg_catalog.pg_inherits WHERE inhrelid = oid)
+            ORDER BY relname
+            """,
+            schema);
+    for (String table : tables) {
+      trackTable(connection, table, List.of());
+    }
+    return tables;
+  }
+
+  /** Returns a line about the database, and one about each tracked table and its key columns. */
+  public static List<String> describeTracking(Connection connection) throws SQLException {
+    checkVersion(connection);
+    return Connections.queryColumn(
+        connection,
+        """
+        SELECT concat_ws('; ', CASE
+            WHEN NOT is_enforced THEN 'The database is detached'
+            WHEN is_detached THEN 'Detaching has begun; "pulse postgres detach" completes it'
+            WHEN binding.cluster_id IS NULL THEN 'The database attaches to the first cluster that uses it'
+            ELSE 'The database is attached to cluster ' || to_hex(binding.cluster_id) END,
+          'not cached: ' || (pulse.get_session(true)).problem)
+        FROM pulse.installation, pulse.binding
+        UNION ALL
+        (SELECT concat(relation, ' (', array_to_string(column_names, ', '), ')',
+                       '; not cached: ' || pulse.find_table_problem(relation))
+         FROM pulse.tracked_tables ORDER BY 1)
+        """);
+  }
+
+  private static void installIfOutdated(Connection connection) throws SQLException {
+    if (getVersion(connection) != VERSION) {
+      installSchema(connection);
     }
   }
 
-  /** Creates or upgrades the schema, which by itself affects no table. Idempotent. */
+  /** Creates or upgrades the schema, which by itself tracks no table. Idempotent. */
   public static void installSchema(Connection connection) throws SQLException {
+    int version = getVersion(connection);
+    if (version > VERSION) {
+      throw new SQLException(
+          "the schema pulse has version %d, but this release supports only %d"
+              .formatted(version, VERSION));
+    }
+    // One block is one transaction, even in auto-commit mode.
+    String script =
+        SCRIPT_NAMES.stream().map(PostgresSchema::readScript).collect(Collectors.joining());
     try (Statement statement = connection.createStatement()) {
-      statement.execute(readScript());
+      statement.setEscapeProcessing(false);
+      statement.execute("DO $block$ BEGIN EXECUTE $script$" + script + "$script$; END $block$");
       for (SQLWarning warning = statement.getWarnings();
           warning != null;
           warning = warning.getNextWarning()) {
@@ -54,8 +112,23 @@ public final class PostgresSchema {
     }
   }
 
-  private static String readScript() {
-    try (InputStream script = PostgresSchema.class.getResourceAsStream("schema.sql")) {
+  /** Throws unless the schema is installed and current. */
+  static void checkVersion(Connection connection) throws SQLException {
+    if (getVersion(connection) != VERSION) {
+      throw new SQLException(Session.INSTALLATION_HINT);
+    }
+  }
+
+  /** Returns 0 for version 1 too, which had no number. */
+  private static int getVersion(Connection connection) throws SQLException {
+    return Connections.queryBoolean(connection, "to_regprocedure('pulse.get_version()') IS NULL")
+        ? 0
+        : Integer.parseInt(
+            requireNonNull(Connections.queryText(connection, "SELECT pulse.get_version()")));
+  }
+
+  private static String readScript(String name) {
+    try (InputStream script = PostgresSchema.class.getResourceAsStream(name)) {
       return new String(requireNonNull(script).readAllBytes(), UTF_8);
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -2,93 +2,258 @@ package dev.pulsecache.postgres;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pulsecache.api.ReadContext;
-import dev.pulsecache.api.ServiceException;
 import dev.pulsecache.api.WriteContext;
+import dev.pulsecache.postgres.PostgresDriver.TransactionState;
 import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.runtime.ServiceNode;
 import dev.pulsecache.runtime.call.CallScope;
+import dev.pulsecache.runtime.call.ExternalReads;
 import dev.pulsecache.runtime.handler.HandlerContext;
 import dev.pulsecache.runtime.store.StoreClient;
+import java.lang.reflect.Proxy;
 import java.sql.Connection;
-import java.sql.PreparedStatement;
-import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import javax.sql.DataSource;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Tracks the queries and transactions of one PostgreSQL database. A read obtains grants for the
- * rows that it declares before its query takes a snapshot, and a transaction passes the write
- * barrier for the rows that it changed before it commits. Thread-safe; create one per process and
- * database.
+ * Tracks the queries and transactions of one PostgreSQL database. A query obtains grants for the
+ * rows that it depends on before it takes a snapshot, and a transaction passes the write barrier
+ * for the rows that it changed before it commits. Thread-safe; create one per process and database.
  *
- * <p>Handlers use {@link #runQuery} and {@link #runTransaction}. The other methods are their steps,
- * for frameworks that manage connections and transactions themselves. Every method blocks, and
- * throws {@link ServiceException} if the store cannot be reached.
+ * <p>Handlers use {@link #runQuery} and {@link #runTransaction}. Frameworks that manage connections
+ * themselves use {@link #wrapConnection}. Every method blocks. A query that cannot be tracked runs
+ * uncached; a transaction that cannot pass the barrier fails.
  */
 public final class PostgresTracker implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(PostgresTracker.class);
+  private static final int MAX_LOGGED_DETAIL_COUNT = 1000;
 
   private final DataSource dataSource;
-  private final BlockResolver resolver;
-  private final Set<String> loggedReasons = ConcurrentHashMap.newKeySet();
+  private final QueryAnalyzer analyzer = new QueryAnalyzer();
+  private final Map<StoreClient, DatabaseMonitor> monitors = new ConcurrentHashMap<>();
+  private final Set<String> loggedDetails = ConcurrentHashMap.newKeySet();
+  private volatile boolean isClosed;
 
   /** Opens no connection. {@code dataSource} should be a pool of connections to the primary. */
   public PostgresTracker(DataSource dataSource) {
     this.dataSource = dataSource;
-    this.resolver = new BlockResolver(dataSource);
   }
 
-  /** Runs {@code query}, whose result must depend only on the rows in {@code dependencies}. */
-  public <T> T runQuery(ReadContext context, List<Dependency> dependencies, SqlFunction<T> query)
-      throws SQLException {
-    try (Connection connection = dataSource.getConnection()) {
-      connection.setAutoCommit(true);
-      declareDependencies(context, connection, dependencies);
-      return query.apply(connection);
+  /** Runs {@code query} in auto-commit mode. The handler's result depends on what it reads. */
+  public <T> T runQuery(ReadContext context, SqlFunction<T> query) throws SQLException {
+    var hasConnection = new AtomicBoolean();
+    try {
+      return Connections.useConnection(
+          dataSource,
+          /* isAutoCommit= */ true,
+          connection -> {
+            hasConnection.set(true);
+            return query.apply(wrapConnection(connection, context));
+          });
+    } catch (SQLException | RuntimeException e) {
+      if (e instanceof SQLException || !hasConnection.get()) {
+        markUncacheable(
+            context, UncacheableReason.SQL_ERROR, "a query failed, or got no connection");
+      }
+      throw e;
     }
   }
 
+  /** Like {@link #runQuery(ReadContext, SqlFunction)}. The declaration is ignored. */
+  public <T> T runQuery(ReadContext context, List<Dependency> dependencies, SqlFunction<T> query)
+      throws SQLException {
+    return runQuery(context, query);
+  }
+
+  /** Returns a view of {@code connection} whose queries and commits belong to one handler run. */
+  public Connection wrapConnection(Connection connection, ReadContext context) {
+    Function<String, CommitBarrier> barrierFactory =
+        changes -> {
+          context
+              .markUncacheable(); // From here on, a failure of the handler may have had an effect.
+          return passHandlerBarrier(context, changes);
+        };
+    return JdbcProxy.createProxy(
+        Connection.class, new TrackedConnection(this, connection, () -> context, barrierFactory));
+  }
+
   /**
-   * Makes the handler's result depend on rows that <em>later</em> statements on {@code connection}
-   * read. The result is not cached if {@code dependencies} is empty, the server is a standby, a
-   * trigger is disabled, or the connection is in a transaction that has written or that uses one
-   * snapshot throughout.
-   *
-   * @throws SQLException also if a table or column is not tracked
+   * Returns a view of {@code connection} whose queries belong to the run that {@code scope} names,
+   * and whose commits pass the barrier. A commit that cannot throws {@link
+   * java.sql.SQLTransactionRollbackException}.
+   */
+  public Connection wrapConnection(Connection connection, ServiceNode node, SqlScope scope) {
+    return JdbcProxy.createProxy(
+        Connection.class,
+        new TrackedConnection(this, connection, scope, changes -> passBarrier(node, changes)));
+  }
+
+  /**
+   * Does nothing if {@link #wrapConnection} returned {@code connection}. The statements of any
+   * other connection cannot be seen, so the result is not cached.
    */
   public void declareDependencies(
       ReadContext context, Connection connection, List<Dependency> dependencies)
       throws SQLException {
-    CallScope scope = ((HandlerContext) context).getScope();
-    if (!scope.usesCache()) {
-      scope.markUnsaved(UnsavedReason.DISABLED);
-      return;
-    }
-    ReadKeys readKeys =
-        dependencies.isEmpty()
-            ? new ReadKeys(0, List.of(), "the query declares no dependency")
-            : ReadKeys.queryKeys(connection, dependencies);
-    String reason = readKeys.uncacheableReason();
-    if (reason == null) {
-      resolver.watchSource(readKeys.sourceId(), StoreClient.fromContext(context));
-      var _ = context.getStore().getAll(readKeys.keys());
-    } else {
-      scope.markUnsaved(UnsavedReason.UNTRACKED_INPUT);
-      if (loggedReasons.add(reason)) {
-        logger.warn("A result that reads PostgreSQL is not cached: {}", reason);
-      }
+    if (!Proxy.isProxyClass(connection.getClass())
+        || !(Proxy.getInvocationHandler(connection) instanceof TrackedConnection)) {
+      declareExternalDependencies(context, dependencies);
     }
   }
 
   /**
+   * Makes the result depend on a query that another process runs <em>afterwards</em>: on the
+   * primary, in a new snapshot, and with the role and {@code search_path} of the data source.
+   *
+   * @param sql with placeholders as {@code ?} or as {@code $1}
+   * @return why the result is not cached, if it is not
+   */
+  @CanIgnoreReturnValue
+  public Optional<String> declareExternalStatement(
+      ReadContext context, String sql, List<@Nullable String> parameters) {
+    if (!needsTracking(context)) {
+      return Optional.empty();
+    }
+    try {
+      if (StatementKind.classify(sql) != StatementKind.QUERY) {
+        throw new UncacheableException(
+            UncacheableReason.UNTRACKED_STATEMENT, "a statement is not a single query");
+      }
+      QueryText query = QueryText.parseExternal(sql, parameters);
+      return Connections.useConnection(
+          dataSource,
+          /* isAutoCommit= */ true,
+          connection -> trackExternalQuery(context, connection, query));
+    } catch (UncacheableException e) {
+      return reportFailure(context, e);
+    } catch (SQLException e) {
+      return reportFailure(
+          context, new UncacheableException(UncacheableReason.SQL_ERROR, e.toString()));
+    }
+  }
+
+  private Optional<String> trackExternalQuery(
+      ReadContext context, Connection connection, QueryText query) throws SQLException {
+    try {
+      createQueryTracker(context, new InternalQueries(connection, 0), query)
+          .obtainGrants(/* isExternal= */ true);
+      return Optional.empty();
+    } catch (UncacheableException e) {
+      return reportFailure(context, e);
+    }
+  }
+
+  private Optional<String> reportFailure(ReadContext context, UncacheableException failure) {
+    markUncacheable(context, failure.reason, failure.detail);
+    return Optional.of(failure.detail);
+  }
+
+  /** Like {@link #declareExternalStatement}, but trusts that the query reads only these rows. */
+  @CanIgnoreReturnValue
+  public Optional<String> declareExternalDependencies(
+      ReadContext context, List<Dependency> dependencies) {
+    if (dependencies.isEmpty()) {
+      return reportFailure(
+          context,
+          new UncacheableException(
+              UncacheableReason.UNTRACKED_STATEMENT, "the query declares no dependency"));
+    }
+    return declareExternalStatement(
+        context,
+        dependencies.stream()
+            .map(Dependency::formatQuery)
+            .collect(Collectors.joining(" UNION ALL ")),
+        dependencies.stream()
+            .filter(rows -> rows.column() != null)
+            .<@Nullable String>map(Dependency::formatValues)
+            .toList());
+  }
+
+  /** Prevents the save of the handler's result, and logs each {@code detail} once. */
+  public void markUncacheable(ReadContext context, UncacheableReason reason, String detail) {
+    CallScope scope = getScope(context);
+    markUnsaved(scope, reason.getUnsavedReason(), detail);
+    // Later lines of a server's message may quote the application's values.
+    String summary = detail.lines().findFirst().orElse("").replaceFirst("(SQLSTATE \\w+).*", "$1");
+    if (!ExternalReads.allowsWrites(scope)
+        && loggedDetails.size() < MAX_LOGGED_DETAIL_COUNT
+        && loggedDetails.add(summary)) {
+      logger.warn("A result that reads PostgreSQL is not cached: {}", summary);
+    }
+  }
+
+  /** Returns why reads are uncached and commits may fail, if the cause is the cluster's state. */
+  public Optional<String> findProblem() {
+    return monitors.values().stream()
+        .filter(monitor -> !monitor.isClosed())
+        .flatMap(monitor -> Stream.ofNullable(monitor.findProblem()))
+        .findFirst();
+  }
+
+  static boolean needsTracking(ReadContext context) {
+    CallScope scope = getScope(context);
+    if (!scope.usesCache()) {
+      markUnsaved(scope, UnsavedReason.DISABLED, "");
+    }
+    return scope.usesCache() && !ExternalReads.allowsWrites(scope);
+  }
+
+  private static void markUnsaved(CallScope scope, UnsavedReason reason, String detail) {
+    try {
+      ExternalReads.markUnsaved(scope, reason, detail);
+    } catch (IllegalStateException _) {
+      // The run has ended, so this work cannot affect its result.
+    }
+  }
+
+  private static CallScope getScope(ReadContext context) {
+    return ((HandlerContext) context).getScope();
+  }
+
+  QueryTracker createQueryTracker(ReadContext context, InternalQueries queries, QueryText query)
+      throws UncacheableException {
+    try {
+      return new QueryTracker(
+          getMonitor(StoreClient.fromContext(context)),
+          analyzer,
+          context.getStore(),
+          queries,
+          query);
+    } catch (IllegalStateException e) {
+      throw new UncacheableException(
+          UncacheableReason.STORE_UNAVAILABLE, String.valueOf(e.getMessage()));
+    }
+  }
+
+  private DatabaseMonitor getMonitor(StoreClient client) {
+    DatabaseMonitor monitor = monitors.get(client);
+    return monitor != null ? monitor : createMonitor(client);
+  }
+
+  private synchronized DatabaseMonitor createMonitor(StoreClient client) {
+    if (isClosed) {
+      throw new IllegalStateException("the PostgresTracker is closed");
+    }
+    monitors.values().removeIf(DatabaseMonitor::isClosed);
+    return monitors.computeIfAbsent(client, _ -> new DatabaseMonitor(dataSource, client));
+  }
+
+  /**
    * Runs {@code transaction}, passes the barrier and commits. Any failure before that rolls back.
+   *
+   * @throws ServiceException if the barrier fails
    */
   @CanIgnoreReturnValue
   public <T> T runTransaction(WriteContext context, SqlFunction<T> transaction)
@@ -105,35 +270,32 @@ public final class PostgresTracker implements AutoCloseable {
   private <T> T commitTransaction(
       SqlFunction<T> transaction, SqlFunction<Optional<CommitBarrier>> preparation)
       throws SQLException {
-    try (Connection connection = dataSource.getConnection()) {
-      connection.setAutoCommit(false);
-      try {
-        T result = transaction.apply(connection);
-        Optional<CommitBarrier> barrier = preparation.apply(connection);
-        connection.commit();
-        barrier.ifPresent(CommitBarrier::release);
-        return result;
-      } catch (Throwable e) {
-        try {
-          connection.rollback();
-        } catch (SQLException rollbackFailure) {
-          e.addSuppressed(rollbackFailure);
-        }
-        throw e;
-      }
-    }
+    return Connections.useConnection(
+        dataSource,
+        /* isAutoCommit= */ false,
+        connection -> {
+          T result = transaction.apply(connection);
+          if (PostgresDriver.getTransactionState(connection) == TransactionState.FAILED) {
+            throw new SQLException(
+                "the transaction was rolled back, because one of its statements failed", "25P02");
+          }
+          Optional<CommitBarrier> barrier = preparation.apply(connection);
+          connection.commit();
+          barrier.ifPresent(CommitBarrier::release);
+          return result;
+        });
   }
 
   /**
    * Passes the barrier for the connection's open transaction. Call it after the last change and
    * before the commit; if it throws, roll back.
    *
-   * @return empty if the transaction changed no tracked table
+   * @return empty if the transaction needs no barrier
    */
   public Optional<CommitBarrier> prepareCommit(WriteContext context, Connection connection)
       throws SQLException {
     Optional<CommitBarrier> barrier =
-        confirmChanges(connection, changes -> passBarrier(context, changes));
+        Commits.prepareCommit(connection, changes -> passBarrier(context, changes));
     context.markUncacheable(); // From here on, a failure of the handler may have had an effect.
     return barrier;
   }
@@ -141,26 +303,7 @@ public final class PostgresTracker implements AutoCloseable {
   /** Like {@link #prepareCommit(WriteContext, Connection)}, for code outside a handler. */
   public Optional<CommitBarrier> prepareCommit(ServiceNode node, Connection connection)
       throws SQLException {
-    return confirmChanges(connection, changes -> passBarrier(node, changes));
-  }
-
-  private static Optional<CommitBarrier> confirmChanges(
-      Connection connection, Function<String, CommitBarrier> barrierFactory) throws SQLException {
-    String changes;
-    try (PreparedStatement query = connection.prepareStatement("SELECT pulse.get_changes()");
-        ResultSet row = query.executeQuery()) {
-      changes = row.next() ? row.getString(1) : null;
-    }
-    if (changes == null) {
-      return Optional.empty();
-    }
-    CommitBarrier barrier = barrierFactory.apply(changes);
-    try (PreparedStatement confirmation =
-        connection.prepareStatement("SELECT pulse.confirm_barrier(?)")) {
-      confirmation.setString(1, barrier.getReceipt());
-      confirmation.execute();
-    }
-    return Optional.of(barrier);
+    return Commits.prepareCommit(connection, changes -> passBarrier(node, changes));
   }
 
   /**
@@ -169,23 +312,34 @@ public final class PostgresTracker implements AutoCloseable {
    *
    * @param changes the result of {@code SELECT pulse.get_changes()} in that transaction
    * @throws IllegalArgumentException if {@code changes} is malformed
+   * @throws ServiceException if the store is unavailable, or the database is attached to another
+   *     cluster
    */
   public CommitBarrier passBarrier(WriteContext context, String changes) {
-    return CommitBarrier.blockChanges(
-        resolver, StoreClient.fromContext(context), context.getStore(), changes);
+    return passHandlerBarrier(context, changes);
   }
 
   /** Like {@link #passBarrier(WriteContext, String)}, for code outside a handler. */
   public CommitBarrier passBarrier(ServiceNode node, String changes) {
-    StoreClient client = node.getStoreClient();
-    long timeoutNs = node.getConfig().requestTimeout().toNanos();
-    return CommitBarrier.blockChanges(
-        resolver, client, client.createDetachedStore(timeoutNs), changes);
+    DatabaseMonitor monitor = getMonitor(node.getStoreClient());
+    long deadlineNs = monitor.store.getMonotonicNs() + node.getConfig().requestTimeout().toNanos();
+    return monitor.blockWriter.passBarrier(Changes.parse(changes), deadlineNs);
   }
 
-  /** Stops the background thread. Leaves the data source open. */
+  private CommitBarrier passHandlerBarrier(ReadContext context, String changes) {
+    return getMonitor(StoreClient.fromContext(context))
+        .blockWriter
+        .passBarrier(Changes.parse(changes), ExternalReads.getDeadlineNs(getScope(context)));
+  }
+
+  /**
+   * Drops the results derived from the database, and stops the threads. Leaves the data source
+   * open.
+   */
   @Override
-  public void close() {
-    resolver.close();
+  public synchronized void close() {
+    isClosed = true;
+    monitors.values().forEach(DatabaseMonitor::close);
+    monitors.clear();
   }
 }

@@ -1,6 +1,6 @@
 /**
  * Caches results that are derived from PostgreSQL. {@link dev.pulsecache.postgres.PostgresTracker}
- * is the entry point. It needs only JDBC; the application supplies the driver and the pool.
+ * is the entry point. The application supplies the PostgreSQL JDBC driver and the pool.
  */
 @NullMarked
 package dev.pulsecache.postgres;

@@ -1,12 +1,10 @@
 package dev.pulsecache.postgres;
 
 import static dev.pulsecache.postgres.TestSql.executeSql;
-import static dev.pulsecache.store.StoreCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pulsecache.protocol.UnsavedReason;
-import dev.pulsecache.store.StoreCluster;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -36,7 +34,7 @@ final class ChangeTrackingTest extends TrackerTestBase {
           5    | ALTER TABLE prices ALTER cents TYPE int8 USING 5
           """)
   void changeInvalidatesRowAndTable(String expected, String sql) {
-    var tableQuery = new Query(createPriceQuery(1).sql(), "public.PRICES", "", "");
+    var tableQuery = new Query("SELECT cents FROM public.PRICES WHERE id + 0 = 1");
     cacheQuery(createPriceQuery(1));
     cacheQuery(tableQuery);
     commitSql(sql);
@@ -46,13 +44,7 @@ final class ChangeTrackingTest extends TrackerTestBase {
 
   @Test
   void changeKeepsOtherRowsCached() {
-    // Repeated, because a lease may lapse on a loaded machine.
-    waitUntil(
-        () -> {
-          cacheQuery(createPriceQuery(2));
-          commitSql("UPDATE prices SET cents = cents + 1 WHERE id = 1");
-          return isCached(createPriceQuery(2));
-        });
+    assertStaysCached(createPriceQuery(2), "UPDATE prices SET cents = cents + 1 WHERE id = 1");
   }
 
   @ParameterizedTest
@@ -122,9 +114,8 @@ final class ChangeTrackingTest extends TrackerTestBase {
         "CREATE COLLATION ignore_case (provider = icu, locale = 'und-u-ks-level2', deterministic = false);"
             + "CREATE TABLE typed (key %s)".formatted(type));
     PostgresSchema.trackTable(connection, "typed", List.of("key"));
-    var query =
-        new Query(
-            "SELECT count(*) FROM typed WHERE key = '" + declared + "'", "typed", "key", declared);
+    var query = new Query("SELECT count(*) FROM typed WHERE key = '" + declared + "'");
+    assertStaysCached(query, "INSERT INTO typed VALUES (NULL)");
     assertThat(cacheQuery(query)).isEqualTo("0");
     commitSql("INSERT INTO typed VALUES ('" + written + "')");
     assertThat(runQuery(query)).isEqualTo("1");
@@ -150,12 +141,24 @@ final class ChangeTrackingTest extends TrackerTestBase {
   }
 
   @Test
-  void newPartitionStopsCachingUntilItIsTracked() throws SQLException {
-    Query query = createPartitionedTable();
+  void newPartitionIsTracked() throws SQLException {
+    createPartitionedTable();
     executeSql(connection, "CREATE TABLE stock_3 PARTITION OF stock FOR VALUES IN (3)");
-    assertUncacheable(query, "1");
-    PostgresSchema.trackTable(connection, "stock", List.of());
-    assertThat(cacheQuery(query)).isEqualTo("1");
+    commitSql("INSERT INTO shops VALUES (3); INSERT INTO stock VALUES (3)");
+    assertFresh(
+        new Query("SELECT count(*) FROM stock WHERE shop = 3"), "1", "TRUNCATE stock_3", "0");
+  }
+
+  @Test
+  void detachedPartitionIsFree() throws SQLException {
+    Query query = createPartitionedTable();
+    cacheQuery(query);
+    assertThatThrownBy(
+            () -> executeSql(connection, "ALTER TABLE stock DETACH PARTITION stock_1 CONCURRENTLY"))
+        .hasMessageContaining("cannot pass the write barrier");
+    assertThat(executeSql(connection, query.sql())).isEqualTo("1");
+    commitSql("ALTER TABLE stock DETACH PARTITION stock_1");
+    executeSql(connection, "TRUNCATE stock_1; DROP TABLE stock_1");
   }
 
   private Query createPartitionedTable() throws SQLException {
@@ -170,7 +173,7 @@ final class ChangeTrackingTest extends TrackerTestBase {
         INSERT INTO stock VALUES (1)
         """);
     PostgresSchema.trackTable(connection, "stock", List.of("shop"));
-    return new Query("SELECT count(*) FROM stock WHERE shop = 1", "stock", "shop", 1);
+    return new Query("SELECT count(*) FROM stock WHERE shop = 1");
   }
 
   @ParameterizedTest
@@ -178,17 +181,22 @@ final class ChangeTrackingTest extends TrackerTestBase {
       strings = {
         "BEGIN ISOLATION LEVEL REPEATABLE READ",
         "BEGIN ISOLATION LEVEL SERIALIZABLE",
-        "BEGIN; DELETE FROM prices WHERE id = 2"
+        "BEGIN; DELETE FROM prices WHERE id = 2",
+        "CREATE TEMP VIEW prices AS SELECT 1 AS id, 100 AS cents",
+        "SET standard_conforming_strings = off"
       })
   void doesNotCacheUnprotectedQuery(String setupSql) {
-    assertUncacheable(createPriceQuery(1).withSession(server.getUrl(), setupSql), "100");
+    assertUncacheable(
+        createPriceQuery(1).withSession(server.getUrl(), setupSql),
+        "100",
+        UnsavedReason.UNTRACKED_SESSION);
   }
 
   @Test
   void disablingTriggerStopsCaching() {
     cacheQuery(createPriceQuery(1));
     commitSql("ALTER TABLE prices DISABLE TRIGGER pulse_rows");
-    assertUncacheable(createPriceQuery(1), "100");
+    assertUncacheable(createPriceQuery(1), "100", UnsavedReason.UNTRACKED_TABLE);
   }
 
   @Test
@@ -202,20 +210,16 @@ final class ChangeTrackingTest extends TrackerTestBase {
   @Test
   void doesNotCacheQueryOnStandby() throws Exception {
     try (PostgresServer standby = server.startStandby()) {
-      assertUncacheable(createPriceQuery(1).withSession(standby.getUrl(), ""), "100");
+      assertUncacheable(
+          createPriceQuery(1).withSession(standby.getUrl(), ""),
+          "100",
+          UnsavedReason.UNTRACKED_SESSION);
     }
-  }
-
-  private static void assertUncacheable(Query query, String expected) {
-    assertThat(runQuery(query)).isEqualTo(expected);
-    assertThat(cluster.invoke(READER, QUERY, query, StoreCluster.TIMEOUT).join())
-        .hasFieldOrPropertyWithValue("reason", UnsavedReason.UNTRACKED_INPUT);
   }
 
   @Test
   void needsOnlyTablePrivileges() throws SQLException {
-    executeSql(
-        connection,
+    commitSql(
         "CREATE ROLE app; GRANT USAGE ON SCHEMA public TO app; GRANT SELECT, UPDATE ON prices TO app");
     Query query = createPriceQuery(1).withSession(server.getUrl(), "SET ROLE app; BEGIN READ ONLY");
     cacheQuery(query);
@@ -238,16 +242,11 @@ SET ROLE owner
     PostgresSchema.trackTable(connection, "prices", List.of());
     assertThatThrownBy(() -> executeSql(connection, "DELETE FROM prices"))
         .hasMessageContaining(REFUSAL);
-  }
+    assertUncacheable(createPriceQuery(1), "100", UnsavedReason.UNTRACKED_SESSION);
 
-  @Test
-  void rejectsUntrackedDependencies() {
-    assertThatThrownBy(
-            () -> ReadKeys.queryKeys(connection, List.of(Dependency.onTable("pg_class"))))
-        .hasMessageContaining("table pg_class is not tracked");
-    assertThatThrownBy(
-            () -> ReadKeys.queryKeys(connection, List.of(Dependency.onRows("prices", "cents", 1))))
-        .hasMessageContaining("column cents of table prices is not tracked");
+    executeSql(connection, "RESET ROLE");
+    PostgresSchema.installSchema(connection);
+    assertFresh(createPriceQuery(1), "100", "DELETE FROM prices", "none");
   }
 
   @ParameterizedTest
@@ -258,8 +257,8 @@ SET ROLE owner
     "CREATE TABLE other (id json), hash function",
     "CREATE TABLE other (name text), \"id\""
   })
-  void rejectsUntrackableTables(String sql, String expectedMessage) throws SQLException {
-    executeSql(connection, sql);
+  void rejectsUntrackableTables(String sql, String expectedMessage) {
+    commitSql(sql);
     assertThatThrownBy(() -> PostgresSchema.trackTable(connection, "other", List.of("id")))
         .hasMessageContaining(expectedMessage);
   }

@@ -31,7 +31,7 @@ final class PostgresBenchmark {
   private final PostgresTracker tracker = new PostgresTracker(pool);
   private int nonce;
 
-  /** A new {@code nonce} misses, and declares a row for which the instance has no grant yet. */
+  /** A new {@code nonce} misses, and names a row for which the instance has no grant yet. */
   record Request(String table, int firstId, int lastId, int nonce) {}
 
   @Test
@@ -97,10 +97,8 @@ final class PostgresBenchmark {
         READ,
         (context, request) -> {
           SqlFunction<byte[]> query = connection -> readBody(connection, request);
-          var rows =
-              Dependency.onRows("tracked", "id", List.of(request.firstId(), request.nonce()));
           return request.table().equals("tracked")
-              ? tracker.runQuery(context, List.of(rows), query)
+              ? tracker.runQuery(context, query)
               : runUntracked(query);
         });
     registry.addWrite(
@@ -124,7 +122,9 @@ final class PostgresBenchmark {
 
   private static byte[] readBody(Connection connection, Request request) throws SQLException {
     try (var query =
-        connection.prepareStatement("SELECT body FROM " + request.table() + " WHERE id = ?")) {
+        connection.prepareStatement(
+            "SELECT body FROM " + request.table() + " WHERE id IN (?, ?)")) {
+      query.setInt(2, request.nonce());
       query.setInt(1, request.firstId());
       var row = query.executeQuery();
       return row.next() ? row.getBytes(1) : new byte[0];

@@ -5,6 +5,9 @@ import static dev.pulsecache.store.StoreCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.pulsecache.api.Row;
+import dev.pulsecache.api.StoreWriter;
+import dev.pulsecache.store.StoreCluster;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -83,8 +86,9 @@ final class PostgresFaultTest extends TrackerTestBase {
   void unassignedTransactionIdHasEndedOnlyOnItsOwnServer() throws SQLException {
     long systemId =
         Long.parseLong(executeSql(connection, "SELECT system_identifier FROM pg_control_system()"));
-    assertThat(new Block(0, "", systemId, 1 << 30).hasTransactionEnded(connection)).isTrue();
-    assertThat(new Block(0, "", systemId + 1, 1 << 30).hasTransactionEnded(connection)).isFalse();
+    String sql = "SELECT pulse.has_ended('%d', '1073741824', false)";
+    assertThat(executeSql(connection, sql.formatted(systemId))).isEqualTo("t");
+    assertThat(executeSql(connection, sql.formatted(systemId + 1))).isEqualTo("f");
   }
 
   /** While a commit waits for a synchronous standby, it is recorded but not visible. */
@@ -144,6 +148,43 @@ final class PostgresFaultTest extends TrackerTestBase {
       client.get();
     }
     assertThat(readPrice(1)).isEqualTo("220");
+  }
+
+  /** The last transaction is never released, so only the resolver can delete its block. */
+  @Test
+  void sharedBlockOutlastsEveryTransactionThatJoinedIt() throws SQLException {
+    cacheQuery(createPriceQuery(1));
+    connection.setAutoCommit(false);
+    waitUntil(
+        () -> {
+          for (int count = 0; count < 100; count++) {
+            executeSql(connection, UPDATE);
+            CommitBarrier barrier =
+                tracker.prepareCommit(cluster.getInstance(WRITER), connection).orElseThrow();
+            if (count >= 20
+                && listBlocks().stream().allMatch(block -> block.transactionId() == Block.SHARED)) {
+              return true;
+            }
+            connection.rollback();
+            barrier.release();
+          }
+          return false;
+        });
+    assertBlockedFor(3500);
+    connection.commit();
+    assertThat(readPrice(1)).isEqualTo("5");
+    assertThat(cacheQuery(createPriceQuery(1))).isEqualTo("5");
+  }
+
+  private List<Block> listBlocks() throws SQLException {
+    long sourceId =
+        Long.parseLong(executeSql(connection, "SELECT source_id FROM pulse.installation"));
+    StoreWriter store =
+        cluster
+            .getInstance(WRITER)
+            .getStoreClient()
+            .createDetachedStore(StoreCluster.TIMEOUT.toNanos());
+    return store.scan(Block.INDEX.getKey(sourceId)).stream().map(Row::value).toList();
   }
 
   private static void assertBlockedFor(long durationMs) {

@@ -84,6 +84,11 @@ public final class PostgresServer implements AutoCloseable {
     return DriverManager.getConnection(getUrl());
   }
 
+  /** Turns a standby into a primary. */
+  public void promote() throws IOException {
+    runProgram("pg_ctl", "promote");
+  }
+
   /** Stops the server without a checkpoint, and waits for its crash recovery. */
   public void crashAndRestart() throws IOException {
     stopProcess();
@@ -113,8 +118,12 @@ public final class PostgresServer implements AutoCloseable {
     }
   }
 
-  /** Debian keeps the server's programs off the PATH. */
+  /** Debian keeps the server's programs off the PATH. {@code POSTGRES_BIN} selects a version. */
   private static Optional<String> findProgram(String program) {
+    String selectedDirectory = System.getenv("POSTGRES_BIN");
+    if (selectedDirectory != null) {
+      return Optional.of(selectedDirectory + "/" + program);
+    }
     return Stream.concat(
             Stream.ofNullable(new File("/usr/lib/postgresql").listFiles())
                 .flatMap(Arrays::stream)

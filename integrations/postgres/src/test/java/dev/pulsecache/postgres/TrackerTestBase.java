@@ -1,11 +1,17 @@
 package dev.pulsecache.postgres;
 
 import static dev.pulsecache.postgres.TestSql.executeSql;
+import static dev.pulsecache.store.StoreCluster.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.pulsecache.api.ReadContext;
 import dev.pulsecache.api.ReadEndpoint;
 import dev.pulsecache.api.Registry;
 import dev.pulsecache.api.WriteEndpoint;
+import dev.pulsecache.protocol.Outcome;
+import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.store.StoreCluster;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -14,6 +20,7 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -32,6 +39,11 @@ abstract class TrackerTestBase {
   static final WriteEndpoint<String, String> EXECUTE =
       WriteEndpoint.of("app.execute", String.class, String.class);
 
+  static final ReadEndpoint<Integer, String> SCRIPT =
+      ReadEndpoint.of("app.script", Integer.class, String.class);
+
+  private static final Map<Integer, Script> scripts = new ConcurrentHashMap<>();
+
   @AutoClose static PostgresServer server;
   @AutoClose static PostgresTracker tracker;
   @AutoClose static StoreCluster cluster;
@@ -39,42 +51,53 @@ abstract class TrackerTestBase {
   /** A plain connection, like that of psql. */
   @AutoClose Connection connection;
 
-  /** Runs {@code setupSql}, declares one dependency and runs {@code sql}. No column: the table. */
-  record Query(String url, String setupSql, String sql, String table, String column, String value) {
-    Query(String sql, String table, String column, Object value) {
-      this(server.getUrl(), "", sql, table, column, value.toString());
+  /** Runs {@code setupSql} beneath the tracker, as a pool would, and then {@code sql}. */
+  record Query(String url, String setupSql, String sql, List<String> parameters) {
+    Query(String sql, String... parameters) {
+      this(server.getUrl(), "", sql, List.of(parameters));
     }
 
     Query withSession(String newUrl, String newSetupSql) {
-      return new Query(newUrl, newSetupSql, sql, table, column, value);
+      return new Query(newUrl, newSetupSql, sql, parameters);
     }
+
+    Query withSetup(String newSetupSql) {
+      return withSession(url, newSetupSql);
+    }
+  }
+
+  /** The body of a read handler. */
+  @FunctionalInterface
+  interface Script {
+    String run(ReadContext context) throws Exception;
   }
 
   @BeforeAll
   static void startServers(@TempDir Path directory) throws IOException {
     server = PostgresServer.start();
-    var dataSource = new PGSimpleDataSource();
-    dataSource.setUrl(server.getUrl());
-    tracker = new PostgresTracker(dataSource);
+    tracker = new PostgresTracker(createDataSource(server.getUrl()));
     cluster =
         new StoreCluster(
             directory, 1, Map.of("app", 2), Map.of(), TrackerTestBase::registerHandlers);
   }
 
-  private static void registerHandlers(Registry registry) {
+  static PGSimpleDataSource createDataSource(String url) {
+    var dataSource = new PGSimpleDataSource();
+    dataSource.setUrl(url);
+    return dataSource;
+  }
+
+  static void registerHandlers(Registry registry) {
     registry.addRead(
         QUERY,
         (context, query) -> {
-          Dependency dependency =
-              query.column().isEmpty()
-                  ? Dependency.onTable(query.table())
-                  : Dependency.onRows(query.table(), query.column(), query.value());
           try (Connection session = DriverManager.getConnection(query.url())) {
             executeSql(session, query.setupSql());
-            tracker.declareDependencies(context, session, List.of(dependency));
-            return executeSql(session, query.sql());
+            return TestSql.queryRows(
+                tracker.wrapConnection(session, context), query.sql(), query.parameters());
           }
         });
+    registry.addRead(SCRIPT, (context, index) -> scripts.get(index).run(context));
     registry.addWrite(
         EXECUTE,
         (context, sql) -> tracker.runTransaction(context, session -> executeSql(session, sql)));
@@ -96,7 +119,7 @@ abstract class TrackerTestBase {
   }
 
   static Query createPriceQuery(int id) {
-    return new Query("SELECT cents FROM prices WHERE id = " + id, "prices", "id", id);
+    return new Query("SELECT cents FROM prices WHERE id = " + id);
   }
 
   static String readPrice(int id) {
@@ -114,6 +137,48 @@ abstract class TrackerTestBase {
 
   static boolean isCached(Query query) {
     return cluster.isCached(READER, QUERY, query);
+  }
+
+  /** Returns the request of {@link #SCRIPT} that runs {@code script}. */
+  static int addScript(Script script) {
+    scripts.put(scripts.size(), script);
+    return scripts.size() - 1;
+  }
+
+  /** Retries, because the first read after a change of the schema has a reason of its own. */
+  static <Q> void assertUncacheable(
+      ReadEndpoint<Q, String> endpoint, Q request, UnsavedReason reason) {
+    waitUntil(
+        () -> {
+          Outcome outcome = cluster.invoke(READER, endpoint, request, StoreCluster.TIMEOUT).join();
+          assertThat(outcome).isInstanceOf(Outcome.Unsaved.class);
+          assertThat(outcome.status().isCacheable()).as(new String(outcome.body(), UTF_8)).isTrue();
+          return ((Outcome.Unsaved) outcome).reason() == reason;
+        });
+  }
+
+  static void assertUncacheable(Query query, String expected, UnsavedReason reason) {
+    assertUncacheable(QUERY, query, reason);
+    assertThat(runQuery(query)).isEqualTo(expected);
+  }
+
+  /** Retries, because a lease may lapse on a loaded machine. */
+  static void assertStaysCached(Query query, String unrelatedSql) {
+    for (int attempt = 0; attempt < 3; attempt++) {
+      cacheQuery(query);
+      commitSql(unrelatedSql);
+      if (isCached(query)) {
+        return;
+      }
+    }
+    throw new AssertionError(unrelatedSql + " invalidates " + query);
+  }
+
+  /** Checks that the query is cached, and that {@code sql} changes its answer. */
+  static void assertFresh(Query query, String before, String sql, String after) {
+    assertThat(cacheQuery(query)).isEqualTo(before);
+    commitSql(sql);
+    assertThat(runQuery(query)).isEqualTo(after);
   }
 
   static void commitSql(String sql) {

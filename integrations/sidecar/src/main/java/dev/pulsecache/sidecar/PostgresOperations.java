@@ -73,11 +73,8 @@ final class PostgresOperations {
             .valueStream()
             .map(PostgresOperations::parseDependency)
             .toList();
-    try {
-      return tracker.runQuery(context.handlerContext, dependencies, _ -> Map.of());
-    } catch (SQLException e) {
-      throw new ProblemException(502, "PostgreSQL: " + e.getMessage());
-    }
+    tracker.declareExternalDependencies(context.handlerContext, dependencies);
+    return Map.of();
   }
 
   private static Dependency parseDependency(JsonNode node) {

@@ -5,6 +5,7 @@ import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.config.ClusterFile;
 import dev.pulsecache.config.InvalidInputException;
 import dev.pulsecache.launcher.local.LocalCluster;
+import dev.pulsecache.postgres.Attachment;
 import dev.pulsecache.postgres.PostgresSchema;
 import dev.pulsecache.postgres.PostgresTracker;
 import dev.pulsecache.runtime.NodeOptions;
@@ -54,6 +55,51 @@ final class PostgresCommand {
     }
   }
 
+  @FunctionalInterface
+  private interface NodeTask {
+    void run(ServiceNode node) throws SQLException;
+  }
+
+  static final class ClusterOption {
+    @Mixin StateDirectoryOption stateDirectory;
+
+    @Option(
+        names = "--config",
+        paramLabel = "FILE",
+        description = "The cluster file, instead of --state-dir.")
+    @Nullable Path configFile;
+
+    /** Joins the cluster as a client while {@code task} runs. */
+    private void useNode(NodeTask task) throws IOException {
+      ClusterConfig config = readConfig();
+      NodeOptions options =
+          NodeOptions.DEFAULT.withChannelFactory(
+              ChannelFactory.create(config, ChannelCustomizer.NONE));
+      try (var loop = new EpollLoop("pulse-main");
+          var node = ServiceNode.startClient(loop, config, "postgres-exec", options)) {
+        task.run(node);
+      } catch (SQLException e) {
+        throw new IOException(e.getMessage(), e);
+      }
+    }
+
+    private ClusterConfig readConfig() throws IOException {
+      ClusterConfig config;
+      if (configFile != null) {
+        config = ClusterFile.read(configFile).getConfig();
+      } else {
+        try (LocalCluster cluster = LocalCluster.open(stateDirectory.path)) {
+          config = cluster.getConfig();
+        }
+      }
+      if (config.store().shards().isEmpty()) {
+        throw new InvalidInputException(
+            "store.shards lists no replica; for a cluster that pulse up started, use --state-dir");
+      }
+      return config;
+    }
+  }
+
   @Command(
       name = "install",
       description = "Creates or upgrades the schema pulse, but tracks no table.")
@@ -79,7 +125,7 @@ final class PostgresCommand {
               index = "1..*",
               arity = "0..*",
               paramLabel = "COLUMN",
-              description = "The columns by which reads select rows.")
+              description = "Columns by which reads select rows, besides the indexed ones.")
           @Nullable List<String> columns)
       throws IOException {
     try (Connection connection = database.createDataSource().getConnection()) {
@@ -91,16 +137,75 @@ final class PostgresCommand {
   }
 
   @Command(
+      name = "track-schema",
+      description = "Tracks every ordinary and partitioned table of a schema.")
+  void trackSchema(
+      @Mixin DatabaseOption database,
+      @Parameters(paramLabel = "SCHEMA", description = "The schema, as SQL spells it.")
+          String schema)
+      throws IOException {
+    try (Connection connection = database.createDataSource().getConnection()) {
+      for (String table : PostgresSchema.trackSchema(connection, schema)) {
+        System.out.println("Tracking " + table + ".");
+      }
+    } catch (SQLException e) {
+      throw new IOException(e.getMessage(), e);
+    }
+  }
+
+  @Command(
+      name = "status",
+      description = "Shows whether the database is attached, and its tracked tables.")
+  void printStatus(@Mixin DatabaseOption database) throws IOException {
+    try (Connection connection = database.createDataSource().getConnection()) {
+      PostgresSchema.describeTracking(connection).forEach(System.out::println);
+    } catch (SQLException e) {
+      throw new IOException(e.getMessage(), e);
+    }
+  }
+
+  @Command(
+      name = "detach",
+      description =
+          "Stops caching the database, and then lets commits skip the write barrier. Safe whether the cluster is up, down or unreachable.")
+  void detachDatabase(@Mixin DatabaseOption database) throws IOException, InterruptedException {
+    try (Connection connection = database.createDataSource().getConnection()) {
+      Attachment.detachDatabase(
+          connection,
+          wait ->
+              System.out.println(
+                  "Waiting " + wait.toSeconds() + " s for cached results to expire."));
+    } catch (SQLException e) {
+      throw new IOException(e.getMessage(), e);
+    }
+    System.out.println("Detached. Reads are uncached, and commits need no barrier.");
+  }
+
+  @Command(
+      name = "attach",
+      description = "Attaches a detached database to a cluster, which caches it again.")
+  void attachDatabase(@Mixin DatabaseOption database, @Mixin ClusterOption cluster)
+      throws IOException {
+    DataSource dataSource = database.createDataSource();
+    try {
+      cluster.useNode(
+          node -> {
+            try (Connection connection = dataSource.getConnection()) {
+              Attachment.attachDatabase(connection, node);
+            }
+          });
+    } catch (ServiceException e) {
+      throw new IOException("Not attached, because the store failed: " + e.getMessage(), e);
+    }
+    System.out.println("Attached. Commits must pass the write barrier.");
+  }
+
+  @Command(
       name = "exec",
       description = "Runs SQL as one transaction that passes the write barrier before it commits.")
   void executeSql(
       @Mixin DatabaseOption database,
-      @Mixin StateDirectoryOption stateDirectory,
-      @Option(
-              names = "--config",
-              paramLabel = "FILE",
-              description = "The cluster file, instead of --state-dir.")
-          @Nullable Path configFile,
+      @Mixin ClusterOption cluster,
       @Option(names = "--file", paramLabel = "FILE", description = "Reads the SQL from a file.")
           @Nullable Path sqlFile,
       @Parameters(
@@ -111,17 +216,15 @@ final class PostgresCommand {
       throws IOException {
     String sql = readSql(sqlFile, sqlText);
     DataSource dataSource = database.createDataSource();
-    ClusterConfig config = readConfig(configFile, stateDirectory.path);
-    NodeOptions options =
-        NodeOptions.DEFAULT.withChannelFactory(
-            ChannelFactory.create(config, ChannelCustomizer.NONE));
-    try (var loop = new EpollLoop("pulse-main");
-        var node = ServiceNode.startClient(loop, config, "postgres-exec", options);
-        var tracker = new PostgresTracker(dataSource)) {
-      long rowCount = tracker.runTransaction(node, connection -> runStatements(connection, sql));
-      System.out.println("Committed. Changed rows: " + rowCount);
-    } catch (SQLException e) {
-      throw new IOException(e.getMessage(), e);
+    try {
+      cluster.useNode(
+          node -> {
+            try (var tracker = new PostgresTracker(dataSource)) {
+              long rowCount =
+                  tracker.runTransaction(node, connection -> runStatements(connection, sql));
+              System.out.println("Committed. Changed rows: " + rowCount);
+            }
+          });
     } catch (ServiceException e) {
       throw new IOException("Rolled back, because the write barrier failed: " + e.getMessage(), e);
     }
@@ -136,23 +239,6 @@ final class PostgresCommand {
       return sqlText;
     }
     throw new InvalidInputException("expected either SQL or --file");
-  }
-
-  private static ClusterConfig readConfig(@Nullable Path configFile, Path stateDirectory)
-      throws IOException {
-    ClusterConfig config;
-    if (configFile != null) {
-      config = ClusterFile.read(configFile).getConfig();
-    } else {
-      try (LocalCluster cluster = LocalCluster.open(stateDirectory)) {
-        config = cluster.getConfig();
-      }
-    }
-    if (config.store().shards().isEmpty()) {
-      throw new InvalidInputException(
-          "store.shards lists no replica; for a cluster that pulse up started, use --state-dir");
-    }
-    return config;
   }
 
   /** Prints the rows of each query, and returns the sum of the update counts. */

@@ -26,7 +26,18 @@ final class PostgresCommandTest {
       assertThatThrownBy(() -> statement.execute("INSERT INTO prices VALUES (1)"))
           .hasMessageContaining("pulse postgres exec");
 
+      statement.execute("CREATE TABLE shops (id int PRIMARY KEY)");
+      assertThat(cli.getOutput("postgres", "track-schema", "--url", server.getUrl(), "public"))
+          .isEqualTo("Tracking prices.\nTracking shops.\n");
+      cli.getOutput("postgres", "detach", "--url", server.getUrl());
+      statement.execute("INSERT INTO shops VALUES (1)");
+      assertThat(cli.getOutput("postgres", "status", "--url", server.getUrl()))
+          .contains("detached", "shops (id)");
+
       cli.getOutput("up", "--config", "cluster.yaml");
+      cli.getOutput("postgres", "attach", "--url", server.getUrl());
+      assertThatThrownBy(() -> statement.execute("DELETE FROM shops"))
+          .hasMessageContaining("pulse postgres exec");
       assertThat(cli.getOutput("postgres", "exec", "--url", server.getUrl(), "--file", "job.sql"))
           .isEqualTo("7\nCommitted. Changed rows: 1\n");
       var failure = cli.runCommand("postgres", "exec", "--url", server.getUrl(), "TABLE absent");

@@ -1,0 +1,210 @@
+package dev.pulsecache.postgres;
+
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What the system catalog says about the objects of one query, for the session's role. */
+final class Catalog {
+  /**
+   * @param name as the user would write it
+   * @param sql schema-qualified and quoted
+   */
+  record Relation(String name, String sql, long tableKey, Map<Long, Column> columnsByNumber) {}
+
+  /**
+   * @param keyTypeId the input type of its hash function, or 0 if it has no row keys
+   * @param rank 0 if it is unique, 1 if it is a foreign key, otherwise 2
+   * @param isReadable whether a plain query in this session would see its value in every row
+   */
+  record Column(
+      String sql,
+      long seed,
+      long keyTypeId,
+      long collationId,
+      String collateSql,
+      int rank,
+      boolean isReadable) {}
+
+  /** An operator for which equal values have equal hashes. */
+  record Equality(String sql, long familyId, long leftTypeId, long rightTypeId) {}
+
+  /**
+   * @param canBeRelativeTime whether its input function might accept {@code 'now'}
+   * @param hasPortableText whether every session and driver reads a text as the same value
+   */
+  record Type(String sql, boolean canBeRelativeTime, boolean hasPortableText) {}
+
+  /** Stable built-in functions that read only their arguments and session settings. */
+  private static final String SETTING_DEPENDENT_FUNCTIONS =
+      "^(to_(char|date|timestamp|number|jsonb?|tsvector|tsquery)|(plain|phrase|websearch_)to_tsquery"
+          + "|ts_(match_t[tq]|headline)|concat(_ws)?|format|quote_(literal|nullable)|textanycat|anytextcat"
+          + "|array_to_(string|json)|row_to_json|jsonb?_(build_\\w+|(object_)?agg\\w*)"
+          + "|date_trunc|date_part|extract|date|time|timestamp|timestamptz|make_timestamptz"
+          + "|(date|timestamp|timestamptz)_(eq|ne|lt|le|gt|ge)_(date|timestamp|timestamptz)"
+          + "|timestamptz_(pl|mi)_interval|interval_pl_timestamptz|generate_series|in_range"
+          + "|convert_(from|to)|money|numeric)$";
+
+  /** A function in SQL or a procedural language can read tables, whatever it declares. */
+  private static final String UNTRACKED_FUNCTION_SQL =
+      """
+      SELECT function.oid::regprocedure::text
+      FROM pg_catalog.pg_proc function JOIN pg_catalog.pg_language language ON language.oid = prolang
+      WHERE function.oid = ANY (?::oid[] || ARRAY(
+          SELECT oprcode::oid FROM pg_catalog.pg_operator WHERE oid = ANY (?::oid[])))
+        AND NOT CASE WHEN function.oid < 16384 AND pronamespace = 'pg_catalog'::regnamespace
+          THEN provolatile = 'i' OR (provolatile = 's' AND proname ~ ?)
+          ELSE provolatile = 'i' AND prokind = 'f' AND lanname IN ('c', 'internal') END
+      """;
+
+  private static final String TYPES_SQL =
+      """
+      SELECT type.oid, format_type(type.oid, -1), element.typcategory NOT IN ('B', 'E', 'I', 'N', 'S', 'T', 'U', 'V', 'X'),
+        element.typcategory <> 'D' AND element.typcategory <> 'T'
+          AND element.typname NOT IN ('float4', 'float8', 'money'),
+        element.typnamespace = 'pg_catalog'::regnamespace AND element.typname ~ '^(reg(?!config)|aclitem|refcursor)'
+      FROM pg_catalog.pg_type type JOIN pg_catalog.pg_type element
+        ON element.oid = CASE WHEN type.typcategory = 'A' AND type.typelem <> 0 THEN type.typelem ELSE type.oid END
+      WHERE type.oid = ANY (?::oid[])
+      """;
+
+  private static final String EQUALITIES_SQL =
+      """
+      SELECT amopopr, format('OPERATOR(%s.%s)', oprnamespace::regnamespace, oprname), amopfamily, oprleft, oprright
+      FROM pg_catalog.pg_amop JOIN pg_catalog.pg_operator operator ON operator.oid = amopopr
+        JOIN pg_catalog.pg_am method ON method.oid = amopmethod
+      WHERE amopopr = ANY (?::oid[]) AND amname = 'hash' AND oprname = '='
+        AND (SELECT count(*) FROM unnest(ARRAY[oprleft, oprright]) AS input_type
+               JOIN pg_catalog.pg_opclass ON opcintype = input_type
+             WHERE opcfamily = amopfamily AND opcdefault) = 2
+      """;
+
+  private static final String RELATIONS_SQL =
+      """
+      SELECT oid, pulse.find_table_problem(oid), oid::regclass::text,
+        format('%s.%I', relnamespace::regnamespace, relname), table_key
+      FROM pg_catalog.pg_class LEFT JOIN pulse.tracked_tables ON relation = pulse.find_tracked_ancestor(oid)
+      WHERE oid = ANY (?::oid[])
+      """;
+
+  private static final String COLUMNS_SQL =
+      """
+      SELECT attrelid, attnum, quote_ident(attname), pulse.get_column_seed(table_key, attname),
+        CASE WHEN attname = ANY (column_names) THEN pulse.find_key_type(atttypid) END, attcollation,
+        coalesce(' COLLATE ' || nullif(attcollation, 0)::regcollation::text, ''),
+        CASE WHEN EXISTS (SELECT FROM pg_catalog.pg_index WHERE indrelid = attrelid
+                            AND indisunique AND indnkeyatts = 1 AND indkey[0] = attnum) THEN 0
+             WHEN EXISTS (SELECT FROM pg_catalog.pg_constraint WHERE conrelid = attrelid
+                            AND contype = 'f' AND attnum = ANY (conkey)) THEN 1
+             ELSE 2 END,
+        NOT relrowsecurity AND has_schema_privilege(relnamespace, 'USAGE')
+          AND has_column_privilege(attrelid, attnum, 'SELECT')
+      FROM pg_catalog.pg_class
+        JOIN pulse.tracked_tables ON relation = pulse.find_tracked_ancestor(oid)
+        JOIN pg_catalog.pg_attribute ON attrelid = oid AND attnum > 0 AND NOT attisdropped
+      WHERE oid = ANY (?::oid[])
+      """;
+
+  private final Map<Long, Relation> relations = new HashMap<>();
+  private final Map<Long, Equality> equalities = new HashMap<>();
+  private final Map<Long, Type> types = new HashMap<>();
+
+  /** Throws {@link UncacheableException} if one of {@code inputs} is not tracked. */
+  Catalog(InternalQueries queries, QueryInputs inputs, long fingerprint)
+      throws SQLException, UncacheableException {
+    Parameter operatorIds = formatArray(inputs.operatorIds.stream());
+    Parameter relationIds =
+        formatArray(inputs.occurrences.stream().map(occurrence -> occurrence.getLong("relid")));
+    queries.execute(
+        Stream.of(UNTRACKED_FUNCTION_SQL, TYPES_SQL, EQUALITIES_SQL, RELATIONS_SQL, COLUMNS_SQL)
+            .map(sql -> queries.addSessionCheck(sql, fingerprint))
+            .collect(Collectors.joining(";")),
+        List.of(
+            formatArray(inputs.functionIds.stream()),
+            operatorIds,
+            new Parameter.Literal(SETTING_DEPENDENT_FUNCTIONS),
+            formatArray(inputs.typeIds.stream()),
+            operatorIds,
+            relationIds,
+            relationIds),
+        List.of(
+            Catalog::rejectFunction,
+            this::addType,
+            this::addEquality,
+            this::addRelation,
+            this::addColumn));
+  }
+
+  private static Parameter formatArray(Stream<Long> ids) {
+    return new Parameter.Literal(
+        ids.map(String::valueOf).collect(Collectors.joining(",", "{", "}")));
+  }
+
+  private static void rejectFunction(ResultSet row) throws SQLException, UncacheableException {
+    throw new UncacheableException(
+        UncacheableReason.UNTRACKED_FUNCTION,
+        "function " + row.getString(1) + " may read more than its arguments");
+  }
+
+  private void addType(ResultSet row) throws SQLException, UncacheableException {
+    if (row.getBoolean(5)) {
+      throw new UncacheableException(
+          UncacheableReason.UNTRACKED_STATEMENT,
+          "a value of type " + row.getString(2) + " refers to an untracked object");
+    }
+    types.put(row.getLong(1), new Type(row.getString(2), row.getBoolean(3), row.getBoolean(4)));
+  }
+
+  private void addEquality(ResultSet row) throws SQLException {
+    equalities.put(
+        row.getLong(1),
+        new Equality(row.getString(2), row.getLong(3), row.getLong(4), row.getLong(5)));
+  }
+
+  private void addRelation(ResultSet row) throws SQLException, UncacheableException {
+    if (row.getString(2) != null) {
+      throw new UncacheableException(UncacheableReason.UNTRACKED_TABLE, row.getString(2));
+    }
+    relations.put(
+        row.getLong(1),
+        new Relation(row.getString(3), row.getString(4), row.getLong(5), new HashMap<>()));
+  }
+
+  private void addColumn(ResultSet row) throws SQLException {
+    var column =
+        new Column(
+            row.getString(3),
+            row.getLong(4),
+            row.getLong(5),
+            row.getLong(6),
+            row.getString(7),
+            row.getInt(8),
+            row.getBoolean(9));
+    getEntry(relations, row.getLong(1)).columnsByNumber().put(row.getLong(2), column);
+  }
+
+  Relation getRelation(TreeNode occurrence) {
+    return getEntry(relations, occurrence.getLong("relid"));
+  }
+
+  Type getType(long typeId) {
+    return getEntry(types, typeId);
+  }
+
+  @Nullable Equality findEquality(long operatorId) {
+    return equalities.get(operatorId);
+  }
+
+  private static <T> T getEntry(Map<Long, T> entries, long oid) {
+    T entry = entries.get(oid);
+    if (entry == null) {
+      throw new IllegalArgumentException("object " + oid + " was dropped during the analysis");
+    }
+    return entry;
+  }
+}

@@ -1,0 +1,60 @@
+package dev.pulsecache.postgres;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * A result of {@code pulse.get_changes()}.
+ *
+ * @param clusterId the cluster to which the database is attached, or 0 before its first use
+ * @param ageNs how long the transaction had been open
+ * @param digest covers the source, the transaction and the keys
+ */
+record Changes(
+    long clusterId,
+    long serverId,
+    long ageNs,
+    long sourceId,
+    long systemId,
+    long transactionId,
+    List<Long> keys,
+    String digest) {
+  private static final Pattern FORMAT =
+      Pattern.compile("v2 (\\S+) (\\S+) (\\S+) ((\\S+) (\\S+) (\\S+) (.+))");
+
+  /** Throws {@link IllegalArgumentException} if {@code text} is malformed. */
+  static Changes parse(String text) {
+    Matcher fields = FORMAT.matcher(text);
+    if (!fields.matches()) {
+      throw new IllegalArgumentException(
+          "changes is not a result of pulse.get_changes(), or the schema pulse is outdated (run \"pulse postgres install\"): "
+              + text);
+    }
+    return new Changes(
+        Long.parseLong(fields.group(1)),
+        Long.parseLong(fields.group(2)),
+        TimeUnit.MICROSECONDS.toNanos(Long.parseLong(fields.group(3))),
+        Long.parseLong(fields.group(5)),
+        Long.parseLong(fields.group(6)),
+        Long.parseLong(fields.group(7)),
+        Arrays.stream(fields.group(8).split(" ", -1)).map(Long::valueOf).toList(),
+        computeDigest(fields.group(4)));
+  }
+
+  private static String computeDigest(String text) {
+    try {
+      return HexFormat.of()
+          .formatHex(MessageDigest.getInstance("SHA-256").digest(text.getBytes(UTF_8)));
+    } catch (NoSuchAlgorithmException e) {
+      throw new AssertionError("every Java platform has SHA-256", e);
+    }
+  }
+}

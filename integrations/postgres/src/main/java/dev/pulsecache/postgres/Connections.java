@@ -1,0 +1,84 @@
+package dev.pulsecache.postgres;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import javax.sql.DataSource;
+import org.jspecify.annotations.Nullable;
+
+/** JDBC steps that several classes share. */
+final class Connections {
+  private Connections() {}
+
+  static void executeSql(Connection connection, String sql) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.execute(sql);
+    }
+  }
+
+  /** Returns the first column of the first row as text, or null. */
+  @CanIgnoreReturnValue
+  static @Nullable String queryText(Connection connection, String sql, Object... parameters)
+      throws SQLException {
+    List<String> values = queryColumn(connection, sql, parameters);
+    return values.isEmpty() ? null : values.getFirst();
+  }
+
+  static List<String> queryColumn(Connection connection, String sql, Object... parameters)
+      throws SQLException {
+    try (PreparedStatement query = connection.prepareStatement(sql)) {
+      for (int index = 0; index < parameters.length; index++) {
+        query.setObject(index + 1, parameters[index]);
+      }
+      try (ResultSet rows = query.executeQuery()) {
+        List<String> values = new ArrayList<>();
+        while (rows.next()) {
+          values.add(rows.getString(1));
+        }
+        return values;
+      }
+    }
+  }
+
+  static boolean queryBoolean(Connection connection, String sql, Object... parameters)
+      throws SQLException {
+    return "t"
+        .equals(queryText(connection, "SELECT CASE WHEN " + sql + " THEN 't' END", parameters));
+  }
+
+  /**
+   * Borrows a connection that has no open transaction, and returns it in the mode in which it came.
+   * Some pools neither end transactions nor reset that mode.
+   */
+  @CanIgnoreReturnValue
+  static <T> T useConnection(DataSource dataSource, boolean isAutoCommit, SqlFunction<T> function)
+      throws SQLException {
+    try (Connection connection = dataSource.getConnection()) {
+      boolean wasAutoCommit = connection.getAutoCommit();
+      resetConnection(connection, isAutoCommit);
+      try (SqlCloseable _ = () -> resetConnection(connection, wasAutoCommit)) {
+        return function.apply(connection);
+      }
+    }
+  }
+
+  /** Rolls back any open transaction, and sets the mode. */
+  static void resetConnection(Connection connection, boolean isAutoCommit) throws SQLException {
+    if (!connection.getAutoCommit()) {
+      connection.rollback();
+    }
+    connection.setAutoCommit(isAutoCommit);
+  }
+
+  /** Cleanup for try-with-resources, whose failure must not hide an earlier one. */
+  @FunctionalInterface
+  interface SqlCloseable extends AutoCloseable {
+    @Override
+    void close() throws SQLException;
+  }
+}

@@ -1,0 +1,141 @@
+package dev.pulsecache.postgres;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.pulsecache.postgres.PostgresDriver.TransactionState;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.SQLWarning;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Runs the tracker's own queries on an application's connection. Their failure leaves the
+ * application's transaction usable. Not thread-safe.
+ */
+final class InternalQueries {
+  private static final String SAVEPOINT = "SAVEPOINT pulse;";
+  private static final String RELEASE = "RELEASE pulse";
+  private static final String ROLLBACK = "ROLLBACK TO pulse;" + RELEASE;
+
+  /** Sent by {@code pulse.verify_session}. */
+  private static final String SESSION_CHANGED_STATE = "01PC1";
+
+  private final Connection connection;
+  private final int timeoutSeconds;
+  private final boolean isAutoCommit;
+
+  @FunctionalInterface
+  interface RowReader {
+    void readRow(ResultSet row) throws SQLException, UncacheableException;
+  }
+
+  /** {@code timeoutSeconds} is that of the application's statement, or 0. */
+  InternalQueries(Connection connection, int timeoutSeconds)
+      throws SQLException, UncacheableException {
+    TransactionState state = PostgresDriver.getTransactionState(connection);
+    if (state == TransactionState.FAILED) {
+      throw new UncacheableException(UncacheableReason.SQL_ERROR, "the transaction has failed");
+    }
+    this.connection = connection;
+    this.timeoutSeconds = timeoutSeconds;
+    this.isAutoCommit = connection.getAutoCommit() && state == TransactionState.IDLE;
+  }
+
+  /** Returns whether each statement gets its own transaction, and so its own snapshot. */
+  boolean isAutoCommit() {
+    return isAutoCommit;
+  }
+
+  /** Returns a query with the rows of {@code query}, for {@link #checkSession}. */
+  String addSessionCheck(String query, long fingerprint) {
+    return "SELECT * FROM ("
+        + query
+        + ") AS pulse_query WHERE (SELECT pulse.verify_session('"
+        + fingerprint
+        + "', "
+        + isAutoCommit
+        + "))";
+  }
+
+  /** Throws if a query of {@link #addSessionCheck} ran in a session other than the expected one. */
+  static void checkSession(Statement statement) throws SQLException, UncacheableException {
+    for (SQLWarning warning = statement.getWarnings();
+        warning != null;
+        warning = warning.getNextWarning()) {
+      if (SESSION_CHANGED_STATE.equals(warning.getSQLState())) {
+        statement.clearWarnings();
+        throw new UncacheableException(
+            UncacheableReason.UNTRACKED_SESSION, String.valueOf(warning.getMessage()));
+      }
+    }
+  }
+
+  /** Runs queries that are separated by semicolons in one round trip, with one reader each. */
+  void execute(String sql, List<Parameter> parameters, List<RowReader> readers)
+      throws SQLException, UncacheableException {
+    try (PreparedStatement statement = prepareStatement(sql, RELEASE, parameters)) {
+      boolean hasRows = executeStatement(statement);
+      checkSession(statement);
+      for (RowReader reader : readers) {
+        while (!hasRows && statement.getUpdateCount() >= 0) {
+          hasRows = statement.getMoreResults();
+        }
+        for (ResultSet rows = statement.getResultSet(); rows.next(); ) {
+          reader.readRow(rows);
+        }
+        hasRows = statement.getMoreResults();
+      }
+    }
+  }
+
+  /** Runs {@code sql}, undoes its local settings, and returns the details of its messages. */
+  List<String> collectMessages(String sql, List<Parameter> parameters)
+      throws SQLException, UncacheableException {
+    try (PreparedStatement statement = prepareStatement(sql, ROLLBACK, parameters)) {
+      executeStatement(statement);
+      checkSession(statement);
+      List<String> details = new ArrayList<>();
+      for (SQLWarning warning = statement.getWarnings();
+          warning != null;
+          warning = warning.getNextWarning()) {
+        String detail = PostgresDriver.findDetail(warning);
+        if (detail != null) {
+          details.add(detail);
+        }
+      }
+      return details;
+    }
+  }
+
+  private PreparedStatement prepareStatement(String sql, String ending, List<Parameter> parameters)
+      throws SQLException {
+    PreparedStatement statement =
+        connection.prepareStatement(isAutoCommit ? sql : SAVEPOINT + sql + ";" + ending);
+    try {
+      statement.setQueryTimeout(timeoutSeconds);
+      statement.setFetchSize(0);
+      for (int index = 0; index < parameters.size(); index++) {
+        parameters.get(index).bind(statement, index + 1);
+      }
+      return statement;
+    } catch (SQLException e) {
+      statement.close();
+      throw e;
+    }
+  }
+
+  @CanIgnoreReturnValue
+  private boolean executeStatement(PreparedStatement statement) throws SQLException {
+    try {
+      return statement.execute();
+    } catch (SQLException e) {
+      if (PostgresDriver.getTransactionState(connection) == TransactionState.FAILED) {
+        Connections.executeSql(connection, ROLLBACK);
+      }
+      throw e;
+    }
+  }
+}

@@ -1,0 +1,104 @@
+package dev.pulsecache.postgres;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Derives the {@link ReadPlan} of a query from the tree that PostgreSQL itself builds for it, so no
+ * second parser has to agree with the server. Thread-safe.
+ */
+final class QueryAnalyzer {
+  private static final long MAX_CACHED_CHARACTER_COUNT = 8 << 20;
+  private static final int PLAN_OVERHEAD_CHARACTER_COUNT = 512;
+  private static final String ALIAS = "pulse_analysis";
+
+  /**
+   * Makes each text unique, because the server prints no tree for a statement that it has cached.
+   */
+  private static final AtomicLong analysisCount = new AtomicLong();
+
+  /** Everything that decides the plan. */
+  record PlanKey(
+      String template, List<String> parameterTypes, boolean isExternal, long fingerprint) {}
+
+  private final Cache<PlanKey, ReadPlan> plans =
+      Caffeine.newBuilder()
+          .maximumWeight(MAX_CACHED_CHARACTER_COUNT)
+          .<PlanKey, ReadPlan>weigher(
+              (key, _) ->
+                  key.template.length()
+                      + PLAN_OVERHEAD_CHARACTER_COUNT * (1 + key.parameterTypes.size() / 8))
+          .executor(Runnable::run)
+          .build();
+
+  @Nullable ReadPlan findPlan(PlanKey key) {
+    return plans.getIfPresent(key);
+  }
+
+  /** The session must have shown {@code key.fingerprint} just before. */
+  ReadPlan analyzeQuery(InternalQueries queries, QueryText query, PlanKey key)
+      throws SQLException, UncacheableException {
+    // With LIMIT 0, nothing is executed.
+    String sql =
+        queries.addSessionCheck("SELECT pulse.begin_analysis()", key.fingerprint)
+            + ";SELECT FROM (%s) AS %s LIMIT 0 /* %d */"
+                .formatted(query.template(), ALIAS, analysisCount.incrementAndGet());
+    String tree =
+        queries.collectMessages(sql, query.parameters()).stream()
+            .filter(detail -> detail.contains(ALIAS))
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    new UncacheableException(
+                        UncacheableReason.UNTRACKED_SESSION, "the server sent no query tree"));
+    ReadPlan plan;
+    try {
+      plan = createPlan(queries, TreeNode.parseList(tree).getFirst(), key);
+    } catch (UncacheableException e) {
+      if (e.reason == UncacheableReason.UNTRACKED_SESSION) {
+        throw e; // Not a property of the query.
+      }
+      plan = new ReadPlan.Uncacheable(e);
+    } catch (IllegalArgumentException e) {
+      plan =
+          new ReadPlan.Uncacheable(
+              new UncacheableException(
+                  UncacheableReason.UNTRACKED_STATEMENT, String.valueOf(e.getMessage())));
+    }
+    plans.put(key, plan);
+    return plan;
+  }
+
+  private static ReadPlan createPlan(InternalQueries queries, TreeNode tree, PlanKey key)
+      throws SQLException, UncacheableException {
+    var inputs = new QueryInputs(tree);
+    var catalog = new Catalog(queries, inputs, key.fingerprint);
+    Predicate<Long> canBeRelativeTime = typeId -> catalog.getType(typeId).canBeRelativeTime();
+    if (inputs.parsedTypeIds.stream().anyMatch(canBeRelativeTime)) {
+      throw new UncacheableException(
+          UncacheableReason.UNTRACKED_FUNCTION,
+          "the query casts text, which may be 'now', to a date or time");
+    }
+    var narrower = new RowNarrower(catalog, inputs, key.isExternal);
+    return new ReadPlan.Tracked(
+        inputs.occurrences.stream()
+            .filter(occurrence -> !narrower.isNarrowed(occurrence))
+            .map(catalog::getRelation)
+            .map(relation -> new ReadPlan.TableKey(relation.name(), relation.tableKey()))
+            .collect(Collectors.toUnmodifiableSet()),
+        narrower.listRowSets(),
+        narrower.listKeyQueries(),
+        inputs.constantTypeIds.stream().anyMatch(canBeRelativeTime),
+        inputs.typeIdsByParameterIndex.entrySet().stream()
+            .filter(entry -> canBeRelativeTime.test(entry.getValue()))
+            .map(Map.Entry::getKey)
+            .toList());
+  }
+}

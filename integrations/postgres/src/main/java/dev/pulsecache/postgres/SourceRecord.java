@@ -1,0 +1,19 @@
+package dev.pulsecache.postgres;
+
+import dev.pulsecache.api.Table;
+
+/**
+ * The store's record of a database. Every result derived from the database depends on it.
+ *
+ * @param clusterId random, so it tells apart even two clusters with the same file
+ * @param serverId the server on which results are computed. Changing it invalidates them all.
+ */
+record SourceRecord(long clusterId, long serverId) {
+  static final Table<SourceRecord> TABLE =
+      Table.of("pulse.postgres_sources", SourceRecord.class).withPartitionParts(1);
+
+  static String describeOtherCluster() {
+    return "the database is attached to another cluster; use that one, or move it with"
+        + " \"pulse postgres detach\" and \"pulse postgres attach\"";
+  }
+}

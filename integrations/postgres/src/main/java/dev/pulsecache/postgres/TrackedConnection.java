@@ -1,0 +1,160 @@
+package dev.pulsecache.postgres;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.pulsecache.api.ReadContext;
+import dev.pulsecache.postgres.Connections.SqlCloseable;
+import java.lang.reflect.Method;
+import java.sql.Connection;
+import java.sql.DatabaseMetaData;
+import java.sql.SQLException;
+import java.sql.SQLTransactionRollbackException;
+import java.sql.Statement;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Obtains grants before each query of a cacheable run, and passes the write barrier before each
+ * commit. It works at the level of JDBC, so it sees every statement of an ORM. Not thread-safe.
+ */
+final class TrackedConnection extends JdbcProxy {
+  /** Passes the barrier for a result of {@code pulse.get_changes()}. */
+  private final Function<String, CommitBarrier> barrierFactory;
+
+  private final PostgresTracker tracker;
+  private final Connection connection;
+  private final SqlScope scope;
+
+  /** The run that this connection last marked. Its further statements need no tracking. */
+  private @Nullable ReadContext uncacheableContext;
+
+  private boolean hasChangedSettings;
+
+  TrackedConnection(
+      PostgresTracker tracker,
+      Connection connection,
+      SqlScope scope,
+      Function<String, CommitBarrier> barrierFactory) {
+    this.tracker = tracker;
+    this.connection = connection;
+    this.scope = scope;
+    this.barrierFactory = barrierFactory;
+  }
+
+  Connection getDelegate() {
+    return connection;
+  }
+
+  @Override
+  @Nullable Object handleCall(Object proxy, Method method, @Nullable Object[] arguments)
+      throws SQLException {
+    switch (method.getName()) {
+      case "commit" -> {
+        commitTransaction();
+        return null;
+      }
+      case "setAutoCommit" -> {
+        if (Objects.equals(arguments[0], true) && !connection.getAutoCommit()) {
+          commitTransaction();
+        }
+      }
+      case "setSchema" -> recordSettingChange();
+      default -> {}
+    }
+    return switch (invokeMethod(connection, method, arguments)) {
+      case Statement statement -> {
+        String sql = arguments.length > 0 && arguments[0] instanceof String text ? text : null;
+        yield createProxy(
+            method.getReturnType(), new TrackedStatement(this, proxy, statement, sql));
+      }
+      case DatabaseMetaData metaData ->
+          createProxy(DatabaseMetaData.class, new TrackedResult(this, proxy, metaData));
+      case Object result -> result;
+      case null -> null;
+    };
+  }
+
+  private void commitTransaction() throws SQLException {
+    if (connection.getAutoCommit()) {
+      connection.commit(); // The driver refuses it.
+      return;
+    }
+    runCommit(
+        () -> {
+          connection.commit();
+          return true;
+        });
+  }
+
+  /** Runs {@code commit} once any open transaction has passed the barrier. */
+  @CanIgnoreReturnValue
+  <T> T runCommit(SqlAction<T> commit) throws SQLException {
+    Optional<CommitBarrier> barrier;
+    try {
+      barrier = Commits.prepareCommit(connection, barrierFactory);
+    } catch (SQLException | RuntimeException e) {
+      // A failed commit must end the transaction.
+      try (SqlCloseable _ = () -> Connections.executeSql(connection, "ROLLBACK")) {
+        throw e instanceof SQLException failure
+            ? failure
+            : new SQLTransactionRollbackException(
+                "rolled back, because the write barrier failed: " + e.getMessage(), "40000", e);
+      }
+    }
+    T result = commit.run();
+    barrier.ifPresent(CommitBarrier::release);
+    return result;
+  }
+
+  /** Runs a statement of an auto-commit connection in a transaction that passes the barrier. */
+  <T> T runInTransaction(SqlAction<T> statement) throws SQLException {
+    connection.setAutoCommit(false);
+    try (SqlCloseable _ = () -> Connections.resetConnection(connection, /* isAutoCommit= */ true)) {
+      T result = statement.run();
+      commitTransaction();
+      return result;
+    }
+  }
+
+  /**
+   * The setting may come from anywhere, such as a thread's tenant, and so may not be in the key.
+   */
+  void recordSettingChange() {
+    hasChangedSettings = true;
+  }
+
+  /** Returns the run whose result may still be saved, or null. */
+  @Nullable ReadContext findTrackedContext() {
+    ReadContext context = scope.findContext();
+    return context == null
+            || context.equals(uncacheableContext)
+            || !PostgresTracker.needsTracking(context)
+        ? null
+        : context;
+  }
+
+  /** Obtains the grants for {@code query}, and returns the SQL to run in its place. */
+  String trackQuery(ReadContext context, QueryText query, int timeoutSeconds)
+      throws SQLException, UncacheableException {
+    if (hasChangedSettings) {
+      throw new UncacheableException(
+          UncacheableReason.UNTRACKED_SESSION,
+          "the application changed a setting or the schema of the connection");
+    }
+    var queries = new InternalQueries(connection, timeoutSeconds);
+    long fingerprint =
+        tracker.createQueryTracker(context, queries, query).obtainGrants(/* isExternal= */ false);
+    return queries.addSessionCheck(query.body(), fingerprint);
+  }
+
+  @Override
+  void markUncacheable(UncacheableReason reason, String detail) {
+    ReadContext context = scope.findContext();
+    if (context != null && !context.equals(uncacheableContext)) {
+      uncacheableContext = context;
+      tracker.markUncacheable(context, reason, detail);
+      scope.reportUncacheable(reason, detail);
+    }
+  }
+}

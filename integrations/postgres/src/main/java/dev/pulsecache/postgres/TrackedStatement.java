@@ -1,0 +1,252 @@
+package dev.pulsecache.postgres;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.pulsecache.api.ReadContext;
+import dev.pulsecache.postgres.Connections.SqlCloseable;
+import dev.pulsecache.postgres.PostgresDriver.TransactionState;
+import dev.pulsecache.postgres.QueryText.Placeholders;
+import java.io.Closeable;
+import java.lang.reflect.Method;
+import java.sql.CallableStatement;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A statement of a {@link TrackedConnection}. A tracked query runs with a session check added to
+ * its text, so a prepared one runs on a substitute statement, to which the parameters are bound
+ * again. Not thread-safe, except for {@code cancel}.
+ */
+final class TrackedStatement extends JdbcProxy {
+  private static final Set<String> RESULT_METHODS =
+      Set.of(
+          "getResultSet",
+          "getUpdateCount",
+          "getLargeUpdateCount",
+          "getMoreResults",
+          "getWarnings",
+          "clearWarnings",
+          "cancel");
+
+  private final TrackedConnection connection;
+  private final Object connectionProxy;
+  private final Statement statement;
+  private final @Nullable String preparedSql;
+  private final Map<Integer, Parameter> parameters = new HashMap<>();
+
+  /** The kinds of the texts that were added to the batch. */
+  private final Set<StatementKind> batchKinds = EnumSet.noneOf(StatementKind.class);
+
+  /** Holds the results of the last execution, if it is not {@link #statement} that does. */
+  private volatile @Nullable PreparedStatement substitute;
+
+  private boolean isResultTracked;
+
+  TrackedStatement(
+      TrackedConnection connection,
+      Object connectionProxy,
+      Statement statement,
+      @Nullable String preparedSql) {
+    this.connection = connection;
+    this.connectionProxy = connectionProxy;
+    this.statement = statement;
+    this.preparedSql = preparedSql;
+  }
+
+  @Override
+  @Nullable Object handleCall(Object proxy, Method method, @Nullable Object[] arguments)
+      throws SQLException {
+    String name = method.getName();
+    if (name.equals("getConnection")) {
+      return connectionProxy;
+    }
+    Object result =
+        name.startsWith("execute") ? execute(method, arguments) : forwardCall(method, arguments);
+    if (result instanceof ResultSet rows) {
+      return isResultTracked
+          ? createProxy(ResultSet.class, new TrackedResult(connection, proxy, rows))
+          : rows;
+    }
+    return result;
+  }
+
+  private @Nullable Object forwardCall(Method method, @Nullable Object[] arguments)
+      throws SQLException {
+    String name = method.getName();
+    Statement resultHolder = substitute;
+    if (resultHolder != null && RESULT_METHODS.contains(name)) {
+      return invokeMethod(resultHolder, method, arguments);
+    }
+    Object result = invokeMethod(statement, method, arguments);
+    if (method.getDeclaringClass() == PreparedStatement.class && name.startsWith("set")) {
+      List<@Nullable Object> values = Arrays.asList(arguments).subList(1, arguments.length);
+      parameters.put(
+          (Integer) requireNonNull(arguments[0]), new Parameter.SetterCall(method, values));
+    } else if (name.equals("clearParameters")) {
+      parameters.clear();
+    } else if (name.equals("addBatch")
+        && arguments.length > 0
+        && arguments[0] instanceof String sql) {
+      batchKinds.add(StatementKind.classify(sql));
+    } else if (name.equals("close")) {
+      closeSubstitute();
+    }
+    return result;
+  }
+
+  private @Nullable Object execute(Method method, @Nullable Object[] arguments)
+      throws SQLException {
+    closeSubstitute();
+    isResultTracked = false;
+    boolean isBatch = method.getName().endsWith("Batch");
+    String sql = arguments.length > 0 && arguments[0] instanceof String text ? text : preparedSql;
+    StatementKind kind =
+        isBatch ? classifyBatch() : StatementKind.classify(requireNonNullElse(sql, ""));
+    SqlAction<Object> execution = () -> requireNonNull(invokeMethod(statement, method, arguments));
+    switch (kind) {
+      case QUERY -> {
+        ReadContext context = connection.findTrackedContext();
+        String trackedSql =
+            context == null ? null : trackQuery(context, requireNonNull(sql), arguments.length);
+        if (trackedSql != null) {
+          return executeTracked(method, trackedSql);
+        }
+      }
+      case COMMIT -> {
+        return connection.runCommit(execution);
+      }
+      case CONTROL -> {
+        return execution.run();
+      }
+      case SETTING -> {
+        connection.recordSettingChange();
+        return execution.run();
+      }
+      case SCRIPT, WRITE, OTHER ->
+          markUncacheable(
+              UncacheableReason.UNTRACKED_STATEMENT, "a statement is not a single query");
+    }
+    return executeUntracked(kind, execution);
+  }
+
+  private StatementKind classifyBatch() {
+    boolean isAtomic =
+        EnumSet.of(StatementKind.QUERY, StatementKind.WRITE, StatementKind.OTHER)
+            .containsAll(batchKinds);
+    batchKinds.clear();
+    return isAtomic ? StatementKind.WRITE : StatementKind.SCRIPT;
+  }
+
+  /**
+   * In auto-commit mode, a change needs a transaction in which to pass the barrier. Some commands
+   * cannot run in one, so those that are not plain writes get it only once they were refused.
+   */
+  private @Nullable Object executeUntracked(StatementKind kind, SqlAction<Object> execution)
+      throws SQLException {
+    Connection delegate = connection.getDelegate();
+    if (kind == StatementKind.SCRIPT
+        || !delegate.getAutoCommit()
+        || PostgresDriver.getTransactionState(delegate) != TransactionState.IDLE) {
+      return execution.run();
+    }
+    if (kind != StatementKind.WRITE) {
+      try {
+        return execution.run();
+      } catch (SQLException e) {
+        if (!Commits.isRefusal(e) || hasStreamParameter()) {
+          throw e;
+        }
+      }
+    }
+    // The commit would close a cursor.
+    int fetchSize = statement.getFetchSize();
+    statement.setFetchSize(0);
+    try (SqlCloseable _ = () -> statement.setFetchSize(fetchSize)) {
+      return connection.runInTransaction(execution);
+    }
+  }
+
+  private boolean hasStreamParameter() {
+    return parameters.values().stream()
+        .anyMatch(parameter -> parameter.value() instanceof Closeable);
+  }
+
+  /** Returns the SQL to run, or null if the query is not cached. */
+  private @Nullable String trackQuery(ReadContext context, String sql, int argumentCount)
+      throws SQLException {
+    try {
+      if (statement instanceof CallableStatement
+          || statement.getResultSetConcurrency() != ResultSet.CONCUR_READ_ONLY
+          || argumentCount != (preparedSql == null ? 1 : 0)) {
+        throw new UncacheableException(
+            UncacheableReason.UNTRACKED_STATEMENT,
+            "the statement is callable, updatable or returns keys");
+      }
+      Placeholders placeholders =
+          preparedSql == null ? Placeholders.NONE : Placeholders.QUESTION_MARKS;
+      return connection.trackQuery(
+          context, QueryText.parse(sql, placeholders, parameters), statement.getQueryTimeout());
+    } catch (UncacheableException e) {
+      markUncacheable(e.reason, e.detail);
+      return null;
+    }
+  }
+
+  private @Nullable Object executeTracked(Method method, String sql) throws SQLException {
+    Statement target = preparedSql == null ? statement : prepareSubstitute(sql);
+    Object result =
+        invokeMethod(target, method, preparedSql == null ? new Object[] {sql} : new Object[0]);
+    isResultTracked = true;
+    try {
+      InternalQueries.checkSession(target);
+    } catch (UncacheableException e) {
+      markUncacheable(e.reason, e.detail);
+    }
+    return result;
+  }
+
+  private PreparedStatement prepareSubstitute(String sql) throws SQLException {
+    PreparedStatement target =
+        connection
+            .getDelegate()
+            .prepareStatement(
+                sql,
+                statement.getResultSetType(),
+                ResultSet.CONCUR_READ_ONLY,
+                statement.getResultSetHoldability());
+    substitute = target;
+    target.setFetchSize(statement.getFetchSize());
+    target.setFetchDirection(statement.getFetchDirection());
+    target.setMaxRows(statement.getMaxRows());
+    target.setMaxFieldSize(statement.getMaxFieldSize());
+    target.setQueryTimeout(statement.getQueryTimeout());
+    for (Map.Entry<Integer, Parameter> entry : parameters.entrySet()) {
+      entry.getValue().bind(target, entry.getKey());
+    }
+    return target;
+  }
+
+  private void closeSubstitute() throws SQLException {
+    Statement previous = substitute;
+    if (previous != null) {
+      substitute = null;
+      previous.close();
+    }
+  }
+
+  @Override
+  void markUncacheable(UncacheableReason reason, String detail) {
+    connection.markUncacheable(reason, detail);
+  }
+}

@@ -1,0 +1,152 @@
+-- Part 5 of 5: DDL that can change a cached result or its dependencies must pass the barrier. DDL
+-- counts as such unless a rule here shows that it cannot. A cached query reads only tracked tables
+-- and views, and calls only built-in and C functions.
+
+-- Returns whether a relation or type with this name could hide one that a cached query uses.
+CREATE OR REPLACE FUNCTION pulse.can_hide_type(name name, namespace oid) RETURNS boolean
+LANGUAGE sql STABLE AS $$
+  SELECT EXISTS (SELECT FROM pg_type LEFT JOIN pg_class ON pg_class.oid = typrelid
+    WHERE typname = name AND typnamespace <> namespace
+      AND typnamespace::regnamespace::text NOT IN ('pg_catalog', 'information_schema')
+      AND (typrelid = 0 OR relkind IN ('v', 'c') OR pulse.find_tracked_ancestor(typrelid) IS NOT NULL))
+$$;
+
+CREATE OR REPLACE FUNCTION pulse.can_affect_queries(
+  command_tag text, object_type text, class regclass, object oid) RETURNS boolean
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  IF command_tag IN ('COMMENT', 'REINDEX', 'REFRESH MATERIALIZED VIEW', 'ALTER DEFAULT PRIVILEGES',
+                     'CREATE SCHEMA', 'SECURITY LABEL') THEN
+    RETURN false;
+  ELSIF command_tag = 'GRANT' THEN
+    -- USAGE can add a schema to the effective search_path.
+    RETURN object_type = 'SCHEMA' AND EXISTS (SELECT FROM pg_type
+      WHERE typcategory <> 'A' AND pulse.can_hide_type(typname, typnamespace));
+  END IF;
+  RETURN CASE class
+    WHEN 'pg_class'::regclass THEN (SELECT
+        CASE WHEN root IS NOT NULL -- A new partition is empty.
+               THEN command_tag <> 'CREATE TABLE' OR NOT pulse.is_trackable(root)
+             WHEN relpersistence = 't' THEN false
+             -- Only a new view has a row type that the running transaction wrote.
+             WHEN relkind IN ('v', 'c') THEN command_tag NOT LIKE 'CREATE %' OR NOT EXISTS (
+               SELECT FROM pg_type, pg_locks
+               WHERE pg_type.oid = reltype AND transactionid = pg_type.xmin AND pid = pg_backend_pid())
+             ELSE false END
+        OR (relpersistence <> 't' AND pulse.can_hide_type(relname, relnamespace))
+      FROM pg_class, pulse.find_tracked_ancestor(object) AS root WHERE oid = object)
+    WHEN 'pg_type'::regclass THEN (SELECT
+        command_tag NOT LIKE 'CREATE %' OR pulse.can_hide_type(typname, typnamespace)
+      FROM pg_type WHERE oid = object)
+    WHEN 'pg_collation'::regclass THEN command_tag NOT LIKE 'CREATE %' OR (SELECT count(*) > 1
+      FROM pg_collation AS changed JOIN pg_collation USING (collname) WHERE changed.oid = object)
+    WHEN 'pg_proc'::regclass THEN EXISTS (SELECT
+      FROM pg_proc AS changed JOIN pg_proc AS namesake USING (proname)
+        JOIN pg_language ON pg_language.oid = namesake.prolang
+      WHERE changed.oid = object
+        AND (lanname IN ('c', 'internal') OR namesake.pronamespace = 'pg_catalog'::regnamespace))
+    WHEN 'pg_policy'::regclass THEN (SELECT pulse.find_tracked_ancestor(polrelid) IS NOT NULL
+      FROM pg_policy WHERE oid = object)
+    WHEN 'pg_trigger'::regclass THEN (SELECT
+        tgname IN ('pulse_rows', 'pulse_truncate') OR pronamespace = 'pulse'::regnamespace
+      FROM pg_trigger JOIN pg_proc ON pg_proc.oid = tgfoid WHERE pg_trigger.oid = object)
+    ELSE class::text !~ '^pg_(constraint|statistic_ext|publication|subscription|foreign_|user_mapping)'
+    END IS NOT FALSE;
+END $$;
+
+CREATE OR REPLACE FUNCTION pulse.handle_ddl_end() RETURNS event_trigger LANGUAGE plpgsql
+SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  is_change boolean;
+BEGIN
+  IF current_setting('pulse.is_installing', true) = 'on'
+      OR NOT EXISTS (SELECT FROM pulse.tracked_tables) THEN
+    RETURN;
+  END IF;
+  PERFORM set_config('pulse.is_installing', 'on', true);
+  is_change := current_setting('pulse.has_dropped', true) = 'on' OR EXISTS (
+    SELECT FROM pg_event_trigger_ddl_commands()
+    WHERE pulse.can_affect_queries(command_tag, object_type, classid, objid));
+  -- A renamed key column stays one.
+  PERFORM pulse.refresh_columns(relation, pulse.list_indexed_columns(relation) || ARRAY(
+      SELECT attname::text FROM pg_attribute WHERE (attrelid, attnum) = (objid, objsubid)
+        AND NOT column_names <@ ARRAY(SELECT name FROM pulse.list_hashable_columns(relation))))
+    FROM pg_event_trigger_ddl_commands() JOIN pulse.tracked_tables ON relation = objid
+    WHERE classid = 'pg_class'::regclass AND is_change;
+  IF is_change OR EXISTS (SELECT FROM pg_event_trigger_ddl_commands()
+      WHERE classid = 'pg_class'::regclass AND pulse.find_tracked_ancestor(objid) IS NOT NULL) THEN
+    PERFORM pulse.refresh_tables();
+  END IF;
+  IF is_change THEN
+    PERFORM pulse.mark_schema_changed();
+  END IF;
+  PERFORM set_config('pulse.is_installing', '', true), set_config('pulse.has_dropped', '', true);
+END $$;
+
+-- The catalog no longer describes dropped objects. A tracked table shows by its triggers.
+CREATE OR REPLACE FUNCTION pulse.handle_ddl_drop() RETURNS event_trigger LANGUAGE plpgsql
+SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF current_setting('pulse.is_installing', true) IS DISTINCT FROM 'on' AND EXISTS (
+      SELECT FROM pg_event_trigger_dropped_objects()
+      WHERE (original OR normal OR object_type IN ('trigger', 'table column')) AND NOT is_temporary
+        AND CASE object_type
+          WHEN 'trigger' THEN address_names[3] IN ('pulse_rows', 'pulse_truncate')
+          WHEN 'table column' THEN pulse.find_tracked_ancestor(objid) IS NOT NULL
+          ELSE object_type !~ '^(table|table constraint|index|sequence|default value|function|procedure|schema|materialized view|foreign table|statistics object|publication.*|subscription|server|user mapping)$'
+          END) THEN
+    PERFORM set_config('pulse.has_dropped', 'on', true);
+  END IF;
+END $$;
+
+-- This command commits before ddl_command_end fires, so no barrier could precede its effect.
+CREATE OR REPLACE FUNCTION pulse.handle_ddl_start() RETURNS event_trigger LANGUAGE plpgsql
+SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF current_query() ~* '\mdetach\M[^;]*\mconcurrently\M'
+      AND (SELECT is_enforced FROM pulse.binding)
+      AND EXISTS (SELECT FROM pulse.tracked_tables, pulse.list_relations(relation) AS member
+                    JOIN pg_class ON oid = member
+                  WHERE relkind = 'p' AND strpos(lower(current_query()), lower(relname)) > 0) THEN
+    RAISE EXCEPTION 'DETACH PARTITION CONCURRENTLY cannot pass the write barrier of Pulse Cache'
+      USING ERRCODE = 'feature_not_supported',
+        HINT = 'Omit CONCURRENTLY, and run the SQL with "pulse postgres exec".';
+  END IF;
+END $$;
+
+DO $$
+DECLARE
+  command text;
+BEGIN
+  DROP EVENT TRIGGER IF EXISTS pulse_ddl_start;
+  DROP EVENT TRIGGER IF EXISTS pulse_ddl_end;
+  DROP EVENT TRIGGER IF EXISTS pulse_ddl_drop;
+  CREATE EVENT TRIGGER pulse_ddl_start ON ddl_command_start WHEN TAG IN ('ALTER TABLE')
+    EXECUTE FUNCTION pulse.handle_ddl_start();
+  CREATE EVENT TRIGGER pulse_ddl_end ON ddl_command_end EXECUTE FUNCTION pulse.handle_ddl_end();
+  CREATE EVENT TRIGGER pulse_ddl_drop ON sql_drop EXECUTE FUNCTION pulse.handle_ddl_drop();
+  ALTER EVENT TRIGGER pulse_ddl_start ENABLE ALWAYS;
+  ALTER EVENT TRIGGER pulse_ddl_end ENABLE ALWAYS;
+  ALTER EVENT TRIGGER pulse_ddl_drop ENABLE ALWAYS;
+  -- The event triggers run with this role's rights, so no other role may own what they call.
+  FOR command IN
+      SELECT 'SCHEMA pulse'
+      UNION ALL SELECT 'FUNCTION ' || oid::regprocedure FROM pg_proc WHERE pronamespace = 'pulse'::regnamespace
+      UNION ALL SELECT 'TABLE ' || oid::regclass FROM pg_class
+        WHERE relnamespace = 'pulse'::regnamespace AND relkind = 'r' LOOP
+    EXECUTE format('ALTER %s OWNER TO CURRENT_USER', command);
+  END LOOP;
+EXCEPTION WHEN insufficient_privilege THEN
+  RAISE WARNING 'no query is cached until a superuser runs "pulse postgres install", because DDL is tracked by event triggers';
+END $$;
+
+SELECT pulse.refresh_tables();
+SELECT pulse.refresh_columns(relation, pulse.list_indexed_columns(relation)) FROM pulse.tracked_tables;
+UPDATE pulse.installation SET schema_version = pg_current_xact_id();
+
+GRANT USAGE ON SCHEMA pulse TO PUBLIC;
+GRANT SELECT ON pulse.installation, pulse.binding, pulse.tracked_tables TO PUBLIC;
+GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA pulse TO PUBLIC;
+
+SET LOCAL pulse.is_installing = '';
+SELECT set_config('search_path', current_setting('pulse.caller_path'), true);

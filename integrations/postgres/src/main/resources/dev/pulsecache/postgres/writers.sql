@@ -1,0 +1,137 @@
+-- Part 2 of 5: collects the changes of a transaction, and refuses a commit that skips the barrier.
+--
+-- A transaction's state is in transaction-local settings, which follow savepoints and, unlike a
+-- shared table, cause no serialization failures:
+--   pulse.keys      the changed keys, each between spaces
+--   pulse.guard_id  identifies the pending commit check, so that RESET ALL cannot hide changes
+--   pulse.receipt   the cluster whose barrier the changes have passed, and their digest
+
+CREATE OR REPLACE FUNCTION pulse.queue_commit_check() RETURNS void LANGUAGE plpgsql
+SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_seqscan = off AS $$
+DECLARE
+  guard_row tid;
+BEGIN
+  SET CONSTRAINTS pulse.check_commit DEFERRED;
+  INSERT INTO pulse.commit_guard
+    VALUES (set_config('pulse.guard_id', gen_random_uuid()::text, true))
+    RETURNING ctid INTO guard_row;
+  DELETE FROM pulse.commit_guard WHERE ctid = guard_row;
+END $$;
+
+-- Records a change. NULL row_keys, or more than about 1,000 keys in total, stand for all rows.
+CREATE OR REPLACE FUNCTION pulse.record_change(table_key bigint, row_keys bigint[]) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+  max_length CONSTANT int := 20480;
+  keys text := coalesce(current_setting('pulse.keys', true), '');
+  key bigint;
+BEGIN
+  IF keys = '' THEN
+    PERFORM pulse.queue_commit_check();
+    keys := ' ';
+  END IF;
+  IF row_keys IS NULL OR octet_length(keys) > max_length THEN
+    row_keys := ARRAY[~table_key];
+  END IF;
+  FOREACH key IN ARRAY row_keys || table_key LOOP
+    IF strpos(keys, ' ' || key::text || ' ') = 0 THEN
+      keys := set_config('pulse.keys', ' ' || key::text || keys, true);
+    ELSIF key = ~table_key THEN
+      RETURN;
+    END IF;
+  END LOOP;
+END $$;
+
+-- Returns "SOURCE_ID SYSTEM_ID TRANSACTION_ID KEY...".
+CREATE OR REPLACE FUNCTION pulse.format_changes() RETURNS text LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN (SELECT concat_ws(' ', source_id, system_identifier, pg_current_xact_id(),
+                           trim(current_setting('pulse.keys', true)))
+          FROM pulse.installation, pg_control_system());
+END $$;
+
+-- Returns "v2 CLUSTER_ID SERVER_ID AGE_US " and the formatted changes, or NULL if no barrier is
+-- needed. CLUSTER_ID is 0 while the database is unbound. AGE_US is the age of the transaction.
+CREATE OR REPLACE FUNCTION pulse.get_changes() RETURNS text LANGUAGE plpgsql AS $$
+BEGIN
+  IF current_setting('pulse.keys', true) <> '' THEN
+    RETURN (SELECT concat_ws(' ', 'v2', coalesce(cluster_id, 0), pulse.get_server_id(),
+                     (extract(epoch FROM clock_timestamp() - now()) * 1000000)::bigint,
+                     pulse.format_changes())
+            FROM pulse.binding WHERE is_enforced);
+  END IF;
+  RETURN NULL;
+END $$;
+
+-- A receipt is "CLUSTER_ID:DIGEST".
+CREATE OR REPLACE FUNCTION pulse.confirm_barrier(receipt text) RETURNS text LANGUAGE plpgsql AS $$
+BEGIN
+  IF receipt ~ '^-?[0-9]+:' AND (SELECT cluster_id IS NULL FROM pulse.binding) THEN
+    PERFORM pulse.bind_cluster(split_part(receipt, ':', 1)::bigint, 0);
+  END IF;
+  RETURN set_config('pulse.receipt', receipt, true);
+END $$;
+
+CREATE OR REPLACE FUNCTION pulse.check_commit() RETURNS trigger LANGUAGE plpgsql AS $$
+DECLARE
+  binding pulse.binding;
+BEGIN
+  -- Attaching truncates this table. So it waits for this transaction, or an older snapshot is empty.
+  SELECT * INTO binding FROM pulse.binding;
+  IF binding.is_enforced IS NOT FALSE
+      AND (NEW.guard_id = current_setting('pulse.guard_id', true)
+           AND current_setting('pulse.receipt', true) = binding.cluster_id::text || ':'
+               || encode(sha256(convert_to(pulse.format_changes(), 'UTF8')), 'hex')) IS NOT TRUE THEN
+    RAISE EXCEPTION 'this transaction changed a table that Pulse Cache tracks, or the schema, but did not pass the write barrier of the cluster to which the database is attached'
+      USING ERRCODE = 'object_not_in_prerequisite_state',
+        HINT = 'Run the SQL with "pulse postgres exec", or commit through PostgresTracker, the '
+          'Spring starter or the sidecar. After a change, do not run SET CONSTRAINTS ALL IMMEDIATE '
+          'or RESET ALL. If the cluster is down, run "pulse postgres detach".';
+  END IF;
+  -- A later change, by a deferred trigger for example, must queue another check.
+  PERFORM set_config('pulse.keys', '', true);
+  -- A crash could otherwise undo a commit that a cached result has already seen.
+  IF current_setting('synchronous_commit') = 'off' THEN
+    PERFORM set_config('synchronous_commit', 'on', true);
+  END IF;
+  RETURN NULL;
+END $$;
+
+DO $$
+BEGIN
+  IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = 'pulse.commit_guard'::regclass) THEN
+    CREATE CONSTRAINT TRIGGER check_commit AFTER INSERT ON pulse.commit_guard
+      DEFERRABLE INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION pulse.check_commit();
+    ALTER TABLE pulse.commit_guard ENABLE ALWAYS TRIGGER check_commit;
+  END IF;
+END $$;
+
+CREATE OR REPLACE FUNCTION pulse.record_truncate() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM pulse.record_change(TG_ARGV[0]::bigint, NULL);
+  RETURN NULL;
+END $$;
+
+-- Declares a change that fires no trigger, such as one of a role. It invalidates every result.
+CREATE OR REPLACE FUNCTION pulse.mark_schema_changed() RETURNS void LANGUAGE plpgsql
+SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  UPDATE pulse.installation SET schema_version = pg_current_xact_id()
+    WHERE schema_version <> pg_current_xact_id();
+  PERFORM pulse.record_change(0, '{}');
+END $$;
+
+-- Returns whether new snapshots show the outcome of transaction id and, if includes_earlier, of all
+-- earlier ones. It tests visibility, since a commit is recorded before it is visible. An id that the
+-- server has not assigned was lost in a crash. A standby fails, as it cannot assign an id.
+CREATE OR REPLACE FUNCTION pulse.has_ended(system_id bigint, id xid8, includes_earlier boolean)
+RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+  IF pg_current_xact_id_if_assigned() IS NOT NULL THEN
+    RAISE EXCEPTION 'pulse.has_ended needs a new transaction, because an old id hides later ones';
+  END IF;
+  RETURN (SELECT system_identifier = system_id FROM pg_control_system())
+    AND (id >= pg_current_xact_id()
+         OR CASE WHEN includes_earlier THEN id < pg_snapshot_xmin(pg_current_snapshot())
+                 ELSE pg_visible_in_snapshot(id, pg_current_snapshot()) END);
+END $$;

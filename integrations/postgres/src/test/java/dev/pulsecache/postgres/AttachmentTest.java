@@ -1,0 +1,96 @@
+package dev.pulsecache.postgres;
+
+import static dev.pulsecache.postgres.TestSql.executeSql;
+import static dev.pulsecache.store.StoreCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.pulsecache.protocol.UnsavedReason;
+import dev.pulsecache.runtime.ServiceNode;
+import dev.pulsecache.store.StoreCluster;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.postgresql.ds.PGSimpleDataSource;
+
+/** A database belongs to one cluster, and survives that cluster's outage. */
+final class AttachmentTest extends TrackerTestBase {
+  private static final String UPDATE = "UPDATE prices SET cents = 5 WHERE id = 1";
+
+  @Test
+  void refusesSecondClusterUntilTheDatabaseIsMoved(@TempDir Path directory) throws Exception {
+    try (var other =
+        new StoreCluster(
+            directory, 1, Map.of("app", 1), Map.of(), TrackerTestBase::registerHandlers)) {
+      ServiceNode otherNode = other.getInstance(READER);
+      cacheQuery(createPriceQuery(1));
+      assertThatThrownBy(
+              () -> tracker.runTransaction(otherNode, session -> executeSql(session, UPDATE)))
+          .hasMessageContaining("attached to another cluster");
+      assertThatThrownBy(() -> Attachment.attachDatabase(connection, otherNode))
+          .hasMessageContaining("attached to another cluster");
+      assertThat(other.invoke(READER, QUERY, createPriceQuery(1), StoreCluster.TIMEOUT).join())
+          .hasFieldOrPropertyWithValue("reason", UnsavedReason.DATABASE_DETACHED);
+      assertThat(readPrice(1)).isEqualTo("100");
+
+      // This instance reaches the store but no longer the database, so it never sees the change.
+      PGSimpleDataSource dataSource = createDataSource(server.getUrl());
+      try (var isolatedTracker = new PostgresTracker(dataSource)) {
+        int script =
+            addScript(
+                context ->
+                    isolatedTracker.runQuery(
+                        context, session -> executeSql(session, createPriceQuery(1).sql())));
+        cluster.callUntilCached(WRITER, SCRIPT, script);
+        dataSource.setDatabaseName("absent");
+        Attachment.detachDatabase(connection, _ -> assertRefused());
+        assertThat(cluster.isCached(WRITER, SCRIPT, script)).isFalse();
+      }
+      executeSql(connection, UPDATE);
+      assertUncacheable(createPriceQuery(1), "5", UnsavedReason.DATABASE_DETACHED);
+      commitSql("UPDATE prices SET cents = 6");
+
+      Attachment.attachDatabase(connection, otherNode);
+      assertRefused();
+      assertThat(other.callUntilCached(READER, QUERY, createPriceQuery(1))).isEqualTo("6");
+      other.call(READER, EXECUTE, UPDATE);
+      assertThat(other.call(READER, QUERY, createPriceQuery(1))).isEqualTo("5");
+    }
+  }
+
+  private void assertRefused() {
+    assertThatThrownBy(() -> executeSql(connection, UPDATE)).hasMessageContaining(REFUSAL);
+  }
+
+  @Test
+  void refusesTransactionWhoseSnapshotPrecedesTheAttachment() throws Exception {
+    Attachment.detachDatabase(connection, _ -> {});
+    try (Connection writer = server.openConnection()) {
+      executeSql(writer, "BEGIN ISOLATION LEVEL REPEATABLE READ; " + UPDATE);
+      Attachment.attachDatabase(connection, cluster.getInstance(WRITER));
+      assertThat(cacheQuery(createPriceQuery(1))).isEqualTo("100");
+      assertThatThrownBy(() -> executeSql(writer, "COMMIT")).hasMessageContaining(REFUSAL);
+    }
+  }
+
+  @Test
+  void readsGoUncachedAndCommitsFailFastWithoutQuorum() {
+    cacheQuery(createPriceQuery(1));
+    commitSql("UPDATE prices SET cents = 7 WHERE id = 2");
+    List<String> replicaIds = List.of("store-0-0", "store-0-1");
+    replicaIds.forEach(cluster::stopProcess);
+
+    // Both would otherwise wait for the request's deadline, which is that of the test.
+    assertUncacheable(createPriceQuery(2), "7", UnsavedReason.STORE_UNAVAILABLE);
+    assertThatThrownBy(() -> commitSql(UPDATE)).hasMessageContaining("pulse postgres detach");
+    assertThat(tracker.findProblem()).isPresent();
+
+    replicaIds.forEach(cluster::startProcess);
+    assertThat(cacheQuery(createPriceQuery(1))).isEqualTo("100");
+    waitUntil(() -> tracker.findProblem().isEmpty());
+    assertFresh(createPriceQuery(1), "100", UPDATE, "5");
+  }
+}

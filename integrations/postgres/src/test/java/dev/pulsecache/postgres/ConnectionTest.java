@@ -1,0 +1,262 @@
+package dev.pulsecache.postgres;
+
+import static dev.pulsecache.postgres.TestSql.executeSql;
+import static dev.pulsecache.store.StoreCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.zaxxer.hikari.HikariDataSource;
+import dev.pulsecache.protocol.UnsavedReason;
+import java.lang.reflect.Method;
+import java.lang.reflect.Proxy;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+import javax.sql.DataSource;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.postgresql.ds.PGSimpleDataSource;
+import org.postgresql.jdbc.PgConnection;
+
+/** Pools, poolers, replicas, and the JDBC behavior of a tracked connection. */
+final class ConnectionTest extends TrackerTestBase {
+  private static final String SELECT = "SELECT cents FROM prices WHERE id = 1";
+  private static final String UPDATE = "UPDATE prices SET cents = 5 WHERE id = 1";
+
+  @Test
+  void doesNotCacheFallbackAfterPoolTimeout() throws SQLException {
+    try (var pool = new HikariDataSource();
+        var pooledTracker = new PostgresTracker(pool)) {
+      pool.setJdbcUrl(server.getUrl());
+      pool.setMaximumPoolSize(1);
+      pool.setConnectionTimeout(250);
+      try (Connection _ = pool.getConnection()) {
+        assertUncacheable(
+            SCRIPT,
+            addFallbackScript(pooledTracker, session -> executeSql(session, SELECT)),
+            UnsavedReason.ERROR);
+      }
+    }
+  }
+
+  @Test
+  void doesNotCacheFallbackAfterFailedFetch() {
+    SqlFunction<String> query =
+        session -> {
+          session.setAutoCommit(false);
+          try (Statement statement = session.createStatement()) {
+            statement.setFetchSize(1);
+            ResultSet rows = statement.executeQuery("SELECT 1 / (2 - id) FROM prices");
+            rows.next();
+            assertThatThrownBy(rows::next).isInstanceOf(SQLException.class);
+            return "fallback";
+          }
+        };
+    assertUncacheable(SCRIPT, addFallbackScript(tracker, query), UnsavedReason.ERROR);
+  }
+
+  @Test
+  void doesNotCacheWhatBypassesTheWrapper() {
+    Map<SqlFunction<String>, UnsavedReason> reasons =
+        Map.of(
+            session -> executeSql(session.unwrap(PgConnection.class), SELECT),
+                UnsavedReason.UNTRACKED_STATEMENT,
+            session -> executeSql(session, "SELECT 1; " + SELECT),
+                UnsavedReason.UNTRACKED_STATEMENT,
+            session -> "" + session.getMetaData().getTables(null, null, "prices", null).next(),
+                UnsavedReason.UNTRACKED_TABLE,
+            session ->
+                    executeSql(session, "SET search_path = public") + executeSql(session, SELECT),
+                UnsavedReason.UNTRACKED_SESSION);
+    reasons.forEach(
+        (query, reason) -> assertUncacheable(SCRIPT, addFallbackScript(tracker, query), reason));
+  }
+
+  private static int addFallbackScript(PostgresTracker postgres, SqlFunction<String> query) {
+    return addScript(
+        context -> {
+          try {
+            return postgres.runQuery(context, query);
+          } catch (SQLException e) {
+            return "fallback";
+          }
+        });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"other:abc, 22P02", "string:1, 42883"})
+  void failsExactlyAsTheQueryDoes(String parameter, String expectedState) {
+    cacheQuery(new Query("SELECT cents FROM prices WHERE id = ?", "other:1"));
+    SqlFunction<String> query =
+        session -> {
+          session.setAutoCommit(false);
+          try {
+            return TestSql.queryRows(
+                session, "SELECT cents FROM prices WHERE id = ?", List.of(parameter));
+          } catch (SQLException e) {
+            return e.getSQLState();
+          }
+        };
+    int script = addFallbackScript(tracker, query);
+    assertThat(cluster.call(READER, SCRIPT, script)).isEqualTo(expectedState);
+    assertThat(cluster.isCached(READER, SCRIPT, script)).isFalse();
+  }
+
+  @Test
+  void keepsOptionsAndMetadataOfPreparedStatement() {
+    SqlFunction<String> query =
+        session -> {
+          try (PreparedStatement statement =
+              session.prepareStatement(
+                  "SELECT cents AS price FROM prices WHERE id >= ? ORDER BY id DESC")) {
+            statement.setMaxRows(1);
+            statement.setInt(1, 1);
+            assertThat(statement.execute()).isTrue();
+            ResultSet rows = statement.getResultSet();
+            assertThat(rows.getStatement()).isSameAs(statement);
+            assertThat(statement.getConnection()).isSameAs(session);
+            assertThat((Throwable) statement.getWarnings()).isNull();
+            rows.next();
+            return rows.getMetaData().getTableName(1)
+                + " "
+                + rows.getInt("price")
+                + " "
+                + rows.next();
+          }
+        };
+    assertThat(cluster.callUntilCached(READER, SCRIPT, addFallbackScript(tracker, query)))
+        .isEqualTo("prices 200 false");
+  }
+
+  @Test
+  void everyWayToCommitPassesTheBarrier() throws SQLException {
+    commitSql(
+        "CREATE FUNCTION add_cent() RETURNS void LANGUAGE sql AS 'UPDATE prices SET cents = cents + 1'");
+    String increment = "UPDATE prices SET cents = cents + 1";
+    Connection writer = tracker.wrapConnection(connection, cluster.getInstance(WRITER), () -> null);
+    List<SqlAction<?>> commits =
+        List.of(
+            () -> executeSql(writer, increment),
+            () -> executeSql(writer, "SELECT add_cent()"),
+            () ->
+                executeSql(writer, "BEGIN")
+                    + executeSql(writer, increment)
+                    + executeSql(writer, "commit;"),
+            () -> {
+              try (Statement statement = writer.createStatement()) {
+                statement.addBatch(increment);
+                return statement.executeBatch();
+              }
+            },
+            () -> {
+              writer.setAutoCommit(false);
+              executeSql(writer, increment);
+              writer.setAutoCommit(true);
+              return "";
+            });
+    int expected = 100;
+    for (SqlAction<?> commit : commits) {
+      cacheQuery(createPriceQuery(1));
+      commit.run();
+      assertThat(readPrice(1)).isEqualTo(String.valueOf(++expected));
+      assertThat(writer.getAutoCommit()).isTrue();
+    }
+  }
+
+  @Test
+  void worksWithoutTheSchema() throws SQLException {
+    executeSql(connection, "DROP SCHEMA pulse CASCADE");
+    Connection writer = tracker.wrapConnection(connection, cluster.getInstance(WRITER), () -> null);
+    writer.setAutoCommit(false);
+    executeSql(writer, UPDATE);
+    writer.commit();
+    assertUncacheable(createPriceQuery(1).withSetup("BEGIN"), "5", UnsavedReason.DATABASE_DETACHED);
+  }
+
+  /** Like the Tomcat pool, this one hands out a connection in the state in which it came back. */
+  @Test
+  void resolverIgnoresTransactionThatThePoolLeftOpen() throws SQLException {
+    try (Connection pooled = server.openConnection()) {
+      pooled.setAutoCommit(false);
+      executeSql(pooled, "SELECT pg_current_xact_id()");
+      Connection unclosable =
+          createConnection(method -> method.getName().equals("close") ? null : pooled);
+      try (var pooledTracker = new PostgresTracker(createPool(() -> unclosable))) {
+        connection.setAutoCommit(false);
+        executeSql(connection, UPDATE);
+        pooledTracker
+            .prepareCommit(cluster.getInstance(WRITER), connection)
+            .orElseThrow()
+            .releaseIfEnded();
+        assertThat(pooled.getAutoCommit()).isFalse();
+        for (int count = 0; count < 20; count++) {
+          assertThat(readPrice(1)).isEqualTo("100");
+        }
+        connection.commit();
+        assertThat(readPrice(1)).isEqualTo("5");
+      }
+    }
+  }
+
+  @Test
+  void doesNotCacheQueryThatPoolerSendsToStandby() throws Exception {
+    cacheQuery(createPriceQuery(1));
+    try (PostgresServer standby = server.startStandby();
+        Connection replica = standby.openConnection()) {
+      Connection pooler =
+          createConnection(
+              method -> method.getName().equals("createStatement") ? replica : connection);
+      int script =
+          addScript(context -> executeSql(tracker.wrapConnection(pooler, context), SELECT));
+      assertUncacheable(SCRIPT, script, UnsavedReason.UNTRACKED_SESSION);
+    }
+  }
+
+  @Test
+  void promotionInvalidatesEverything() throws Exception {
+    cacheQuery(createPriceQuery(1));
+    var url = new AtomicReference<>(server.getUrl());
+    try (PostgresServer standby = server.startStandby();
+        var failoverTracker =
+            new PostgresTracker(createPool(() -> DriverManager.getConnection(url.get())))) {
+      standby.promote();
+      commitSql(UPDATE);
+      int script = addFallbackScript(failoverTracker, session -> executeSql(session, SELECT));
+      assertThat(cluster.callUntilCached(READER, SCRIPT, script)).isEqualTo("5");
+
+      url.set(standby.getUrl());
+      waitUntil(() -> cluster.call(READER, SCRIPT, script).equals("100"));
+    }
+  }
+
+  /**
+   * Returns a connection that sends each call where {@code router} says, or ignores it for null.
+   */
+  private static Connection createConnection(Function<Method, Connection> router) {
+    return (Connection)
+        Proxy.newProxyInstance(
+            ConnectionTest.class.getClassLoader(),
+            new Class<?>[] {Connection.class},
+            (_, method, arguments) -> {
+              Connection target = router.apply(method);
+              return target == null ? null : JdbcProxy.invokeMethod(target, method, arguments);
+            });
+  }
+
+  private static DataSource createPool(SqlAction<Connection> factory) {
+    return new PGSimpleDataSource() {
+      @Override
+      public Connection getConnection() throws SQLException {
+        return factory.run();
+      }
+    };
+  }
+}

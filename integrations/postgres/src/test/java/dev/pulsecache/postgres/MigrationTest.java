@@ -1,0 +1,222 @@
+package dev.pulsecache.postgres;
+
+import static dev.pulsecache.postgres.TestSql.executeSql;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.zaxxer.hikari.HikariDataSource;
+import dev.pulsecache.protocol.UnsavedReason;
+import dev.pulsecache.store.StoreCluster;
+import java.io.InputStream;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.Assumptions;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Tracking follows DDL, and DDL that could change a cached result must pass the barrier. */
+final class MigrationTest extends TrackerTestBase {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          ALTER TABLE prices ALTER id TYPE bigint                                  | id = 1
+          ALTER TABLE prices ALTER id TYPE text                                    | id = '1'
+          ALTER TABLE prices RENAME category TO kind                               | kind = 'fruit'
+          ALTER TABLE prices DROP category                                         | id = 1
+          ALTER TABLE prices ALTER category TYPE json USING to_json(category)      | id = 1
+          ALTER TABLE prices ALTER category TYPE text COLLATE ignore_case          | category = 'FRUIT'
+          ALTER TABLE prices ADD code int GENERATED ALWAYS AS (id * 2) STORED UNIQUE | code = 2
+          """)
+  void followsChangeOfKeyColumn(String migration, String condition) throws SQLException {
+    commitSql(
+        "CREATE COLLATION ignore_case (provider = icu, locale = 'und-u-ks-level2', deterministic = false)");
+    // One session, which has compiled the trigger for the old columns.
+    Connection writer = tracker.wrapConnection(connection, cluster.getInstance(WRITER), () -> null);
+    executeSql(writer, "UPDATE prices SET cents = cents");
+    cacheQuery(new Query("SELECT cents FROM prices WHERE category = 'FRUIT'"));
+    executeSql(writer, migration);
+
+    var query = new Query("SELECT cents FROM prices WHERE " + condition);
+    assertStaysCached(query, "UPDATE prices SET cents = 200 WHERE cents = 200");
+    executeSql(writer, "UPDATE prices SET cents = 5 WHERE cents = 100");
+    assertThat(runQuery(query)).isEqualTo("5");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          CREATE OR REPLACE VIEW fruit AS SELECT 7 AS cents, 'sad'::mood           | 7,sad
+          ALTER TYPE mood RENAME VALUE 'sad' TO 'glum'                             | 100,glum
+          DROP VIEW fruit; CREATE TABLE fruit AS SELECT 7                          | 7
+          CREATE TABLE first.fruit AS SELECT 7                                     | 7
+          CREATE TABLE child () INHERITS (prices); INSERT INTO child VALUES (1, '', 7) | 100,sad;7,sad
+          """)
+  void refusesDdlThatSkipsTheBarrier(String migration, String expected) throws SQLException {
+    executeSql(
+        connection,
+        """
+        CREATE SCHEMA IF NOT EXISTS first;
+        DROP TABLE IF EXISTS first.fruit;
+        CREATE TYPE mood AS ENUM ('sad');
+        CREATE VIEW fruit AS SELECT cents, 'sad'::mood FROM prices WHERE id = 1
+        """);
+    Query query = new Query("TABLE fruit").withSetup("SET search_path = first, public");
+    assertThatThrownBy(() -> executeSql(connection, migration)).hasMessageContaining(REFUSAL);
+    assertFresh(query, "100,sad", migration, expected);
+    assertThat(runQuery(query)).isEqualTo(expected);
+  }
+
+  @Test
+  void inheritanceChildStopsCaching() throws SQLException {
+    cacheQuery(createPriceQuery(3));
+    commitSql("CREATE TABLE child () INHERITS (prices)");
+    assertUncacheable(createPriceQuery(3), "none", UnsavedReason.UNTRACKED_TABLE);
+    executeSql(connection, "INSERT INTO child VALUES (3, '', 7)");
+    assertThat(readPrice(3)).isEqualTo("7");
+  }
+
+  @Test
+  void virtualColumnDependsOnWholeTable() throws SQLException {
+    Assumptions.assumeTrue(connection.getMetaData().getDatabaseMajorVersion() >= 18);
+    commitSql("ALTER TABLE prices ADD code int GENERATED ALWAYS AS (id * 2)");
+    assertThatThrownBy(() -> PostgresSchema.trackTable(connection, "prices", List.of("code")))
+        .hasMessageContaining("expected a stored column");
+    assertFresh(
+        new Query("SELECT cents FROM prices WHERE code = 2"),
+        "100",
+        "UPDATE prices SET cents = 5 WHERE id = 1",
+        "5");
+  }
+
+  @Test
+  void unrelatedDdlNeedsNoBarrier() throws SQLException {
+    cacheQuery(createPriceQuery(1));
+    for (String sql :
+        List.of(
+            "CREATE TABLE log (id serial PRIMARY KEY, price int DEFAULT 1 CHECK (price > 0))",
+            "ALTER TABLE log ADD note text, DROP price",
+            "CREATE INDEX CONCURRENTLY by_cents ON prices (cents)",
+            "DROP INDEX CONCURRENTLY by_cents",
+            "CREATE VIEW cheap AS SELECT * FROM prices",
+            "CREATE FUNCTION get_one() RETURNS int LANGUAGE sql RETURN 1",
+            "CREATE TEMP TABLE scratch (id int); DROP TABLE scratch",
+            "COMMENT ON TABLE prices IS 'x'; GRANT SELECT ON prices TO PUBLIC",
+            "GRANT USAGE ON SCHEMA public TO PUBLIC",
+            "VACUUM FULL prices",
+            "DROP TABLE log; DROP FUNCTION get_one")) {
+      executeSql(connection, sql);
+    }
+    assertFresh(createPriceQuery(1), "100", "DELETE FROM prices", "none");
+  }
+
+  @Test
+  void migrationUnderAnotherRoleTracksItsOwnTables() throws SQLException {
+    executeSql(connection, "CREATE ROLE migrator LOGIN; GRANT ALL ON SCHEMA public TO migrator");
+    try (Connection session =
+        DriverManager.getConnection(server.getUrl().replace("user=postgres", "user=migrator"))) {
+      Connection migrator =
+          tracker.wrapConnection(session, cluster.getInstance(WRITER), () -> null);
+      assertThatThrownBy(() -> PostgresSchema.trackTable(migrator, "prices", List.of()))
+          .hasMessageContaining("does not own");
+      migrator.setAutoCommit(false);
+      executeSql(
+          migrator, "CREATE TABLE shops (id int PRIMARY KEY); SELECT pulse.track_table('shops')");
+      executeSql(migrator, "ALTER TABLE shops ALTER id TYPE bigint; INSERT INTO shops VALUES (1)");
+      migrator.commit();
+    }
+    assertFresh(new Query("SELECT id FROM shops WHERE id = 1"), "1", "DELETE FROM shops", "none");
+  }
+
+  @Test
+  void staysFreshWhileTablesAreSwapped() throws Exception {
+    commitSql(
+        "CREATE TABLE spare (LIKE prices INCLUDING ALL); INSERT INTO spare TABLE prices; SELECT pulse.track_table('spare')");
+    var isDone = new AtomicBoolean();
+    try (var pool = new HikariDataSource();
+        var pooledTracker = new PostgresTracker(pool);
+        var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      pool.setJdbcUrl(server.getUrl());
+      List<Integer> scripts = new ArrayList<>();
+      for (int index = 0; index < 8; index++) {
+        int script =
+            addScript(
+                context ->
+                    pooledTracker.runQuery(
+                        context,
+                        session -> executeSql(session, "SELECT cents FROM prices WHERE id = '1'")));
+        scripts.add(script);
+        executor.execute(
+            () -> {
+              while (!isDone.get()) {
+                cluster.invoke(READER, SCRIPT, script, StoreCluster.TIMEOUT).join();
+                LockSupport.parkNanos(200_000);
+              }
+            });
+      }
+      try (AutoCloseable _ = () -> isDone.set(true)) {
+        for (int round = 0; round < 20; round++) {
+          commitSql(
+              round % 2 == 0
+                  ? "ALTER TABLE prices RENAME TO swap; ALTER TABLE spare RENAME TO prices; ALTER TABLE swap RENAME TO spare"
+                  : "ALTER TABLE prices ALTER id TYPE "
+                      + (round % 8 < 4 ? "text" : "int USING id::int"));
+          scripts.forEach(script -> cluster.callUntilCached(READER, SCRIPT, script));
+          commitSql("UPDATE prices SET cents = " + round + " WHERE id = '1'");
+          for (int script : scripts) {
+            assertThat(cluster.call(READER, SCRIPT, script)).isEqualTo(String.valueOf(round));
+          }
+        }
+      }
+    }
+  }
+
+  @Test
+  void upgradesSchemaVersion1() throws Exception {
+    executeSql(connection, "DROP SCHEMA pulse CASCADE");
+    try (InputStream script = getClass().getResourceAsStream("/schema-version-1.sql")) {
+      executeSql(connection, new String(script.readAllBytes(), UTF_8));
+    }
+    executeSql(
+        connection,
+        """
+        CREATE TABLE stock (shop int, units int) PARTITION BY LIST (shop);
+        SELECT pulse.track_table('prices', '{category}'), pulse.track_table('stock', '{shop}');
+        CREATE TABLE stock_1 PARTITION OF stock FOR VALUES IN (1)
+        """);
+    String sourceId = executeSql(connection, "SELECT source_id FROM pulse.installation");
+    assertUncacheable(createPriceQuery(1), "100", UnsavedReason.DATABASE_DETACHED);
+    assertThatThrownBy(
+            () ->
+                tracker.runTransaction(
+                    cluster.getInstance(WRITER),
+                    session -> executeSql(session, "DELETE FROM prices")))
+        .hasMessageContaining("pulse postgres install");
+
+    PostgresSchema.installSchema(connection);
+    PostgresSchema.installSchema(connection);
+    assertThat(executeSql(connection, "SELECT source_id FROM pulse.installation"))
+        .isEqualTo(sourceId);
+    assertThatThrownBy(() -> executeSql(connection, "DELETE FROM prices"))
+        .hasMessageContaining(REFUSAL);
+    var query = new Query("SELECT cents FROM prices WHERE category = 'fruit'");
+    assertStaysCached(query, "UPDATE prices SET cents = 1 WHERE id = 2");
+    assertFresh(query, "100", "UPDATE prices SET cents = 5 WHERE id = 1", "5");
+    commitSql("INSERT INTO stock VALUES (1, 7)");
+    assertFresh(
+        new Query("SELECT units FROM stock WHERE shop = 1"), "7", "TRUNCATE stock_1", "none");
+  }
+}
