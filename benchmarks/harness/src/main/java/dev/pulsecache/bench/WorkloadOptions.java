@@ -19,7 +19,7 @@ import picocli.CommandLine.Option;
 
 /** The options that {@code pulse bench} and {@code pulse up --workload} share. */
 public final class WorkloadOptions {
-  public static final int INSTANCES_PER_SHARD = 32;
+  private static final int INSTANCES_PER_SHARD = 32;
 
   @Option(
       names = "--mode",

@@ -39,6 +39,8 @@ import picocli.CommandLine.Parameters;
     sortOptions = false,
     showDefaultValues = true)
 public final class ScaleCommand implements Callable<Integer> {
+  // The proportions of the measured cluster: 2,500 instances and 100 shards on 400 hosts.
+  private static final int INSTANCES_PER_SHARD = 25;
   private static final int PROCESSES_PER_HOST = 7;
 
   @Parameters(
@@ -85,7 +87,7 @@ public final class ScaleCommand implements Callable<Integer> {
   @Option(
       names = "--shards",
       paramLabel = "N",
-      description = "Store shards. Default: as in pulse bench.")
+      description = "Store shards. Default: one per " + INSTANCES_PER_SHARD + " service instances.")
   @Nullable Integer shardCount;
 
   @Option(
@@ -208,7 +210,7 @@ public final class ScaleCommand implements Callable<Integer> {
             isCacheOff ? CacheMode.OFF : CacheMode.STRICT,
             shardCount != null
                 ? shardCount
-                : Math.ceilDiv(countInstances(workload), WorkloadOptions.INSTANCES_PER_SHARD),
+                : Math.ceilDiv(countInstances(workload), INSTANCES_PER_SHARD),
             baseConfigFile == null ? ClusterFile.of(Map.of()) : ClusterFile.read(baseConfigFile),
             List.of());
     long resultBytes =
