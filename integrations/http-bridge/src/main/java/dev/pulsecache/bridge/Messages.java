@@ -118,10 +118,10 @@ public final class Messages {
    * Returns a call's trace context: the {@code traceparent} value, if any, then CRLF and a header
    * line for each other tracing header that fits.
    */
-  public static @Nullable String encodeTraceContext(HttpExchange exchange) {
-    String context = Objects.requireNonNullElse(exchange.getTraceparent(), "");
+  public static @Nullable String encodeTraceContext(HttpHeaders headers) {
+    String context = Objects.requireNonNullElse(HttpExchange.findTraceparent(headers), "");
     for (AsciiString name : OTHER_TRACING_HEADERS) {
-      String value = exchange.getRequest().headers().get(name);
+      String value = headers.get(name);
       String extended = value == null ? context : context + "\r\n" + name + ": " + value;
       // A character of a header takes up to two bytes in UTF-8.
       if (extended.length() <= WireLimits.MAX_STRING_BYTES / 2) {

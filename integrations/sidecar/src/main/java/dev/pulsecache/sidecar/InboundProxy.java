@@ -31,7 +31,7 @@ record InboundProxy(
   private static final String FAILOVER_STATUS = "pulse; fwd=bypass; detail=failover";
 
   void handleExchange(HttpExchange exchange) {
-    String traceContext = Messages.encodeTraceContext(exchange);
+    String traceContext = Messages.encodeTraceContext(exchange.getRequest().headers());
     String target = resolveTarget(exchange);
     String method = exchange.getRequest().method().name();
     if (method.equals("HEAD") && handlers.isCacheableTarget(target)) {

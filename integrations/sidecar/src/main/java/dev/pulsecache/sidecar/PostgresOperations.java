@@ -14,10 +14,13 @@ import dev.pulsecache.postgres.PostgresTracker;
 import dev.pulsecache.sidecar.api.HttpMessage;
 import dev.pulsecache.transport.IoLoop;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tools.jackson.databind.JsonNode;
@@ -66,15 +69,45 @@ final class PostgresOperations {
     pool.close();
   }
 
+  /** Returns the first reason why the response will not be cached, or an empty map. */
   private Map<String, String> declareDependencies(RequestContext context, String json) {
-    List<Dependency> dependencies =
-        StoreOperations.MAPPER
-            .readTree(json)
-            .valueStream()
-            .map(PostgresOperations::parseDependency)
-            .toList();
-    tracker.declareExternalDependencies(context.handlerContext, dependencies);
-    return Map.of();
+    JsonNode declarations = StoreOperations.MAPPER.readTree(json);
+    if (!declarations.isArray()) {
+      throw new IllegalArgumentException("The body must be a JSON array of declarations");
+    }
+    List<Optional<String>> reasons = new ArrayList<>();
+    List<Dependency> dependencies = new ArrayList<>();
+    for (JsonNode declaration : declarations) {
+      if (declaration.has("sql")) {
+        reasons.add(
+            tracker.declareExternalStatement(
+                context.handlerContext,
+                declaration.get("sql").stringValue(),
+                parseParameters(declaration.path("parameters"))));
+      } else {
+        dependencies.add(parseDependency(declaration));
+      }
+    }
+    if (reasons.isEmpty() || !dependencies.isEmpty()) {
+      reasons.add(tracker.declareExternalDependencies(context.handlerContext, dependencies));
+    }
+    return reasons.stream()
+        .flatMap(Optional::stream)
+        .findFirst()
+        .map(reason -> Map.of("not_cached", reason))
+        .orElse(Map.of());
+  }
+
+  private static List<@Nullable String> parseParameters(JsonNode parameters) {
+    if (!(parameters.isArray() || parameters.isMissingNode())
+        || parameters.valueStream().anyMatch(JsonNode::isContainer)) {
+      throw new IllegalArgumentException(
+          "parameters must be an array of strings, numbers, booleans and null; write a SQL array as its text, such as \"{1,2}\"");
+    }
+    return parameters
+        .valueStream()
+        .<@Nullable String>map(value -> value.isNull() ? null : value.asString())
+        .toList();
   }
 
   private static Dependency parseDependency(JsonNode node) {

@@ -44,16 +44,8 @@ class PostgresOperationsTest extends SidecarTestBase {
           (session, token) -> {
             session.setAutoCommit(false);
             queryValue(session, "UPDATE price SET cents = cents + 1 RETURNING cents");
-            String barrier =
-                sidecar
-                    .sendOutbound(
-                        "POST /postgres/barrier",
-                        queryValue(session, "SELECT pulse.get_changes()"),
-                        token)
-                    .body();
+            passBarrier(sidecar, session, token);
             String priceBeforeCommit = sidecar.sendInbound("GET /cached/price").body();
-            String receipt = JsonMapper.shared().readTree(barrier).get("receipt").asString();
-            queryValue(session, "SELECT pulse.confirm_barrier('" + receipt + "')");
             session.commit();
             return priceBeforeCommit;
           });
@@ -63,6 +55,66 @@ class PostgresOperationsTest extends SidecarTestBase {
       assertThat(sidecar.sendInbound("GET /cached/price").body()).isEqualTo("11");
       assertThat(sidecar.fetchUntilHit("/cached/price")).isEqualTo("11");
     }
+  }
+
+  @Test
+  void derivesDependenciesFromTheStatement() throws Exception {
+    String query = "SELECT cents * rate FROM price JOIN tax ON tax.id = price.id WHERE price.id = ";
+    // The declaration of rows is wrong, and the statement makes up for it.
+    String declarations =
+        """
+        [{"table": "price", "column": "id", "values": [7]}, {"sql": "%s$1", "parameters": [1]}]
+        """
+            .formatted(query);
+    try (var server = PostgresServer.start();
+        var connection = server.openConnection();
+        var statement = connection.createStatement();
+        var sidecar = new TestSidecar(store, Map.of("postgres_url", server.getUrl()))) {
+      statement.execute(
+          """
+          CREATE TABLE price (id int PRIMARY KEY, cents int); INSERT INTO price VALUES (1, 10);
+          CREATE TABLE tax (id int PRIMARY KEY, rate int); INSERT INTO tax VALUES (1, 2), (2, 2);
+          CREATE TABLE note (id int)
+          """);
+      PostgresSchema.trackTable(connection, "price", List.of("id"));
+      PostgresSchema.trackTable(connection, "tax", List.of("id"));
+      addSqlRoute(
+          sidecar,
+          server,
+          "/cached/total",
+          (session, token) -> {
+            sidecar.sendOutbound("POST /postgres/dependencies", declarations, token);
+            return queryValue(session, query + "1");
+          });
+      addSqlRoute(
+          sidecar,
+          server,
+          "/cached/notes",
+          (_, token) ->
+              sidecar
+                  .sendOutbound(
+                      "POST /postgres/dependencies", "[{\"sql\": \"SELECT id FROM note\"}]", token)
+                  .body());
+      assertThat(sidecar.fetchUntilHit("/cached/total")).isEqualTo("20");
+
+      connection.setAutoCommit(false);
+      statement.execute("UPDATE tax SET rate = 3 WHERE id = 1");
+      passBarrier(sidecar, connection, "none");
+      connection.commit();
+      assertThat(sidecar.sendInbound("GET /cached/total").body()).isEqualTo("30");
+
+      var untracked = sidecar.sendInbound("GET /cached/notes");
+      assertThat(untracked.body()).contains("not_cached", "note");
+      assertThat(TestSidecar.getCacheStatus(untracked)).endsWith("detail=untracked_table");
+    }
+  }
+
+  private static void passBarrier(TestSidecar sidecar, Connection session, String token)
+      throws SQLException, IOException {
+    String changes = queryValue(session, "SELECT pulse.get_changes()");
+    String barrier = sidecar.sendOutbound("POST /postgres/barrier", changes, token).body();
+    String receipt = JsonMapper.shared().readTree(barrier).get("receipt").asString();
+    queryValue(session, "SELECT pulse.confirm_barrier('" + receipt + "')");
   }
 
   private interface SqlRoute {

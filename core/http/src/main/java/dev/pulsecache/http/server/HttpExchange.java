@@ -3,6 +3,7 @@ package dev.pulsecache.http.server;
 import dev.pulsecache.config.Address;
 import dev.pulsecache.transport.IoLoop;
 import dev.pulsecache.transport.RetainedBodies;
+import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.ssl.SslHandler;
@@ -83,7 +84,11 @@ public final class HttpExchange {
 
   /** Returns the {@code traceparent} header. W3C Trace Context says to ignore an invalid one. */
   public @Nullable String getTraceparent() {
-    String traceparent = request.headers().get("traceparent");
+    return findTraceparent(request.headers());
+  }
+
+  public static @Nullable String findTraceparent(HttpHeaders headers) {
+    String traceparent = headers.get("traceparent");
     return traceparent != null && TRACEPARENT.matcher(traceparent).matches() ? traceparent : null;
   }
 
