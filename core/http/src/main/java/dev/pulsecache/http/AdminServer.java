@@ -39,8 +39,7 @@ import tools.jackson.databind.json.JsonMapper;
  */
 public final class AdminServer implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(AdminServer.class);
-  private static final HttpLimits LIMITS =
-      new HttpLimits(1 << 20, 4 << 20, 256, Duration.ofSeconds(75));
+  private static final int DEFAULT_CONNECTION_COUNT = 256;
   private static final int MAX_WORKER_COUNT = 64;
   private static final Set<String> UNAUTHENTICATED_PATHS =
       Set.of("/healthz", "/readyz", "/metrics");
@@ -77,6 +76,18 @@ public final class AdminServer implements AutoCloseable {
       PrometheusMeterRegistry registry,
       BooleanSupplier readiness)
       throws IOException {
+    this(channelFactory, address, registry, readiness, DEFAULT_CONNECTION_COUNT);
+  }
+
+  /** Creates a server with room for more clients than a process has. */
+  public AdminServer(
+      ChannelFactory channelFactory,
+      InetSocketAddress address,
+      PrometheusMeterRegistry registry,
+      BooleanSupplier readiness,
+      int maxConnectionCount)
+      throws IOException {
+    var limits = new HttpLimits(1 << 20, 4 << 20, maxConnectionCount, Duration.ofSeconds(75));
     isLoopback = new Address(address.getHostString(), address.getPort()).isLoopback();
     addQuery("/healthz", _ -> Map.of("healthy", true));
     addQuery(
@@ -94,7 +105,7 @@ public final class AdminServer implements AutoCloseable {
     try {
       server =
           new HttpServer(
-              loop, channelFactory.createAdminFactory(), address, LIMITS, this::handleExchange);
+              loop, channelFactory.createAdminFactory(), address, limits, this::handleExchange);
     } catch (IOException e) {
       loop.close();
       throw e;

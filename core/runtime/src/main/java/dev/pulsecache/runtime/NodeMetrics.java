@@ -37,6 +37,7 @@ final class NodeMetrics {
     meters.addGauge("queue.delay.nanoseconds", node.dispatcher.getAdmission()::getStandingDelayNs);
     meters.addCounter("audit.comparisons", node.caller.getAuditor()::getComparisonCount);
     meters.addCounter("audit.mismatches", node.caller.getAuditor()::getMismatchCount);
+    meters.addCounter("link.sent.requests", node.transport.getStatistics()::getSentRequestCount);
     meters.addCounter("call.retries", node.caller::getRetryCount);
     meters.addCounter("handler.slices", node.scheduler::getInlineSliceCount, "carrier", "loop");
     meters.addCounter("handler.slices", node.scheduler::getWorkerSliceCount, "carrier", "worker");

@@ -1,8 +1,11 @@
 package dev.pulsecache.transport;
 
+import dev.pulsecache.protocol.Frame;
+
 /** Totals over all links of a process. The event loop writes them; other threads may lag. */
 public final class LinkStatistics {
   private long sentFrameCount;
+  private long sentRequestCount;
   private int openLinkCount;
   private long sentByteCount;
   private long writeCount;
@@ -11,8 +14,11 @@ public final class LinkStatistics {
     openLinkCount += linkCount;
   }
 
-  public void recordFrame() {
+  public void recordFrame(Frame frame) {
     sentFrameCount++;
+    if (frame instanceof Frame.Request) {
+      sentRequestCount++;
+    }
   }
 
   public void recordWrite(int byteCount) {
@@ -22,6 +28,10 @@ public final class LinkStatistics {
 
   public long getSentFrameCount() {
     return sentFrameCount;
+  }
+
+  public long getSentRequestCount() {
+    return sentRequestCount;
   }
 
   public long getSentByteCount() {

@@ -128,7 +128,7 @@ final class SocketLink extends ByteToMessageDecoder implements Link {
         output = ByteBufAllocator.DEFAULT.directBuffer(INITIAL_BUFFER_BYTES);
       }
       encoder.encode(frame, output);
-      transport.getStatistics().recordFrame();
+      transport.getStatistics().recordFrame(frame);
       if (output.readableBytes() >= EAGER_FLUSH_BYTES) {
         flushOutput();
       }

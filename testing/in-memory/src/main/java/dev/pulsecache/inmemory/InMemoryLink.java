@@ -138,7 +138,7 @@ final class InMemoryLink implements Link {
         process.loop.requestFlush(this::writeOutput);
       }
       output.add(frame);
-      transport.getStatistics().recordFrame();
+      transport.getStatistics().recordFrame(frame);
     }
   }
 
