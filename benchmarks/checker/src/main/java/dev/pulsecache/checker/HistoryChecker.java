@@ -20,6 +20,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 
 /**
@@ -54,11 +55,13 @@ public final class HistoryChecker {
   /** Checks a run with one generator. The run must have started with an empty store. */
   public static CheckReport checkHistory(Workload workload, Path file, int threadCount)
       throws IOException {
-    return checkHistories(workload, List.of(new Source(file, ClockBounds.EXACT)), threadCount);
+    return checkHistories(
+        workload, List.of(new Source(file, ClockBounds.EXACT)), threadCount, _ -> {});
   }
 
   /** Checks a run, given the histories of all its generators. */
-  public static CheckReport checkHistories(Workload workload, List<Source> sources, int threadCount)
+  public static CheckReport checkHistories(
+      Workload workload, List<Source> sources, int threadCount, Consumer<String> progressLog)
       throws IOException {
     List<HistoryReader> readers = new ArrayList<>();
     try {
@@ -78,7 +81,7 @@ public final class HistoryChecker {
         }
       }
       blocks.sort(Comparator.comparingDouble(HistoryBlock::position));
-      return checkBlocks(workload, blocks, new WorkerPool(threadCount));
+      return checkBlocks(workload, blocks, new WorkerPool(threadCount, progressLog));
     } finally {
       for (HistoryReader reader : readers) {
         reader.close();
@@ -92,9 +95,10 @@ public final class HistoryChecker {
     var memo = new ResultMemo(blocks.stream().mapToLong(block -> block.block().sizeBytes()).sum());
     Model model = new ModelLoader(workload, memo, violations, workers).loadModel(blocks);
     var checker = new HistoryChecker(model, violations);
-    workers.processAll(blocks, checker::checkReplies);
+    workers.processAll("checking the replies", blocks, checker::checkReplies);
     model.getTimelines().values().forEach(RowTimeline::applyObservations);
     workers.processAll(
+        "checking the order between replies",
         blocks.stream().filter(block -> !block.ambiguousIndexes().isEmpty()).toList(),
         checker::recheckAmbiguousReplies);
     checker.checkDrawsAreUnique();

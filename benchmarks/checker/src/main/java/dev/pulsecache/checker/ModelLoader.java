@@ -28,7 +28,9 @@ final class ModelLoader {
 
   Model loadModel(List<HistoryBlock> blocks) {
     workers.processAll(
-        blocks.stream().filter(block -> !block.block().hasOnlyReads()).toList(), this::loadBlock);
+        "loading the writes",
+        blocks.stream().filter(block -> !block.block().hasOnlyReads()).toList(),
+        this::loadBlock);
     model.finishLoading();
     fillGaps();
     model
@@ -86,8 +88,11 @@ final class ModelLoader {
     }
     var puts = new InDoubtPuts(model);
     workers.processAll(
-        List.copyOf(failedWrites), write -> puts.addWrite(write.invocation, write.window));
+        "evaluating the in-doubt writes",
+        List.copyOf(failedWrites),
+        write -> puts.addWrite(write.invocation, write.window));
     workers.processAll(
+        "deriving their values",
         incompleteRows,
         row -> new GapSolver(row.getValue(), puts.listPuts(row.getKey())).fillGaps());
   }

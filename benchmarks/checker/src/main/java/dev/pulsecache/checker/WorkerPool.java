@@ -4,6 +4,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -12,8 +14,11 @@ import java.util.stream.Stream;
  * Processes lists on several threads. Unlike a parallel stream it takes the items in order, so all
  * threads work on the same period of the run and can share memoized results.
  */
-record WorkerPool(int threadCount) {
-  <T> void processAll(List<T> items, Consumer<T> action) {
+record WorkerPool(int threadCount, Consumer<String> progressLog) {
+  private static final long PROGRESS_INTERVAL_S = 10;
+
+  /** {@code phase} names the work in the progress log. */
+  <T> void processAll(String phase, List<T> items, Consumer<T> action) {
     var nextIndex = new AtomicInteger();
     Runnable worker =
         () -> {
@@ -21,7 +26,19 @@ record WorkerPool(int threadCount) {
             action.accept(items.get(index));
           }
         };
-    try (ExecutorService executor = Executors.newFixedThreadPool(threadCount)) {
+    try (ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
+        ExecutorService executor = Executors.newFixedThreadPool(threadCount)) {
+      var _ =
+          timer.scheduleAtFixedRate(
+              () ->
+                  progressLog.accept(
+                      phase
+                          + ": "
+                          + Math.min(99, 100L * nextIndex.get() / Math.max(1, items.size()))
+                          + "%"),
+              PROGRESS_INTERVAL_S,
+              PROGRESS_INTERVAL_S,
+              TimeUnit.SECONDS);
       Stream.generate(() -> CompletableFuture.runAsync(worker, executor))
           .limit(threadCount)
           .toList()

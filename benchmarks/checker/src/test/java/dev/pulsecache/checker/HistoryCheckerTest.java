@@ -341,7 +341,7 @@ class HistoryCheckerTest {
   }
 
   private static CheckReport checkSources(Source... sources) throws IOException {
-    return HistoryChecker.checkHistories(WORKLOAD, List.of(sources), 2);
+    return HistoryChecker.checkHistories(WORKLOAD, List.of(sources), 2, _ -> {});
   }
 
   private Source writeSource(ClockBounds clock, Event... events) throws IOException {

@@ -1,10 +1,12 @@
 package dev.pulsecache.bench;
 
-import dev.pulsecache.bench.cluster.CpuLayout;
+import dev.pulsecache.bench.cluster.ServerBuild;
 import dev.pulsecache.bench.cluster.WorkloadDeployment;
 import dev.pulsecache.bench.fault.RandomFaults;
+import dev.pulsecache.bench.goodput.OverloadExperiment;
 import dev.pulsecache.bench.process.CacheMode;
 import dev.pulsecache.bench.report.BenchReport;
+import dev.pulsecache.bench.report.GoodputResult;
 import dev.pulsecache.bench.report.HtmlReport;
 import dev.pulsecache.bench.report.TextReport;
 import dev.pulsecache.config.InvalidInputException;
@@ -39,14 +41,18 @@ public final class BenchCommand implements Callable<Integer> {
 
   @Option(
       names = "--test-overload",
-      description = "After --find-goodput, drops all caches at 70%% of it, then offers twice it.")
+      description =
+          "After --find-goodput, drops all caches at 70%% of it, offers twice it, and starts a cold cluster at 70%% of it.")
   boolean testsOverload;
 
+  @Mixin MachineOptions machineOptions = new MachineOptions();
+
   @Option(
-      names = "--server-cores",
-      paramLabel = "N",
-      description = "Cores for the servers; the generator gets the rest. Default: three quarters.")
-  @Nullable Integer serverCoreCount;
+      names = "--server-build",
+      paramLabel = "DIR",
+      description =
+          "Runs the servers of another checkout, to compare builds under one load and search.")
+  @Nullable Path serverBuildDirectory;
 
   @Option(
       names = "--random-faults",
@@ -92,7 +98,11 @@ public final class BenchCommand implements Callable<Integer> {
     Workload workload = deployment.workloadFile().workload();
     checkOptions(workload);
     BenchReport baseline = baselineFile == null ? null : readBaseline(baselineFile, workload);
-    CpuLayout cpus = CpuLayout.create(serverCoreCount);
+    BenchRun.Setup setup =
+        machineOptions.createSetup(
+            deployment,
+            serverBuildDirectory == null ? null : new ServerBuild(serverBuildDirectory),
+            trafficOptions.getBalancing());
     List<Fault> randomFaults =
         new RandomFaults(
                 workload,
@@ -102,16 +112,16 @@ public final class BenchCommand implements Callable<Integer> {
     BenchReport report;
     try (var directory = new RunDirectory(stateDirectory)) {
       report =
-          new BenchRun(
-                  deployment,
-                  cpus,
-                  directory,
-                  randomFaults,
-                  findsGoodput,
-                  testsOverload,
-                  baseline,
-                  System.err::println)
-              .runBenchmark();
+          new BenchRun(setup, workload, randomFaults, getTraffic(), directory)
+              .runBenchmark(baseline);
+    }
+    GoodputResult.Capacity goodput = report.findGoodput();
+    if (testsOverload && goodput != null) {
+      Workload coldStart = OverloadExperiment.createColdStart(workload, goodput.confirmation());
+      report =
+          report.withColdStart(
+              OverloadExperiment.summarizeColdStart(
+                  BenchRun.runTemporary(setup, coldStart, BenchRun.Traffic.WORKLOAD)));
     }
     System.out.print(TextReport.formatReport(report));
     if (jsonFile != null) {
@@ -123,14 +133,23 @@ public final class BenchCommand implements Callable<Integer> {
     return report.hasPassed() ? ExitCode.OK : ExitCode.SOFTWARE;
   }
 
+  private BenchRun.Traffic getTraffic() {
+    if (testsOverload) {
+      return BenchRun.Traffic.GOODPUT_SEARCH_AND_OVERLOAD;
+    }
+    return findsGoodput ? BenchRun.Traffic.GOODPUT_SEARCH : BenchRun.Traffic.WORKLOAD;
+  }
+
   private void checkOptions(Workload workload) {
     WorkloadOptions.checkRange(
         "--warmup",
         trafficOptions.warmupS,
         0,
         findsGoodput ? Workload.MAX_DURATION_S : workload.durationS() - 1);
-    if (findsGoodput && (randomFaultCount > 0 || !workload.faults().isEmpty())) {
-      throw new InvalidInputException("--find-goodput: expected a run without faults");
+    if ((findsGoodput || serverBuildDirectory != null)
+        && (randomFaultCount > 0 || !workload.faults().isEmpty())) {
+      throw new InvalidInputException(
+          (findsGoodput ? "--find-goodput" : "--server-build") + ": expected a run without faults");
     }
     if (testsOverload && !findsGoodput) {
       throw new InvalidInputException("--test-overload needs --find-goodput");

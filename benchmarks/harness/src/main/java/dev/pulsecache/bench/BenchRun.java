@@ -1,11 +1,19 @@
 package dev.pulsecache.bench;
 
+import dev.pulsecache.bench.cluster.BenchCluster;
 import dev.pulsecache.bench.cluster.ClusterInspector;
 import dev.pulsecache.bench.cluster.ClusterSampler;
+import dev.pulsecache.bench.cluster.CollectorLog;
 import dev.pulsecache.bench.cluster.CpuLayout;
+import dev.pulsecache.bench.cluster.ServerBuild;
+import dev.pulsecache.bench.cluster.UsageLog;
 import dev.pulsecache.bench.cluster.WorkloadDeployment;
 import dev.pulsecache.bench.fault.FaultInjector;
 import dev.pulsecache.bench.fault.FaultOutcome;
+import dev.pulsecache.bench.goodput.ConstantLoadProber;
+import dev.pulsecache.bench.goodput.GoodputSearch;
+import dev.pulsecache.bench.goodput.OverloadExperiment;
+import dev.pulsecache.bench.load.Balancing;
 import dev.pulsecache.bench.load.LoadGenerator;
 import dev.pulsecache.bench.load.RunClock;
 import dev.pulsecache.bench.load.TrafficShare;
@@ -13,138 +21,191 @@ import dev.pulsecache.bench.report.BenchReport;
 import dev.pulsecache.bench.report.GoodputResult;
 import dev.pulsecache.bench.report.Measurements;
 import dev.pulsecache.bench.report.RunRecord;
-import dev.pulsecache.checker.HistoryChecker;
 import dev.pulsecache.checker.history.Event;
 import dev.pulsecache.checker.history.HistoryWriter;
 import dev.pulsecache.checker.history.Recorder;
-import dev.pulsecache.config.ProcessConfig;
-import dev.pulsecache.launcher.local.LaunchOptions;
-import dev.pulsecache.launcher.local.LocalCluster;
 import dev.pulsecache.workload.Fault;
 import dev.pulsecache.workload.Workload;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One benchmark on this machine: starts the cluster, offers the load and injects the faults, reads
  * the final state, stops the cluster and checks the history.
  *
- * @param directory receives the cluster's state, its logs and the history
- * @param baseline the report of the same load in mode {@code off}, if any
+ * @param workload the deployment's workload, possibly with other traffic and faults
+ * @param directory receives the cluster's state, its logs, the history and the report
  */
 record BenchRun(
-    WorkloadDeployment deployment,
-    CpuLayout cpus,
-    RunDirectory directory,
+    Setup setup,
+    Workload workload,
     List<Fault> randomFaults,
-    boolean findsGoodput,
-    boolean testsOverload,
-    @Nullable BenchReport baseline,
-    Consumer<String> progressLog) {
+    Traffic traffic,
+    RunDirectory directory) {
   /** Time for the generator and the sampler to start before the first request is due. */
   private static final Duration START_DELAY = Duration.ofSeconds(1);
 
   private static final int PROGRESS_INTERVAL_S = 5;
+  private static final String HISTORY_FILE = "history.bin";
 
-  BenchReport runBenchmark() throws IOException, InterruptedException {
-    Path historyFile = directory.path.resolve("history.bin");
-    boolean hasFaults = !randomFaults.isEmpty() || !getWorkload().faults().isEmpty();
-    LaunchOptions options =
-        deployment.createLaunchOptions(hasFaults).withCpuList(cpus.getServerCpuList());
-    RunRecord run;
-    progressLog.accept("starting the cluster");
-    try (var cluster =
-            LocalCluster.startOwned(
-                directory.isTemporary ? null : directory.path,
-                deployment.createClusterFile(directory.path),
-                options);
-        var history = new HistoryWriter(historyFile)) {
-      CpuLayout.setOwnAffinity(cpus.getGeneratorCpus());
-      run = driveCluster(cluster, history);
-    } finally {
-      CpuLayout.setOwnAffinity(cpus.allCpus());
-    }
-    progressLog.accept("checking the history");
-    return run.createReport(
-        HistoryChecker.checkHistory(getWorkload(), historyFile, cpus.allCpus().size()), baseline);
+  /** What the runs of one command share. {@code serverBuild} is null for this build. */
+  record Setup(
+      WorkloadDeployment deployment,
+      @Nullable ServerBuild serverBuild,
+      CpuLayout cpus,
+      Balancing balancing,
+      Consumer<String> progressLog) {}
+
+  /** What determines the request rates. */
+  enum Traffic {
+    WORKLOAD,
+    GOODPUT_SEARCH,
+    GOODPUT_SEARCH_AND_OVERLOAD
   }
 
-  private RunRecord driveCluster(LocalCluster cluster, HistoryWriter history)
+  /** Runs a workload in a temporary directory. */
+  static BenchReport runTemporary(Setup setup, Workload workload, Traffic traffic)
       throws IOException, InterruptedException {
-    Workload workload = getWorkload();
-    int processCount = cluster.getConfig().getProcesses().size();
+    try (var directory = new RunDirectory(null)) {
+      return new BenchRun(setup, workload, List.of(), traffic, directory).runBenchmark(null);
+    }
+  }
+
+  /** Returns the checked report. {@code baseline} is that of the same load in mode {@code off}. */
+  BenchReport runBenchmark(@Nullable BenchReport baseline)
+      throws IOException, InterruptedException {
+    setup.progressLog.accept("starting the cluster");
+    try (BenchCluster servers = startServers();
+        var history = new HistoryWriter(directory.path.resolve(HISTORY_FILE))) {
+      CpuLayout.setOwnAffinity(setup.cpus.getGeneratorCpus());
+      driveCluster(servers, history)
+          .createReport(baseline)
+          .writeJson(directory.path.resolve(RunHistories.REPORT_FILE));
+    } finally {
+      CpuLayout.setOwnAffinity(setup.cpus.allCpus());
+    }
+    new RunHistories(
+            setup.deployment.workloadFile().mergedText(),
+            workload.scale(),
+            0,
+            List.of(new RunHistories.History(HISTORY_FILE, List.of())))
+        .writeIndex(directory.path);
+    setup.progressLog.accept("checking the history");
+    return RunHistories.checkRun(directory.path, setup.progressLog);
+  }
+
+  private BenchCluster startServers() throws IOException, InterruptedException {
+    var collectorLog = new CollectorLog(directory.path.resolve("collector-logs"));
+    String cpuList = setup.cpus.getServerCpuList();
+    if (setup.serverBuild != null) {
+      BenchCluster servers =
+          setup.serverBuild.startProcesses(setup.deployment, directory.path, cpuList, collectorLog);
+      directory.runBeforeClose(servers::close);
+      return servers;
+    }
+    boolean hasFaults = !randomFaults.isEmpty() || !workload.faults().isEmpty();
+    return BenchCluster.startProcesses(
+        directory.isTemporary ? null : directory.path,
+        setup.deployment.createClusterFile(directory.path),
+        setup.deployment.createLaunchOptions(hasFaults).withCpuList(cpuList),
+        collectorLog);
+  }
+
+  private RunRecord driveCluster(BenchCluster servers, HistoryWriter history)
+      throws IOException, InterruptedException {
+    int processCount = servers.getConfig().getProcesses().size();
     // The remaining cores are for the sampler, the history writer and the collector.
-    int threadCount = Math.ceilDiv(cpus.getGeneratorCpus().size() * 3, 4);
+    int threadCount = Math.ceilDiv(setup.cpus.getGeneratorCpus().size() * 3, 4);
     var clock = RunClock.startAfter(START_DELAY);
-    try (var inspector = new ClusterInspector(cluster::getConfig);
-        var sampler = new ClusterSampler(cluster::getConfig, clock, history.createRecorder());
+    var usage = new UsageLog();
+    try (var inspector = new ClusterInspector(servers::getConfig);
+        var _ = startSampler(servers, clock, usage, history.createRecorder());
         var generator =
             new LoadGenerator(
-                workload, cluster::getConfig, history, clock, threadCount, TrafficShare.ALL);
-        var injector = new FaultInjector(workload, cluster, inspector, clock, progressLog)) {
+                workload,
+                servers::getConfig,
+                setup.balancing,
+                history,
+                clock,
+                threadCount,
+                TrafficShare.ALL);
+        var injector = new FaultInjector(workload, servers, inspector, clock, setup.progressLog)) {
       double roundTripMs = inspector.measureRoundTripMs();
-      var measurements = new Measurements(generator.getStatistics(), sampler);
+      var measurements = new Measurements(generator.getStatistics(), usage);
       injector.scheduleFaults(workload.faults(), false);
       injector.scheduleFaults(randomFaults, true);
-      GoodputResult goodput = offerTraffic(generator, measurements, clock, injector);
+      GoodputResult search = null;
+      if (traffic == Traffic.WORKLOAD) {
+        offerTraffic(generator, measurements, clock);
+      } else {
+        search =
+            searchGoodput(
+                new ConstantLoadProber(
+                    workload, generator, measurements, servers, setup.cpus, clock),
+                injector);
+      }
       int endS = (int) clock.getTimeS();
-      List<FaultOutcome> faults = injector.finishFaults();
+      usage.waitUntilComplete(endS);
+      List<FaultOutcome> faults = List.copyOf(injector.finishFaults().values());
 
-      progressLog.accept("reading the final state");
+      setup.progressLog.accept("reading the final state");
       var finalState = new FinalStateRecorder(workload, history);
       List<String> failures = new ArrayList<>(finalState.replayRecentReads(generator, endS));
       finalState.recordFinalRows(inspector);
-      faults.stream()
-          .filter(fault -> fault.injected() && fault.error() != null)
-          .forEach(
-              fault ->
-                  failures.add(
-                      fault.action()
-                          + " of "
-                          + fault.targets()
-                          + " was not undone: "
-                          + fault.error()));
-      inspectProcesses(cluster, history.createRecorder(), failures);
+      failures.addAll(FaultOutcome.describeFailures(faults));
+      failures.addAll(servers.describeExitedProcesses());
+      servers.findOutOfMemoryIds().stream()
+          .map(Event.OutOfMemory::new)
+          .forEach(history.createRecorder()::recordEvent);
       return new RunRecord(
           workload,
-          deployment.mode(),
+          setup.deployment.mode(),
+          setup.balancing,
           processCount,
-          cpus.serverCoreCount(),
+          setup.cpus.serverCoreCount(),
           roundTripMs,
+          search == null ? workload.durationS() : endS,
           measurements,
           faults,
-          goodput,
+          search,
+          List.of(),
           failures);
     }
   }
 
-  private @Nullable GoodputResult offerTraffic(
-      LoadGenerator generator, Measurements measurements, RunClock clock, FaultInjector injector)
+  private static ClusterSampler startSampler(
+      BenchCluster servers, RunClock clock, UsageLog usage, Recorder recorder) {
+    return new ClusterSampler(
+        servers,
+        clock,
+        (timeS, samples) -> {
+          samples.forEach(usage::addSample);
+          samples.forEach(sample -> sample.toMemoryEvent().ifPresent(recorder::recordEvent));
+          usage.markComplete(timeS);
+        });
+  }
+
+  private GoodputResult searchGoodput(ConstantLoadProber prober, FaultInjector injector)
       throws IOException, InterruptedException {
-    Workload workload = getWorkload();
+    GoodputResult search =
+        new GoodputSearch(prober, workload.warmupS(), setup.progressLog).findGoodput();
+    GoodputResult.Capacity goodput = search.goodput();
+    return traffic == Traffic.GOODPUT_SEARCH_AND_OVERLOAD && goodput != null
+        ? search.withOverload(
+            new OverloadExperiment(prober, injector).runExperiment(goodput.confirmation()))
+        : search;
+  }
+
+  private void offerTraffic(LoadGenerator generator, Measurements measurements, RunClock clock)
+      throws IOException, InterruptedException {
     Thread progressThread = Thread.startVirtualThread(() -> printProgress(measurements));
     try {
-      if (findsGoodput) {
-        var prober = new ConstantLoadProber(workload, generator, measurements, clock);
-        prober.runWarmup();
-        GoodputResult goodput = new GoodputSearch(prober, progressLog).findGoodput();
-        return testsOverload && goodput.confirmed()
-            ? goodput.withOverload(
-                new OverloadExperiment(prober, injector).runExperiment(goodput.probes().getLast()))
-            : goodput;
-      }
       generator.runStreams(workload.streams(), workload.durationS());
       clock.sleepUntil(workload.durationS());
-      return null;
     } finally {
       progressThread.interrupt();
     }
@@ -153,33 +214,13 @@ record BenchRun(
   private void printProgress(Measurements measurements) {
     try {
       for (int endS = PROGRESS_INTERVAL_S; !Thread.interrupted(); endS += PROGRESS_INTERVAL_S) {
-        progressLog.accept(
+        setup.progressLog.accept(
             "%4d s %s"
                 .formatted(
-                    endS, measurements.getPeriod(endS - PROGRESS_INTERVAL_S, endS).formatLine()));
+                    endS, measurements.awaitPeriod(endS - PROGRESS_INTERVAL_S, endS).formatLine()));
       }
     } catch (InterruptedException _) {
       // The traffic has ended.
     }
-  }
-
-  /** Finds the processes that ran out of memory or exited by themselves. */
-  private static void inspectProcesses(
-      LocalCluster cluster, Recorder recorder, List<String> failures) throws IOException {
-    for (ProcessConfig process : cluster.getConfig().getProcesses()) {
-      try (Stream<String> log =
-          Files.lines(cluster.getLogFile(process.id()), StandardCharsets.ISO_8859_1)) {
-        if (log.anyMatch(Pattern.compile("OutOf(Direct)?MemoryError").asPredicate())) {
-          recorder.recordEvent(new Event.OutOfMemory(process.id()));
-        }
-      }
-      if (cluster.getPid(process.id()).isEmpty()) {
-        failures.add(process.id() + " was not running at the end; --state-dir keeps its log");
-      }
-    }
-  }
-
-  private Workload getWorkload() {
-    return deployment.workloadFile().workload();
   }
 }

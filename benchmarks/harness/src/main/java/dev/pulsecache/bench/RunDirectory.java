@@ -14,6 +14,8 @@ public final class RunDirectory implements AutoCloseable {
   final Path path;
   final boolean isTemporary;
 
+  private Runnable beforeClose = () -> {};
+
   /** Creates a temporary directory if {@code requestedPath} is null. */
   RunDirectory(@Nullable Path requestedPath) throws IOException {
     isTemporary = requestedPath == null;
@@ -36,8 +38,14 @@ public final class RunDirectory implements AutoCloseable {
     return path;
   }
 
+  /** Sets an idempotent task that needs the files, and that must run even if the JVM is stopped. */
+  synchronized void runBeforeClose(Runnable task) {
+    beforeClose = task;
+  }
+
   @Override
   public synchronized void close() {
+    beforeClose.run();
     try {
       if (isTemporary && Files.exists(path)) {
         Directories.deleteRecursively(path);

@@ -1,6 +1,7 @@
 package dev.pulsecache.bench;
 
 import dev.pulsecache.bench.cluster.WorkloadDeployment;
+import dev.pulsecache.bench.load.Balancing;
 import dev.pulsecache.config.InvalidInputException;
 import dev.pulsecache.workload.Workload;
 import java.nio.file.Path;
@@ -38,6 +39,17 @@ public final class TrafficOptions {
       paramLabel = "S",
       description = "Length of the unscored start in seconds.")
   @Nullable Integer warmupS;
+
+  @Option(
+      names = "--balancer",
+      paramLabel = "POLICY",
+      description =
+          "random (default), or affinity: by consistent hash of each request's first argument.")
+  Balancing balancing = Balancing.RANDOM;
+
+  public Balancing getBalancing() {
+    return balancing;
+  }
 
   public WorkloadDeployment createDeployment() {
     WorkloadOptions.checkRange("--rate-factor", rateFactor, 1e-9, 1e6);

@@ -19,11 +19,20 @@ class BenchCommandTest {
 
   @Test
   void strictModeAnswersEveryRequestCorrectly() {
-    BenchReport report = runBenchmark(0);
+    Path stateDirectory = directory.resolve("state");
+    BenchReport report = runBenchmark(0, "--state-dir=" + stateDirectory);
+
+    assertThat(new CommandLine(new CheckCommand()).execute(stateDirectory.toString())).isZero();
+    assertThat(BenchReport.readJson(stateDirectory.resolve("report.json"))).isEqualTo(report);
+    assertThat(report.scored().remoteCallsPerRequest())
+        .isBetween(1.0, report.scored().framesPerRequest());
+    assertThat(report.maxCollectorPauseMsByProcess()).hasSize(6);
 
     assertThat(report.processCount()).isEqualTo(6);
-    assertThat(report.repliesReceived()).isEqualTo(4 * 20 * 3).isEqualTo(report.repliesChecked());
-    assertThat(report.violations()).hasSize(6);
+    assertThat(report.check().repliesReceived())
+        .isEqualTo(4 * 20 * 3)
+        .isEqualTo(report.check().repliesChecked());
+    assertThat(report.check().violations()).hasSize(6);
     assertThat(directory.resolve("report.json")).content().contains("\"verdict\" : \"passed\"");
     assertThat(report.objectives()).extracting(ObjectiveOutcome::value).containsExactly(0.0, null);
     assertThat(report.timeline()).hasSize(4).anyMatch(second -> second.serverCpuCores() > 0);
@@ -31,7 +40,7 @@ class BenchCommandTest {
 
   @Test
   void ttlModeServesStaleResults() {
-    assertThat(runBenchmark(1, "--mode=ttl").violations().get("freshness")).isPositive();
+    assertThat(runBenchmark(1, "--mode=ttl").check().violations().get("freshness")).isPositive();
   }
 
   @Test
@@ -62,12 +71,15 @@ class BenchCommandTest {
 
     assertThat(page)
         .content()
-        .contains("&lt;b&gt;faults", "<title>pause of gateway-1</title>")
+        .contains(
+            "&lt;b&gt;faults",
+            "<title>pause of gateway-1</title>",
+            "<title>cache drop in all instances</title>")
         .doesNotContain("<b>", "NaN");
     assertThat(report.faults())
         .hasSize(11)
         .allMatch(fault -> fault.injected() == (fault.atS() < 8));
-    assertThat(report.repliesChecked()).isEqualTo(report.repliesReceived());
+    assertThat(report.check().repliesChecked()).isEqualTo(report.check().repliesReceived());
   }
 
   private BenchReport runBenchmark(int expectedExitStatus, String... extraArguments) {

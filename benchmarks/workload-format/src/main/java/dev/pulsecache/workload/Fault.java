@@ -11,7 +11,19 @@ import java.util.OptionalDouble;
  *
  * @param durationS the time until it is undone; empty if it lasts until the traffic ends
  */
-public record Fault(double atS, OptionalDouble durationS, Action action, Target target) {
+public record Fault(
+    double atS, OptionalDouble durationS, Action action, Target target, Scope scope) {
+  public Fault(double atS, OptionalDouble durationS, Action action, Target target) {
+    this(atS, durationS, action, target, Scope.PROCESS);
+  }
+
+  /** What the action applies to in a run on several hosts. */
+  public enum Scope {
+    PROCESS,
+    /** Every process on the target's host. */
+    HOST
+  }
+
   /** What happens to the target. */
   public sealed interface Action {
     /** Returns the name that workload files use. */

@@ -42,13 +42,33 @@ record FaultDecoder(
     if (action instanceof Fault.RollingRestart) {
       duration.require();
     }
+    Fault.Target target = decodeTarget(node.get("target").require());
     return new Fault(
         node.get("at_s").asDouble(0, Workload.MAX_DURATION_S),
         duration.isPresent()
             ? OptionalDouble.of(duration.asDouble(0, Workload.MAX_DURATION_S))
             : OptionalDouble.empty(),
         action,
-        decodeTarget(node.get("target").require()));
+        target,
+        decodeScope(node.get("target").get("scope"), action, target));
+  }
+
+  private static Fault.Scope decodeScope(YamlNode node, Fault.Action action, Fault.Target target) {
+    boolean appliesToHost =
+        !(target instanceof Fault.AllCaches
+            || action instanceof Fault.DiskLoss
+            || action instanceof Fault.RollingRestart
+            || action instanceof Fault.Resize);
+    Fault.Scope scope =
+        node.orDefault(
+                appliesToHost && target instanceof Fault.RowLeader
+                    ? Fault.Scope.HOST
+                    : Fault.Scope.PROCESS)
+            .asEnum(Fault.Scope.class);
+    if (scope == Fault.Scope.HOST && !appliesToHost) {
+      node.reportError("expected process, because this fault cannot apply to a whole host");
+    }
+    return scope;
   }
 
   private static Fault.Action decodeAction(YamlNode node) {

@@ -52,6 +52,11 @@ public record StreamSpec(
   /** A call of the entry service, due {@code delay} after the previous request succeeded. */
   public record Request(EndpointSpec endpoint, List<Expression> arguments, Duration delay) {}
 
+  /** Returns the highest number of arrivals per second. */
+  public double getPeakRate() {
+    return rate.stream().mapToDouble(RatePoint::arrivalsPerSecond).max().orElse(0);
+  }
+
   public StreamSpec withRate(List<RatePoint> newRate) {
     return new StreamSpec(index, name, arrival, isScaled, newRate, mix);
   }

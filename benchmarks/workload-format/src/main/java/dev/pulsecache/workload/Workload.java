@@ -39,6 +39,39 @@ public record Workload(
   /** Clients call only the one entry service. */
   public record Service(String name, int instanceCount, boolean isEntry) {}
 
+  public Workload withStreams(List<StreamSpec> newStreams) {
+    return withTraffic(warmupS, durationS, newStreams, faults);
+  }
+
+  public Workload withFaults(List<Fault> newFaults) {
+    return withTraffic(warmupS, durationS, streams, newFaults);
+  }
+
+  public Workload withPeriod(int newWarmupS, int newDurationS) {
+    return withTraffic(newWarmupS, newDurationS, streams, faults);
+  }
+
+  private Workload withTraffic(
+      int newWarmupS, int newDurationS, List<StreamSpec> newStreams, List<Fault> newFaults) {
+    return new Workload(
+        name,
+        description,
+        seed,
+        newDurationS,
+        newWarmupS,
+        scale,
+        params,
+        resultLimitBytes,
+        dependencyLimitBytes,
+        client,
+        services,
+        tables,
+        endpoints,
+        newStreams,
+        newFaults,
+        objectives);
+  }
+
   public Service getEntryService() {
     return services.stream().filter(Service::isEntry).findFirst().orElseThrow();
   }

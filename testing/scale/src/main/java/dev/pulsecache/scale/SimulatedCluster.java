@@ -62,7 +62,7 @@ final class SimulatedCluster {
             .toList();
     file =
         counts.withProcesses(
-            new Placement(FIRST_PORT)
+            new Placement(FIRST_PORT, Map.of())
                 .placeProcesses(counts.getConfig(), hosts, hosts, Path.of("/unused")));
     getConfig().getProcesses().forEach(this::startNode);
     simulation.repeatAction(this::probeGateways, PROBE_INTERVAL_NS);

@@ -1,6 +1,8 @@
 package dev.pulsecache.cli.tools;
 
 import dev.pulsecache.bench.BenchCommand;
+import dev.pulsecache.bench.CheckCommand;
+import dev.pulsecache.bench.CompareFaultsCommand;
 import dev.pulsecache.bench.ReportCommand;
 import dev.pulsecache.bench.multihost.MultihostCommand;
 import dev.pulsecache.cli.PulseCommand;
@@ -17,6 +19,8 @@ public final class ToolsMain {
         new WorkloadValidateCommand(),
         new DemoCommand(),
         new BenchCommand(),
+        new CompareFaultsCommand(),
+        new CheckCommand(),
         new ReportCommand(),
         new MultihostCommand());
   }

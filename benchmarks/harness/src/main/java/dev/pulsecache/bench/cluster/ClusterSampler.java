@@ -2,120 +2,88 @@ package dev.pulsecache.bench.cluster;
 
 import dev.pulsecache.bench.load.RunClock;
 import dev.pulsecache.bench.process.BenchRoutes;
-import dev.pulsecache.bench.process.ProcessSample;
-import dev.pulsecache.checker.history.Event;
-import dev.pulsecache.checker.history.Recorder;
-import dev.pulsecache.config.ClusterConfig;
+import dev.pulsecache.bench.process.Metric;
 import dev.pulsecache.config.ProcessConfig;
 import dev.pulsecache.http.AdminClient;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import tools.jackson.databind.JsonNode;
 
 /**
- * Samples every process at each whole second of the run, and records its memory use in the history.
- * The work of a process that misses a sample counts towards its next one. Thread-safe.
+ * Samples the running processes of this machine at each whole second of the run. CPU time and
+ * pauses are read from outside, so they cover processes that are starting or do not answer.
  */
 public final class ClusterSampler implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofMillis(950);
-  private static final ProcessSample START_OF_PROCESS = new ProcessSample(0, 0, 0, 0, 0, 0, 0);
 
-  private final Supplier<ClusterConfig> configSource;
+  /** Receives each round of samples on the sampler's thread. */
+  public interface Listener {
+    void handleSamples(int timeS, List<Sample> samples);
+  }
+
+  private final BenchCluster servers;
   private final RunClock clock;
-  private final Recorder recorder;
+  private final Listener listener;
   private final AdminClient adminClient;
   private final Thread thread;
 
-  private final Map<String, ProcessSample> lastSamples = new HashMap<>();
-
-  /** By second, then by process id. */
-  private final TreeMap<Integer, Map<String, ServerUsage>> usage = new TreeMap<>();
-
-  private int sampledUntilS = -1;
-  private boolean isClosed;
-
-  public ClusterSampler(Supplier<ClusterConfig> configSource, RunClock clock, Recorder recorder) {
-    this.configSource = configSource;
+  public ClusterSampler(BenchCluster servers, RunClock clock, Listener listener) {
+    this.servers = servers;
     this.clock = clock;
-    this.recorder = recorder;
-    adminClient = new AdminClient(configSource.get(), TIMEOUT);
+    this.listener = listener;
+    adminClient = new AdminClient(servers.getConfig(), TIMEOUT);
     thread = Thread.ofPlatform().name("sampler").daemon().start(this::runSampling);
   }
 
-  /** Returns the usage in {@code [startS, endS)}; waits for the sample at {@code endS}. */
-  public ServerUsage getUsage(int startS, int endS) throws InterruptedException {
-    return getUsageByProcess(startS, endS).values().stream()
-        .reduce(ServerUsage.ZERO, ServerUsage::combineWith);
-  }
-
-  /** Like {@link #getUsage}, by process id. */
-  public synchronized Map<String, ServerUsage> getUsageByProcess(int startS, int endS)
-      throws InterruptedException {
-    while (sampledUntilS < endS && !isClosed) {
-      wait();
-    }
-    Map<String, ServerUsage> sums = new TreeMap<>();
-    usage
-        .subMap(startS, endS)
-        .values()
-        .forEach(
-            second -> second.forEach((id, part) -> sums.merge(id, part, ServerUsage::combineWith)));
-    return sums;
-  }
-
+  /** Returns after the listener's last call. */
   @Override
-  public synchronized void close() {
-    isClosed = true;
-    notifyAll();
+  public void close() {
     thread.interrupt();
+    try {
+      thread.join();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   private void runSampling() {
     try (adminClient) {
-      // Rounds that take over a second skip samples, so that none is attributed to an earlier time.
-      for (int timeS = 0; ; timeS = Math.max(timeS + 1, (int) clock.getTimeS())) {
+      for (int timeS = 0; !Thread.interrupted(); ) {
         clock.sleepUntil(timeS);
-        sampleProcesses(timeS);
+        timeS = Math.max(timeS, (int) clock.getTimeS());
+        List<CompletableFuture<Sample>> samples = new ArrayList<>();
+        servers.findPids().forEach((process, pid) -> samples.add(sampleProcess(process, pid)));
+        listener.handleSamples(timeS++, samples.stream().map(CompletableFuture::join).toList());
       }
     } catch (InterruptedException _) {
       // Closed.
     }
   }
 
-  private void sampleProcesses(int timeS) {
-    List<CompletableFuture<?>> requests = new ArrayList<>();
-    for (ProcessConfig process : configSource.get().getProcesses()) {
-      requests.add(
-          adminClient
-              .getJson(process.adminAddress(), BenchRoutes.SAMPLE, ProcessSample.class)
-              .thenAccept(sample -> addSample(process.id(), timeS, sample))
-              .exceptionally(_ -> null));
-    }
-    requests.forEach(CompletableFuture::join);
-    synchronized (this) {
-      sampledUntilS = timeS;
-      notifyAll();
-    }
-  }
-
-  private synchronized void addSample(String id, int timeS, ProcessSample sample) {
-    if (isClosed) {
-      return;
-    }
-    ProcessSample previous = lastSamples.put(id, sample);
-    if (previous == null || previous.pid() != sample.pid()) {
-      previous = START_OF_PROCESS;
-    }
-    usage
-        .computeIfAbsent(timeS - 1, _ -> new HashMap<>())
-        .put(id, ServerUsage.between(previous, sample));
-    recorder.recordEvent(
-        new Event.MemorySample(
-            id, clock.getTimeNs(), sample.resultBytes(), sample.dependencyBytes()));
+  private CompletableFuture<Sample> sampleProcess(ProcessConfig process, long pid) {
+    Map<Metric, Long> values = new EnumMap<>(Metric.class);
+    ProcessHandle.of(pid)
+        .flatMap(handle -> handle.info().totalCpuDuration())
+        .ifPresent(time -> values.put(Metric.CPU_TIME_NS, time.toNanos()));
+    var sample = new Sample(process.id(), pid, clock.getTimeNs(), values);
+    servers
+        .getCollectorLog()
+        .readMaxPauseNs(pid)
+        .ifPresent(pauseNs -> values.put(Metric.COLLECTOR_PAUSE_NS, pauseNs));
+    return adminClient
+        .getJson(process.adminAddress(), BenchRoutes.SAMPLE, JsonNode.class)
+        .thenAccept(
+            fields -> {
+              for (Metric metric : Metric.values()) {
+                if (fields.has(metric.getFieldName())) {
+                  values.put(metric, fields.get(metric.getFieldName()).asLong());
+                }
+              }
+            })
+        .handle((_, _) -> sample);
   }
 }

@@ -59,6 +59,10 @@ public record WorkloadDeployment(
         .withField("request_timeout", workload.client().timeout().toMillis() + "ms");
   }
 
+  public WorkloadDeployment withMode(CacheMode newMode) {
+    return new WorkloadDeployment(workloadFile, newMode, shardCount, baseFile, jvmOptions);
+  }
+
   public LaunchOptions createLaunchOptions(boolean acceptsFaults) {
     return LaunchOptions.DEFAULT
         .withMainClass(BenchProcessMain.class)

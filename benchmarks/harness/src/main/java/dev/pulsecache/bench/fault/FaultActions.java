@@ -1,22 +1,18 @@
 package dev.pulsecache.bench.fault;
 
+import dev.pulsecache.bench.cluster.BenchCluster;
 import dev.pulsecache.bench.cluster.ClusterInspector;
 import dev.pulsecache.bench.load.RunClock;
 import dev.pulsecache.bench.process.BenchRoutes;
 import dev.pulsecache.bench.process.FaultEffect;
-import dev.pulsecache.bench.service.WorkloadSchema;
 import dev.pulsecache.config.InstanceConfig;
 import dev.pulsecache.config.InvalidInputException;
 import dev.pulsecache.config.ProcessConfig;
 import dev.pulsecache.config.ReplicaConfig;
-import dev.pulsecache.config.ShardConfig;
 import dev.pulsecache.launcher.local.ConcurrentTasks;
 import dev.pulsecache.launcher.local.Directories;
-import dev.pulsecache.launcher.local.LocalCluster;
 import dev.pulsecache.workload.Fault;
-import dev.pulsecache.workload.TableSpec;
 import dev.pulsecache.workload.Workload;
-import dev.pulsecache.workload.expression.ListValue;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -30,8 +26,8 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Collectors;
 
-/** Applies each kind of fault to the processes of a local cluster. Thread-safe. */
-record FaultActions(Workload workload, LocalCluster cluster, ClusterInspector inspector) {
+/** Applies each kind of fault to those of its targets that run on this machine. Thread-safe. */
+record FaultActions(Workload workload, BenchCluster servers, ClusterInspector inspector) {
   private static final double EXIT_TIMEOUT_S = 30;
 
   /** Reverts a fault. */
@@ -45,33 +41,10 @@ record FaultActions(Workload workload, LocalCluster cluster, ClusterInspector in
     void run(T target) throws IOException, InterruptedException;
   }
 
-  /** Throws {@link InvalidInputException} if the target does not exist at this scale. */
-  List<ProcessConfig> resolveTarget(Fault.Target target) throws IOException, InterruptedException {
-    List<ShardConfig> shards = cluster.getConfig().store().shards();
-    return switch (target) {
-      case Fault.Instance(String service, int index) ->
-          List.of(getElement(getInstances(service), index, target));
-      case Fault.AllInstances(List<String> services) ->
-          services.stream()
-              .distinct()
-              .<ProcessConfig>flatMap(service -> getInstances(service).stream())
-              .toList();
-      case Fault.AllCaches _ ->
-          cluster.getConfig().getProcesses().stream()
-              .filter(InstanceConfig.class::isInstance)
-              .toList();
-      case Fault.StoreReplica(int shard, int index) ->
-          List.of(getElement(getElement(shards, shard, target).replicas(), index, target));
-      case Fault.RowLeader(TableSpec table, ListValue key) ->
-          List.of(
-              inspector.findLeader(
-                  new WorkloadSchema(workload).getShardIndex(table, key, shards.size())));
-    };
-  }
-
   /** Throws {@link InvalidInputException} if the action does not apply to the target. */
-  Undo applyFault(int faultId, Fault fault, List<ProcessConfig> targets)
+  Undo applyFault(int faultId, Fault fault, List<ProcessConfig> allTargets)
       throws IOException, InterruptedException {
+    List<ProcessConfig> targets = allTargets.stream().filter(servers::isLocal).toList();
     if (fault.target() instanceof Fault.AllCaches) {
       if (!(fault.action() instanceof Fault.Crash)) {
         throw new InvalidInputException("only crash applies to all_caches");
@@ -84,12 +57,18 @@ record FaultActions(Workload workload, LocalCluster cluster, ClusterInspector in
     }
     return switch (fault.action()) {
       case Fault.Crash _ ->
-          applyToAll(targets, process -> cluster.killProcess(process.id()), this::startProcess);
+          applyToAll(
+              targets,
+              process -> servers.getLauncher().killProcess(process.id()),
+              this::startProcess);
       case Fault.DiskLoss _ ->
           applyToAll(
               castTargets(targets, ReplicaConfig.class), this::destroyDisk, this::startProcess);
       case Fault.Pause _ ->
-          applyToAll(targets, process -> cluster.pauseProcess(process.id()), this::resumeProcess);
+          applyToAll(
+              targets,
+              process -> servers.getLauncher().pauseProcess(process.id()),
+              this::resumeProcess);
       case Fault.Partition(boolean isBidirectional) ->
           applyEffect(faultId, targets, FaultEffect.ofPartition(isBidirectional));
       case Fault.Delay(Duration delay, Duration jitter) ->
@@ -103,7 +82,7 @@ record FaultActions(Workload workload, LocalCluster cluster, ClusterInspector in
               service -> resizeService(service, 1));
       case Fault.RollingRestart _ -> {
         runOnAll(
-            groupByService(targets).values(),
+            groupByService(allTargets).values(),
             instances -> restartInTurn(instances, fault.durationS().orElseThrow()));
         yield Undo.NOTHING;
       }
@@ -115,7 +94,9 @@ record FaultActions(Workload workload, LocalCluster cluster, ClusterInspector in
     String route = BenchRoutes.FAULT + "?id=" + faultId;
     Map<ProcessConfig, OptionalLong> pids =
         targets.stream()
-            .collect(Collectors.toMap(process -> process, process -> cluster.getPid(process.id())));
+            .collect(
+                Collectors.toMap(
+                    process -> process, process -> servers.getLauncher().getPid(process.id())));
     return applyToAll(
         targets,
         process -> inspector.postAction(process, route, effect, Object.class),
@@ -135,7 +116,7 @@ record FaultActions(Workload workload, LocalCluster cluster, ClusterInspector in
   private boolean waitUntilExited(ProcessConfig process, OptionalLong pid)
       throws InterruptedException {
     var clock = RunClock.startAfter(Duration.ZERO);
-    while (cluster.getPid(process.id()).equals(pid)) {
+    while (servers.getLauncher().getPid(process.id()).equals(pid)) {
       if (clock.getTimeS() > EXIT_TIMEOUT_S) {
         return false;
       }
@@ -145,19 +126,19 @@ record FaultActions(Workload workload, LocalCluster cluster, ClusterInspector in
   }
 
   private void startProcess(ProcessConfig process) throws IOException, InterruptedException {
-    if (cluster.getConfig().getProcesses().contains(process)) {
-      cluster.startProcess(process.id());
+    if (servers.getConfig().getProcesses().contains(process)) {
+      servers.getLauncher().startProcess(process.id());
     }
   }
 
   private void resumeProcess(ProcessConfig process) throws IOException, InterruptedException {
-    if (cluster.getPid(process.id()).isPresent()) {
-      cluster.resumeProcess(process.id());
+    if (servers.getLauncher().getPid(process.id()).isPresent()) {
+      servers.getLauncher().resumeProcess(process.id());
     }
   }
 
   private void destroyDisk(ReplicaConfig replica) throws IOException, InterruptedException {
-    cluster.killProcess(replica.id());
+    servers.getLauncher().killProcess(replica.id());
     Directories.deleteRecursively(replica.dataDirectory());
   }
 
@@ -165,8 +146,11 @@ record FaultActions(Workload workload, LocalCluster cluster, ClusterInspector in
       throws IOException, InterruptedException {
     var clock = RunClock.startAfter(Duration.ZERO);
     for (int index = 0; index < instances.size(); index++) {
+      if (!servers.isLocal(instances.get(index))) {
+        continue;
+      }
       clock.sleepUntil(durationS * index / instances.size());
-      cluster.stopProcess(instances.get(index).id());
+      servers.getLauncher().stopProcess(instances.get(index).id());
       startProcess(instances.get(index));
     }
   }
@@ -176,13 +160,11 @@ record FaultActions(Workload workload, LocalCluster cluster, ClusterInspector in
       if (service.name().equals(name)) {
         BigDecimal count =
             BigDecimal.valueOf(factor).multiply(BigDecimal.valueOf(service.instanceCount()));
-        cluster.resizeService(name, count.setScale(0, RoundingMode.CEILING).intValue());
+        servers
+            .getLauncher()
+            .resizeService(name, count.setScale(0, RoundingMode.CEILING).intValue());
       }
     }
-  }
-
-  private List<InstanceConfig> getInstances(String service) {
-    return Objects.requireNonNull(cluster.getConfig().services().get(service)).instances();
   }
 
   /** If {@code operation} fails for one target, reverts it for all. */
@@ -232,13 +214,5 @@ record FaultActions(Workload workload, LocalCluster cluster, ClusterInspector in
       throw new InvalidInputException("the action does not apply to " + targets.getFirst().id());
     }
     return targets.stream().map(type::cast).toList();
-  }
-
-  private static <T> T getElement(List<T> elements, int index, Fault.Target target) {
-    if (index >= elements.size()) {
-      throw new InvalidInputException(
-          "%s: index %d is not below the count of %d".formatted(target, index, elements.size()));
-    }
-    return elements.get(index);
   }
 }

@@ -1,20 +1,22 @@
 package dev.pulsecache.bench.fault;
 
+import dev.pulsecache.bench.cluster.BenchCluster;
 import dev.pulsecache.bench.cluster.ClusterInspector;
 import dev.pulsecache.bench.load.RunClock;
 import dev.pulsecache.config.InvalidInputException;
 import dev.pulsecache.config.ProcessConfig;
 import dev.pulsecache.config.ReplicaConfig;
-import dev.pulsecache.launcher.local.LocalCluster;
 import dev.pulsecache.workload.Fault;
 import dev.pulsecache.workload.Workload;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -28,21 +30,28 @@ import java.util.function.Consumer;
  * until its shard has recovered from the previous one, because no design survives more.
  */
 public final class FaultInjector implements AutoCloseable {
+  /** A host that joins a run again skips the faults that are older than this. */
+  private static final double MAX_LATENESS_S = 2;
+
+  private final BenchCluster servers;
+  private final FaultTargets faultTargets;
   private final FaultActions actions;
   private final RunClock clock;
   private final Consumer<String> progressLog;
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
-  private final List<Future<FaultOutcome>> outcomes = new ArrayList<>();
+  private final List<Future<Optional<FaultOutcome>>> outcomes = new ArrayList<>();
   private final CountDownLatch trafficEnd = new CountDownLatch(1);
   private final Set<String> reservedResources = new HashSet<>();
 
   public FaultInjector(
       Workload workload,
-      LocalCluster cluster,
+      BenchCluster servers,
       ClusterInspector inspector,
       RunClock clock,
       Consumer<String> progressLog) {
-    this.actions = new FaultActions(workload, cluster, inspector);
+    this.actions = new FaultActions(workload, servers, inspector);
+    this.servers = servers;
+    this.faultTargets = new FaultTargets(workload, servers, inspector);
     this.clock = clock;
     this.progressLog = progressLog;
   }
@@ -54,14 +63,21 @@ public final class FaultInjector implements AutoCloseable {
     }
   }
 
-  /** Skips the faults that have not started, undoes the others, and returns all in time order. */
-  public List<FaultOutcome> finishFaults() {
+  /**
+   * Skips the faults that have not started, and undoes the others. Returns the outcomes by the
+   * order of scheduling, without those of faults that affected only other hosts.
+   */
+  public Map<Integer, FaultOutcome> finishFaults() {
     trafficEnd.countDown();
     executor.close();
-    return outcomes.stream()
-        .map(Future::resultNow)
-        .sorted(Comparator.comparingDouble(FaultOutcome::atS))
-        .toList();
+    Map<Integer, FaultOutcome> results = new TreeMap<>();
+    for (int faultId = 0; faultId < outcomes.size(); faultId++) {
+      Optional<FaultOutcome> outcome = outcomes.get(faultId).resultNow();
+      if (outcome.isPresent()) {
+        results.put(faultId, outcome.get());
+      }
+    }
+    return results;
   }
 
   @Override
@@ -70,49 +86,54 @@ public final class FaultInjector implements AutoCloseable {
     executor.close();
   }
 
-  private FaultOutcome runFault(int faultId, Fault fault, boolean isRandom)
+  private Optional<FaultOutcome> runFault(int faultId, Fault fault, boolean isRandom)
       throws InterruptedException {
-    String action = fault.action().getName();
-    if (!waitUntil(fault.atS())) {
-      return new FaultOutcome(
-          action, fault.atS(), false, List.of(), null, null, "the traffic ended first");
+    if (servers.isDistributed() && clock.getTimeS() > fault.atS() + MAX_LATENESS_S) {
+      return Optional.empty();
     }
-    List<String> ids = List.of();
+    if (!waitUntil(fault.atS() - faultTargets.getLeadTimeS())) {
+      return Optional.of(FaultOutcome.ofSkipped(fault, "the traffic ended first"));
+    }
     Set<String> resources = Set.of();
-    Double startS = null;
-    boolean isInjected = false;
     try {
-      List<ProcessConfig> targets = actions.resolveTarget(fault.target());
+      List<ProcessConfig> targets = faultTargets.resolveTargets(fault);
+      if (targets.stream().noneMatch(servers::isLocal)) {
+        return Optional.empty();
+      }
+      clock.sleepUntil(fault.atS());
       if (isRandom) {
         resources = reserveResources(fault, targets);
         // A resize may have removed some during the wait.
-        targets =
-            targets.stream()
-                .filter(actions.cluster().getConfig().getProcesses()::contains)
-                .toList();
+        targets = targets.stream().filter(servers.getConfig().getProcesses()::contains).toList();
       }
-      ids = targets.stream().map(ProcessConfig::id).toList();
-      startS = clock.getTimeS();
-      progressLog.accept(
-          "fault: "
-              + action
-              + " of "
-              + (fault.target() instanceof Fault.AllCaches
-                  ? "all caches"
-                  : String.join(", ", ids)));
-      FaultActions.Undo undo = actions.applyFault(faultId, fault, targets);
-      isInjected = true;
+      return Optional.of(applyAndUndo(faultId, fault, targets));
+    } catch (IOException | InvalidInputException e) {
+      progressLog.accept("fault: " + fault.action().getName() + " not run: " + e.getMessage());
+      return Optional.of(FaultOutcome.ofSkipped(fault, String.valueOf(e.getMessage())));
+    } finally {
+      releaseResources(resources);
+    }
+  }
+
+  private FaultOutcome applyAndUndo(int faultId, Fault fault, List<ProcessConfig> targets)
+      throws IOException, InterruptedException {
+    List<String> ids =
+        fault.target() instanceof Fault.AllCaches
+            ? FaultOutcome.ALL_CACHES
+            : targets.stream().filter(servers::isLocal).map(ProcessConfig::id).toList();
+    double startS = clock.getTimeS();
+    String description = FaultOutcome.of(fault, true, ids, startS, null, null).describeFault();
+    progressLog.accept("fault: " + description);
+    FaultActions.Undo undo = actions.applyFault(faultId, fault, targets);
+    try {
       if (!undo.equals(FaultActions.Undo.NOTHING)) {
         waitUntil(startS + fault.durationS().orElse(Integer.MAX_VALUE));
         undo.run();
       }
-      return new FaultOutcome(action, fault.atS(), true, ids, startS, clock.getTimeS(), null);
+      return FaultOutcome.of(fault, true, ids, startS, clock.getTimeS(), null);
     } catch (IOException | InvalidInputException e) {
-      progressLog.accept(
-          "fault: " + action + (isInjected ? " not undone: " : " not run: ") + e.getMessage());
-      return new FaultOutcome(action, fault.atS(), isInjected, ids, startS, null, e.getMessage());
-    } finally {
-      releaseResources(resources);
+      progressLog.accept("fault: " + description + " not undone: " + e.getMessage());
+      return FaultOutcome.of(fault, true, ids, startS, null, String.valueOf(e.getMessage()));
     }
   }
 

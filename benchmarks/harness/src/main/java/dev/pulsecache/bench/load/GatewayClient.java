@@ -95,7 +95,7 @@ final class GatewayClient {
   }
 
   private void dispatchAttempt(Attempt attempt, @Nullable Address excludedGateway) {
-    Address gateway = balancer.chooseGateway(excludedGateway);
+    Address gateway = balancer.chooseGateway(attempt.invocation, excludedGateway);
     attempt.request = new GatewayRequest(this, attempt, gateway);
     pools.computeIfAbsent(gateway, this::createPool).sendRequest(attempt.request);
   }

@@ -43,6 +43,7 @@ public final class LoadGenerator implements AutoCloseable {
   public LoadGenerator(
       Workload workload,
       Supplier<ClusterConfig> configSource,
+      Balancing balancing,
       HistoryWriter history,
       RunClock clock,
       int threadCount,
@@ -52,7 +53,7 @@ public final class LoadGenerator implements AutoCloseable {
     statistics = new LoadStatistics(workload.objectives());
     ChannelFactory channels =
         ChannelFactory.create(configSource.get(), ChannelCustomizer.NONE).createGatewayFactory();
-    balancer = new LoadBalancer(configSource, workload.getEntryService().name());
+    balancer = new LoadBalancer(configSource, workload.getEntryService().name(), balancing);
     var system = (UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
     int connectionCount =
         (int) Math.min(MAX_CONNECTION_COUNT, system.getMaxFileDescriptorCount() / 10 * 9);

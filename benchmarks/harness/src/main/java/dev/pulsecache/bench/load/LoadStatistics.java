@@ -7,10 +7,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.IntStream;
 
 /**
  * The outcomes of all requests, by the second in which they were due and by objective. Thread-safe.
@@ -27,10 +25,12 @@ public final class LoadStatistics {
   /** Returns a snapshot of the requests that were due in {@code [startS, endS)}. */
   public RequestStatistics getWindow(int startS, int endS) {
     var window = new RequestStatistics();
-    IntStream.range(startS, endS)
-        .mapToObj(seconds::get)
-        .filter(Objects::nonNull)
-        .forEach(window::addAll);
+    seconds.forEach(
+        (second, requests) -> {
+          if (second >= startS && second < endS) {
+            window.addAll(requests);
+          }
+        });
     return window;
   }
 
@@ -40,7 +40,7 @@ public final class LoadStatistics {
 
   /** The measurement of one request, from its due time across its attempts. */
   final class Measurement {
-    private final boolean isWrite;
+    private final EndpointSpec endpoint;
     private final long dueNs;
     private final RequestStatistics second;
     private final List<ObjectiveStatistics> coveringObjectives = new ArrayList<>(1);
@@ -48,13 +48,13 @@ public final class LoadStatistics {
     private Measurement(int streamIndex, EndpointSpec endpoint, long dueNs) {
       int dueS = (int) (dueNs / RunClock.SECOND_NS);
       int count = inFlightCount.incrementAndGet();
-      this.isWrite = endpoint.isWrite();
+      this.endpoint = endpoint;
       this.dueNs = dueNs;
       second = seconds.computeIfAbsent(dueS, _ -> new RequestStatistics());
-      second.recordOffer(count);
+      second.recordOffer(endpoint, count);
       for (ObjectiveStatistics objective : objectives) {
         if (objective.coversRequest(streamIndex, endpoint, dueS)) {
-          objective.getRequests().recordOffer(count);
+          objective.getRequests().recordOffer(endpoint, count);
           coveringObjectives.add(objective);
         }
       }
@@ -64,14 +64,16 @@ public final class LoadStatistics {
       long receivedNs = reply.receivedNs();
       second.recordSendDelay(reply.sentNs() - dueNs);
       inFlightCount.decrementAndGet();
-      second.recordSuccess(isWrite, receivedNs - dueNs);
-      coveringObjectives.forEach(objective -> objective.recordSuccess(isWrite, dueNs, receivedNs));
+      second.recordSuccess(endpoint.isWrite(), receivedNs - dueNs);
+      coveringObjectives.forEach(
+          objective -> objective.recordSuccess(endpoint.isWrite(), dueNs, receivedNs));
     }
 
     void recordFailure(Failure failure) {
       inFlightCount.decrementAndGet();
-      second.recordFailures(failure, 1);
-      coveringObjectives.forEach(objective -> objective.getRequests().recordFailures(failure, 1));
+      second.recordFailure(endpoint, failure);
+      coveringObjectives.forEach(
+          objective -> objective.getRequests().recordFailure(endpoint, failure));
     }
   }
 
@@ -89,6 +91,13 @@ public final class LoadStatistics {
     seconds.forEach((second, requests) -> snapshots.put(second, requests.createSnapshot()));
     return new Snapshot(
         snapshots, objectives.stream().map(ObjectiveStatistics::createSnapshot).toList());
+  }
+
+  /**
+   * Returns the requests of {@code [startS, endS)} as those of {@code startS}, without objectives.
+   */
+  public Snapshot createSnapshot(int startS, int endS) {
+    return new Snapshot(Map.of(startS, getWindow(startS, endS).createSnapshot()), List.of());
   }
 
   /** Adds the statistics of another generator of the same run. */

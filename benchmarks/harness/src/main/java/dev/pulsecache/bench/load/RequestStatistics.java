@@ -1,10 +1,14 @@
 package dev.pulsecache.bench.load;
 
+import dev.pulsecache.workload.EndpointSpec;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.atomic.LongAdder;
@@ -16,15 +20,23 @@ import org.HdrHistogram.Histogram;
 public final class RequestStatistics {
   private static final long MAX_LATENCY_US = 1_000_000_000;
 
-  private final LongAdder offeredCount = new LongAdder();
+  /** The requests of one endpoint. */
+  private record Counters(boolean isWrite, LongAdder offered, LongAdder failed) {}
+
+  /** The requests of one endpoint, in a {@link Snapshot}. */
+  public record EndpointCounts(boolean isWrite, long offeredCount, long failedCount) {}
+
+  /** By the endpoint's method name. */
+  private final Map<String, Counters> endpoints = new ConcurrentHashMap<>();
+
   private final LongAccumulator maxInFlightCount = new LongAccumulator(Math::max, 0);
   private final Map<Failure, LongAdder> failureCounts = new ConcurrentSkipListMap<>();
   private final Histogram readLatenciesUs = new AtomicHistogram(MAX_LATENCY_US, 2);
   private final Histogram writeLatenciesUs = new AtomicHistogram(MAX_LATENCY_US, 2);
   private final Histogram sendDelaysUs = new AtomicHistogram(MAX_LATENCY_US, 1);
 
-  void recordOffer(int inFlightCount) {
-    offeredCount.increment();
+  void recordOffer(EndpointSpec endpoint, int inFlightCount) {
+    getCounters(endpoint.method(), endpoint.isWrite()).offered.increment();
     maxInFlightCount.accumulate(inFlightCount);
   }
 
@@ -36,7 +48,37 @@ public final class RequestStatistics {
     sendDelaysUs.recordValue(toMicroseconds(delayNs));
   }
 
-  void recordFailures(Failure failure, long count) {
+  void recordFailure(EndpointSpec endpoint, Failure failure) {
+    getCounters(endpoint.method(), endpoint.isWrite()).failed.increment();
+    recordFailures(failure, 1);
+  }
+
+  private Counters getCounters(String method, boolean isWrite) {
+    Counters counters = endpoints.get(method);
+    return counters != null
+        ? counters
+        : endpoints.computeIfAbsent(
+            method, _ -> new Counters(isWrite, new LongAdder(), new LongAdder()));
+  }
+
+  private void addCounts(String method, EndpointCounts counts) {
+    Counters counters = getCounters(method, counts.isWrite);
+    counters.offered.add(counts.offeredCount);
+    counters.failed.add(counts.failedCount);
+  }
+
+  private Map<String, EndpointCounts> getCountsByEndpoint() {
+    Map<String, EndpointCounts> counts = new TreeMap<>();
+    endpoints.forEach(
+        (method, counters) ->
+            counts.put(
+                method,
+                new EndpointCounts(
+                    counters.isWrite, counters.offered.sum(), counters.failed.sum())));
+    return counts;
+  }
+
+  private void recordFailures(Failure failure, long count) {
     failureCounts.computeIfAbsent(failure, _ -> new LongAdder()).add(count);
   }
 
@@ -46,12 +88,12 @@ public final class RequestStatistics {
     writeLatenciesUs.add(other.writeLatenciesUs);
     sendDelaysUs.add(other.sendDelaysUs);
     other.getFailureCounts().forEach(this::recordFailures);
-    offeredCount.add(other.getOfferedCount());
+    other.getCountsByEndpoint().forEach(this::addCounts);
     maxInFlightCount.accumulate(other.getMaxInFlightCount());
   }
 
   public long getOfferedCount() {
-    return offeredCount.sum();
+    return endpoints.values().stream().mapToLong(counters -> counters.offered.sum()).sum();
   }
 
   public long getSuccessCount() {
@@ -64,9 +106,31 @@ public final class RequestStatistics {
     return counts;
   }
 
+  public long getFailureCount() {
+    return failureCounts.values().stream().mapToLong(LongAdder::sum).sum();
+  }
+
   public double getErrorShare() {
-    return failureCounts.values().stream().mapToDouble(LongAdder::sum).sum()
-        / Math.max(1, getOfferedCount());
+    return (double) getFailureCount() / (double) Math.max(1, getOfferedCount());
+  }
+
+  public double getReadErrorShare() {
+    List<EndpointCounts> reads =
+        getCountsByEndpoint().values().stream().filter(counts -> !counts.isWrite).toList();
+    return reads.stream().mapToDouble(EndpointCounts::failedCount).sum()
+        / Math.max(1, reads.stream().mapToDouble(EndpointCounts::offeredCount).sum());
+  }
+
+  /** Returns the share of each endpoint's requests that did not fail, by method name. */
+  public Map<String, Double> getSuccessShareByEndpoint() {
+    Map<String, Double> shares = new TreeMap<>();
+    getCountsByEndpoint()
+        .forEach(
+            (method, counts) ->
+                shares.put(
+                    method,
+                    1 - (double) counts.failedCount / (double) Math.max(1, counts.offeredCount)));
+    return shares;
   }
 
   /** Returns the most requests of the whole run that were incomplete when one of these was due. */
@@ -95,7 +159,7 @@ public final class RequestStatistics {
 
   /** The statistics of one generator. The histograms are compressed and in Base64. */
   public record Snapshot(
-      long offeredCount,
+      Map<String, EndpointCounts> endpoints,
       long maxInFlightCount,
       Map<Failure, Long> failureCounts,
       String readLatenciesUs,
@@ -104,7 +168,7 @@ public final class RequestStatistics {
 
   Snapshot createSnapshot() {
     return new Snapshot(
-        getOfferedCount(),
+        getCountsByEndpoint(),
         getMaxInFlightCount(),
         getFailureCounts(),
         encodeHistogram(readLatenciesUs),
@@ -114,7 +178,7 @@ public final class RequestStatistics {
 
   /** Adds the requests of another generator in the same period. */
   void addSnapshot(Snapshot snapshot) {
-    offeredCount.add(snapshot.offeredCount);
+    snapshot.endpoints.forEach(this::addCounts);
     maxInFlightCount.accumulate(getMaxInFlightCount() + snapshot.maxInFlightCount);
     snapshot.failureCounts.forEach(this::recordFailures);
     try {

@@ -1,6 +1,10 @@
 package dev.pulsecache.bench.multihost;
 
 import dev.pulsecache.bench.load.RunClock;
+import dev.pulsecache.bench.multihost.Messages.Arrival;
+import dev.pulsecache.bench.multihost.Messages.Chunk;
+import dev.pulsecache.bench.multihost.Messages.Progress;
+import dev.pulsecache.bench.multihost.Messages.Sender;
 import dev.pulsecache.config.Address;
 import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.http.AdminServer;
@@ -13,84 +17,72 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
-import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The coordinator's HTTP interface. Generators register, read the reference clock and upload their
- * files. It carries only data, under the cluster's security settings. Thread-safe.
+ * Receives the {@link Messages} of a run, under the cluster's security settings. It tells the
+ * participants only the time and which barriers are open; the plan tells them what to do.
+ * Thread-safe.
  */
 final class CoordinatorServer implements AutoCloseable {
-  /** POST a {@link Sender}. */
-  static final String REGISTER = "/multihost/register";
-
-  /** GET the time of the run in nanoseconds; 503 until every generator has registered. */
-  static final String CLOCK = "/multihost/clock";
-
-  /** POST a {@link Chunk}. Idempotent. */
-  static final String UPLOAD = "/multihost/upload";
-
-  /** POST a {@link Sender} after its last upload. */
-  static final String FINISH = "/multihost/finish";
-
-  /** The time for the generators to synchronize before the first request is due. */
+  /** The time for the participants to synchronize before the first request is due. */
   private static final Duration START_DELAY = Duration.ofSeconds(3);
 
-  /** The files of a generator. */
-  enum FileKind {
-    HISTORY,
-    RESULT
-  }
+  /** The time for the participants' next requests to learn of an abort. */
+  private static final Duration ABORT_DELAY = Duration.ofSeconds(2);
 
-  /** Identifies a generator process; {@code nonce} distinguishes two that claim one index. */
-  record Sender(int index, long nonce) {}
+  private static final int CONNECTIONS_PER_PARTICIPANT = 8;
 
-  @SuppressWarnings("ArrayRecordComponent")
-  record Chunk(Sender sender, FileKind kind, long offset, byte[] bytes) {}
-
+  private final Plan plan;
   private final Path directory;
-  private final int generatorCount;
-  private final Map<Integer, Sender> senders = new ConcurrentHashMap<>();
-  private final Set<Integer> finishedIndexes = ConcurrentHashMap.newKeySet();
+  private final Map<String, Sender> generators = new ConcurrentHashMap<>();
   private final AdminServer server;
   private volatile @Nullable RunClock clock;
+  private volatile @Nullable String abortReason;
 
-  CoordinatorServer(Plan plan, ClusterConfig config, Path directory) throws IOException {
+  CoordinatorServer(
+      Plan plan, ClusterConfig config, Path directory, Barriers barriers, ProgressMonitor monitor)
+      throws IOException {
+    this.plan = plan;
     this.directory = directory;
-    generatorCount = plan.generatorCount();
     server =
         new AdminServer(
             ChannelFactory.create(config, ChannelCustomizer.NONE),
             Address.parse(plan.coordinatorAddress()).toSocketAddress(),
             new PrometheusMeterRegistry(PrometheusConfig.DEFAULT),
-            () -> true);
-    server.addQuery(CLOCK, _ -> readClock());
-    server.addAction(UPLOAD, request -> writeChunk(request.decodeBody(Chunk.class)));
+            () -> true,
+            CONNECTIONS_PER_PARTICIPANT * plan.listParticipants().size());
+    server.addQuery(Messages.CLOCK, _ -> readClock());
+    server.addAction(Messages.UPLOAD, request -> writeChunk(request.decodeBody(Chunk.class)));
     server.addAction(
-        FINISH, request -> finishedIndexes.add(registerSender(request.decodeBody(Sender.class))));
-    server.addAction(REGISTER, request -> registerSender(request.decodeBody(Sender.class)));
+        Messages.PROGRESS,
+        request -> {
+          Progress progress = request.decodeBody(Progress.class);
+          checkSender(progress.sender());
+          monitor.addProgress(progress);
+          return true;
+        });
+    server.addAction(
+        Messages.ARRIVE,
+        request -> {
+          Arrival arrival = request.decodeBody(Arrival.class);
+          checkSender(arrival.sender());
+          return barriers.addArrival(arrival);
+        });
   }
 
-  /** Waits until every generator has registered, then starts the reference clock. */
-  RunClock startRun(Duration timeout) throws IOException, InterruptedException {
-    waitForGenerators(senders.keySet(), "register", timeout);
+  RunClock startClock() {
     RunClock started = RunClock.startAfter(START_DELAY);
     clock = started;
     return started;
   }
 
-  void waitForUploads(Duration timeout) throws IOException, InterruptedException {
-    waitForGenerators(finishedIndexes, "upload their histories", timeout);
-  }
-
-  Path getFile(int generatorIndex, FileKind kind) {
-    return directory.resolve(
-        "generator-" + generatorIndex + "." + kind.name().toLowerCase(Locale.ROOT));
+  /** Makes the participants exit with {@code reason}. */
+  void abortRun(String reason) throws InterruptedException {
+    abortReason = reason;
+    Thread.sleep(ABORT_DELAY);
   }
 
   @Override
@@ -98,49 +90,37 @@ final class CoordinatorServer implements AutoCloseable {
     server.close();
   }
 
-  private void waitForGenerators(Set<Integer> indexes, String action, Duration timeout)
-      throws IOException, InterruptedException {
-    for (long startNs = System.nanoTime();
-        indexes.size() < generatorCount;
-        Thread.sleep(CoordinatorClient.POLL_INTERVAL)) {
-      if (System.nanoTime() - startNs > timeout.toNanos()) {
-        List<Integer> missing =
-            IntStream.range(0, generatorCount)
-                .filter(index -> !indexes.contains(index))
-                .boxed()
-                .toList();
-        throw new IOException(
-            "generators %s did not %s within %d s".formatted(missing, action, timeout.toSeconds()));
-      }
+  /** A host may join again after a restart. A generator may not, because its history is lost. */
+  private void checkSender(Sender sender) {
+    if (abortReason != null) {
+      throw new ProblemException(409, "the coordinator has aborted the run: " + abortReason);
     }
-  }
-
-  private int registerSender(Sender sender) {
-    if (sender.index < 0 || sender.index >= generatorCount) {
-      throw new ProblemException(
-          400, "expected a generator index below " + generatorCount + ", found " + sender.index);
+    if (plan.hosts().contains(sender.name())) {
+      return;
     }
-    if (!senders.computeIfAbsent(sender.index, _ -> sender).equals(sender)) {
-      throw new ProblemException(409, "another generator has registered index " + sender.index);
+    if (!plan.listGenerators().contains(sender.name())) {
+      throw new ProblemException(400, "the coordinator's plan has no participant " + sender.name());
     }
-    return sender.index;
+    if (!generators.computeIfAbsent(sender.name(), _ -> sender).equals(sender)) {
+      throw new ProblemException(409, "another process has registered as " + sender.name());
+    }
   }
 
   private long readClock() {
     RunClock started = clock;
     if (started == null) {
-      throw new ProblemException(
-          503, senders.size() + " of " + generatorCount + " generators have registered");
+      throw new ProblemException(409, "the run has not started");
     }
     return started.getTimeNs();
   }
 
   private int writeChunk(Chunk chunk) throws IOException {
-    try (var file =
-        new RandomAccessFile(getFile(registerSender(chunk.sender), chunk.kind).toFile(), "rw")) {
-      file.seek(chunk.offset);
-      file.write(chunk.bytes);
+    checkSender(chunk.sender());
+    Path path = directory.resolve(chunk.kind().getFileName(chunk.sender().name()));
+    try (var file = new RandomAccessFile(path.toFile(), "rw")) {
+      file.seek(chunk.offset());
+      file.write(chunk.bytes());
     }
-    return chunk.bytes.length;
+    return chunk.bytes().length;
   }
 }

@@ -2,7 +2,9 @@ package dev.pulsecache.bench.multihost;
 
 import dev.pulsecache.bench.FinalStateRecorder;
 import dev.pulsecache.bench.WorkloadOptions;
+import dev.pulsecache.bench.load.Balancing;
 import dev.pulsecache.bench.load.LoadGenerator;
+import dev.pulsecache.bench.load.LoadStatistics;
 import dev.pulsecache.bench.load.RunClock;
 import dev.pulsecache.bench.load.TrafficShare;
 import dev.pulsecache.checker.SampledClockBounds;
@@ -13,8 +15,11 @@ import dev.pulsecache.config.InstanceConfig;
 import dev.pulsecache.config.ServiceConfig;
 import dev.pulsecache.workload.Workload;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.Callable;
@@ -32,6 +37,8 @@ import picocli.CommandLine.Option;
 final class GenerateCommand implements Callable<Integer> {
   /** Bounds a generator's connection pools and health probes in a large cluster. */
   private static final int GATEWAYS_PER_GENERATOR = 32;
+
+  private static final Duration CLOCK_INTERVAL = Duration.ofMillis(100);
 
   @Mixin ParticipantOptions options = new ParticipantOptions();
 
@@ -53,16 +60,23 @@ final class GenerateCommand implements Callable<Integer> {
     Plan plan = Plan.readPlan(options.planDirectory);
     WorkloadOptions.checkRange("--index", index, 0, plan.generatorCount() - 1);
     WorkloadOptions.checkRange("--threads", threadCount, 1, 1024);
+    ClusterFile file = Plan.readClusterFile(options.planDirectory);
+    // With affinity, every generator must map a key to the same gateway.
     ClusterConfig config =
-        selectGateways(Plan.readClusterFile(options.planDirectory), index, plan.generatorCount());
+        plan.balancing() == Balancing.AFFINITY
+            ? file.getConfig()
+            : selectGateways(file, index, plan.generatorCount());
     Path historyFile =
         Files.createDirectories(options.stateDirectory).resolve("history-" + index + ".bin");
-    try (var coordinator = new CoordinatorClient(plan, config, index)) {
-      GeneratorResult result;
+    try (var coordinator = new CoordinatorClient(plan, config, plan.listGenerators().get(index))) {
+      ConnectivityProbe.probeHosts(plan, coordinator);
       try (var history = new HistoryWriter(historyFile)) {
-        result = offerTraffic(plan, config, coordinator, history);
+        offerTraffic(plan, config, coordinator, history);
       }
-      coordinator.uploadResults(historyFile, result);
+      try (InputStream history = Files.newInputStream(historyFile)) {
+        coordinator.uploadFile(Messages.FileKind.HISTORY, history);
+      }
+      coordinator.reportStage(Stage.FINISHED, List.of(), List.of());
     }
     return ExitCode.OK;
   }
@@ -86,34 +100,56 @@ final class GenerateCommand implements Callable<Integer> {
         .getConfig();
   }
 
-  private GeneratorResult offerTraffic(
+  private void offerTraffic(
       Plan plan, ClusterConfig config, CoordinatorClient coordinator, HistoryWriter history)
       throws IOException, InterruptedException {
     Workload workload = plan.parseWorkload();
-    RunClock clock = coordinator.joinRun();
+    coordinator.passBarrier(Stage.READY, List.of());
+    RunClock clock = coordinator.alignClock();
     Queue<SampledClockBounds.Exchange> exchanges =
         new ConcurrentLinkedQueue<>(List.of(coordinator.exchangeTimestamps(clock)));
-    Thread clockThread =
-        Thread.ofPlatform()
-            .name("clock-sampler")
-            .daemon()
-            .start(() -> sampleClock(coordinator, clock, exchanges));
-    try (var generator =
-        new LoadGenerator(
-            workload,
-            () -> config,
-            history,
-            clock,
-            threadCount,
-            new TrafficShare(index, plan.generatorCount()))) {
+    List<Thread> threads = new ArrayList<>();
+    try (var reporter = new ProgressReporter(coordinator, clock, workload.durationS());
+        var generator =
+            new LoadGenerator(
+                workload,
+                () -> config,
+                plan.balancing(),
+                history,
+                clock,
+                threadCount,
+                new TrafficShare(index, plan.generatorCount()))) {
+      Thread.Builder builder = Thread.ofPlatform().name("sampler-", 0).daemon();
+      threads.add(builder.start(() -> sampleClock(coordinator, clock, exchanges)));
+      threads.add(builder.start(() -> reportProgress(reporter, clock, generator.getStatistics())));
       generator.runStreams(workload.streams(), workload.durationS());
+      coordinator.uploadJson(
+          Messages.FileKind.STATISTICS, generator.getStatistics().createSnapshot());
+      coordinator.passBarrier(Stage.TRAFFIC_ENDED, List.of());
       List<String> failures =
           new FinalStateRecorder(workload, history)
               .replayRecentReads(generator, workload.durationS());
-      return new GeneratorResult(
-          generator.getStatistics().createSnapshot(), List.copyOf(exchanges), failures);
+      coordinator.uploadJson(Messages.FileKind.CLOCK_EXCHANGES, List.copyOf(exchanges));
+      // An upload would compete with the final rows for the coordinator's network.
+      coordinator.passBarrier(Stage.REPLAYED, failures);
     } finally {
-      clockThread.interrupt();
+      threads.forEach(Thread::interrupt);
+    }
+  }
+
+  /** Reports the requests of each interval a second after its end, when most are complete. */
+  private static void reportProgress(
+      ProgressReporter reporter, RunClock clock, LoadStatistics load) {
+    int intervalS = Messages.PROGRESS_INTERVAL_S;
+    try {
+      for (int timeS = 0; ; timeS++) {
+        clock.sleepUntil(timeS);
+        reporter.addSamples(
+            List.of(),
+            timeS % intervalS == 1 ? load.createSnapshot(timeS - 1 - intervalS, timeS - 1) : null);
+      }
+    } catch (InterruptedException _) {
+      // The run has ended.
     }
   }
 
@@ -121,7 +157,7 @@ final class GenerateCommand implements Callable<Integer> {
       CoordinatorClient coordinator, RunClock clock, Queue<SampledClockBounds.Exchange> exchanges) {
     try {
       while (true) {
-        Thread.sleep(CoordinatorClient.POLL_INTERVAL);
+        Thread.sleep(CLOCK_INTERVAL);
         exchanges.add(coordinator.exchangeTimestamps(clock));
       }
     } catch (InterruptedException | IOException _) {

@@ -8,7 +8,7 @@ import picocli.CommandLine.Command;
     description = "Runs a benchmark on several hosts, with several load generators.",
     subcommands = {
       PlaceCommand.class,
-      LaunchCommand.class,
+      ServeCommand.class,
       CoordinateCommand.class,
       GenerateCommand.class
     })

@@ -3,16 +3,19 @@ package dev.pulsecache.bench.multihost;
 import dev.pulsecache.bench.TrafficOptions;
 import dev.pulsecache.bench.WorkloadOptions;
 import dev.pulsecache.bench.cluster.WorkloadDeployment;
+import dev.pulsecache.bench.process.CacheMode;
 import dev.pulsecache.config.Address;
 import dev.pulsecache.config.ClusterFile;
 import dev.pulsecache.config.InvalidInputException;
 import dev.pulsecache.config.ProcessConfig;
+import dev.pulsecache.workload.Fault;
 import dev.pulsecache.workload.Overrides;
 import dev.pulsecache.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -92,14 +95,16 @@ final class PlaceCommand implements Callable<Integer> {
     WorkloadDeployment deployment = trafficOptions.createDeployment();
     Workload workload = deployment.workloadFile().workload();
     WorkloadOptions.checkRange("--warmup", workload.warmupS(), 0, workload.durationS() - 1);
-    if (!workload.faults().isEmpty()) {
+    if (workload.faults().stream().anyMatch(fault -> fault.action() instanceof Fault.Resize)) {
       throw new InvalidInputException(
-          "workload "
-              + workload.name()
-              + ": expected no faults; on several hosts, inject them from outside");
+          "workload " + workload.name() + ": the fault action resize needs a run on one machine");
     }
     ClusterFile counts = deployment.createClusterFile(planDirectory);
-    var placement = new Placement(firstPort);
+    var placement =
+        new Placement(
+            firstPort + 1,
+            LoadEstimator.estimateLoad(
+                deployment.workloadFile(), deployment.mode() != CacheMode.OFF));
     Address coordinator = placement.allocateAddress(coordinatorHost);
     List<ProcessConfig> processes =
         placement.placeProcesses(
@@ -119,12 +124,29 @@ final class PlaceCommand implements Callable<Integer> {
             deployment.workloadFile().mergedText(),
             overrides,
             deployment.mode(),
-            deployment.createLaunchOptions(false),
+            trafficOptions.getBalancing(),
+            deployment.createLaunchOptions(
+                workload.faults().stream().anyMatch(PlaceCommand::needsEffect)),
+            processes.stream().map(process -> process.linkAddress().host()).distinct().toList(),
+            firstPort,
             coordinator.toString(),
             generatorCount,
             serverCoreCount)
         .writePlan(planDirectory, counts.withProcesses(processes));
-    System.out.println("Wrote the plan for " + processes.size() + " processes to " + planDirectory);
+    System.out.printf(
+        Locale.ROOT,
+        "Wrote the plan for %d processes to %s. The highest expected load of a host is %.2f times the mean.%n",
+        processes.size(),
+        planDirectory,
+        placement.getLoadImbalance());
     return ExitCode.OK;
+  }
+
+  /** Returns whether the fault acts inside a process, whose channels then need an extra handler. */
+  private static boolean needsEffect(Fault fault) {
+    return switch (fault.action()) {
+      case Fault.Partition _, Fault.Delay _, Fault.ClockStep _ -> true;
+      default -> false;
+    };
   }
 }

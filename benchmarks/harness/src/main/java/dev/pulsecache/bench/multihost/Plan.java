@@ -1,5 +1,6 @@
 package dev.pulsecache.bench.multihost;
 
+import dev.pulsecache.bench.load.Balancing;
 import dev.pulsecache.bench.process.CacheMode;
 import dev.pulsecache.config.ClusterFile;
 import dev.pulsecache.config.InvalidInputException;
@@ -10,18 +11,27 @@ import dev.pulsecache.workload.WorkloadFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
  * What every participant of a run must agree on. A plan directory holds it with the cluster file
  * and the workload.
+ *
+ * @param hosts the hosts that have processes
+ * @param probePort where each of them answers the {@link ConnectivityProbe}
  */
 record Plan(
     String workloadText,
     Overrides overrides,
     CacheMode mode,
+    Balancing balancing,
     LaunchOptions launchOptions,
+    List<String> hosts,
+    int probePort,
     String coordinatorAddress,
     int generatorCount,
     int serverCoreCount) {
@@ -44,6 +54,14 @@ record Plan(
   void writePlan(Path directory, ClusterFile clusterFile) throws IOException {
     clusterFile.write(directory.resolve(CLUSTER_FILE));
     Files.write(directory.resolve(PLAN_FILE), JsonMapper.shared().writeValueAsBytes(this));
+  }
+
+  List<String> listGenerators() {
+    return IntStream.range(0, generatorCount).mapToObj(index -> "generator_" + index).toList();
+  }
+
+  List<String> listParticipants() {
+    return Stream.concat(hosts.stream(), listGenerators().stream()).toList();
   }
 
   Workload parseWorkload() {

@@ -1,21 +1,14 @@
 package dev.pulsecache.bench.process;
 
-import com.sun.management.OperatingSystemMXBean;
-import dev.pulsecache.http.AdminHandler;
 import dev.pulsecache.http.AdminServer;
 import dev.pulsecache.launcher.PulseProcess;
 import dev.pulsecache.runtime.ServiceNode;
-import io.micrometer.core.instrument.Meter;
-import io.micrometer.core.instrument.MeterRegistry;
-import java.lang.management.ManagementFactory;
-import java.util.Collection;
 import java.util.Map;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The admin routes of a benchmark process. */
 public final class BenchRoutes {
-  /** GET: a {@link ProcessSample}, which costs much less than a scrape of all metrics. */
+  /** GET: the {@link Metric}s by field name, which cost much less than a scrape of all metrics. */
   public static final String SAMPLE = "/bench/sample";
 
   /** POST an encoded key to a store replica: a page of the rows after that key. */
@@ -37,7 +30,7 @@ public final class BenchRoutes {
     if (ttlCache != null) {
       process.findServiceNode().ifPresent(node -> node.setReadInterceptor(ttlCache));
     }
-    server.addQuery(SAMPLE, createSampleHandler(process.getMeterRegistry(), ttlCache));
+    server.addQuery(SAMPLE, new SampleHandler(process.getMeterRegistry(), ttlCache));
     process
         .findStoreNode()
         .ifPresent(
@@ -63,34 +56,5 @@ public final class BenchRoutes {
     }
     node.clearCache(_ -> true).join();
     return Map.of();
-  }
-
-  private static AdminHandler createSampleHandler(
-      MeterRegistry registry, @Nullable TtlCache ttlCache) {
-    long pid = ProcessHandle.current().pid();
-    var system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
-    LongSupplier handlerRuns = sumMeters(registry, "pulse.handler.runs");
-    LongSupplier revokedResults = sumMeters(registry, "pulse.revoked.results");
-    LongSupplier resultBytes =
-        ttlCache == null ? sumMeters(registry, "pulse.result.bytes") : ttlCache::getUsedBytes;
-    LongSupplier dependencyBytes = sumMeters(registry, "pulse.dependency.bytes");
-    LongSupplier dependencyEdges = sumMeters(registry, "pulse.dependency.edges");
-    return _ ->
-        new ProcessSample(
-            pid,
-            system.getProcessCpuTime(),
-            handlerRuns.getAsLong(),
-            revokedResults.getAsLong(),
-            resultBytes.getAsLong(),
-            dependencyBytes.getAsLong(),
-            dependencyEdges.getAsLong());
-  }
-
-  private static LongSupplier sumMeters(MeterRegistry registry, String name) {
-    Collection<Meter> meters = registry.find(name).meters();
-    return () ->
-        meters.stream()
-            .mapToLong(meter -> (long) meter.measure().iterator().next().getValue())
-            .sum();
   }
 }

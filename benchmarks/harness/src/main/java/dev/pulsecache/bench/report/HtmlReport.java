@@ -47,7 +47,12 @@ public final class HtmlReport {
                 report,
                 "Server CPU (cores)",
                 false,
-                new Line("all processes", 0, SOLID, PeriodReport::serverCpuCores));
+                new Line("all processes", 0, SOLID, PeriodReport::serverCpuCores))
+            + renderTimeline(
+                report,
+                "Longest collector pause (ms)",
+                false,
+                new Line("any process", 0, SOLID, PeriodReport::maxCollectorPauseMs));
     return """
         <!doctype html>
         <html lang="en">
@@ -60,14 +65,14 @@ public final class HtmlReport {
         </style>
         <h1>%1$s: correctness %2$s</h1>
         <pre>%3$s</pre>
-        <p>Each point covers the requests that were due in one second. Shaded intervals are faults;
+        <p>Each point covers the requests that were due in one second; a line has a gap where none of them succeeded. Shaded intervals are faults;
         their tooltips name the processes.</p>
         %4$s</html>
         """
         .formatted(
-            SvgChart.escapeText(report.workload() + ", mode " + report.mode()),
+            SvgChart.escapeText(report.workload() + ", mode " + TextReport.describeMode(report)),
             report.getVerdict().getName(),
-            SvgChart.escapeText(TextReport.formatReport(report)),
+            SvgChart.escapeText(TextReport.formatReport(report, Integer.MAX_VALUE)),
             charts);
   }
 
@@ -91,8 +96,8 @@ public final class HtmlReport {
         chart.addInterval(
             startS,
             Objects.requireNonNullElse(fault.endS(), Double.MAX_VALUE),
-            fault.action(),
-            fault.action() + " of " + String.join(", ", fault.targets()));
+            fault.describeAction(),
+            fault.describeFault());
       }
     }
     return chart.renderSvg();

@@ -19,7 +19,7 @@ public final class LoadPlot {
     for (BenchReport report : reports) {
       GoodputResult search = report.goodputSearch();
       periodsByMode
-          .computeIfAbsent(report.mode(), _ -> new ArrayList<>())
+          .computeIfAbsent(TextReport.describeMode(report), _ -> new ArrayList<>())
           .addAll(
               search == null
                   ? List.of(report.scored())

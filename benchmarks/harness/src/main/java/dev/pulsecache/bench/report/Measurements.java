@@ -1,27 +1,49 @@
 package dev.pulsecache.bench.report;
 
-import dev.pulsecache.bench.cluster.ClusterSampler;
-import dev.pulsecache.bench.cluster.ServerUsage;
+import dev.pulsecache.bench.cluster.UsageLog;
 import dev.pulsecache.bench.load.LoadStatistics;
-import dev.pulsecache.checker.CheckReport;
+import dev.pulsecache.bench.process.Metric;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** The client-side and server-side measurements of a run. */
-public record Measurements(LoadStatistics load, ClusterSampler servers) {
-  /** Waits for the servers' sample at {@code endS}. */
-  public PeriodReport getPeriod(int startS, int endS) throws InterruptedException {
-    ServerUsage usage = servers.getUsage(startS, endS);
-    long maxRevokedCount = 0;
-    for (int second = startS; second < endS; second++) {
-      maxRevokedCount =
-          Math.max(maxRevokedCount, servers.getUsage(second, second + 1).revokedResultCount());
-    }
-    return PeriodReport.of(startS, endS, load.getWindow(startS, endS), usage, maxRevokedCount);
+public record Measurements(LoadStatistics load, UsageLog servers) {
+  /** Returns the figures that have been recorded so far. */
+  public PeriodReport getPeriod(int startS, int endS) {
+    double maxRevokedCount =
+        IntStream.range(startS, endS)
+            .mapToDouble(
+                second -> servers.getUsage(second, second + 1).getValue(Metric.REVOKED_RESULTS))
+            .max()
+            .orElse(0);
+    return PeriodReport.of(
+        startS,
+        endS,
+        load.getWindow(startS, endS),
+        servers.getUsage(startS, endS),
+        Math.round(maxRevokedCount));
   }
 
-  double getCallsSaved(CheckReport check, int startS, int endS) throws InterruptedException {
-    long uncachedCount = check.countUncachedHandlerRuns(startS, endS);
-    return uncachedCount == 0
-        ? 0
-        : 1 - (double) servers.getUsage(startS, endS).handlerRunCount() / uncachedCount;
+  /** Like {@link #getPeriod}, once the servers have been sampled at {@code endS}. */
+  public PeriodReport awaitPeriod(int startS, int endS) throws InterruptedException {
+    servers.waitUntilComplete(endS);
+    return getPeriod(startS, endS);
+  }
+
+  public Map<String, Double> getCpuCoresByProcess(int startS, int endS) {
+    return getByProcess(Metric.CPU_TIME_NS, startS, endS, 1e9 * (endS - startS));
+  }
+
+  public Map<String, Double> getMaxPauseMsByProcess(int startS, int endS) {
+    return getByProcess(Metric.COLLECTOR_PAUSE_NS, startS, endS, 1e6);
+  }
+
+  private Map<String, Double> getByProcess(Metric metric, int startS, int endS, double divisor) {
+    Map<String, Double> values = new TreeMap<>();
+    servers
+        .getUsageBySource(startS, endS)
+        .forEach((id, usage) -> values.put(id, usage.getValue(metric) / divisor));
+    return values;
   }
 }

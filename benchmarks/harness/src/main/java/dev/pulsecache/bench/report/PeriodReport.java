@@ -1,7 +1,8 @@
 package dev.pulsecache.bench.report;
 
-import dev.pulsecache.bench.cluster.ServerUsage;
+import dev.pulsecache.bench.cluster.Usage;
 import dev.pulsecache.bench.load.RequestStatistics;
+import dev.pulsecache.bench.process.Metric;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
@@ -30,6 +31,12 @@ public record PeriodReport(
     double serverCpuCores,
     double serverCpuUsPerRequest,
     double handlerRunsPerRequest,
+    double remoteCallsPerRequest,
+    double framesPerRequest,
+    double leaseFramesPerRequest,
+    double socketWritesPerRequest,
+    long linkCount,
+    double maxCollectorPauseMs,
     long maxDependencyEdges,
     long maxDependencyBytes,
     long maxResultBytes,
@@ -37,7 +44,7 @@ public record PeriodReport(
     Map<String, Long> errors) {
 
   static PeriodReport of(
-      int startS, int endS, RequestStatistics requests, ServerUsage usage, long maxRevokedCount) {
+      int startS, int endS, RequestStatistics requests, Usage usage, long maxRevokedCount) {
     double durationS = Math.max(1, endS - startS);
     double successCount = (double) Math.max(1, requests.getSuccessCount());
     Map<String, Long> errors = new LinkedHashMap<>();
@@ -58,14 +65,25 @@ public record PeriodReport(
         requests.getWriteLatencyMs(99),
         requests.getWriteLatencyMs(100),
         requests.getSendDelayMs(99),
-        usage.cpuTimeNs() / 1e9 / durationS,
-        usage.cpuTimeNs() / 1e3 / successCount,
-        usage.handlerRunCount() / successCount,
-        usage.maxDependencyEdgeCount(),
-        usage.maxDependencyBytes(),
-        usage.maxResultBytes(),
+        usage.getValue(Metric.CPU_TIME_NS) / 1e9 / durationS,
+        usage.getValue(Metric.CPU_TIME_NS) / 1e3 / successCount,
+        usage.getValue(Metric.HANDLER_RUNS) / successCount,
+        usage.getValue(Metric.REMOTE_CALLS) / successCount,
+        usage.getValue(Metric.FRAMES) / successCount,
+        usage.getValue(Metric.LEASE_FRAMES) / successCount,
+        usage.getValue(Metric.SOCKET_WRITES) / successCount,
+        Math.round(usage.getValue(Metric.LINKS)),
+        usage.getValue(Metric.COLLECTOR_PAUSE_NS) / 1e6,
+        Math.round(usage.getValue(Metric.DEPENDENCY_EDGES)),
+        Math.round(usage.getValue(Metric.DEPENDENCY_BYTES)),
+        Math.round(usage.getValue(Metric.RESULT_BYTES)),
         maxRevokedCount,
         errors);
+  }
+
+  /** Returns the handler runs of the whole period. */
+  double countHandlerRuns() {
+    return handlerRunsPerRequest * Math.max(1, achievedRps * (endS - startS));
   }
 
   /** Returns the main figures on one line. */

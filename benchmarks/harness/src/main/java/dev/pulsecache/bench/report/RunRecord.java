@@ -1,111 +1,122 @@
 package dev.pulsecache.bench.report;
 
 import dev.pulsecache.bench.fault.FaultOutcome;
+import dev.pulsecache.bench.load.Balancing;
 import dev.pulsecache.bench.load.ObjectiveStatistics;
 import dev.pulsecache.bench.load.RequestStatistics;
 import dev.pulsecache.bench.process.CacheMode;
-import dev.pulsecache.checker.CheckReport;
+import dev.pulsecache.bench.process.Metric;
 import dev.pulsecache.workload.Objective;
 import dev.pulsecache.workload.Workload;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Everything that was observed while a cluster ran.
  *
- * @param goodput null unless the run was a goodput search
+ * @param endS the end of the traffic
+ * @param search null unless the run was a goodput search
+ * @param hosts empty on one machine
  * @param failures what failed the run besides violations
  */
 public record RunRecord(
     Workload workload,
     CacheMode mode,
+    Balancing balancing,
     int processCount,
     int serverCoreCount,
     double roundTripMs,
+    int endS,
     Measurements measurements,
     List<FaultOutcome> faults,
-    @Nullable GoodputResult goodput,
+    @Nullable GoodputResult search,
+    List<HostReport> hosts,
     List<String> failures) {
+  /** A fault's impact is measured for its duration plus this time, or at least for twice it. */
+  private static final int FAULT_RECOVERY_S = 5;
 
-  /** Builds the report. {@code baseline} is that of the same load in mode {@code off}, if any. */
-  public BenchReport createReport(CheckReport check, @Nullable BenchReport baseline)
-      throws InterruptedException {
-    PeriodReport scored =
-        goodput == null
-            ? measurements.getPeriod(workload.warmupS(), workload.durationS())
-            : goodput.probes().getLast().figures();
-    List<PeriodReport> timeline = new ArrayList<>();
-    OverloadResult overload = goodput == null ? null : goodput.overload();
-    int endS = (overload == null ? scored : overload.doubleLoad()).endS();
-    for (int second = 0; second < endS; second++) {
-      timeline.add(measurements.getPeriod(second, second + 1));
-    }
-    Map<String, Long> violations = new LinkedHashMap<>();
-    new TreeMap<>(check.violationCounts())
-        .forEach((invariant, count) -> violations.put(invariant.getName(), count));
-    Map<String, Double> cpuCores = new TreeMap<>();
-    measurements
-        .servers()
-        .getUsageByProcess(scored.startS(), scored.endS())
-        .forEach(
-            (id, usage) ->
-                cpuCores.put(id, usage.cpuTimeNs() / 1e9 / (scored.endS() - scored.startS())));
+  /**
+   * Builds the report, without the results of the check. {@code baseline} is that of the same load
+   * in mode {@code off}, if any.
+   */
+  public BenchReport createReport(@Nullable BenchReport baseline) {
+    PeriodReport scored = getScoredPeriod();
     List<ObjectiveOutcome> objectives = new ArrayList<>();
-    if (goodput == null) {
+    if (search == null) {
       for (ObjectiveStatistics statistics : measurements.load().getObjectives()) {
-        scoreObjective(statistics, check, baseline, objectives);
+        scoreObjective(statistics, baseline, objectives);
       }
     }
-    // The unsafe modes are compared at their rate within the other limits.
-    boolean hasGoodput =
-        goodput != null
-            && goodput.confirmed()
-            && (check.getViolationCount() == 0 || mode.isUnsafe());
     return new BenchReport(
         workload.name(),
         mode.toString(),
+        balancing.toString(),
         workload.scale(),
         processCount,
         serverCoreCount,
         roundTripMs,
         scored,
-        measurements.getCallsSaved(check, scored.startS(), scored.endS()),
-        check.replyCount(),
-        check.checkedCount(),
-        violations,
-        check.examples(),
-        check.undecidedExamples(),
+        CheckSummary.ofUnchecked(
+            measurements.load().getWindow(0, Integer.MAX_VALUE).getSuccessCount()),
         failures,
         objectives,
-        faults,
-        hasGoodput ? scored.offeredRps() : null,
-        goodput,
-        cpuCores,
-        timeline);
+        faults.stream()
+            .map(this::measureImpact)
+            .sorted(
+                Comparator.comparingDouble(
+                    fault -> Objects.requireNonNullElse(fault.startS(), fault.atS())))
+            .toList(),
+        search,
+        measurements.load().getWindow(scored.startS(), scored.endS()).getSuccessShareByEndpoint(),
+        measurements.getCpuCoresByProcess(scored.startS(), scored.endS()),
+        measurements.getMaxPauseMsByProcess(scored.startS(), scored.endS()),
+        hosts,
+        IntStream.range(0, endS)
+            .mapToObj(second -> measurements.getPeriod(second, second + 1))
+            .toList());
+  }
+
+  private PeriodReport getScoredPeriod() {
+    if (search == null) {
+      return measurements.getPeriod(workload.warmupS(), workload.durationS());
+    }
+    GoodputResult.Capacity goodput = search.goodput();
+    return (goodput == null ? search.probes().getLast() : goodput.confirmation()).figures();
+  }
+
+  private FaultOutcome measureImpact(FaultOutcome fault) {
+    Double faultStartS = fault.startS();
+    if (!fault.injected() || faultStartS == null) {
+      return fault;
+    }
+    int startS = faultStartS.intValue();
+    int lengthS = Math.max(FAULT_RECOVERY_S, (int) Math.ceil(fault.durationS())) + FAULT_RECOVERY_S;
+    int windowEndS = Math.min(endS, startS + lengthS);
+    RequestStatistics requests = measurements.load().getWindow(startS, windowEndS);
+    return fault.withImpact(
+        new FaultOutcome.Impact(
+            startS, windowEndS, requests.getFailureCount(), requests.getReadErrorShare()));
   }
 
   private void scoreObjective(
       ObjectiveStatistics statistics,
-      CheckReport check,
       @Nullable BenchReport baseline,
-      List<ObjectiveOutcome> outcomes)
-      throws InterruptedException {
+      List<ObjectiveOutcome> outcomes) {
     Objective objective = statistics.getObjective();
     RequestStatistics requests = statistics.getRequests();
     int startS = objective.startS();
-    int endS = Math.min(objective.endS(), workload.durationS());
+    int windowEndS = Math.min(objective.endS(), endS);
     for (var limit : objective.limits().entrySet()) {
       Objective.Metric metric = limit.getKey();
       if (metric == Objective.Metric.MAX_CPU_VS_UNCACHED && baseline == null) {
         continue;
       }
       Double value = null;
-      if (startS < endS && requests.getOfferedCount() > 0) {
+      if (startS < windowEndS && requests.getOfferedCount() > 0) {
         value =
             switch (metric) {
               case READ_P50_MS -> omitZero(requests.getReadLatencyMs(50));
@@ -114,10 +125,10 @@ public record RunRecord(
               case WRITE_P99_MS -> omitZero(requests.getWriteLatencyMs(99));
               case WRITE_MAX_MS -> omitZero(requests.getWriteLatencyMs(100));
               case MAX_ERROR_SHARE -> requests.getErrorShare();
-              case MAX_GAP_S -> statistics.getMaxGapS(endS);
-              case MIN_CALLS_SAVED -> measurements.getCallsSaved(check, startS, endS);
+              case MAX_GAP_S -> statistics.getMaxGapS(windowEndS);
+              case MIN_CALLS_SAVED -> null; // The check counts the calls without a cache.
               case MAX_CPU_VS_UNCACHED ->
-                  getCpuRatio(Objects.requireNonNull(baseline), startS, endS);
+                  getCpuRatio(Objects.requireNonNull(baseline), startS, windowEndS);
             };
       }
       outcomes.add(
@@ -131,16 +142,17 @@ public record RunRecord(
     }
   }
 
-  private @Nullable Double getCpuRatio(BenchReport baseline, int startS, int endS)
-      throws InterruptedException {
-    if (baseline.timeline().size() < endS) {
+  private @Nullable Double getCpuRatio(BenchReport baseline, int startS, int windowEndS) {
+    if (baseline.timeline().size() < windowEndS) {
       return null;
     }
     double baselineCpuS =
-        baseline.timeline().subList(startS, endS).stream()
+        baseline.timeline().subList(startS, windowEndS).stream()
             .mapToDouble(PeriodReport::serverCpuCores)
             .sum();
-    return measurements.servers().getUsage(startS, endS).cpuTimeNs() / 1e9 / baselineCpuS;
+    return measurements.servers().getUsage(startS, windowEndS).getValue(Metric.CPU_TIME_NS)
+        / 1e9
+        / baselineCpuS;
   }
 
   /** A latency of zero means that no such request succeeded. */

@@ -19,6 +19,7 @@ final class SvgChart {
   private static final int RIGHT = WIDTH - 170;
   private static final int TOP = 34;
   private static final int MAX_LABELED_INTERVAL_COUNT = 20;
+  private static final int MAX_MARKED_POINT_COUNT = 40;
 
   record Point(double x, double y) {}
 
@@ -27,7 +28,7 @@ final class SvgChart {
     DASHED
   }
 
-  private record Series(String name, String color, LineStyle style, List<Point> points) {}
+  private record Series(String name, String color, LineStyle style, List<List<Point>> segments) {}
 
   private record Interval(double start, double end, String label, String tooltip) {}
 
@@ -81,16 +82,19 @@ final class SvgChart {
     return text.replace("&", "&amp;").replace("<", "&lt;").replace(">", "&gt;");
   }
 
-  /** A logarithmic chart omits the points at zero. */
+  /** In a logarithmic chart, a point at zero is a gap in the line. */
   void addSeries(String name, String color, LineStyle style, Stream<Point> points) {
     List<Point> allPoints = points.toList();
     allPoints.forEach(point -> maxX = Math.max(maxX, point.x));
-    series.add(
-        new Series(
-            name,
-            color,
-            style,
-            allPoints.stream().filter(point -> !isLogarithmic || point.y > 0).toList()));
+    List<List<Point>> segments = new ArrayList<>(List.of(new ArrayList<>()));
+    for (Point point : allPoints) {
+      if (!isLogarithmic || point.y > 0) {
+        segments.getLast().add(point);
+      } else {
+        segments.add(new ArrayList<>());
+      }
+    }
+    series.add(new Series(name, color, style, segments));
   }
 
   /** Shades a range of x. */
@@ -99,7 +103,8 @@ final class SvgChart {
   }
 
   String renderSvg() {
-    List<Point> points = series.stream().flatMap(line -> line.points.stream()).toList();
+    List<Point> points =
+        series.stream().flatMap(line -> line.segments.stream()).flatMap(List::stream).toList();
     double maxY = points.stream().mapToDouble(Point::y).max().orElse(1);
     Axis xAxis = Axis.createLinear(maxX);
     Axis yAxis =
@@ -144,7 +149,7 @@ final class SvgChart {
 
   private void appendInterval(Interval interval, Axis xAxis) {
     double x = xAxis.toPixel(interval.start, LEFT, RIGHT);
-    double width = Math.max(1.5, xAxis.toPixel(interval.end, LEFT, RIGHT) - x);
+    double width = Math.max(1.5, xAxis.toPixel(Math.min(interval.end, maxX), LEFT, RIGHT) - x);
     appendElement(
         "<rect x='%.1f' y='%d' width='%.1f' height='%d' fill='#e69f00' opacity='.2'><title>%s</title></rect>",
         x, TOP, width, bottom - TOP, escapeText(interval.tooltip));
@@ -157,16 +162,22 @@ final class SvgChart {
 
   private void appendSeries(Series line, int legendY, Axis xAxis, Axis yAxis) {
     var coordinates = new StringBuilder();
-    for (Point point : line.points) {
-      double x = xAxis.toPixel(point.x, LEFT, RIGHT);
-      double y = yAxis.toPixel(point.y, bottom, TOP);
-      coordinates.append(String.format(Locale.ROOT, "%.1f,%.1f ", x, y));
-      if (line.points.size() < 40) {
-        appendElement("<circle cx='%.1f' cy='%.1f' r='2.5' fill='%s'/>", x, y, line.color);
+    boolean hasFewPoints =
+        line.segments.stream().mapToInt(List::size).sum() < MAX_MARKED_POINT_COUNT;
+    for (List<Point> segment : line.segments) {
+      String command = "M";
+      for (Point point : segment) {
+        double x = xAxis.toPixel(point.x, LEFT, RIGHT);
+        double y = yAxis.toPixel(point.y, bottom, TOP);
+        coordinates.append(String.format(Locale.ROOT, "%s%.1f %.1f", command, x, y));
+        command = "L";
+        if (hasFewPoints || segment.size() == 1) {
+          appendElement("<circle cx='%.1f' cy='%.1f' r='2.5' fill='%s'/>", x, y, line.color);
+        }
       }
     }
     appendElement(
-        "<g fill='none' stroke='%s' stroke-width='1.5' stroke-linejoin='round' stroke-dasharray='%s'><polyline points='%s'/><path d='M%d %dh22'/></g>",
+        "<g fill='none' stroke='%s' stroke-width='1.5' stroke-linejoin='round' stroke-dasharray='%s'><path d='%s'/><path d='M%d %dh22'/></g>",
         line.color,
         line.style == LineStyle.DASHED ? "4 3" : "none",
         coordinates,

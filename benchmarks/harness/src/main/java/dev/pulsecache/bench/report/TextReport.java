@@ -3,11 +3,13 @@ package dev.pulsecache.bench.report;
 import com.google.errorprone.annotations.FormatMethod;
 import com.google.errorprone.annotations.FormatString;
 import dev.pulsecache.bench.fault.FaultOutcome;
+import dev.pulsecache.bench.load.Balancing;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -19,11 +21,20 @@ public final class TextReport {
 
   private final StringBuilder text = new StringBuilder();
 
-  private TextReport() {}
+  private final int maxListedFaultCount;
+
+  private TextReport(int maxListedFaultCount) {
+    this.maxListedFaultCount = maxListedFaultCount;
+  }
 
   public static String formatReport(BenchReport report) {
-    var output = new TextReport();
+    return formatReport(report, MAX_LISTED_FAULT_COUNT);
+  }
+
+  static String formatReport(BenchReport report, int maxListedFaultCount) {
+    var output = new TextReport(maxListedFaultCount);
     output.appendFigures(report);
+    output.appendHosts(report);
     report.objectives().forEach(output::appendObjective);
     output.appendFaults(report.faults());
     output.appendGoodput(report);
@@ -37,7 +48,7 @@ public final class TextReport {
         "Workload",
         "%s, mode %s, scale %s, scored from %d s to %d s",
         report.workload(),
-        report.mode(),
+        describeMode(report),
         formatNumber(report.scale()),
         scored.startS(),
         scored.endS());
@@ -79,16 +90,28 @@ public final class TextReport {
         "%,.0f us per request, %.1f cores; busiest: %s",
         scored.serverCpuUsPerRequest(),
         scored.serverCpuCores(),
-        report.cpuCoresByProcess().entrySet().stream()
-            .sorted(Map.Entry.<String, Double>comparingByValue().reversed())
-            .limit(MAX_LISTED_PROCESS_COUNT)
-            .map(entry -> String.format(Locale.ROOT, "%s %.2f", entry.getKey(), entry.getValue()))
-            .collect(Collectors.joining(", ")));
+        formatHighest(report.cpuCoresByProcess()));
+    appendRow(
+        "GC pauses", "longest, in ms: %s", formatHighest(report.maxCollectorPauseMsByProcess()));
     appendRow(
         "Handlers",
-        "%.2f runs per request, %.1f%% of calls saved",
+        "%.2f runs per request%s",
         scored.handlerRunsPerRequest(),
-        100 * report.callsSaved());
+        report.check().hasRun()
+            ? String.format(
+                Locale.ROOT, ", %.1f%% of calls saved", 100 * report.check().callsSaved())
+            : "");
+    // Servers of other builds may not report these.
+    if (scored.framesPerRequest() > 0) {
+      appendRow(
+          "Links",
+          "%,d; per request %.2f remote calls, %.2f frames (%.2f for leases and clocks), %.2f socket writes",
+          scored.linkCount(),
+          scored.remoteCallsPerRequest(),
+          scored.framesPerRequest(),
+          scored.leaseFramesPerRequest(),
+          scored.socketWritesPerRequest());
+    }
     appendRow(
         "Manager",
         "peaks of %,d edges, %.1f MiB bookkeeping, %.1f MiB results; %,d revoked/s in all",
@@ -96,6 +119,44 @@ public final class TextReport {
         scored.maxDependencyBytes() / MEBIBYTE,
         scored.maxResultBytes() / MEBIBYTE,
         scored.maxResultsRevokedPerSecond());
+  }
+
+  private void appendHosts(BenchReport report) {
+    List<HostReport> servers =
+        report.hosts().stream().filter(host -> host.processCount() > 0).toList();
+    if (servers.isEmpty()) {
+      return;
+    }
+    appendRow(
+        "Hosts",
+        "%d with servers, %.1f cores busy in all; all hosts send %.2f packets per request",
+        servers.size(),
+        servers.stream().mapToDouble(HostReport::cpuCores).sum(),
+        report.hosts().stream().mapToDouble(HostReport::sentPacketsPerS).sum()
+            / Math.max(1, report.scored().achievedRps()));
+    appendDistribution("  cores", servers, HostReport::cpuCores);
+    appendDistribution("  packets/s", servers, HostReport::sentPacketsPerS);
+    appendDistribution("  resent/s", servers, HostReport::retransmitsPerS);
+    appendDistribution("  links", servers, HostReport::linkCount);
+    appendDistribution("  MiB", servers, host -> host.maxUsedMemoryBytes() / MEBIBYTE);
+    List<HostReport> generators =
+        report.hosts().stream().filter(host -> host.processCount() == 0).toList();
+    if (!generators.isEmpty()) {
+      appendRow("Generators", "%d", generators.size());
+      appendDistribution("  cores", generators, HostReport::cpuCores);
+      appendDistribution("  packets/s", generators, HostReport::sentPacketsPerS);
+    }
+  }
+
+  private void appendDistribution(
+      String label, List<HostReport> hosts, ToDoubleFunction<HostReport> figure) {
+    double[] sorted = hosts.stream().mapToDouble(figure).sorted().toArray();
+    appendRow(
+        label,
+        "median %s; highest: %s",
+        formatNumber(sorted[sorted.length / 2]),
+        formatHighest(
+            hosts.stream().collect(Collectors.toMap(HostReport::name, figure::applyAsDouble))));
   }
 
   private void appendObjective(ObjectiveOutcome objective) {
@@ -113,18 +174,30 @@ public final class TextReport {
 
   private void appendFaults(List<FaultOutcome> faults) {
     for (FaultOutcome fault : faults) {
-      List<String> targets = fault.targets();
+      FaultOutcome.Impact impact = fault.impact();
       if (!fault.injected()) {
-        appendRow("Fault", "%s at %.1f s NOT RUN: %s", fault.action(), fault.atS(), fault.error());
-      } else if (faults.size() <= MAX_LISTED_FAULT_COUNT) {
         appendRow(
             "Fault",
-            "%s at %.1f s: %s",
+            "%s planned at %.1f s NOT RUN: %s",
             fault.action(),
             fault.atS(),
-            targets.size() > MAX_LISTED_PROCESS_COUNT
-                ? targets.size() + " processes"
-                : String.join(", ", targets));
+            fault.error());
+      } else if (faults.size() <= maxListedFaultCount) {
+        appendRow(
+            "Fault",
+            "%.1f s to %s: %s%s",
+            fault.startS(),
+            fault.endS() == null ? "the end" : String.format(Locale.ROOT, "%.1f s", fault.endS()),
+            fault.describeFault(),
+            impact == null
+                ? ""
+                : String.format(
+                    Locale.ROOT,
+                    "; %,d requests and %.3f%% of reads failed in [%d, %d]",
+                    impact.failedRequests(),
+                    100 * impact.readErrorShare(),
+                    impact.startS(),
+                    impact.endS()));
       }
     }
     if (!faults.isEmpty()) {
@@ -141,48 +214,89 @@ public final class TextReport {
     if (search == null) {
       return;
     }
-    for (GoodputResult.Probe probe : search.probes()) {
-      appendRow("Probe", "%s %s", probe.passed() ? "pass" : "fail", probe.figures().formatLine());
-    }
-    if (report.goodputRps() == null) {
+    if (report.getGoodputRps() == null) {
       appendRow("Goodput", "none: no rate was confirmed without a violation");
+    } else if (search.latencyLimitsApplied()) {
+      appendCapacity("Goodput", search.goodput());
     } else {
       appendRow(
           "Goodput",
-          "%,.0f requests/s%s%s",
-          report.goodputRps(),
-          search.latencyLimitsApplied()
-              ? ""
-              : "; no rate met the latency limits, so only the error limit applies",
-          report.hasPassed() ? "" : "; the check did not pass");
+          "%,.0f requests/s; no rate met the latency limits, so only the error limit applies",
+          report.getGoodputRps());
+    }
+    if (report.getErrorLimitRps() != null) {
+      appendCapacity("Error limit", search.errorLimit());
     }
     OverloadResult overload = search.overload();
     if (overload != null) {
-      appendRow(
-          "Cold cache",
-          "at 70%% of the goodput, %s",
-          overload.recoveryS() == null
-              ? "no recovery within 30 s"
-              : "within the limits again after " + overload.recoveryS() + " s");
-      appendRow(
-          "Overload",
-          "%.0f%% of the goodput delivered at %s",
-          100 * overload.deliveredShare(),
-          overload.doubleLoad().formatLine().strip());
+      appendOverload(overload);
     }
   }
 
-  private void appendVerdict(BenchReport report) {
+  private void appendCapacity(String label, GoodputResult.@Nullable Capacity capacity) {
+    if (capacity != null) {
+      appendRow(
+          label,
+          "%,.0f requests/s (rate factor %s)",
+          capacity.getRate(),
+          formatNumber(capacity.confirmation().rateFactor()));
+      appendRow("  limited by", "%s", capacity.limitedBy());
+    }
+  }
+
+  private void appendOverload(OverloadResult overload) {
     appendRow(
-        "Replies", "%,d received, %,d checked", report.repliesReceived(), report.repliesChecked());
+        "Cache drop",
+        "at 70%% of the goodput, %s",
+        overload.recoveryS() == null
+            ? "no recovery within 30 s"
+            : "within the limits again after " + overload.recoveryS() + " s");
+    appendRow(
+        "Overload",
+        "%.0f%% of the goodput delivered at %s",
+        100 * overload.deliveredShare(),
+        overload.doubleLoad().formatLine().strip());
+    appendSuccessShares(overload.doubleLoad(), overload.successShareByEndpoint());
+    OverloadResult.ColdStart coldStart = overload.coldStart();
+    if (coldStart != null) {
+      appendRow(
+          "Cold start",
+          "at 70%% of the goodput, %s; correctness %s",
+          coldStart.recoveryS() == null
+              ? "fewer than 90% of requests succeeded after " + coldStart.figures().endS() + " s"
+              : "90% of requests succeeded from second " + coldStart.recoveryS(),
+          coldStart.verdict());
+      appendSuccessShares(coldStart.figures(), coldStart.successShareByEndpoint());
+    }
+  }
+
+  private void appendSuccessShares(PeriodReport figures, Map<String, Double> sharesByEndpoint) {
+    sharesByEndpoint.entrySet().stream()
+        .min(Map.Entry.comparingByValue())
+        .ifPresent(
+            lowest ->
+                appendRow(
+                    "  succeeded",
+                    "%.1f%% in all; lowest endpoint: %s %.1f%%",
+                    100 * (1 - figures.errorShare()),
+                    lowest.getKey(),
+                    100 * lowest.getValue()));
+  }
+
+  private void appendVerdict(BenchReport report) {
+    CheckSummary check = report.check();
+    appendRow(
+        "Replies", "%,d received, %,d checked", check.repliesReceived(), check.repliesChecked());
     appendRow(
         "Violations",
         "%s",
-        report.violations().entrySet().stream()
-            .map(entry -> entry.getKey() + " " + entry.getValue())
-            .collect(Collectors.joining(", ")));
-    report.violationExamples().forEach(example -> appendRow("Example", "%s", example));
-    report.undecidedExamples().forEach(example -> appendRow("Undecided", "%s", example));
+        check.hasRun()
+            ? check.violations().entrySet().stream()
+                .map(entry -> entry.getKey() + " " + entry.getValue())
+                .collect(Collectors.joining(", "))
+            : "unknown until the check has run");
+    check.violationExamples().forEach(example -> appendRow("Example", "%s", example));
+    check.undecidedExamples().forEach(example -> appendRow("Undecided", "%s", example));
     report.failures().forEach(failure -> appendRow("Failure", "%s", failure));
     long metCount = report.objectives().stream().filter(ObjectiveOutcome::met).count();
     appendRow(
@@ -197,10 +311,30 @@ public final class TextReport {
   @FormatMethod
   private void appendRow(String label, @FormatString String format, @Nullable Object... arguments) {
     text.append(
-            "%-12s%s"
+            "%-13s%s"
                 .formatted(label, String.format(Locale.ROOT, format, arguments))
                 .stripTrailing())
         .append('\n');
+  }
+
+  /** Returns the mode, and the balancer unless it is the default. */
+  static String describeMode(BenchReport report) {
+    return report.mode()
+        + (Balancing.AFFINITY.toString().equals(report.balancer()) ? " with affinity" : "");
+  }
+
+  private static String formatHighest(Map<String, Double> values) {
+    return values.entrySet().stream()
+        .sorted(Map.Entry.<String, Double>comparingByValue().reversed())
+        .limit(MAX_LISTED_PROCESS_COUNT)
+        .map(
+            entry ->
+                String.format(
+                    Locale.ROOT,
+                    entry.getValue() < 100 ? "%s %.2f" : "%s %,.0f",
+                    entry.getKey(),
+                    entry.getValue()))
+        .collect(Collectors.joining(", "));
   }
 
   private static String formatNumber(double number) {

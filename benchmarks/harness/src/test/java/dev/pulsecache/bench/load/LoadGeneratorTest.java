@@ -30,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Two mock gateways answer with the status in the request's argument, or never for status 0. */
 class LoadGeneratorTest {
@@ -40,6 +41,8 @@ class LoadGeneratorTest {
   /** The port that received each request, by the arrival's sequence number. */
   private final Map<String, List<Integer>> portsByArrival = new ConcurrentHashMap<>();
 
+  private Balancing balancing = Balancing.RANDOM;
+
   @TempDir Path directory;
 
   @AfterEach
@@ -48,7 +51,17 @@ class LoadGeneratorTest {
   }
 
   @Test
-  void sendsEachFollowUpToAnotherGateway() throws Exception {
+  void affinitySendsOneKeyToOneGateway() throws Exception {
+    balancing = Balancing.AFFINITY;
+    runTraffic(30_000, "call: web.read, args: [seq % 3, 200]");
+
+    assertThat(portsByArrival.values()).hasSize(3).allMatch(ports -> Set.copyOf(ports).size() == 1);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void sendsEachFollowUpToAnotherGateway(Balancing policy) throws Exception {
+    balancing = policy;
     RequestStatistics requests =
         runTraffic(
             30_000,
@@ -114,7 +127,8 @@ class LoadGeneratorTest {
     var clock = RunClock.startAfter(Duration.ofSeconds(-10));
     try (var history = new HistoryWriter(directory.resolve("history"));
         var generator =
-            new LoadGenerator(workload, () -> config, history, clock, 1, TrafficShare.ALL)) {
+            new LoadGenerator(
+                workload, () -> config, balancing, history, clock, 1, TrafficShare.ALL)) {
       generator.runStreams(workload.streams(), 1);
       return generator.getStatistics().getWindow(0, 3600);
     }

@@ -3,18 +3,22 @@ package dev.pulsecache.bench.multihost;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.pulsecache.bench.CheckCommand;
+import dev.pulsecache.bench.fault.FaultOutcome;
 import dev.pulsecache.bench.report.BenchReport;
 import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.config.ClusterFile;
 import dev.pulsecache.config.ProcessConfig;
 import dev.pulsecache.launcher.local.ConcurrentTasks;
-import dev.pulsecache.launcher.local.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -41,54 +45,98 @@ class MultihostCommandTest {
   @CsvSource({"strict, 0", "ttl, 1"})
   void mergesAndChecksTheHistoriesOfThreeGenerators(String mode, int expectedExitStatus)
       throws Exception {
-    assertThat(placeWorkload(3, WORKLOAD + " --generators=3 --mode=" + mode)).isZero();
-    List<Integer> indexes = List.of(1, 2, 3);
-    try {
-      assertThat(
-              ConcurrentTasks.runAll(
-                  indexes,
-                  (Integer index) ->
-                      runCommand(
-                          "launch --host=" + subnet + index + " --state-dir=DIR/host" + index)))
-          .containsOnly(0);
-      List<String> commands = new ArrayList<>(List.of("coordinate --state-dir=DIR/results"));
-      indexes.forEach(
-          index ->
-              commands.add(
-                  "generate --state-dir=DIR/load --index=" + (index - 1) + " --threads=" + index));
-      assertThat(ConcurrentTasks.runAll(commands, this::runCommand))
-          .containsExactly(expectedExitStatus, 0, 0, 0);
-    } finally {
-      for (int index : indexes) {
-        try (var host = LocalCluster.open(directory.resolve("host" + index))) {
-          host.stopAll();
-        }
-      }
-    }
+    Path overlay =
+        Files.writeString(
+            directory.resolve("faults.yaml"),
+            """
+            faults:
+              - {at_s: 2, action: pause, duration_s: 0.2, target: {type: row_leader, table: counter, key: [0]}}
+              - {at_s: 3, action: crash, target: {type: all_caches}}
+            """);
+    assertThat(placeWorkload(3, WORKLOAD + " " + overlay + " --generators=3 --mode=" + mode))
+        .isZero();
+
+    assertThat(runParticipants(3, 3)).containsExactly(expectedExitStatus, 0, 0, 0, 0, 0, 0);
 
     BenchReport report = BenchReport.readJson(directory.resolve("results/report.json"));
-    assertThat(report.repliesReceived()).isEqualTo(4 * 20 * 3).isEqualTo(report.repliesChecked());
-    assertThat(report.violations().get("freshness") > 0).isEqualTo(mode.equals("ttl"));
-    assertThat(report.violations()).containsEntry("durability", 0L);
+    assertThat(report.check().repliesReceived())
+        .isEqualTo(4 * 20 * 3)
+        .isEqualTo(report.check().repliesChecked());
+    assertThat(report.check().violations().get("freshness") > 0).isEqualTo(mode.equals("ttl"));
+    assertThat(report.check().violations()).containsEntry("durability", 0L);
     assertThat(report.scored().offeredRps()).isGreaterThanOrEqualTo(20);
     assertThat(report.scored().writeP50Ms()).isPositive();
     assertThat(report.objectives().getFirst().met()).isTrue();
+    assertThat(report.hosts())
+        .hasSize(6)
+        .allMatch(host -> host.sentPacketsPerS() > 0 && host.cpuCores() > 0);
+    assertThat(report.faults()).hasSize(2).allMatch(FaultOutcome::injected);
+    ClusterConfig config = Plan.readClusterFile(directory.resolve("plan")).getConfig();
+    List<String> pausedIds = report.faults().getFirst().targets();
+    assertThat(
+            groupByHost(config).get(config.getProcess(pausedIds.getFirst()).linkAddress().host()))
+        .extracting(ProcessConfig::id)
+        .containsExactlyInAnyOrderElementsOf(pausedIds);
+
+    assertThat(new CommandLine(new CheckCommand()).execute(directory.resolve("results").toString()))
+        .isEqualTo(expectedExitStatus);
+    assertThat(BenchReport.readJson(directory.resolve("results/report.json")).check().violations())
+        .isEqualTo(report.check().violations());
   }
 
   @Test
-  void balancesTheFullSizeWorkload() {
-    assertThat(placeWorkload(200, "../workloads/pullwick-peak.yaml --scale=1")).isZero();
+  void startsNoServerIfOneHostIsUnreachable() throws Exception {
+    assertThat(placeWorkload(3, WORKLOAD)).isZero();
+    Plan plan = Plan.readPlan(directory.resolve("plan"));
+    ClusterConfig config = Plan.readClusterFile(directory.resolve("plan")).getConfig();
+    String silentHost = subnet + 3;
+    // This host reaches the coordinator, but does not answer the others.
+    var barrierFailure = new CompletableFuture<Exception>();
+    Thread.startVirtualThread(
+        () -> {
+          try (var coordinator = new CoordinatorClient(plan, config, silentHost)) {
+            coordinator.passBarrier(Stage.LISTENING, List.of());
+            coordinator.passBarrier(Stage.PROBED, List.of());
+            barrierFailure.complete(null);
+          } catch (IOException | InterruptedException e) {
+            barrierFailure.complete(e);
+          }
+        });
+
+    assertThat(runParticipants(2, 1)).containsOnly(1);
+    assertThat(barrierFailure.get()).hasMessageContaining(silentHost + ", 3 failed");
+    assertThat(directory.resolve("host1")).doesNotExist();
+  }
+
+  @Test
+  void peakScenarioKeepsTheStorefrontMix() throws IOException {
+    List<String> mixLines =
+        Files.readAllLines(Path.of("../workloads/pullwick-peak.yaml")).stream()
+            .filter(line -> line.contains("- {share:"))
+            .toList();
+
+    assertThat(Files.readAllLines(Path.of("../workloads/pullwick-full-size.yaml")))
+        .containsSequence(mixLines);
+  }
+
+  @Test
+  void balancesTheFullSizeWorkloadByLoad() {
+    assertThat(
+            placeWorkload(
+                200,
+                "../workloads/pullwick-peak.yaml ../workloads/pullwick-full-size.yaml --scale=1"))
+        .isZero();
 
     ClusterFile file = Plan.readClusterFile(directory.resolve("plan"));
     ClusterConfig config = file.getConfig();
-    Map<String, Long> processCounts =
-        config.getProcesses().stream()
-            .collect(
-                Collectors.groupingBy(
-                    process -> process.linkAddress().host(), Collectors.counting()));
-    assertThat(processCounts).hasSize(200);
-    assertThat(Collections.max(processCounts.values()) - Collections.min(processCounts.values()))
-        .isLessThanOrEqualTo(1);
+    Collection<List<ProcessConfig>> hosts = groupByHost(config).values();
+    double meanProcessCount = config.getProcesses().size() / 200.0;
+    assertThat(hosts).hasSize(200).allMatch(host -> host.size() < 2 * meanProcessCount);
+    // Every read calls one of the 16 instances of auth.
+    assertThat(hosts)
+        .filteredOn(host -> host.stream().anyMatch(process -> process.id().startsWith("auth-")))
+        .hasSize(16)
+        .allMatch(host -> host.size() < 0.75 * meanProcessCount);
     assertThat(config.store().shards())
         .isNotEmpty()
         .allSatisfy(
@@ -118,8 +166,26 @@ class MultihostCommandTest {
   void refusesToPlaceTwoReplicasOfOneShardOnOneHost() {
     ClusterConfig config = ClusterFile.of(Map.of()).getConfig();
     List<String> hosts = List.of("first", "second", "first");
-    assertThatThrownBy(() -> new Placement(7000).placeProcesses(config, hosts, hosts, directory))
+    assertThatThrownBy(
+            () -> new Placement(7000, Map.of()).placeProcesses(config, hosts, hosts, directory))
         .hasMessageContaining("3 distinct store hosts");
+  }
+
+  private static Map<String, List<ProcessConfig>> groupByHost(ClusterConfig config) {
+    return config.getProcesses().stream()
+        .collect(Collectors.groupingBy(process -> process.linkAddress().host()));
+  }
+
+  /** Returns the exit statuses, the coordinator's first. */
+  private List<Integer> runParticipants(int hostCount, int generatorCount) throws Exception {
+    List<String> commands = new ArrayList<>(List.of("coordinate --state-dir=DIR/results"));
+    for (int index = 1; index <= hostCount; index++) {
+      commands.add("serve --host=" + subnet + index + " --state-dir=DIR/host" + index);
+    }
+    for (int index = 0; index < generatorCount; index++) {
+      commands.add("generate --state-dir=DIR/load --index=" + index + " --threads=" + (index + 1));
+    }
+    return ConcurrentTasks.runAll(commands, this::runCommand);
   }
 
   private int placeWorkload(int hostCount, String arguments) {

@@ -1,0 +1,185 @@
+package dev.pulsecache.bench.goodput;
+
+import dev.pulsecache.bench.report.GoodputResult;
+import dev.pulsecache.bench.report.GoodputResult.Capacity;
+import dev.pulsecache.bench.report.GoodputResult.Probe;
+import dev.pulsecache.bench.report.PeriodReport;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the highest rates that meet the goodput limits, and the error limit alone, for 30 seconds.
+ *
+ * <p>A {@link Staircase} of short probes follows the capacity while the compilers and caches warm
+ * up. Its last reversals give an estimate, from which full-length probes step up or down. See
+ * journal/goodput-search.md.
+ */
+public final class GoodputSearch {
+  /** Offers multiples of the workload's rate. */
+  public interface Prober {
+    /** Raises the rate from zero to a factor of 1 over {@code durationS}. */
+    void runRamp(int durationS) throws IOException, InterruptedException;
+
+    Measurement runProbe(double rateFactor, int durationS) throws IOException, InterruptedException;
+  }
+
+  /** The outcome of a probe; see {@link Probe}. */
+  public record Measurement(PeriodReport figures, String bottleneck) {}
+
+  private static final int PROBE_DURATION_S = 4;
+  private static final int CONFIRMATION_DURATION_S = 30;
+  private static final int REVERSAL_COUNT = 6;
+
+  /** After the warm-up. */
+  private static final int MAX_PROBE_COUNT = 30;
+
+  private static final int MAX_CONFIRMATION_COUNT = 7;
+  private static final double INITIAL_STEP = 0.25;
+  private static final double ERROR_LIMIT_STEP = 0.1;
+  private static final double MIN_RATE_FACTOR = 1.0 / 32;
+
+  private final Prober prober;
+  private final int warmupS;
+  private final Consumer<String> progressLog;
+  private final List<Probe> probes = new ArrayList<>();
+
+  public GoodputSearch(Prober prober, int warmupS, Consumer<String> progressLog) {
+    this.prober = prober;
+    this.warmupS = warmupS;
+    this.progressLog = progressLog;
+  }
+
+  public GoodputResult findGoodput() throws IOException, InterruptedException {
+    Staircase staircase = runWarmup();
+    double warmFactor = staircase.getFactor();
+    Probe goodput = findCapacity(staircase, Limits.LATENCY_AND_ERRORS, REVERSAL_COUNT, null);
+    Capacity goodputCapacity = describeCapacity(goodput, Limits.LATENCY_AND_ERRORS);
+    // Errors have a sharp threshold, so its first crossing in each direction locates it.
+    double startFactor =
+        goodput == null ? warmFactor : goodput.rateFactor() * (1 + ERROR_LIMIT_STEP);
+    Capacity errorLimit =
+        describeCapacity(
+            findCapacity(new Staircase(startFactor, ERROR_LIMIT_STEP), Limits.ERRORS, 2, goodput),
+            Limits.ERRORS);
+    return new GoodputResult(
+        goodput == null ? errorLimit : goodputCapacity,
+        errorLimit,
+        goodput != null,
+        List.copyOf(probes),
+        null);
+  }
+
+  /** Latency alone does not lower the rate below the workload's, which would slow the warm-up. */
+  private Staircase runWarmup() throws IOException, InterruptedException {
+    prober.runRamp(warmupS / 4);
+    var staircase = new Staircase(1, INITIAL_STEP);
+    for (int timeS = warmupS / 4; timeS < warmupS && staircase.getFactor() > MIN_RATE_FACTOR; ) {
+      Probe probe = runStep(staircase, Limits.LATENCY_AND_ERRORS);
+      if (probe.passed() || probe.rateFactor() > 1 || !Limits.ERRORS.areMet(probe.figures())) {
+        staircase.addOutcome(probe.passed());
+      }
+      timeS = probe.figures().endS();
+    }
+    staircase.forgetReversals();
+    return staircase;
+  }
+
+  /**
+   * One pause can fail a short probe, so a failure on latency ends a fast climb only if it repeats.
+   */
+  private Probe runStep(Staircase staircase, Limits limits)
+      throws IOException, InterruptedException {
+    Probe probe = runProbe(staircase.getFactor(), PROBE_DURATION_S, limits);
+    return !probe.passed() && staircase.isClimbing() && Limits.ERRORS.areMet(probe.figures())
+        ? runProbe(staircase.getFactor(), PROBE_DURATION_S, limits)
+        : probe;
+  }
+
+  /** Returns the best confirmation, which is {@code known} if no higher rate is confirmed. */
+  private @Nullable Probe findCapacity(
+      Staircase staircase, Limits limits, int reversalCount, @Nullable Probe known)
+      throws IOException, InterruptedException {
+    double minFactor = known == null ? MIN_RATE_FACTOR : known.rateFactor();
+    for (int count = 0;
+        count < MAX_PROBE_COUNT && staircase.getReversalCount() < reversalCount;
+        count++) {
+      if (staircase.getFactor() <= minFactor) {
+        return known;
+      }
+      staircase.addOutcome(runStep(staircase, limits).passed());
+    }
+    return confirmCapacity(staircase.estimateThreshold(reversalCount), minFactor, limits, known);
+  }
+
+  /** Steps up or down from {@code estimate} until a pass and a failure bracket it, then bisects. */
+  private @Nullable Probe confirmCapacity(
+      double estimate, double minFactor, Limits limits, @Nullable Probe known)
+      throws IOException, InterruptedException {
+    Probe best = null;
+    double failedFactor = Double.POSITIVE_INFINITY;
+    double factor = estimate;
+    for (int count = 0; count < MAX_CONFIRMATION_COUNT && factor > minFactor; count++) {
+      Probe probe = runProbe(factor, CONFIRMATION_DURATION_S, limits);
+      if (probe.passed()) {
+        best = probe;
+      } else {
+        failedFactor = factor;
+      }
+      // From the third step on, the estimate was evidently far off.
+      double ratio = Math.pow(1 + Staircase.MIN_STEP, count < 2 ? 1 : 1 << (count - 1));
+      if (best == null) {
+        factor /= ratio;
+      } else if (Double.isInfinite(failedFactor)) {
+        factor *= ratio;
+      } else if (failedFactor > best.rateFactor() * (1 + 1.5 * Staircase.MIN_STEP)) {
+        factor = Math.sqrt(best.rateFactor() * failedFactor);
+      } else {
+        break;
+      }
+    }
+    return best == null ? known : best;
+  }
+
+  /** Explains the capacity by the last failure above it, a full-length one if there is any. */
+  private @Nullable Capacity describeCapacity(@Nullable Probe confirmation, Limits limits) {
+    if (confirmation == null) {
+      return null;
+    }
+    return new Capacity(
+        confirmation,
+        probes.reversed().stream()
+            .filter(probe -> probe.rateFactor() > confirmation.rateFactor())
+            .filter(probe -> !limits.areMet(probe.figures()))
+            .max(
+                Comparator.comparingInt(probe -> probe.figures().endS() - probe.figures().startS()))
+            .map(
+                probe ->
+                    String.format(
+                        Locale.ROOT,
+                        "%s at %,.0f requests/s; %s",
+                        String.join(", ", limits.listExceeded(probe.figures())),
+                        probe.figures().offeredRps(),
+                        probe.bottleneck()))
+            .orElse("the number of probes; repeat the search with a higher --rate-factor"));
+  }
+
+  private Probe runProbe(double factor, int durationS, Limits limits)
+      throws IOException, InterruptedException {
+    Measurement measurement = prober.runProbe(factor, durationS);
+    PeriodReport figures = measurement.figures;
+    probes.add(new Probe(factor, limits.areMet(figures), figures, measurement.bottleneck));
+    progressLog.accept(
+        "%4d s %2d s probe %s: %s"
+            .formatted(
+                figures.endS(),
+                durationS,
+                probes.getLast().passed() ? "passed" : "failed",
+                figures.formatLine()));
+    return probes.getLast();
+  }
+}

@@ -1,0 +1,54 @@
+package dev.pulsecache.bench.load;
+
+import dev.pulsecache.config.Address;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.zip.CRC32;
+import org.jspecify.annotations.Nullable;
+
+/** Maps keys to the same servers as nginx's {@code hash KEY consistent} does. Immutable. */
+final class HashRing {
+  private static final int POINTS_PER_SERVER = 160;
+
+  private final long[] points;
+  private final List<Address> owners;
+
+  HashRing(List<Address> servers) {
+    Map<Long, Address> ring = new TreeMap<>();
+    for (Address server : servers) {
+      byte[] name = (server.host() + "\0" + server.port()).getBytes(StandardCharsets.US_ASCII);
+      var input = ByteBuffer.allocate(name.length + Integer.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+      input.put(name);
+      for (int count = 0; count < POINTS_PER_SERVER; count++) {
+        long point = computeChecksum(input.array());
+        ring.putIfAbsent(point, server);
+        input.putInt(name.length, (int) point);
+      }
+    }
+    points = ring.keySet().stream().mapToLong(Long::longValue).toArray();
+    owners = List.copyOf(ring.values());
+  }
+
+  /** Returns the key's server, or the next one on the ring if that is {@code excluded}. */
+  Address findOwner(String key, @Nullable Address excluded) {
+    int found =
+        Arrays.binarySearch(points, computeChecksum(key.getBytes(StandardCharsets.US_ASCII)));
+    int index = found < 0 ? -found - 1 : found;
+    int endIndex = index + points.length;
+    while (index < endIndex && owners.get(index % points.length).equals(excluded)) {
+      index++;
+    }
+    return owners.get(index % points.length);
+  }
+
+  private static long computeChecksum(byte[] bytes) {
+    var checksum = new CRC32();
+    checksum.update(bytes);
+    return checksum.getValue();
+  }
+}

@@ -1,0 +1,144 @@
+package dev.pulsecache.bench.load;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.sun.net.httpserver.HttpServer;
+import dev.pulsecache.config.Address;
+import dev.pulsecache.launcher.local.PortAllocator;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the example configuration in nginx, in front of servers that name themselves. */
+class NginxAffinityTest {
+  private static final Path NGINX = Path.of("/usr/sbin/nginx");
+
+  private final Map<Address, HttpServer> gateways = new LinkedHashMap<>();
+  private final HttpClient client =
+      HttpClient.newBuilder()
+          .version(HttpClient.Version.HTTP_1_1)
+          .proxy(HttpClient.Builder.NO_PROXY)
+          .build();
+  private Address balancer;
+  private Process nginx;
+
+  @TempDir Path directory;
+
+  @BeforeEach
+  void startNginx() throws IOException {
+    assumeTrue(Files.isExecutable(NGINX), "nginx is not installed");
+    balancer = PortAllocator.allocateAddress();
+    String config = Files.readString(Path.of("../../examples/load-balancer/nginx.conf"));
+    for (int port = 8081; port <= 8083; port++) {
+      config = config.replace("127.0.0.1:" + port, startGateway().toString());
+    }
+    var localPaths = new StringBuilder("http {\naccess_log off;\n");
+    for (String name : List.of("client_body", "proxy", "fastcgi", "uwsgi", "scgi")) {
+      localPaths.append(name).append("_temp_path ").append(name).append(";\n");
+    }
+    Files.writeString(
+        directory.resolve("nginx.conf"),
+        "daemon off; pid nginx.pid;\n"
+            + config.replace("127.0.0.1:8080", balancer.toString()).replace("http {", localPaths));
+    nginx =
+        new ProcessBuilder(
+                NGINX.toString(), "-p", directory.toString(), "-c", "nginx.conf", "-e", "stderr")
+            .redirectErrorStream(true)
+            .redirectOutput(directory.resolve("nginx.log").toFile())
+            .start();
+  }
+
+  @AfterEach
+  void stopServers() throws InterruptedException {
+    client.close();
+    if (nginx != null) {
+      nginx.destroy();
+      nginx.waitFor();
+    }
+    gateways.values().forEach(server -> server.stop(0));
+  }
+
+  @Test
+  void routesEveryRequestOfOneKeyAsTheLoadGeneratorDoes() throws Exception {
+    var ring = new HashRing(List.copyOf(gateways.keySet()));
+    Set<Address> unkeyedGateways = new HashSet<>();
+    for (int user = 0; user < 60; user++) {
+      assertThat(ring.findOwner(Integer.toString(user), null))
+          .isEqualTo(sendRequest(createRequest("/web/get_cart?user=" + user)))
+          .isEqualTo(
+              sendRequest(
+                  createRequest("/web/add_item?user=" + user + "&product=7")
+                      .POST(HttpRequest.BodyPublishers.noBody())))
+          .isEqualTo(
+              sendRequest(
+                  createRequest("/web/search?query=milk").header("Pulse-Routing-Key", "" + user)));
+      unkeyedGateways.add(sendRequest(createRequest("/web/get_home")));
+    }
+    assertThat(unkeyedGateways).hasSize(3);
+  }
+
+  @Test
+  void movesOnlyTheKeysOfStoppedGateway() throws Exception {
+    List<Address> remaining = new ArrayList<>(gateways.keySet());
+    gateways.get(remaining.removeFirst()).stop(0);
+    var ring = new HashRing(remaining);
+    for (int user = 0; user < 60; user++) {
+      assertThat(sendRequest(createRequest("/web/get_cart?user=" + user)))
+          .isEqualTo(ring.findOwner(Integer.toString(user), null));
+    }
+  }
+
+  private HttpRequest.Builder createRequest(String target) {
+    return HttpRequest.newBuilder(URI.create("http://" + balancer + target));
+  }
+
+  /** Returns the gateway that answered. Waits until nginx listens. */
+  private Address sendRequest(HttpRequest.Builder request) throws Exception {
+    while (true) {
+      try {
+        return Address.parse(
+            client
+                .send(request.build(), HttpResponse.BodyHandlers.discarding())
+                .headers()
+                .firstValue("Gateway")
+                .orElseThrow());
+      } catch (ConnectException e) {
+        assertThat(nginx.isAlive()).as(Files.readString(directory.resolve("nginx.log"))).isTrue();
+        Thread.sleep(20);
+      }
+    }
+  }
+
+  private Address startGateway() throws IOException {
+    var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    Address address = Address.ofLoopback(server.getAddress().getPort());
+    server.createContext(
+        "/",
+        exchange -> {
+          exchange.getResponseHeaders().add("Gateway", address.toString());
+          exchange.sendResponseHeaders(200, -1);
+          exchange.close();
+        });
+    server.start();
+    gateways.put(address, server);
+    return address;
+  }
+}
