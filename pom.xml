@@ -27,6 +27,7 @@
     <module>testing/in-memory</module>
     <module>testing/scale</module>
     <module>testing/simulator</module>
+    <module>testing/testkit</module>
     <module>benchmarks/workload-format</module>
     <module>benchmarks/checker</module>
     <module>benchmarks/harness</module>

@@ -73,6 +73,11 @@
       </dependency>
       <dependency>
         <groupId>dev.pulsecache</groupId>
+        <artifactId>pulse-testkit</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.pulsecache</groupId>
         <artifactId>pulse-spring-boot-starter</artifactId>
         <version>${project.version}</version>
       </dependency>

@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
  * The name and types of an operation. Immutable: declare each one as a constant that the service
  * and its callers share.
  *
- * @param <Q> the request, whose encoding is the whole cache key
+ * @param <Q> the request, whose encoding is the cache key, with the caller's identity if that is
+ *     required
  * @param <R> the response
  */
 public abstract sealed class Endpoint<Q, R> permits ReadEndpoint, WriteEndpoint {
@@ -19,12 +20,14 @@ public abstract sealed class Endpoint<Q, R> permits ReadEndpoint, WriteEndpoint 
   private final Codec<Q> requestCodec;
   private final Codec<R> responseCodec;
   private final @Nullable Function<? super Q, ?> routingKey;
+  private final boolean requiresIdentity;
 
   Endpoint(
       String name,
       Codec<Q> requestCodec,
       Codec<R> responseCodec,
-      @Nullable Function<? super Q, ?> routingKey) {
+      @Nullable Function<? super Q, ?> routingKey,
+      boolean requiresIdentity) {
     if (!NAME.matcher(name).matches()) {
       throw new IllegalArgumentException(
           "endpoint name must be service.method, each of 1 to 100 letters, digits, '_' or '-': "
@@ -35,6 +38,16 @@ public abstract sealed class Endpoint<Q, R> permits ReadEndpoint, WriteEndpoint 
     this.requestCodec = requestCodec;
     this.responseCodec = responseCodec;
     this.routingKey = routingKey;
+    this.requiresIdentity = requiresIdentity;
+  }
+
+  @Nullable Function<? super Q, ?> getRoutingKeyFunction() {
+    return routingKey;
+  }
+
+  /** Returns whether each call carries the caller's {@link Identity}. */
+  public boolean requiresIdentity() {
+    return requiresIdentity;
   }
 
   /** Returns the name in the form {@code service.method}. */

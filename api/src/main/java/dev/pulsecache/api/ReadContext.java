@@ -38,11 +38,21 @@ public interface ReadContext {
   StoreReader getStore();
 
   /**
-   * Declares that the result depends on something untracked, such as a clock, a random number or an
-   * outside system. Neither it nor any result derived from it is cached or shared between callers.
+   * Declares that the result depends on something untracked, such as a random number or an outside
+   * system. Neither it nor any result derived from it is cached or shared between callers.
    */
   void markUncacheable();
 
   /** Stops serving the result, and every result derived from it, at {@code instant}. */
   void expireAt(Instant instant);
+
+  /** Returns the wall clock, whose reads set the result's expiry. */
+  ContextClock getClock();
+
+  /**
+   * Returns the authenticated caller.
+   *
+   * @throws IllegalStateException unless the endpoint is declared {@link ReadEndpoint#withIdentity}
+   */
+  Identity getIdentity();
 }

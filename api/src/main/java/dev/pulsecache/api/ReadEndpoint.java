@@ -6,8 +6,12 @@ import org.jspecify.annotations.Nullable;
 /** An operation without side effects, whose responses are cached. */
 public final class ReadEndpoint<Q, R> extends Endpoint<Q, R> {
   private ReadEndpoint(
-      String name, Codec<Q> request, Codec<R> response, @Nullable Function<? super Q, ?> key) {
-    super(name, request, response, key);
+      String name,
+      Codec<Q> request,
+      Codec<R> response,
+      @Nullable Function<? super Q, ?> key,
+      boolean requiresIdentity) {
+    super(name, request, response, key, requiresIdentity);
   }
 
   /** Returns an endpoint named {@code service.method} that uses {@link Codec#json}. */
@@ -16,7 +20,7 @@ public final class ReadEndpoint<Q, R> extends Endpoint<Q, R> {
   }
 
   public static <Q, R> ReadEndpoint<Q, R> of(String name, Codec<Q> request, Codec<R> response) {
-    return new ReadEndpoint<>(name, request, response, null);
+    return new ReadEndpoint<>(name, request, response, null, false);
   }
 
   /**
@@ -25,6 +29,16 @@ public final class ReadEndpoint<Q, R> extends Endpoint<Q, R> {
    * request. Routing affects only the hit rate.
    */
   public ReadEndpoint<Q, R> withRoutingKey(Function<? super Q, ?> key) {
-    return new ReadEndpoint<>(getName(), getRequestCodec(), getResponseCodec(), key);
+    return new ReadEndpoint<>(
+        getName(), getRequestCodec(), getResponseCodec(), key, requiresIdentity());
+  }
+
+  /**
+   * Returns a copy whose calls carry the caller's {@link Identity} as part of the cache key. Only
+   * such an endpoint's handler can read the identity, or call another such endpoint.
+   */
+  public ReadEndpoint<Q, R> withIdentity() {
+    return new ReadEndpoint<>(
+        getName(), getRequestCodec(), getResponseCodec(), getRoutingKeyFunction(), true);
   }
 }

@@ -13,6 +13,14 @@ public interface Registry {
   /** Adds an endpoint that may write. It is never cached and runs at most once per call. */
   <Q, R> void addWrite(WriteEndpoint<Q, R> endpoint, Handler<WriteContext, Q, R> handler);
 
+  /**
+   * Sets how gateways identify the callers of endpoints that are declared {@code withIdentity()}.
+   * The handler maps the value of the HTTP header {@code headerName} to an identity, or throws
+   * {@link UnauthenticatedException}. It is cached like any read handler, so it must check a
+   * token's expiry with {@link ReadContext#getClock} and its revocation through the context.
+   */
+  void setAuthenticator(String headerName, Handler<ReadContext, String, Identity> handler);
+
   /** Makes {@code function} available at the store. */
   void addUpdateFunction(UpdateFunction<?, ?, ?> function);
 

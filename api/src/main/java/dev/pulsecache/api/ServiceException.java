@@ -1,5 +1,8 @@
 package dev.pulsecache.api;
 
+import java.util.EnumSet;
+import java.util.Set;
+
 /** A call that did not succeed. Uncaught, it becomes the outcome of the calling handler. */
 public class ServiceException extends RuntimeException {
   /** What happened to the call. */
@@ -15,14 +18,25 @@ public class ServiceException extends RuntimeException {
     /** The callee or one of its dependencies could not be reached. Nothing was written. */
     UNAVAILABLE,
     /** The call timed out or failed midway. A write may have taken effect wholly or partly. */
-    OUTCOME_UNKNOWN
+    OUTCOME_UNKNOWN,
+    /** The callee threw {@link UnauthenticatedException}. */
+    UNAUTHENTICATED,
+    /** The callee threw {@link ForbiddenException}. */
+    FORBIDDEN,
+    /** The callee threw {@link InvalidRequestException}. */
+    INVALID,
+    /** A key, value, batch or response is above its size limit. Nothing was written. */
+    LIMIT_EXCEEDED
   }
+
+  private static final Set<Kind> ANSWERS =
+      EnumSet.of(Kind.NOT_FOUND, Kind.REJECTED, Kind.UNAUTHENTICATED, Kind.FORBIDDEN, Kind.INVALID);
 
   private final Kind kind;
 
   public ServiceException(Kind kind, String message) {
-    // Not-found and rejection are ordinary outcomes, which should not pay for a stack trace.
-    super(message, null, true, kind != Kind.NOT_FOUND && kind != Kind.REJECTED);
+    // The application's own answers are ordinary outcomes, which should not pay for a stack trace.
+    super(message, null, true, !ANSWERS.contains(kind));
     this.kind = kind;
   }
 

@@ -6,8 +6,12 @@ import org.jspecify.annotations.Nullable;
 /** An operation that may change the store. */
 public final class WriteEndpoint<Q, R> extends Endpoint<Q, R> {
   private WriteEndpoint(
-      String name, Codec<Q> request, Codec<R> response, @Nullable Function<? super Q, ?> key) {
-    super(name, request, response, key);
+      String name,
+      Codec<Q> request,
+      Codec<R> response,
+      @Nullable Function<? super Q, ?> key,
+      boolean requiresIdentity) {
+    super(name, request, response, key, requiresIdentity);
   }
 
   /** Returns an endpoint named {@code service.method} that uses {@link Codec#json}. */
@@ -16,7 +20,7 @@ public final class WriteEndpoint<Q, R> extends Endpoint<Q, R> {
   }
 
   public static <Q, R> WriteEndpoint<Q, R> of(String name, Codec<Q> request, Codec<R> response) {
-    return new WriteEndpoint<>(name, request, response, null);
+    return new WriteEndpoint<>(name, request, response, null, false);
   }
 
   /**
@@ -25,6 +29,16 @@ public final class WriteEndpoint<Q, R> extends Endpoint<Q, R> {
    * request. Routing affects only the hit rate.
    */
   public WriteEndpoint<Q, R> withRoutingKey(Function<? super Q, ?> key) {
-    return new WriteEndpoint<>(getName(), getRequestCodec(), getResponseCodec(), key);
+    return new WriteEndpoint<>(
+        getName(), getRequestCodec(), getResponseCodec(), key, requiresIdentity());
+  }
+
+  /**
+   * Returns a copy whose calls carry the caller's {@link Identity}; see {@link
+   * ReadEndpoint#withIdentity}.
+   */
+  public WriteEndpoint<Q, R> withIdentity() {
+    return new WriteEndpoint<>(
+        getName(), getRequestCodec(), getResponseCodec(), getRoutingKeyFunction(), true);
   }
 }

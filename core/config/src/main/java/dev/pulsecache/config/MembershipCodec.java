@@ -32,7 +32,7 @@ final class MembershipCodec {
   /** Names become file names, URL path segments and metric labels. */
   static void checkName(YamlNode node, String name) {
     if (!NAME.matcher(name).matches()) {
-      node.reportError("expected a name of at most 128 letters, digits, \"_\" and \"-\"");
+      node.reportError("expected a name of at most 128 ASCII letters, digits, \"_\" and \"-\"");
     }
   }
 

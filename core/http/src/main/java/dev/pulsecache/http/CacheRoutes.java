@@ -81,6 +81,10 @@ public final class CacheRoutes {
     if (endpoint == null || endpoint.isWrite()) {
       throw new ProblemException(404, "There is no read endpoint " + request.endpoint());
     }
+    if (request.argument() == null && endpoint.getEndpoint().requiresIdentity()) {
+      throw new ProblemException(
+          400, endpoint.getName() + " is cached per identity, which a URL lacks");
+    }
     CallKey key =
         request.argument() != null
             ? new CallKey(endpoint.getName(), Base64.getDecoder().decode(request.argument()))

@@ -8,7 +8,10 @@ import dev.pulsecache.http.server.HttpServer;
 import dev.pulsecache.http.server.LoopPolicy;
 import dev.pulsecache.http.server.ProblemException;
 import dev.pulsecache.http.server.RequestTarget;
+import dev.pulsecache.protocol.CallKey;
+import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.runtime.ServiceNode;
+import dev.pulsecache.runtime.handler.Authenticator;
 import dev.pulsecache.runtime.handler.HostedEndpoint;
 import dev.pulsecache.transport.ChannelFactory;
 import dev.pulsecache.transport.IoLoop;
@@ -17,6 +20,8 @@ import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Serves the endpoints of one {@link ServiceNode} as {@code /{service}/{endpoint}}. It shares the
@@ -29,6 +34,7 @@ public final class HttpGateway implements AutoCloseable {
 
   private final ServiceNode node;
   private final Map<String, GatewayRoute> routesByPath = new ConcurrentHashMap<>();
+  private final @Nullable GatewayAuthentication authentication;
   private final HttpServer server;
 
   /**
@@ -36,11 +42,17 @@ public final class HttpGateway implements AutoCloseable {
    *
    * @param loop the event loop of {@code node}
    * @param channelFactory the process's factory for links
+   * @param authenticator required if an endpoint of {@code node} requires an identity
    */
   public HttpGateway(
-      IoLoop loop, ChannelFactory channelFactory, InetSocketAddress address, ServiceNode node)
+      IoLoop loop,
+      ChannelFactory channelFactory,
+      InetSocketAddress address,
+      ServiceNode node,
+      @Nullable Authenticator authenticator)
       throws IOException {
     this.node = node;
+    this.authentication = GatewayAuthentication.create(loop, node, authenticator);
     this.server =
         new HttpServer(
             loop,
@@ -84,13 +96,16 @@ public final class HttpGateway implements AutoCloseable {
     try {
       RequestTarget target = RequestTarget.parse(exchange.getRequest().uri());
       GatewayRoute route = routesByPath.computeIfAbsent(target.path(), this::createRoute);
-      Outcomes.fetchOutcome(
-          node,
-          route.getEndpoint(),
-          route.createKey(exchange, target.parameters()),
-          exchange.getTraceparent(),
+      HostedEndpoint endpoint = route.getEndpoint();
+      CallKey key = route.createKey(exchange, target.parameters());
+      BiConsumer<Outcome, String> responder =
           (outcome, cacheStatus) ->
-              exchange.runOnLoop(() -> route.sendOutcome(exchange, outcome, cacheStatus)));
+              exchange.runOnLoop(() -> route.sendOutcome(exchange, outcome, cacheStatus));
+      if (endpoint.getEndpoint().requiresIdentity()) {
+        requireNonNull(authentication).fetchOutcome(exchange, endpoint, key, responder);
+      } else {
+        Outcomes.fetchOutcome(node, endpoint, key, exchange.getTraceparent(), responder);
+      }
     } catch (ProblemException problem) {
       throw problem.withHeader(Outcomes.CACHE_STATUS, "pulse; detail=invalid_request");
     }
@@ -102,9 +117,10 @@ public final class HttpGateway implements AutoCloseable {
         segments.length == 3 && segments[0].isEmpty()
             ? node.findEndpoint(segments[1] + "." + segments[2])
             : null;
-    if (endpoint == null) {
+    if (endpoint == null || isAuthenticator(endpoint)) {
       var knownPaths =
           node.getEndpoints().stream()
+              .filter(known -> !isAuthenticator(known))
               .map(known -> "/" + known.getName().replace('.', '/'))
               .sorted()
               .toList();
@@ -112,5 +128,11 @@ public final class HttpGateway implements AutoCloseable {
           404, "No endpoint at " + path + "; this gateway serves " + knownPaths);
     }
     return new GatewayRoute(endpoint);
+  }
+
+  private static boolean isAuthenticator(HostedEndpoint endpoint) {
+    return endpoint
+        .getName()
+        .equals(Authenticator.getEndpointName(endpoint.getEndpoint().getService()));
   }
 }

@@ -50,8 +50,13 @@ public final class Outcomes {
   }
 
   public static ProblemException toProblem(Outcome failure, String cacheStatus) {
-    return new ProblemException(getStatusCode(failure.status()), new String(failure.body(), UTF_8))
-        .withHeader(CACHE_STATUS, cacheStatus);
+    ProblemException problem =
+        new ProblemException(getStatusCode(failure.status()), new String(failure.body(), UTF_8))
+            .withHeader(CACHE_STATUS, cacheStatus);
+    // RFC 9110 requires a challenge with status 401.
+    return failure.status() == Status.UNAUTHENTICATED
+        ? problem.withHeader("WWW-Authenticate", "Bearer")
+        : problem;
   }
 
   public static int getStatusCode(Status status) {
@@ -59,7 +64,11 @@ public final class Outcomes {
       case OK -> 200;
       case INVALID_REQUEST -> 400;
       case NOT_FOUND, UNKNOWN_ENDPOINT -> 404;
+      case UNAUTHENTICATED -> 401;
+      case FORBIDDEN -> 403;
       case REJECTED -> 409;
+      case LIMIT_EXCEEDED -> 413;
+      case UNPROCESSABLE -> 422;
       case FAILED -> 500;
       case OVERLOADED, UNAVAILABLE, NOT_LEADER, SESSION_EXPIRED -> 503;
       case OUTCOME_UNKNOWN -> 504;

@@ -1,10 +1,13 @@
 package dev.pulsecache.http;
 
 import dev.pulsecache.api.Codec;
+import dev.pulsecache.api.Identity;
+import dev.pulsecache.api.InvalidRequestException;
 import dev.pulsecache.api.NotFoundException;
 import dev.pulsecache.api.ReadEndpoint;
 import dev.pulsecache.api.Registry;
 import dev.pulsecache.api.ServiceException;
+import dev.pulsecache.api.UnauthenticatedException;
 import dev.pulsecache.api.WriteEndpoint;
 import dev.pulsecache.config.Address;
 import dev.pulsecache.config.ClusterConfig;
@@ -47,14 +50,17 @@ final class GatewayProcess implements AutoCloseable {
                     .formatted(link, extraYaml))
             .getConfig();
     var factory = ChannelFactory.create(config, ChannelCustomizer.NONE);
+    var registry = ApplicationRegistry.load(GatewayProcess::registerEndpoints, Map.of());
     node =
         ServiceNode.start(
             loop,
             config,
             new InstanceConfig("shop-0", "shop", link, ANY_PORT, ANY_PORT),
-            ApplicationRegistry.load(GatewayProcess::registerEndpoints, Map.of()),
+            registry,
             NodeOptions.DEFAULT.withChannelFactory(factory));
-    gateway = new HttpGateway(loop, factory, ANY_PORT.toSocketAddress(), node);
+    gateway =
+        new HttpGateway(
+            loop, factory, ANY_PORT.toSocketAddress(), node, registry.getAuthenticator());
     admin = new AdminServer(factory, ANY_PORT.toSocketAddress(), meters, node::isReady);
   }
 
@@ -79,6 +85,25 @@ final class GatewayProcess implements AutoCloseable {
 
   private static void registerEndpoints(Registry registry) {
     registry.addRead(ReadEndpoint.of("shop.echo", Item.class, Item.class), (_, item) -> item);
+    registry.setAuthenticator(
+        "Authorization",
+        (_, header) ->
+            switch (header) {
+              case "Bearer a1", "Bearer a2" -> Identity.of("a", "admin");
+              case "Bearer b" -> Identity.of("b");
+              default -> throw new UnauthenticatedException("unknown token");
+            });
+    registry.addRead(
+        ReadEndpoint.of("shop.user", Integer.class, String.class).withIdentity(),
+        (context, level) -> {
+          if (level < 0) {
+            throw new InvalidRequestException("value is negative");
+          }
+          if (level > 0) {
+            context.getIdentity().requireRole("admin");
+          }
+          return context.getIdentity().subject();
+        });
     var zeros = ReadEndpoint.of("shop.zeros", Codec.json(Integer.class), Codec.bytes());
     registry.addRead(zeros, (_, length) -> new byte[length]);
     registry.addRead(

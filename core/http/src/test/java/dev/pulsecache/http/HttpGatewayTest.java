@@ -67,7 +67,7 @@ class HttpGatewayTest {
     "DELETE /shop/add, 405, requires POST",
     "POST /shop/fail?value=REJECTED, 409, requested failure",
     "GET /shop/zeros?value=-1, 500, NegativeArraySizeException",
-    "GET /shop/zeros?value=9000000, 500, limit",
+    "GET /shop/zeros?value=9000000, 413, limit",
     "POST /shop/fail?value=UNAVAILABLE, 503, requested failure"
   })
   void answersErrorsWithProblemDetails(
@@ -91,6 +91,35 @@ class HttpGatewayTest {
                   .getStatusCode())
           .isEqualTo(504);
     }
+  }
+
+  @Test
+  void cachesPerIdentityAndAuthenticatesEveryRequest() throws Exception {
+    String request = "GET /shop/user?value=0";
+    await()
+        .atMost(Duration.ofSeconds(30))
+        .until(() -> fetchResponse(request, "Authorization: Bearer a1").head().contains("; hit"));
+
+    Response secondToken = fetchResponse(request, "Authorization: Bearer a2");
+    assertThat(secondToken.head()).contains("; hit");
+    assertThat(secondToken.body()).isEqualTo("\"a\"");
+    assertThat(fetchResponse(request, "Authorization: Bearer b").body()).isEqualTo("\"b\"");
+    assertThat(fetchResponse(request, "Authorization: Bearer c").getStatusCode()).isEqualTo(401);
+    assertThat(fetchResponse(request).head()).contains(" 401 ", "WWW-Authenticate: Bearer");
+    assertThat(
+            fetchResponse(request, "Authorization: Bearer b", "Authorization: Bearer a1")
+                .getStatusCode())
+        .isEqualTo(400);
+    assertThat(fetchResponse("GET /shop/_authenticate?value=a").getStatusCode()).isEqualTo(404);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 403", "-1, 422"})
+  void sendsAHandlersRefusal(int level, int expectedStatus) throws Exception {
+    assertThat(
+            fetchResponse("GET /shop/user?value=" + level, "Authorization: Bearer b")
+                .getStatusCode())
+        .isEqualTo(expectedStatus);
   }
 
   @Test

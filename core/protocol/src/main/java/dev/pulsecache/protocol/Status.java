@@ -5,7 +5,7 @@ public enum Status {
   OK,
   /** The handler reported that the requested entity does not exist. */
   NOT_FOUND,
-  /** The request is malformed or exceeds a limit. It had no effect. */
+  /** The request is malformed. It had no effect. */
   INVALID_REQUEST,
   UNKNOWN_ENDPOINT,
   /** The application rejected the request, for example for insufficient stock. */
@@ -21,7 +21,15 @@ public enum Status {
   /** The request timed out or lost its link. A write may have taken effect wholly or partly. */
   OUTCOME_UNKNOWN,
   /** The shard cannot deduplicate this write's id. The body is its session generation, an i64. */
-  SESSION_EXPIRED;
+  SESSION_EXPIRED,
+  /** The application did not accept the caller's credentials. */
+  UNAUTHENTICATED,
+  /** The application does not allow the caller to make this request. */
+  FORBIDDEN,
+  /** The application did not accept the values of a well-formed request. */
+  UNPROCESSABLE,
+  /** A key, value, batch or response is above its size limit. The request had no effect. */
+  LIMIT_EXCEEDED;
 
   /** Returns whether a response with this status may be saved. */
   public boolean isCacheable() {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.pulsecache.api.Application;
 import dev.pulsecache.api.Codec;
 import dev.pulsecache.api.Handler;
+import dev.pulsecache.api.Identity;
 import dev.pulsecache.api.Key;
 import dev.pulsecache.api.ReadContext;
 import dev.pulsecache.api.ReadEndpoint;
@@ -14,7 +15,9 @@ import dev.pulsecache.api.UpdateFunction;
 import dev.pulsecache.api.WriteContext;
 import dev.pulsecache.api.WriteEndpoint;
 import dev.pulsecache.config.InvalidInputException;
+import dev.pulsecache.runtime.handler.Authenticator;
 import dev.pulsecache.runtime.handler.Registration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,6 +33,7 @@ public final class ApplicationRegistry implements Registry {
   private final Map<String, Registration<?, ?>> registrations = new LinkedHashMap<>();
   private final Map<String, UpdateFunction<?, ?, ?>> updateFunctions = new HashMap<>();
   private final Map<String, Function<byte[], byte[]>> initialValuesByTable = new HashMap<>();
+  private @Nullable Authenticator authenticator;
 
   private ApplicationRegistry(Map<String, String> settings) {
     this.settings = settings;
@@ -50,6 +54,26 @@ public final class ApplicationRegistry implements Registry {
   @Override
   public <Q, R> void addWrite(WriteEndpoint<Q, R> endpoint, Handler<WriteContext, Q, R> handler) {
     addUnique(registrations, "endpoint", endpoint.getName(), new Registration<>(endpoint, handler));
+  }
+
+  @Override
+  public void setAuthenticator(String headerName, Handler<ReadContext, String, Identity> handler) {
+    if (authenticator != null) {
+      throw new IllegalArgumentException("the authenticator is registered twice");
+    }
+    authenticator = new Authenticator(headerName, handler);
+  }
+
+  public @Nullable Authenticator getAuthenticator() {
+    return authenticator;
+  }
+
+  /** Returns the services that have an endpoint, in the order of registration. */
+  public List<String> listServices() {
+    return registrations.values().stream()
+        .map(registration -> registration.endpoint().getService())
+        .distinct()
+        .toList();
   }
 
   @Override
@@ -79,9 +103,13 @@ public final class ApplicationRegistry implements Registry {
 
   /** Returns the endpoints of {@code service}. */
   public List<Registration<?, ?>> getRegistrations(String service) {
-    return registrations.values().stream()
-        .filter(registration -> registration.endpoint().getService().equals(service))
-        .toList();
+    List<Registration<?, ?>> served = new ArrayList<>(registrations.values());
+    served.removeIf(registration -> !registration.endpoint().getService().equals(service));
+    if (authenticator != null
+        && served.stream().anyMatch(registration -> registration.endpoint().requiresIdentity())) {
+      served.add(authenticator.createRegistration(service));
+    }
+    return served;
   }
 
   public @Nullable UpdateFunction<?, ?, ?> findUpdateFunction(String name) {

@@ -44,7 +44,12 @@ record ServiceRole(ServiceNode node, @Nullable HttpGateway gateway) implements P
           node,
           http == null
               ? null
-              : new HttpGateway(loop, options.channelFactory(), http.toSocketAddress(), node));
+              : new HttpGateway(
+                  loop,
+                  options.channelFactory(),
+                  http.toSocketAddress(),
+                  node,
+                  application.getAuthenticator()));
     } catch (IOException | RuntimeException e) {
       node.close();
       throw e;

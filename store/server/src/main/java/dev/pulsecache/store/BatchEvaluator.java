@@ -2,11 +2,9 @@ package dev.pulsecache.store;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.pulsecache.api.RejectedException;
 import dev.pulsecache.api.Update;
 import dev.pulsecache.api.UpdateFunction;
 import dev.pulsecache.api.internal.RowSchema;
-import dev.pulsecache.api.internal.UnknownFieldException;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.runtime.ApplicationRegistry;
 import dev.pulsecache.runtime.store.KeyValue;
@@ -22,8 +20,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Computes the replies and the net effect of one batch of writes, without changing the state. No
@@ -31,7 +27,6 @@ import org.slf4j.LoggerFactory;
  * its original, so the original is either in this batch or already in the session table.
  */
 final class BatchEvaluator {
-  private static final Logger logger = LoggerFactory.getLogger(BatchEvaluator.class);
   private static final byte[] NO_BYTES = new byte[0];
   private static final WriteReply EXPECTATION_FAILED = new WriteReply(Status.NOT_FOUND, NO_BYTES);
 
@@ -63,13 +58,8 @@ final class BatchEvaluator {
     }
     try {
       reply = applyOperations(request.operations());
-    } catch (RejectedException e) {
-      reply = WriteReply.createError(Status.REJECTED, String.valueOf(e.getMessage()));
-    } catch (UnknownFieldException e) {
-      reply = WriteReply.createError(Status.UNAVAILABLE, String.valueOf(e.getMessage()));
     } catch (Exception | AssertionError | LinkageError | StackOverflowError e) {
-      logger.warn("An update or initial value function failed", e);
-      reply = WriteReply.createError(Status.FAILED, e.toString());
+      reply = FunctionFailures.describeFailure(e);
     }
     // A failure is recorded too, or else a delayed duplicate could succeed after it.
     replies.put(id, reply);
@@ -91,9 +81,16 @@ final class BatchEvaluator {
         continue;
       }
       if (operation instanceof WriteOperation.Apply apply) {
+        UpdateFunction<?, ?, ?> function = registry.findUpdateFunction(apply.functionName());
+        if (function == null) {
+          return WriteReply.createError(
+              Status.FAILED,
+              "update function %s is not registered; see Registry.addUpdateFunction"
+                  .formatted(apply.functionName()));
+        }
         Update<byte[], byte[]> update =
-            getFunction(apply.functionName())
-                .applyEncoded(readValue(key, writeRows), requireNonNull(row.value(), "argument"));
+            function.applyEncoded(
+                readValue(key, writeRows), requireNonNull(row.value(), "argument"));
         row = new KeyValue(row.key(), update.value());
         result = update.result();
         StoreLimits.checkSize("result length in bytes", result.length, StoreLimits.MAX_VALUE_BYTES);
@@ -126,15 +123,6 @@ final class BatchEvaluator {
     byte[] value = row.value();
     byte[] previous = state.rows.getValue(row.key());
     return value != null && (previous == null || value.length > previous.length);
-  }
-
-  private UpdateFunction<?, ?, ?> getFunction(String name) {
-    UpdateFunction<?, ?, ?> function = registry.findUpdateFunction(name);
-    if (function == null) {
-      throw new IllegalArgumentException(
-          "update function " + name + " is not registered; see Registry.addUpdateFunction");
-    }
-    return function;
   }
 
   private byte @Nullable [] readValue(RowKey key, Map<RowKey, KeyValue> writeRows) {

@@ -1,7 +1,5 @@
 package dev.pulsecache.store;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.pulsecache.protocol.OriginRead;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.runtime.ApplicationRegistry;
@@ -57,8 +55,9 @@ final class RowRead implements OriginRead {
       status = body == null ? Status.NOT_FOUND : Status.OK;
       return body == null ? NO_BYTES : body;
     } catch (Exception | AssertionError | LinkageError | StackOverflowError e) {
-      status = Status.FAILED;
-      return e.toString().getBytes(UTF_8);
+      WriteReply failure = FunctionFailures.describeFailure(e);
+      status = failure.status();
+      return failure.body();
     }
   }
 

@@ -137,7 +137,7 @@ final class StoreOperationsTest {
         store -> {
           store.put(key, 1L);
           assertThatThrownBy(() -> store.update(key, ADD, Long.MAX_VALUE))
-              .hasMessageContaining("overflow");
+              .hasMessageEndingWith("function threw java.lang.ArithmeticException");
           assertThatThrownBy(() -> store.update(key, unknown, 1L))
               .hasMessageContaining("update function unknown is not registered");
           assertThat(store.update(key, ADD, 1L)).isEqualTo(2);

@@ -5,6 +5,7 @@ import dev.pulsecache.config.yaml.YamlValue.Located;
 import java.io.Reader;
 import java.nio.charset.CharacterCodingException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -26,6 +27,7 @@ import org.snakeyaml.engine.v2.exceptions.YamlEngineException;
 final class YamlParser {
   static final int MAX_FILE_BYTES = 32 << 20;
   private static final int MAX_DEPTH = 64;
+  private static final int NO_BREAK_SPACE = 0xA0;
 
   /** Counts the values of an anchor again at each alias, which bounds exponential expansion. */
   private static final int MAX_VALUE_COUNT = 2_000_000;
@@ -58,8 +60,16 @@ final class YamlParser {
           e.getContextMark()
               .map(mark -> " (%s at line %d)".formatted(e.getContext(), mark.getLine() + 1))
               .orElse("");
+      boolean hasNoBreakSpace =
+          e.getProblemMark().stream()
+              .flatMapToInt(mark -> Arrays.stream(mark.getBuffer()))
+              .anyMatch(codePoint -> codePoint == NO_BREAK_SPACE);
+      String hint =
+          hasNoBreakSpace
+              ? "; the file has a no-break space (U+00A0), which YAML reads as text"
+              : "";
       throw new InvalidInputException(
-          "%s:%d: invalid YAML: %s%s".formatted(sourceName, line, e.getProblem(), context));
+          "%s:%d: invalid YAML: %s%s%s".formatted(sourceName, line, e.getProblem(), context, hint));
     } catch (YamlEngineException e) {
       String cause =
           e.getCause() instanceof CharacterCodingException ? "not UTF-8 text" : e.getMessage();

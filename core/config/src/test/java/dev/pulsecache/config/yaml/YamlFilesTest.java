@@ -114,4 +114,10 @@ class YamlFilesTest {
         .isInstanceOf(InvalidInputException.class)
         .hasMessageContaining(expectedMessage);
   }
+
+  @Test
+  void namesNoBreakSpaceAsCauseOfSyntaxError() {
+    assertThatThrownBy(() -> YamlFiles.parse("file", "a:\u00a0x\nb: y\n", YamlNode::asMap))
+        .hasMessageContainingAll("file:2", "no-break space");
+  }
 }

@@ -192,9 +192,10 @@ public final class CallScope {
   private <R> Call<R> submit(Call<R> call) {
     int requestBytes = call.key.getArgument().length;
     if (requestBytes > WireLimits.MAX_PAYLOAD_BYTES) {
-      throw new IllegalArgumentException(
-          "request to %s has %d bytes; the limit is %d"
-              .formatted(call.callee.name, requestBytes, WireLimits.MAX_PAYLOAD_BYTES));
+      throw new LimitExceededException(
+          "length in bytes of the request to " + call.callee.name,
+          requestBytes,
+          WireLimits.MAX_PAYLOAD_BYTES);
     }
     synchronized (this) {
       checkOpen();

@@ -2,9 +2,12 @@ package dev.pulsecache.runtime.call;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.pulsecache.api.ForbiddenException;
+import dev.pulsecache.api.InvalidRequestException;
 import dev.pulsecache.api.NotFoundException;
 import dev.pulsecache.api.RejectedException;
 import dev.pulsecache.api.ServiceException;
+import dev.pulsecache.api.UnauthenticatedException;
 import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.protocol.UnsavedReason;
@@ -47,6 +50,10 @@ public final class Failures {
     return switch (status) {
       case NOT_FOUND -> new NotFoundException(message);
       case REJECTED -> new RejectedException(message);
+      case UNAUTHENTICATED -> new UnauthenticatedException(message);
+      case FORBIDDEN -> new ForbiddenException(message);
+      case UNPROCESSABLE -> new InvalidRequestException(message);
+      case LIMIT_EXCEEDED -> new ServiceException(ServiceException.Kind.LIMIT_EXCEEDED, qualified);
       case INVALID_REQUEST, UNKNOWN_ENDPOINT, FAILED ->
           new ServiceException(ServiceException.Kind.FAILED, qualified);
       case OVERLOADED -> new ServiceException(ServiceException.Kind.OVERLOADED, qualified);
@@ -71,6 +78,10 @@ public final class Failures {
     return switch (exception.getKind()) {
       case NOT_FOUND -> Status.NOT_FOUND;
       case REJECTED -> Status.REJECTED;
+      case UNAUTHENTICATED -> Status.UNAUTHENTICATED;
+      case FORBIDDEN -> Status.FORBIDDEN;
+      case INVALID -> Status.UNPROCESSABLE;
+      case LIMIT_EXCEEDED -> Status.LIMIT_EXCEEDED;
       case FAILED -> Status.FAILED;
       case OVERLOADED -> Status.OVERLOADED;
       case UNAVAILABLE -> Status.UNAVAILABLE;
@@ -85,7 +96,15 @@ public final class Failures {
 
   /** Returns whether {@code status} is the application's own answer, and no fault. */
   public static boolean isAnswer(Status status) {
-    return status.isCacheable() || status == Status.REJECTED;
+    return status.isCacheable() || isRefusal(status);
+  }
+
+  /** Returns whether {@code status} is an answer with which the application refuses a request. */
+  public static boolean isRefusal(Status status) {
+    return switch (status) {
+      case REJECTED, UNAUTHENTICATED, FORBIDDEN, UNPROCESSABLE -> true;
+      default -> false;
+    };
   }
 
   /** Returns whether a write that ended with {@code status} may have changed anything. */

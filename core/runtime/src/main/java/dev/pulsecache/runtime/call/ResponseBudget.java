@@ -39,7 +39,7 @@ final class ResponseBudget {
       long totalBytes = chargedBytes + byteCount;
       if (totalBytes > largeLimitBytes) {
         return Failures.create(
-            Status.FAILED,
+            Status.LIMIT_EXCEEDED,
             "the responses to one handler run are above the limit of %d bytes, 1/8 of the heap"
                 .formatted(largeLimitBytes));
       }

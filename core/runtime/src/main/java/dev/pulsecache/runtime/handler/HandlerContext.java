@@ -2,7 +2,9 @@ package dev.pulsecache.runtime.handler;
 
 import dev.pulsecache.api.CallFuture;
 import dev.pulsecache.api.Codec;
+import dev.pulsecache.api.ContextClock;
 import dev.pulsecache.api.Endpoint;
+import dev.pulsecache.api.Identity;
 import dev.pulsecache.api.ReadEndpoint;
 import dev.pulsecache.api.StoreWriter;
 import dev.pulsecache.api.WriteEndpoint;
@@ -24,6 +26,7 @@ public final class HandlerContext implements IntegrationContext {
 
   private final HandlerServices services;
   private final CallScope scope;
+  private volatile @Nullable Identity identity;
   private volatile boolean usesOutsideSystem;
 
   HandlerContext(HandlerServices services, CallScope scope) {
@@ -105,6 +108,27 @@ public final class HandlerContext implements IntegrationContext {
     }
   }
 
+  @Override
+  public ContextClock getClock() {
+    return new HandlerClock(services.caller().getClock(), this);
+  }
+
+  @Override
+  public Identity getIdentity() {
+    scope.checkOpen();
+    Identity current = identity;
+    if (current == null) {
+      throw new IllegalStateException(
+          "the handler has no identity to read or pass on; declare its endpoint withIdentity()");
+    }
+    return current;
+  }
+
+  /** Called before the handler runs, with the identity in its cache key. */
+  void setIdentity(Identity identity) {
+    this.identity = identity;
+  }
+
   /** Returns whether the handler may have had effects that its scope did not see. */
   boolean usesOutsideSystem() {
     return usesOutsideSystem;
@@ -119,8 +143,12 @@ public final class HandlerContext implements IntegrationContext {
             .addCallee(endpoint.getName(), services.membership().getRouter(endpoint.getService()));
   }
 
-  private static <Q> CallKey createKey(Endpoint<Q, ?> endpoint, Q request) {
-    return new CallKey(endpoint.getName(), endpoint.getRequestCodec().encode(request));
+  private <Q> CallKey createKey(Endpoint<Q, ?> endpoint, Q request) {
+    byte[] argument = endpoint.getRequestCodec().encode(request);
+    if (endpoint.requiresIdentity()) {
+      argument = new IdentifiedRequest(getIdentity(), argument).encode();
+    }
+    return new CallKey(endpoint.getName(), argument);
   }
 
   private static <Q> long hashRequest(Endpoint<Q, ?> endpoint, Q request, CallKey key) {

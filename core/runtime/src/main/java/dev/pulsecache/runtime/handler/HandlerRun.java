@@ -14,6 +14,7 @@ import dev.pulsecache.runtime.call.CallPolicy;
 import dev.pulsecache.runtime.call.CallScope;
 import dev.pulsecache.runtime.call.DeadlineList;
 import dev.pulsecache.runtime.call.Failures;
+import dev.pulsecache.runtime.call.LimitExceededException;
 import dev.pulsecache.runtime.scheduler.HandlerThread;
 import dev.pulsecache.transport.IoLoop;
 import dev.pulsecache.transport.WireLimits;
@@ -132,7 +133,7 @@ final class HandlerRun implements Runnable, DeadlineList.Operation {
     ReadSet readSet = scope.close();
     if (requireNonNull(body).length > WireLimits.MAX_PAYLOAD_BYTES) {
       recordFailure(
-          Status.FAILED,
+          Status.LIMIT_EXCEEDED,
           "the response has %d bytes; the limit is %d"
               .formatted(body.length, WireLimits.MAX_PAYLOAD_BYTES));
     }
@@ -160,7 +161,13 @@ final class HandlerRun implements Runnable, DeadlineList.Operation {
     hasStarted = true;
     Q request;
     try {
-      request = registration.endpoint().getRequestCodec().decode(key.getArgument());
+      byte[] argument = key.getArgument();
+      if (registration.endpoint().requiresIdentity()) {
+        IdentifiedRequest identified = IdentifiedRequest.decode(argument);
+        context.setIdentity(IdentifiedRequest.IDENTITY_CODEC.decode(identified.identity()));
+        argument = identified.request();
+      }
+      request = registration.endpoint().getRequestCodec().decode(argument);
     } catch (IllegalArgumentException e) {
       recordFailure(Status.INVALID_REQUEST, "invalid request: " + e.getMessage());
       return;
@@ -188,6 +195,10 @@ final class HandlerRun implements Runnable, DeadlineList.Operation {
   private void recordException(Throwable exception) {
     if (exception instanceof ServiceException failure) {
       recordFailure(Failures.toStatus(failure), String.valueOf(failure.getMessage()));
+      return;
+    }
+    if (exception instanceof LimitExceededException) {
+      recordFailure(Status.LIMIT_EXCEEDED, String.valueOf(exception.getMessage()));
       return;
     }
     // The exception's message may hold private data, so only the log gets it.

@@ -1,5 +1,7 @@
 package dev.pulsecache.runtime.store;
 
+import dev.pulsecache.runtime.call.LimitExceededException;
+
 /** The store's size limits, which both the client and the leader check. */
 public final class StoreLimits {
   /** The limit of an encoded key or prefix. */
@@ -19,11 +21,10 @@ public final class StoreLimits {
 
   private StoreLimits() {}
 
-  /** Throws {@link IllegalArgumentException} if {@code size} exceeds {@code limit}. */
+  /** Throws {@link LimitExceededException} if {@code size} exceeds {@code limit}. */
   public static void checkSize(String field, long size, int limit) {
     if (size > limit) {
-      throw new IllegalArgumentException(
-          "%s is %d, above the limit of %d".formatted(field, size, limit));
+      throw new LimitExceededException(field, size, limit);
     }
   }
 

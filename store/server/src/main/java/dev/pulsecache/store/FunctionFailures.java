@@ -1,0 +1,43 @@
+package dev.pulsecache.store;
+
+import dev.pulsecache.api.ServiceException;
+import dev.pulsecache.api.internal.UnknownFieldException;
+import dev.pulsecache.protocol.Status;
+import dev.pulsecache.runtime.call.Failures;
+import dev.pulsecache.runtime.call.LimitExceededException;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Converts an exception from the evaluation of a read or write to what the client may see. */
+final class FunctionFailures {
+  private static final Logger logger = LoggerFactory.getLogger(FunctionFailures.class);
+
+  /** Limits the log to one stack trace a second. */
+  private static volatile long lastLoggedSecond;
+
+  private FunctionFailures() {}
+
+  static WriteReply describeFailure(Throwable exception) {
+    Status status =
+        switch (exception) {
+          case LimitExceededException _ -> Status.LIMIT_EXCEEDED;
+          case UnknownFieldException _ -> Status.UNAVAILABLE;
+          // A store client reads NOT_FOUND as an absent row or as a failed expectation.
+          case ServiceException failure when Failures.isRefusal(Failures.toStatus(failure)) ->
+              Failures.toStatus(failure);
+          default -> Status.FAILED;
+        };
+    if (status != Status.FAILED) {
+      return WriteReply.createError(status, String.valueOf(exception.getMessage()));
+    }
+    long second = TimeUnit.MILLISECONDS.toSeconds(System.currentTimeMillis());
+    if (second != lastLoggedSecond) {
+      lastLoggedSecond = second;
+      logger.error("An update or initial value function failed", exception);
+    }
+    // The exception's message may hold private data, so only the log gets it.
+    return WriteReply.createError(
+        status, "an update or initial value function threw " + exception.getClass().getName());
+  }
+}
