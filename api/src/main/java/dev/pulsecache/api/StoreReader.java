@@ -27,4 +27,17 @@ public interface StoreReader {
   }
 
   <V> CallFuture<List<Row<V>>> scanAsync(Key<V> prefix);
+
+  /**
+   * Returns one page of rows, at a cost that does not depend on the size of the table. Only a
+   * change in the range that was read invalidates the result. If the prefix is not within one
+   * partition, that range is one page on each shard. Successive pages are not a snapshot.
+   *
+   * @throws RejectedException if the limit or the cursor is invalid
+   */
+  default <V> Page<V> scanPage(Scan<V> scan) {
+    return scanPageAsync(scan).join();
+  }
+
+  <V> CallFuture<Page<V>> scanPageAsync(Scan<V> scan);
 }

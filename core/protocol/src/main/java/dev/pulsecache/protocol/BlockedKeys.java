@@ -3,7 +3,6 @@ package dev.pulsecache.protocol;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
@@ -29,19 +28,15 @@ final class BlockedKeys {
     }
   }
 
-  /** Returns the barriers on {@code key}, or on every key that starts with it. */
-  List<WriteBarrier> find(byte[] key, boolean isPrefix) {
-    if (!isPrefix) {
-      return barriersByKey.getOrDefault(key, List.of());
-    }
-    List<WriteBarrier> barriers = new ArrayList<>();
-    for (Map.Entry<byte[], List<WriteBarrier>> blocked : barriersByKey.tailMap(key).entrySet()) {
-      int mismatchIndex = Arrays.mismatch(key, blocked.getKey());
-      if (mismatchIndex >= 0 && mismatchIndex < key.length) {
-        break;
-      }
-      barriers.addAll(blocked.getValue());
-    }
-    return barriers;
+  List<WriteBarrier> find(byte[] key) {
+    return barriersByKey.getOrDefault(key, List.of());
+  }
+
+  /** Returns each barrier on a key in {@code range} once. */
+  List<WriteBarrier> find(KeyRange range) {
+    return range.selectEntries(barriersByKey).values().stream()
+        .flatMap(List::stream)
+        .distinct()
+        .toList();
   }
 }

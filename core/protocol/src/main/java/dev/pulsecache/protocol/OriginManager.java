@@ -2,20 +2,19 @@ package dev.pulsecache.protocol;
 
 import static dev.pulsecache.protocol.CachedResponse.NO_BYTES;
 
-import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The manager at a store shard's leader, for one term (R4, R10). Its results are keys and scanned
- * prefixes; the store holds their values. See {@link Manager} for the threading contract.
+ * ranges; the store holds their values. See {@link Manager} for the threading contract.
  */
 public final class OriginManager extends Manager {
   private static final String KEY = "key";
-  private static final String PREFIX = "prefix";
+
   private static final Outcome NOT_LEADER =
       new Outcome.Unsaved(Status.NOT_LEADER, NO_BYTES, UnsavedReason.ERROR);
 
@@ -23,7 +22,10 @@ public final class OriginManager extends Manager {
 
   private final OriginLog log;
   private final LinkRegistry registry;
-  private final BitSet scannedPrefixLengths = new BitSet();
+
+  /** The ranges of the results that are not freed. */
+  private final RangeIndex scannedRanges = new RangeIndex();
+
   private final HotKeyTable hotKeys = new HotKeyTable();
   private boolean isStarted;
   private boolean isClosed;
@@ -77,27 +79,44 @@ public final class OriginManager extends Manager {
   }
 
   /**
-   * * Answers a read of {@code key}, or of every key that starts with it, once the earlier
-   * proposals on those keys have an outcome. Without a leader lease it answers {@link
-   * Status#NOT_LEADER} with an empty body. Only {@link RequestKind#READ} causes bookkeeping.
+   * Answers a read of {@code key} once the earlier proposals on it have an outcome. Without a
+   * leader lease it answers {@link Status#NOT_LEADER} with an empty body. Only {@link
+   * RequestKind#READ} causes bookkeeping.
    */
-  public void read(
-      GrantorLink link, Frame.Request request, byte[] key, boolean isPrefix, OriginRead source) {
+  public void read(GrantorLink link, Frame.Request request, byte[] key, OriginRead source) {
+    startRead(link, request, source, () -> blockedKeys.find(key), () -> new CallKey(KEY, key));
+  }
+
+  /** Like {@link #read}, for a scan. Its result covers only the range that it has read. */
+  public void readRange(GrantorLink link, Frame.Request request, RangeRead source) {
+    startRead(
+        link,
+        request,
+        source,
+        () -> blockedKeys.find(source.getRequestedRange()),
+        () -> source.getReadRange().toResultKey());
+  }
+
+  private void startRead(
+      GrantorLink link,
+      Frame.Request request,
+      OriginRead source,
+      Supplier<List<WriteBarrier>> barriers,
+      Supplier<CallKey> resultKey) {
+    Runnable answer = () -> link.respond(request, evaluate(request.kind(), source, resultKey));
     runStep(
         () -> {
           if (canServeReads()) {
-            registry.runWhenRegistered(
-                link, () -> answerRead(link, request, key, isPrefix, source));
+            registry.runWhenRegistered(link, () -> runAfterProposals(barriers.get(), answer));
           } else {
             link.respond(request, NOT_LEADER);
           }
         });
   }
 
-  private void answerRead(
-      GrantorLink link, Frame.Request request, byte[] key, boolean isPrefix, OriginRead source) {
-    Runnable answer = () -> link.respond(request, evaluate(request.kind(), key, isPrefix, source));
-    for (WriteBarrier barrier : blockedKeys.find(key, isPrefix)) {
+  private static void runAfterProposals(List<WriteBarrier> barriers, Runnable action) {
+    Runnable answer = action;
+    for (WriteBarrier barrier : barriers) {
       if (barrier.state == WriteBarrier.State.PROPOSED) {
         Runnable next = answer;
         answer = () -> barrier.runWhenReleased(next);
@@ -106,27 +125,29 @@ public final class OriginManager extends Manager {
     answer.run();
   }
 
-  private Outcome evaluate(RequestKind kind, byte[] key, boolean isPrefix, OriginRead source) {
+  private Outcome evaluate(RequestKind kind, OriginRead source, Supplier<CallKey> resultKey) {
     if (!canServeReads()) {
       return NOT_LEADER;
     }
     byte[] body = source.readBody();
     Status status = source.getStatus();
-    UnsavedReason reason;
     if (!status.isCacheable()) {
-      reason = UnsavedReason.ERROR;
-    } else if (kind != RequestKind.READ) {
-      reason = UnsavedReason.NOT_REQUESTED;
-
-    } else if (!blockedKeys.find(key, isPrefix).isEmpty()) {
-      reason = UnsavedReason.WRITE_IN_PROGRESS;
-    } else {
-      if (isPrefix) {
-        scannedPrefixLengths.set(key.length);
-      }
-      return findOrAddResult(new CallKey(isPrefix ? PREFIX : KEY, key), status, body);
+      return new Outcome.Unsaved(status, body, UnsavedReason.ERROR);
     }
-    return new Outcome.Unsaved(status, body, reason);
+    if (kind != RequestKind.READ) {
+      return new Outcome.Unsaved(status, body, UnsavedReason.NOT_REQUESTED);
+    }
+    CallKey key = resultKey.get();
+    return isBlocked(key)
+        ? new Outcome.Unsaved(status, body, UnsavedReason.WRITE_IN_PROGRESS)
+        : findOrAddResult(key, status, body);
+  }
+
+  private boolean isBlocked(CallKey resultKey) {
+    KeyRange range = KeyRange.fromResultKey(resultKey);
+    return range == null
+        ? !blockedKeys.find(resultKey.getArgument()).isEmpty()
+        : !blockedKeys.find(range).isEmpty();
   }
 
   private Outcome findOrAddResult(CallKey key, Status status, byte[] body) {
@@ -138,6 +159,10 @@ public final class OriginManager extends Manager {
       return new Outcome.Unsaved(status, body, UnsavedReason.INVALIDATED);
     } else if (tryReserve(Grantor.getResultBytes(key, 0), 0)) {
       result = grantor.addResult(key, Status.OK, NO_BYTES, 0, null, Guards.NONE, 0);
+      KeyRange range = KeyRange.fromResultKey(key);
+      if (range != null) {
+        scannedRanges.addRange(range);
+      }
     } else {
       return new Outcome.Unsaved(status, body, UnsavedReason.OUT_OF_BUDGET);
     }
@@ -174,7 +199,7 @@ public final class OriginManager extends Manager {
 
   private long reclaimKey(GrantorLink link, StorePosition position, byte[] key) {
     return log.getState().isUnchangedSince(position, key)
-            && blockedKeys.find(key, false).isEmpty()
+            && blockedKeys.find(key).isEmpty()
             && findOrAddResult(new CallKey(KEY, key), Status.OK, NO_BYTES)
                 instanceof CachedResponse result
             && budget.hasDependencyCapacity(GrantTable.RECORD_BYTES)
@@ -183,7 +208,7 @@ public final class OriginManager extends Manager {
   }
 
   /**
-   * * R4 (a) and (b): blocks the saves of {@code keys} and revokes them and the scans that cover
+   * R4 (a) and (b): blocks the saves of {@code keys} and revokes them and the scans that cover
    * them. {@code onReady} runs from {@link #runPendingWork} when nothing derived from them is
    * servable.
    */
@@ -214,10 +239,8 @@ public final class OriginManager extends Manager {
       byte[] key = keys.get(index);
       long initialGrantCount = getNotifiedGrantCount();
       resolveFor(barrier, new CallKey(KEY, key), nextValues.apply(index));
-      for (int length = scannedPrefixLengths.previousSetBit(key.length);
-          length >= 0;
-          length = scannedPrefixLengths.previousSetBit(length - 1)) {
-        resolveFor(barrier, new CallKey(PREFIX, Arrays.copyOf(key, length)), null);
+      for (KeyRange range : scannedRanges.findRanges(key)) {
+        resolveFor(barrier, range.toResultKey(), null);
       }
       hotKeys.recordBarrier(key, getNotifiedGrantCount() - initialGrantCount, grantor.lastTickNs);
     }
@@ -246,6 +269,14 @@ public final class OriginManager extends Manager {
       byte[] body = nextValue.readBody();
       grantor.awaitedResults.probe(
           result.slot, nextValue.getStatus(), body, barrier::satisfyPrecondition);
+    }
+  }
+
+  @Override
+  void onResultFreed(int result) {
+    KeyRange range = KeyRange.fromResultKey(grantor.results.getHandle(result).key);
+    if (range != null) {
+      scannedRanges.removeRange(range);
     }
   }
 

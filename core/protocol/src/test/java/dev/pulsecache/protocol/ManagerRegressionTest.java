@@ -124,7 +124,7 @@ class ManagerRegressionTest {
   }
 
   private void readAtOrigin(GrantorLink link, CallKey key) {
-    chain.origin.read(link, createRequest(key), key.getArgument(), false, () -> new byte[1]);
+    chain.origin.read(link, createRequest(key), key.getArgument(), () -> new byte[1]);
     chain.origin.runPendingWork();
   }
 }

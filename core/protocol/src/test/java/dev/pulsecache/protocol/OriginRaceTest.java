@@ -61,7 +61,7 @@ class OriginRaceTest {
   }
 
   private Frame readRow() {
-    origin.read(holder, TestChain.createRequest(KEY), KEY.getArgument(), false, () -> new byte[1]);
+    origin.read(holder, TestChain.createRequest(KEY), KEY.getArgument(), () -> new byte[1]);
     runUntilIdle();
     return toHolder.frames.reversed().stream()
         .filter(Frame.Response.class::isInstance)
@@ -131,7 +131,6 @@ class OriginRaceTest {
         holder,
         new Frame.Request(0, RequestKind.READ_UNSAVED, KEY, 1, null),
         KEY.getArgument(),
-        false,
         () -> new byte[1]);
     origin.runPendingWork();
     assertThat(toHolder.frames).doesNotHaveAnyElementsOfTypes(Frame.Response.class);

@@ -99,7 +99,6 @@ final class TestChain {
         serviceToOrigin.upstream,
         createRequest(key),
         key.getArgument(),
-        false,
         () -> rows.getOrDefault(row, "").getBytes(UTF_8));
     if (!serviceToOrigin.upstream.isRegistered) {
       origin.runPendingWork();

@@ -1,11 +1,16 @@
 package dev.pulsecache.sidecar;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.pulsecache.api.Batch;
 import dev.pulsecache.api.Codec;
 import dev.pulsecache.api.Key;
+import dev.pulsecache.api.Page;
 import dev.pulsecache.api.Row;
+import dev.pulsecache.api.Scan;
+import dev.pulsecache.api.StoreReader;
 import dev.pulsecache.api.Table;
 import dev.pulsecache.bridge.Messages;
 import dev.pulsecache.bridge.RequestContexts.RequestContext;
@@ -13,9 +18,13 @@ import dev.pulsecache.http.server.HttpExchange;
 import dev.pulsecache.http.server.ProblemException;
 import dev.pulsecache.http.server.RequestTarget;
 import dev.pulsecache.sidecar.api.HttpMessage;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.cfg.JsonNodeFeature;
 import tools.jackson.databind.json.JsonMapper;
@@ -28,7 +37,13 @@ record StoreOperations(Map<String, Integer> partitionPartCounts) {
 
   private static final byte[] ABSENT_VALUE = "null".getBytes(UTF_8);
 
+  private static final Set<String> PAGE_PARAMETERS =
+      Set.of("limit", "cursor", "start", "end", "order");
+
   private record JsonRow(List<Object> key, JsonNode value) {}
+
+  private record JsonPage(
+      List<JsonRow> rows, @JsonProperty("next_cursor") @Nullable String nextCursor) {}
 
   CompletableFuture<HttpMessage> startOperation(
       RequestContext context, HttpExchange exchange, RequestTarget target) {
@@ -38,7 +53,7 @@ record StoreOperations(Map<String, Integer> partitionPartCounts) {
         switch (exchange.getRequest().method().name()) {
           case "GET", "HEAD" ->
               target.parameters().containsKey("prefix")
-                  ? scanRows(context, parseKey(table, target, "prefix"))
+                  ? scanRows(context, table, target)
                   : getValue(context, parseKey(table, target, "key"));
           case "PUT" ->
               commitBatch(
@@ -63,17 +78,67 @@ record StoreOperations(Map<String, Integer> partitionPartCounts) {
         .thenApply(value -> value.orElse(ABSENT_VALUE));
   }
 
-  private static CompletableFuture<byte[]> scanRows(RequestContext context, Key<byte[]> prefix) {
+  private CompletableFuture<byte[]> scanRows(
+      RequestContext context, String table, RequestTarget target) {
+    StoreReader store = context.handlerContext.getStore();
+    Supplier<Object> body;
+    if (Collections.disjoint(PAGE_PARAMETERS, target.parameters().keySet())) {
+      var rows = store.scanAsync(parseKey(table, target, "prefix"));
+      body = () -> convertRows(rows.join());
+    } else {
+      var page = store.scanPageAsync(parseScan(table, target));
+      body = () -> convertPage(page.join());
+    }
     // A scan may consist of one call per shard, so a thread waits for it.
-    var scan = context.handlerContext.getStore().scanAsync(prefix);
-    return CompletableFuture.supplyAsync(() -> encodeRows(scan.join()), Thread::startVirtualThread);
+    return CompletableFuture.supplyAsync(
+        () -> MAPPER.writeValueAsBytes(body.get()), Thread::startVirtualThread);
   }
 
-  private static byte[] encodeRows(List<Row<byte[]>> rows) {
-    return MAPPER.writeValueAsBytes(
-        rows.stream()
-            .map(row -> new JsonRow(row.key().getParts(), MAPPER.readTree(row.value())))
-            .toList());
+  private Scan<byte[]> parseScan(String table, RequestTarget target) {
+    String limit = getParameter(target, "limit", "");
+    String order = getParameter(target, "order", "asc");
+    if (!limit.matches("\\d{1,9}") || !order.matches("asc|desc")) {
+      throw new IllegalArgumentException(
+          "A page needs an integer limit (found \"%s\") and an order of asc or desc (found \"%s\")"
+              .formatted(limit, order));
+    }
+    target
+        .parameters()
+        .forEach(
+            (name, values) -> {
+              if (values.size() != 1
+                  || !(name.equals("prefix") || PAGE_PARAMETERS.contains(name))) {
+                throw new IllegalArgumentException(
+                    "The query parameter " + name + " of a page is unknown or repeated");
+              }
+            });
+    return new Scan<>(
+        requireNonNull(findKey(table, target, "prefix")),
+        Integer.parseInt(limit),
+        findKey(table, target, "start"),
+        findKey(table, target, "end"),
+        getParameter(target, "cursor", ""),
+        order.equals("desc"));
+  }
+
+  private @Nullable Key<byte[]> findKey(String table, RequestTarget target, String name) {
+    return target.parameters().containsKey(name)
+        ? createKey(table, MAPPER.readTree(getParameter(target, name, "")))
+        : null;
+  }
+
+  private static String getParameter(RequestTarget target, String name, String defaultValue) {
+    return target.parameters().getOrDefault(name, List.of(defaultValue)).getFirst();
+  }
+
+  private static JsonPage convertPage(Page<byte[]> page) {
+    return new JsonPage(convertRows(page.rows()), page.nextCursor());
+  }
+
+  private static List<JsonRow> convertRows(List<Row<byte[]>> rows) {
+    return rows.stream()
+        .map(row -> new JsonRow(row.key().getParts(), MAPPER.readTree(row.value())))
+        .toList();
   }
 
   private static CompletableFuture<byte[]> commitBatch(RequestContext context, Batch batch) {

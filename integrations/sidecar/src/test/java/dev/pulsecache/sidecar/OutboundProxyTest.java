@@ -38,6 +38,21 @@ class OutboundProxyTest extends SidecarTestBase {
   }
 
   @Test
+  void scansPagesWithACursor() throws Exception {
+    shop.sendOutbound("PUT /store/log?key=[1]", "10", "none");
+    shop.sendOutbound("PUT /store/log?key=[2]", "20", "none");
+    String request = "GET /store/log?prefix=[]&order=desc&limit=";
+
+    var first = StoreOperations.MAPPER.readTree(shop.sendOutbound(request + 1, "", "none").body());
+    String cursor = first.get("next_cursor").asString();
+
+    assertThat(first.get("rows")).hasToString("[{\"key\":[2],\"value\":20}]");
+    assertThat(shop.sendOutbound(request + "5&cursor=" + cursor, "", "none").body())
+        .isEqualTo("{\"rows\":[{\"key\":[1],\"value\":10}],\"next_cursor\":null}");
+    assertThat(shop.sendOutbound(request + "x", "", "none").body()).contains("integer limit");
+  }
+
+  @Test
   void batchAndDeleteInvalidateAScan() throws Exception {
     shop.addRelay("/cached/cart", "GET /store/cart?prefix=[7]");
     assertThat(shop.fetchUntilHit("/cached/cart")).isEqualTo("200 []");

@@ -1,6 +1,5 @@
 package dev.pulsecache.cli;
 
-import dev.pulsecache.api.Key;
 import dev.pulsecache.config.CacheModes;
 import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.config.InstanceConfig;
@@ -10,8 +9,10 @@ import dev.pulsecache.config.ReplicaConfig;
 import dev.pulsecache.http.AdminClient;
 import dev.pulsecache.http.CacheRoutes;
 import dev.pulsecache.http.CacheRoutes.ExplainRequest;
+import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.runtime.diagnostics.AwaitedHolder;
 import dev.pulsecache.runtime.diagnostics.CallExplanation;
+import dev.pulsecache.runtime.store.Shard;
 import java.io.IOException;
 import java.util.Base64;
 import java.util.HashSet;
@@ -100,7 +101,10 @@ final class ExplainCommand extends AdminCommand {
     String processId = dependency.processId();
     switch (processesById.get(processId)) {
       case ReplicaConfig _ -> {
-        String key = Key.formatEncoded(Base64.getDecoder().decode(dependency.argument()));
+        String key =
+            Shard.formatRead(
+                new CallKey(
+                    dependency.endpoint(), Base64.getDecoder().decode(dependency.argument())));
         String label = dependency.label();
         printLine(
             indent,

@@ -34,6 +34,7 @@ public final class PulseCommand {
           CacheCommand.class,
           ExplainCommand.class,
           DashboardCommand.class,
+          StoreCommand.class,
           PostgresCommand.class,
           CertificatesCommand.class);
 

@@ -184,6 +184,19 @@ class GroceryClusterTest {
   }
 
   @Test
+  void restoreReplacesRowsAndCachedResults() throws Exception {
+    fillCart(30, 10, 1);
+    assertThat(pulse.getOutput("store", "backup", "backup")).startsWith("Saved ");
+    sendWrite("set_product?shop=30&sku=milk&name=Milk&priceCents=2500");
+    await().atMost(TIMEOUT).until(() -> isCartCached(30));
+
+    assertThat(pulse.runCommand("store", "restore", "backup").exitStatus()).isEqualTo(2);
+    pulse.getOutput("store", "restore", "backup", "--replace");
+
+    assertThat(getTotalCents(30)).isEqualTo(100 + 399);
+  }
+
+  @Test
   void refusesAnotherConfigurationWhileRunning() throws Exception {
     PulseCli.Result result = pulse.runCommand("up", "--config", PulseCli.GROCERY_CLUSTER);
 

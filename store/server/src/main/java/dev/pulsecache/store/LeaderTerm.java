@@ -3,10 +3,12 @@ package dev.pulsecache.store;
 import dev.pulsecache.protocol.Frame;
 import dev.pulsecache.protocol.GrantorLink;
 import dev.pulsecache.protocol.OriginManager;
+import dev.pulsecache.protocol.OriginRead;
 import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.runtime.call.Failures;
 import dev.pulsecache.runtime.handler.ResponsePacer;
+import dev.pulsecache.runtime.store.ScanRequest;
 import dev.pulsecache.runtime.store.WriteRequest;
 import java.util.function.Consumer;
 
@@ -29,11 +31,12 @@ final class LeaderTerm {
   final OriginManager manager;
   final ExternalBlocks blocks;
   final ReadQueue reads;
+  final WritePipeline pipeline;
 
   private final StoreContext context;
   private final ShardState shardState;
   private final TermLog log;
-  private final WritePipeline pipeline;
+
   private State state = State.SERVING;
   private String preferredSuccessorId = "";
 
@@ -79,13 +82,20 @@ final class LeaderTerm {
   private void answerRead(
       GrantorLink link, ResponsePacer pacer, Frame.Request request, boolean isScan) {
     byte[] key = request.key().getArgument();
-    RowRead source =
-        isScan
-            ? RowRead.createScan(key, shardState.rows)
-            : RowRead.createGet(key, () -> shardState.rows.getValue(key), context.registry());
+    OriginRead source;
+    try {
+      source =
+          isScan
+              ? new RangeScan(ScanRequest.decode(key), shardState.rows)
+              : RowRead.createGet(key, () -> shardState.rows.getValue(key), context.registry());
+    } catch (IllegalArgumentException e) {
+      link.respond(
+          request, Failures.create(Status.INVALID_REQUEST, String.valueOf(e.getMessage())));
+      return;
+    }
     context.metrics().recordRead();
     if (!pacer.isBacklogged() || !ResponsePacer.isLarge(source.readBody())) {
-      manager.read(link, request, key, isScan, source);
+      startRead(link, request, source);
       return;
     }
     // The read is held and not its answer, which a write could make stale before it is granted.
@@ -93,11 +103,19 @@ final class LeaderTerm {
         request,
         isAwaited -> {
           if (isAwaited) {
-            manager.read(link, request, key, isScan, source);
+            startRead(link, request, source);
           } else {
             link.respond(request, Failures.TIMEOUT);
           }
         });
+  }
+
+  private void startRead(GrantorLink link, Frame.Request request, OriginRead source) {
+    if (source instanceof RangeScan scan) {
+      manager.readRange(link, request, scan);
+    } else {
+      manager.read(link, request, request.key().getArgument(), source);
+    }
   }
 
   void handleWrite(Frame.Request request, Consumer<WriteReply> responder) {

@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.pulsecache.api.Key;
 import dev.pulsecache.config.Address;
+import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Frame;
 import dev.pulsecache.protocol.HotKey;
+import dev.pulsecache.protocol.KeyRange;
 import dev.pulsecache.protocol.ManagerStats;
 import dev.pulsecache.replication.ReplicatedLog;
 import dev.pulsecache.replication.StateMachine;
@@ -13,6 +15,7 @@ import dev.pulsecache.runtime.call.CongestionSource;
 import dev.pulsecache.runtime.diagnostics.AwaitedHolder;
 import dev.pulsecache.runtime.handler.QueueDelayMonitor;
 import dev.pulsecache.runtime.handler.ResponsePacer;
+import dev.pulsecache.runtime.store.Shard;
 import dev.pulsecache.transport.Link;
 import dev.pulsecache.transport.LinkListener;
 import java.io.IOException;
@@ -187,8 +190,16 @@ final class Replica implements StateMachine {
   List<AwaitedHolder> listAwaitedHolders() {
     return leaderTerm == null
         ? List.of()
-        : AwaitedHolder.listHolders(
-            leaderTerm.manager, key -> Key.formatEncoded(key.getArgument()));
+        : AwaitedHolder.listHolders(leaderTerm.manager, Replica::formatResultKey);
+  }
+
+  private static String formatResultKey(CallKey key) {
+    KeyRange range = KeyRange.fromResultKey(key);
+    return range == null ? Key.formatEncoded(key.getArgument()) : Shard.formatRange(range);
+  }
+
+  @Nullable LeaderTerm getLeaderTerm() {
+    return leaderTerm;
   }
 
   List<HotKey> listHotKeys(int maxCount) {

@@ -1,16 +1,22 @@
 package dev.pulsecache.store;
 
 import static dev.pulsecache.store.StoredValues.unpackValue;
+import static java.util.Objects.requireNonNull;
 
+import dev.pulsecache.protocol.KeyRange;
 import dev.pulsecache.runtime.store.KeyValue;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Spliterator;
+import java.util.Spliterators;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,18 +39,68 @@ final class RowTable {
 
   /** The rows at one instant. */
   final class Snapshot {
-    private final Map<byte[], Optional<Object>> undoRecords =
+    private final NavigableMap<byte[], Optional<Object>> undoRecords =
         new ConcurrentSkipListMap<>(Arrays::compareUnsigned);
+
+    /** {@link #readRows} has passed this key, so no undo record is kept up to it. */
+    private byte[] passedKey = new byte[0];
+
+    private long retainedBytes;
 
     /** Returns the changes that, in this order, rebuild the rows. Any thread may iterate them. */
     List<Iterable<KeyValue>> getChanges() {
       // Each stream is created only when its iteration starts, so undo records are read last.
       return List.of(
           () -> values.entrySet().stream().map(RowTable::unpackRow).iterator(),
-          () ->
-              undoRecords.entrySet().stream()
-                  .map(row -> new KeyValue(row.getKey(), unpackValue(row.getValue().orElse(null))))
-                  .iterator());
+          () -> undoRecords.entrySet().stream().map(RowTable::unpackUndoRecord).iterator());
+    }
+
+    /** Returns the rows after {@code afterKey}, up to the one that reaches {@code targetBytes}. */
+    List<KeyValue> readRows(byte[] afterKey, int targetBytes) {
+      if (Arrays.compareUnsigned(afterKey, passedKey) < 0) {
+        throw new IllegalStateException("afterKey precedes that of an earlier read");
+      }
+      passedKey = afterKey;
+      var passedRecords = undoRecords.headMap(afterKey, true);
+      passedRecords.forEach((key, stored) -> retainedBytes -= getUndoBytes(key, stored));
+      passedRecords.clear();
+
+      List<KeyValue> rows = new ArrayList<>();
+      var liveRows = values.tailMap(afterKey, false).entrySet().iterator();
+      var oldRows = undoRecords.entrySet().iterator();
+      var live = liveRows.hasNext() ? liveRows.next() : null;
+      var old = oldRows.hasNext() ? oldRows.next() : null;
+      for (long byteCount = 0; byteCount < targetBytes && (live != null || old != null); ) {
+        int order =
+            live == null
+                ? 1
+                : old == null ? -1 : Arrays.compareUnsigned(live.getKey(), old.getKey());
+        KeyValue row =
+            order < 0 ? unpackRow(requireNonNull(live)) : unpackUndoRecord(requireNonNull(old));
+        if (row.value() != null) {
+          rows.add(row);
+          byteCount += row.getEncodedBytes();
+        }
+        if (order <= 0) {
+          live = liveRows.hasNext() ? liveRows.next() : null;
+        }
+        if (order >= 0) {
+          old = oldRows.hasNext() ? oldRows.next() : null;
+        }
+      }
+      return rows;
+    }
+
+    long getRetainedBytes() {
+      return retainedBytes;
+    }
+
+    private void saveUndoRecord(byte[] key) {
+      if (Arrays.compareUnsigned(key, passedKey) >= 0 && !undoRecords.containsKey(key)) {
+        Optional<Object> stored = Optional.ofNullable(values.get(key));
+        undoRecords.put(key, stored);
+        retainedBytes += getUndoBytes(key, stored);
+      }
     }
 
     void close() {
@@ -57,16 +113,20 @@ final class RowTable {
   }
 
   Stream<KeyValue> scanPrefix(byte[] prefix) {
-    return values.tailMap(prefix).entrySet().stream()
-        .takeWhile(row -> hasPrefix(row.getKey(), prefix))
+    return scanRange(KeyRange.ofPrefix(prefix), false);
+  }
+
+  Stream<KeyValue> scanRange(KeyRange range, boolean isDescending) {
+    NavigableMap<byte[], Object> rows = range.selectEntries(values);
+    // The view's own stream would first count its rows.
+    var entries = (isDescending ? rows.descendingMap() : rows).entrySet().iterator();
+    return StreamSupport.stream(
+            Spliterators.spliteratorUnknownSize(entries, Spliterator.ORDERED), false)
         .map(RowTable::unpackRow);
   }
 
   List<KeyValue> listRows(byte[] afterKey, int maxCount) {
-    return values.tailMap(afterKey, false).entrySet().stream()
-        .limit(maxCount)
-        .map(RowTable::unpackRow)
-        .toList();
+    return scanRange(KeyRange.ALL.startAfter(afterKey), false).limit(maxCount).toList();
   }
 
   void setRow(KeyValue row) {
@@ -74,7 +134,7 @@ final class RowTable {
     byte[] value = row.value();
     for (Snapshot snapshot : openSnapshots) {
       // Before the change, so that a thread that sees the change also sees its undo record.
-      snapshot.undoRecords.computeIfAbsent(key, _ -> Optional.ofNullable(values.get(key)));
+      snapshot.saveUndoRecord(key);
     }
     Object stored = value == null ? null : StoredValues.packValue(value);
     Object previous = stored == null ? values.remove(key) : values.put(key, stored);
@@ -107,6 +167,14 @@ final class RowTable {
 
   private static KeyValue unpackRow(Map.Entry<byte[], Object> row) {
     return new KeyValue(row.getKey(), unpackValue(row.getValue()));
+  }
+
+  private static KeyValue unpackUndoRecord(Map.Entry<byte[], Optional<Object>> row) {
+    return new KeyValue(row.getKey(), unpackValue(row.getValue().orElse(null)));
+  }
+
+  private static long getUndoBytes(byte[] key, Optional<Object> stored) {
+    return ROW_OVERHEAD_BYTES + key.length + stored.map(StoredValues::getLength).orElse(0);
   }
 
   private static int getSizeBytes(byte[] key, @Nullable Object stored) {

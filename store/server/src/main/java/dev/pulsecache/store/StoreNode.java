@@ -40,6 +40,7 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
   private final Transport transport;
   private final String localId;
   private final Relays relays;
+  private final BackupViews backupViews;
   private final ElectionWait electionWait;
   private final ShardCountCheck shardCountCheck;
   private final IoLoop.Timer tickTimer;
@@ -74,6 +75,7 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
             .createTransport(loop, config.name(), local.id(), LinkSettings.DEFAULT);
     this.localId = local.id();
     this.electionWait = new ElectionWait(options.clock());
+    this.backupViews = new BackupViews(loop, options.clock(), replica, log);
     this.relays =
         new Relays(
             transport, replica, local.id(), config.store().shards().get(shardIndex).replicas());
@@ -144,13 +146,15 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
 
   private boolean hasLeader() {
     String leaderId = replica.getLeaderHint();
+    LeaderTerm term = replica.getLeaderTerm();
     return leaderId.equals(localId)
-        ? replica.readLeaderGauge(term -> term.manager.canServeReads() ? 1 : 0) == 1
+        ? term != null && term.manager.canServeReads()
         : !leaderId.isEmpty();
   }
 
   private void finishIteration() {
     electionWait.updateLeader(hasLeader());
+    backupViews.runPendingWork();
     if (replica.runPendingWork()) {
       loop.execute(() -> {});
     }
@@ -196,6 +200,10 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
   /** Returns this replica's applied rows above {@code afterKey}, in key order. Not linearizable. */
   public CompletableFuture<List<KeyValue>> listRows(byte[] afterKey, int maxCount) {
     return loop.submit(() -> replica.getState().rows.listRows(afterKey, maxCount));
+  }
+
+  public BackupSource getBackupSource() {
+    return backupViews;
   }
 
   /** Returns the holders for which this replica's write barriers wait. */

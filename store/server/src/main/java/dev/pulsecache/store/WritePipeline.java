@@ -52,6 +52,7 @@ final class WritePipeline {
   private final Queue<WriteBatch> readyBatches = new ArrayDeque<>();
   private boolean isEntryOutstanding;
   private boolean isTimerScheduled;
+  private boolean isPaused;
   private long nextEntryNs;
 
   private static final class WriteBatch {
@@ -146,7 +147,7 @@ final class WritePipeline {
 
   /** Proposes the batches that have passed their barriers, as one entry. */
   void proposeBatches() {
-    if (isEntryOutstanding || isTimerScheduled || readyBatches.isEmpty()) {
+    if (isEntryOutstanding || isPaused || isTimerScheduled || readyBatches.isEmpty()) {
       return;
     }
     long proposedNs = context.clock().getMonotonicNs();
@@ -194,6 +195,15 @@ final class WritePipeline {
         batch.barrier.release();
       }
     }
+  }
+
+  /** While paused, writes are accepted and pass their barriers, but none is proposed. */
+  void setPaused(boolean paused) {
+    isPaused = paused;
+  }
+
+  boolean isEntryOutstanding() {
+    return isEntryOutstanding;
   }
 
   /** Returns the size of the writes that have no reply yet. */

@@ -20,6 +20,7 @@ import dev.pulsecache.runtime.store.WriteRequest;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -127,6 +128,21 @@ final class ShardStateTest {
     assertThat(restored.origin.exportRecord())
         .usingRecursiveComparison()
         .isEqualTo(new OriginRecord(new StorePosition(3, 0), 5, 7, new long[] {13}, new long[0]));
+  }
+
+  @Test
+  void viewExcludesChangesMadeWhileItIsRead() {
+    changeRandomRows();
+    byte[] expectedRows = encodeRows(state);
+    RowTable.Snapshot view = state.rows.openSnapshot();
+    List<KeyValue> rows = new ArrayList<>();
+
+    do {
+      changeRandomRows();
+    } while (rows.addAll(
+        view.readRows(rows.isEmpty() ? new byte[0] : rows.getLast().key(), 100_000)));
+
+    assertThat(KeyValue.encodeList(rows)).isEqualTo(expectedRows);
   }
 
   @Test

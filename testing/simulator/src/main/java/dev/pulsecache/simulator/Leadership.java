@@ -1,12 +1,14 @@
 package dev.pulsecache.simulator;
 
 import dev.pulsecache.protocol.Frame;
+import dev.pulsecache.protocol.KeyRange;
 import dev.pulsecache.protocol.MemoryLimits;
 import dev.pulsecache.protocol.OriginLog;
 import dev.pulsecache.protocol.OriginManager;
 import dev.pulsecache.protocol.OriginRead;
 import dev.pulsecache.protocol.OriginRecord;
 import dev.pulsecache.protocol.OriginState;
+import dev.pulsecache.protocol.RangeRead;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.protocol.WriteBarrier;
 import dev.pulsecache.simulator.Coverage.Path;
@@ -17,6 +19,7 @@ import dev.pulsecache.simulator.model.RowUpdate;
 import dev.pulsecache.simulator.model.Snapshot;
 import dev.pulsecache.simulator.model.StoreRead;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
@@ -31,6 +34,35 @@ final class Leadership implements OriginLog {
     @Override
     public Status getStatus() {
       return !read.isScan() && value.getAsLong() == StoreRead.ABSENT ? Status.NOT_FOUND : Status.OK;
+    }
+  }
+
+  private final class ScanAnswer implements RangeRead {
+    private final Answer answer;
+
+    ScanAnswer(Answer answer) {
+      this.answer = answer;
+    }
+
+    @Override
+    public byte[] readBody() {
+      return answer.readBody();
+    }
+
+    @Override
+    public KeyRange getRequestedRange() {
+      return KeyRange.ofPrefix(answer.read.key().getArgument());
+    }
+
+    @Override
+    public KeyRange getReadRange() {
+      KeyRange range = getRequestedRange();
+      Optional<StoreRead> lastRow = answer.read.findPageEnd(appliedState::getValue);
+      cluster.coverage.incrementIf(lastRow.isPresent(), Path.TRUNCATED_PAGE);
+      return lastRow
+          .map(row -> row.key().getArgument())
+          .map(key -> answer.read.pageOrder() > 0 ? range.endAt(key) : range.startAt(key))
+          .orElse(range);
     }
   }
 
@@ -176,7 +208,11 @@ final class Leadership implements OriginLog {
           var read = (StoreRead) cluster.graph.getCall(request.key());
           cluster.coverage.incrementIf(!shard.isCurrentTerm(term), Path.READ_AT_DEPOSED_LEADER);
           var answer = new Answer(read, () -> appliedState.getValue(read));
-          manager.read(link, request, read.key().getArgument(), read.isScan(), answer);
+          if (read.isScan()) {
+            manager.readRange(link, request, new ScanAnswer(answer));
+          } else {
+            manager.read(link, request, read.key().getArgument(), answer);
+          }
         });
   }
 

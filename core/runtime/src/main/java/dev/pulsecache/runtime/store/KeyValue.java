@@ -21,7 +21,6 @@ public record KeyValue(byte[] key, byte @Nullable [] value) {
     }
   }
 
-  /** Encodes the answer to a prefix scan. */
   public static byte[] encodeList(List<KeyValue> rows) {
     return FieldCodec.encodeMessage(
         output -> FieldCodec.writeList(output, rows, KeyValue::writeTo));

@@ -1,24 +1,20 @@
 package dev.pulsecache.runtime.store;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.pulsecache.api.Batch;
 import dev.pulsecache.api.CallFuture;
 import dev.pulsecache.api.Codec;
 import dev.pulsecache.api.Key;
+import dev.pulsecache.api.Page;
 import dev.pulsecache.api.Row;
+import dev.pulsecache.api.Scan;
 import dev.pulsecache.api.StoreWriter;
-import dev.pulsecache.api.Table;
 import dev.pulsecache.api.UpdateFunction;
 import dev.pulsecache.api.internal.JsonCodec;
 import dev.pulsecache.api.internal.RowSchema;
 import dev.pulsecache.runtime.call.CallScope;
 import dev.pulsecache.runtime.call.ResponseDecoder;
 import dev.pulsecache.runtime.store.StoreClient.ShardTarget;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 
@@ -57,26 +53,24 @@ final class ScopedStore implements StoreWriter {
 
   @Override
   public <V> CallFuture<List<Row<V>>> scanAsync(Key<V> prefix) {
-    List<CallFuture<List<KeyValue>>> shardScans = new ArrayList<>();
-    for (ShardTarget target : client.getScanTargets(prefix)) {
-      shardScans.add(
-          scope.startRead(
-              target.scan(),
-              target.shard().createScanCall(prefix.toBytes()),
-              NO_ROUTING_HASH,
-              KeyValue::decodeList));
-    }
-    return () ->
-        scope.joinAll(shardScans).stream()
-            .flatMap(List::stream)
-            .sorted(Comparator.comparing(KeyValue::key, Arrays::compareUnsigned))
-            .map(row -> decodeRow(prefix.getTable(), row))
-            .toList();
+    CallFuture<Page<V>> page = startScans(prefix, Scans.createRequest(prefix));
+    return () -> page.join().rows();
   }
 
-  private static <V> Row<V> decodeRow(Table<V> table, KeyValue row) {
-    return new Row<>(
-        Key.decode(table, row.key()), table.getCodec().decode(requireNonNull(row.value())));
+  @Override
+  public <V> CallFuture<Page<V>> scanPageAsync(Scan<V> scan) {
+    return startScans(scan.prefix(), Scans.createRequest(scan));
+  }
+
+  private <V> CallFuture<Page<V>> startScans(Key<V> prefix, ScanRequest request) {
+    List<CallFuture<ScanAnswer>> answers =
+        client.getScanTargets(prefix).stream().map(target -> startScan(target, request)).toList();
+    return () -> Scans.mergeAnswers(prefix, request, scope.joinAll(answers));
+  }
+
+  CallFuture<ScanAnswer> startScan(ShardTarget target, ScanRequest request) {
+    return scope.startRead(
+        target.scan(), target.shard().createScanCall(request), NO_ROUTING_HASH, ScanAnswer::decode);
   }
 
   @Override
@@ -118,7 +112,11 @@ final class ScopedStore implements StoreWriter {
 
   private <R> CallFuture<R> startWrite(
       Key<?> key, List<WriteOperation> operations, ResponseDecoder<R> decoder) {
-    ShardTarget target = client.getTarget(key);
+    return startWrite(client.getTarget(key), operations, decoder);
+  }
+
+  <R> CallFuture<R> startWrite(
+      ShardTarget target, List<WriteOperation> operations, ResponseDecoder<R> decoder) {
     return scope.startWrite(
         target.write(), target.shard().createWriteCall(operations), NO_ROUTING_HASH, decoder);
   }

@@ -1,7 +1,11 @@
 package dev.pulsecache.runtime.store;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import dev.pulsecache.api.Key;
 import dev.pulsecache.protocol.CallKey;
+import dev.pulsecache.protocol.KeyRange;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -62,9 +66,8 @@ public final class Shard {
     return new CallKey(valueEndpoint, key);
   }
 
-  public CallKey createScanCall(byte[] prefix) {
-    StoreLimits.checkKey(prefix);
-    return new CallKey(scanEndpoint, prefix);
+  CallKey createScanCall(ScanRequest request) {
+    return new CallKey(scanEndpoint, request.encode());
   }
 
   public CallKey createWriteCall(List<WriteOperation> operations) {
@@ -74,5 +77,20 @@ public final class Shard {
   @Override
   public String toString() {
     return "shard " + index + " of " + shardCount;
+  }
+
+  /** Returns the key or the range of a get or a scan, for diagnostics. */
+  public static String formatRead(CallKey call) {
+    return call.getEndpoint().endsWith(".scan")
+        ? formatRange(ScanRequest.decode(call.getArgument()).range())
+        : Key.formatEncoded(call.getArgument());
+  }
+
+  /** A bound that comes from a cursor is no encoded key, so only its table is shown. */
+  public static String formatRange(KeyRange range) {
+    byte[] start = range.getStart();
+    return Arrays.equals(range.getEnd(), KeyRange.ofPrefix(start).getEnd())
+        ? Key.formatEncoded(start)
+        : "a page of " + new String(start, US_ASCII).split("\0", 2)[0];
   }
 }

@@ -80,6 +80,10 @@ public final class StoreClient {
     }
   }
 
+  public List<ShardClient> listShardClients() {
+    return targets.stream().map(target -> new ShardClient(this, target)).toList();
+  }
+
   ShardTarget getTarget(Key<?> key) {
     return targets.get(Shard.computeIndex(key, targets.size()));
   }

@@ -19,19 +19,26 @@ public final class CallGraph {
   private final Map<CallKey, Call> callsByKey = new HashMap<>();
 
   public StoreRead addRow(byte... storeKey) {
-    var row = new StoreRead(calls.size(), new CallKey("store.get", storeKey), List.of());
+    var row = new StoreRead(calls.size(), new CallKey("store.get", storeKey), List.of(), 0);
     rows.add(row);
     return addCall(row);
   }
 
   /** Adds a scan of the rows added so far whose key starts with {@code prefix}. */
   public StoreRead addScan(byte... prefix) {
+    return addPage(0, prefix);
+  }
+
+  /** Like {@link #addScan}, with a {@link StoreRead#pageOrder}. */
+  public StoreRead addPage(int pageOrder, byte... prefix) {
     List<StoreRead> scannedRows =
         rows.stream()
             .filter(
                 row -> Arrays.equals(prefix, Arrays.copyOf(row.key().getArgument(), prefix.length)))
             .toList();
-    return addCall(new StoreRead(calls.size(), new CallKey("store.scan", prefix), scannedRows));
+    return addCall(
+        new StoreRead(
+            calls.size(), new CallKey("store.scan" + pageOrder, prefix), scannedRows, pageOrder));
   }
 
   public ServiceCall addServiceCall(

@@ -50,6 +50,9 @@ public final class GraphGenerator {
       if (random.nextBoolean(0.2)) {
         graph.addScan(shard);
       }
+      if (random.nextBoolean(0.3)) {
+        graph.addPage(random.nextBoolean(0.5) ? 1 : -1, shard);
+      }
       if (random.nextBoolean(0.1)) {
         graph.addScan(graph.getRows().getLast().key().getArgument());
       }

@@ -21,7 +21,8 @@ public final class Snapshot {
         values[call.index()] =
             serviceCall.getOutput(sum + sumValues(serviceCall.getConditionalInputs(sum)));
       } else if (call instanceof StoreRead read && read.isScan()) {
-        values[call.index()] = sumValues(read.scannedRows());
+        values[call.index()] =
+            sumValues(read.findPageEnd(this::getValue).map(List::of).orElse(read.scannedRows()));
       }
     }
   }

@@ -1,0 +1,121 @@
+package dev.pulsecache.store;
+
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.pulsecache.config.InvalidInputException;
+import dev.pulsecache.runtime.store.KeyValue;
+import dev.pulsecache.store.BackupManifest.ShardFile;
+import java.io.IOException;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedOutputStream;
+
+/** Copies the rows of a serving store, as they were at one instant, into a directory. */
+public final class Backup {
+  private static final int MAX_ATTEMPT_COUNT = 5;
+
+  /** Longer than the pause that a failed attempt leaves behind. */
+  private static final long RETRY_DELAY_MS = 2000;
+
+  /** Finds the current leader of a shard. */
+  public interface LeaderFinder {
+    BackupSource findLeader(int shardIndex) throws IOException;
+  }
+
+  private record View(BackupSource source, long id) {}
+
+  private Backup() {}
+
+  /**
+   * Creates {@code directory}, and returns when the backup in it is durable.
+   *
+   * @throws InvalidInputException if {@code directory} exists
+   */
+  public static BackupManifest writeBackup(
+      Path directory, String clusterName, int shardCount, LeaderFinder finder)
+      throws IOException, InterruptedException {
+    if (Files.exists(directory)) {
+      throw new InvalidInputException(directory + " exists; name a new directory for the backup");
+    }
+    Files.createDirectories(directory);
+    try {
+      List<View> views = openViews(shardCount, finder);
+      String time = Instant.now().toString();
+      var manifest =
+          new BackupManifest(
+              clusterName,
+              time,
+              ShardTasks.runAll(
+                  shardCount,
+                  index ->
+                      copyView(views.get(index), BackupManifest.getShardPath(directory, index))));
+      manifest.writeTo(directory);
+      for (Path path :
+          List.of(
+              directory.resolve(BackupManifest.FILE_NAME), directory, directory.resolve(".."))) {
+        try (var channel = FileChannel.open(path)) {
+          channel.force(true);
+        }
+      }
+      return manifest;
+    } catch (IOException e) {
+      for (int index = 0; index < shardCount; index++) {
+        Files.deleteIfExists(BackupManifest.getShardPath(directory, index));
+      }
+      Files.deleteIfExists(directory.resolve(BackupManifest.FILE_NAME));
+      Files.delete(directory);
+      throw new IOException("No backup was made: " + e.getMessage(), e);
+    }
+  }
+
+  /** Leaders are found first, so that the writes are paused for two round trips only. */
+  private static List<View> openViews(int shardCount, LeaderFinder finder)
+      throws IOException, InterruptedException {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        List<BackupSource> leaders = ShardTasks.runAll(shardCount, finder::findLeader);
+        List<View> views =
+            ShardTasks.runAll(
+                shardCount,
+                index -> new View(leaders.get(index), leaders.get(index).openView().join()));
+        var _ =
+            ShardTasks.runAll(
+                shardCount, index -> leaders.get(index).resumeWrites(views.get(index).id).join());
+        return views;
+      } catch (IOException e) {
+        if (attempt == MAX_ATTEMPT_COUNT) {
+          throw e;
+        }
+        Thread.sleep(RETRY_DELAY_MS);
+      }
+    }
+  }
+
+  private static ShardFile copyView(View view, Path file) throws IOException {
+    try (var channel = FileChannel.open(file, CREATE_NEW, WRITE)) {
+      var output = new CheckedOutputStream(Channels.newOutputStream(channel), new CRC32C());
+      var writer = new SnapshotFormat.Writer(output);
+      long rowCount = 0;
+      List<KeyValue> rows = view.source.readRows(view.id, new byte[0]).join();
+      while (!rows.isEmpty()) {
+        var nextRows = view.source.readRows(view.id, rows.getLast().key());
+        for (KeyValue row : rows) {
+          if (!Restore.isReserved(row.key())) {
+            writer.writeCommand(new Command.SetRow(row));
+            rowCount++;
+          }
+        }
+        rows = nextRows.join();
+      }
+      writer.writeEnd();
+      channel.force(true);
+      return new ShardFile(rowCount, output.getChecksum().getValue());
+    }
+  }
+}

@@ -1,0 +1,70 @@
+package dev.pulsecache.store;
+
+import dev.pulsecache.protocol.KeyRange;
+import dev.pulsecache.protocol.RangeRead;
+import dev.pulsecache.protocol.Status;
+import dev.pulsecache.runtime.store.KeyValue;
+import dev.pulsecache.runtime.store.ScanAnswer;
+import dev.pulsecache.runtime.store.ScanRequest;
+import dev.pulsecache.runtime.store.StoreLimits;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+
+/** Evaluates one scan, and records which part of its range the answer depends on. */
+final class RangeScan implements RangeRead {
+  /** A page ends with the row that reaches this size. */
+  private static final int TARGET_PAGE_BYTES = 1 << 20;
+
+  private final ScanRequest request;
+  private final RowTable table;
+  private final RowRead answer = new RowRead(this::readAnswer);
+  private KeyRange readRange;
+
+  RangeScan(ScanRequest request, RowTable table) {
+    this.request = request;
+    this.table = table;
+    this.readRange = request.range();
+  }
+
+  @Override
+  public byte[] readBody() {
+    return answer.readBody();
+  }
+
+  @Override
+  public Status getStatus() {
+    return answer.getStatus();
+  }
+
+  @Override
+  public KeyRange getRequestedRange() {
+    return request.range();
+  }
+
+  private byte[] readAnswer() {
+    List<KeyValue> rows = new ArrayList<>();
+    long scanBytes = 0;
+    boolean isTruncated = false;
+    Iterator<KeyValue> scan = table.scanRange(request.range(), request.isDescending()).iterator();
+    while (!isTruncated && scan.hasNext()) {
+      rows.add(scan.next());
+      scanBytes += rows.getLast().getEncodedBytes();
+      StoreLimits.checkSize("scan length in bytes", scanBytes, StoreLimits.MAX_SCAN_BYTES);
+      isTruncated =
+          request.limit() != ScanRequest.NO_LIMIT
+              && (rows.size() == request.limit() || scanBytes >= TARGET_PAGE_BYTES);
+    }
+    readRange = request.range();
+    if (isTruncated) {
+      byte[] lastKey = rows.getLast().key();
+      readRange = request.isDescending() ? readRange.startAt(lastKey) : readRange.endAt(lastKey);
+    }
+    return new ScanAnswer(rows, isTruncated).encode();
+  }
+
+  @Override
+  public KeyRange getReadRange() {
+    return readRange;
+  }
+}

@@ -1,0 +1,166 @@
+package dev.pulsecache.store;
+
+import static dev.pulsecache.store.StoreCluster.waitUntil;
+import static dev.pulsecache.store.TestApplication.BLOBS;
+import static dev.pulsecache.store.TestApplication.COUNTERS;
+import static dev.pulsecache.store.TestApplication.GET;
+import static dev.pulsecache.store.TestApplication.INCREMENT;
+import static dev.pulsecache.store.TestApplication.READER;
+import static dev.pulsecache.store.TestApplication.WRITER;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.pulsecache.api.Row;
+import dev.pulsecache.config.InvalidInputException;
+import dev.pulsecache.runtime.store.KeyValue;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class BackupTest {
+  private static final int SHARD_COUNT = 2;
+
+  @TempDir private Path directory;
+  @AutoClose private StoreCluster cluster;
+
+  @BeforeEach
+  void startCluster() {
+    cluster = TestApplication.startCluster(directory.resolve("data"), SHARD_COUNT, Map.of());
+  }
+
+  @Test
+  void capturesAllShardsAtOneInstant() throws Exception {
+    // One client increments the counters in turn, so at any instant they fall by at most 1.
+    var isStopped = new AtomicBoolean();
+    var writer =
+        CompletableFuture.runAsync(
+            () -> {
+              for (int count = 0; !isStopped.get(); count++) {
+                cluster.call(WRITER, INCREMENT, "key-" + count % 8);
+              }
+            },
+            Thread::startVirtualThread);
+    waitUntil(() -> cluster.call(READER, GET, "key-7") > 0);
+    Path backup = directory.resolve("backup");
+    try {
+      Backup.writeBackup(
+          backup, "pulse", SHARD_COUNT, index -> new SlowSource(findLeader(index), index * 200L));
+    } finally {
+      isStopped.set(true);
+      writer.join();
+    }
+    cluster.close();
+    cluster = TestApplication.startCluster(directory.resolve("new"), SHARD_COUNT, Map.of());
+
+    restoreBackup(backup, false);
+
+    List<Long> values =
+        cluster.evaluate(READER, context -> context.getStore().scan(COUNTERS.getKey())).stream()
+            .map(Row::value)
+            .toList();
+    assertThat(values).hasSize(8);
+    assertThat(values.reversed()).isSorted();
+    assertThat(values.getFirst() - values.getLast()).isBetween(0L, 1L);
+  }
+
+  @Test
+  void replacesRowsAndTheResultsDerivedFromThem() throws Exception {
+    cluster.call(WRITER, INCREMENT, "changed");
+    for (int index = 0; index < 8; index++) {
+      var key = BLOBS.getKey(index);
+      cluster.evaluate(
+          WRITER, context -> context.getStore().putAsync(key, new byte[600_000]).join());
+    }
+    Path backup = writeBackup();
+    cluster.call(WRITER, INCREMENT, "changed");
+    cluster.call(WRITER, INCREMENT, "added");
+    cluster.evaluate(WRITER, context -> context.getStore().deleteAsync(BLOBS.getKey(3)).join());
+    cluster.callUntilCached(READER, GET, "changed");
+    cluster.callUntilCached(READER, GET, "added");
+    assertThatThrownBy(() -> restoreBackup(backup, false)).hasMessageContaining("not empty");
+
+    restoreBackup(backup, true);
+
+    assertThat(cluster.call(READER, GET, "changed")).isOne();
+    assertThat(cluster.call(READER, GET, "added")).isZero();
+    byte[] blob =
+        cluster.evaluate(READER, context -> context.getStore().get(BLOBS.getKey(3)).orElseThrow());
+    assertThat(blob).hasSize(600_000);
+  }
+
+  @Test
+  void refusesADamagedBackupBeforeItWrites() throws Exception {
+    Path backup = writeBackup();
+    cluster.call(WRITER, INCREMENT, "key");
+    Files.write(backup.resolve("shard-1"), new byte[1]);
+
+    assertThatThrownBy(() -> restoreBackup(backup, true))
+        .isInstanceOf(InvalidInputException.class)
+        .hasMessageContaining("shard-1 is damaged");
+    Files.delete(backup.resolve("backup.yaml"));
+    assertThatThrownBy(() -> restoreBackup(backup, true))
+        .hasMessageContaining("not a complete backup");
+    assertThatThrownBy(this::writeBackup).hasMessageContaining("exists");
+    assertThat(cluster.call(READER, GET, "key")).isOne();
+  }
+
+  @Test
+  void writesResumeWhenABackupIsAbandoned() {
+    List<BackupSource> leaders = List.of(findLeader(0), findLeader(1));
+    List<Long> viewIds = leaders.stream().map(leader -> leader.openView().join()).toList();
+
+    for (int index = 0; index < 8; index++) {
+      assertThat(cluster.call(WRITER, INCREMENT, "key-" + index)).isOne();
+    }
+
+    assertThatThrownBy(() -> leaders.getFirst().resumeWrites(viewIds.getFirst()).join())
+        .hasMessageContaining("already resumed");
+  }
+
+  private Path writeBackup() throws IOException, InterruptedException {
+    Path backup = directory.resolve("backup");
+    Backup.writeBackup(backup, "pulse", SHARD_COUNT, this::findLeader);
+    return backup;
+  }
+
+  private void restoreBackup(Path backup, boolean mayReplace) throws IOException {
+    Restore.restoreBackup(
+        backup, cluster.getInstance(WRITER).getStoreClient().listShardClients(), mayReplace);
+  }
+
+  private BackupSource findLeader(int shardIndex) {
+    return cluster.getReplica(cluster.awaitLeaderId(shardIndex)).getBackupSource();
+  }
+
+  /** Delays each step, so that writes would pass between the shards' views and during the copy. */
+  private record SlowSource(BackupSource source, long delayMs) implements BackupSource {
+    @Override
+    public CompletableFuture<Long> openView() {
+      return createDelay().thenCompose(_ -> source.openView());
+    }
+
+    @Override
+    public CompletableFuture<Boolean> resumeWrites(long viewId) {
+      return source.resumeWrites(viewId);
+    }
+
+    @Override
+    public CompletableFuture<List<KeyValue>> readRows(long viewId, byte[] afterKey) {
+      return createDelay().thenCompose(_ -> source.readRows(viewId, afterKey));
+    }
+
+    private CompletableFuture<Boolean> createDelay() {
+      return new CompletableFuture<Boolean>()
+          .completeOnTimeout(true, delayMs, TimeUnit.MILLISECONDS);
+    }
+  }
+}
