@@ -54,6 +54,8 @@ final class CanonicalJson {
                           .maxNumberLength(Integer.MAX_VALUE)
                           .build())
                   .build())
+          // Jackson 3.1, which Spring Boot manages, applies this to a missing field too.
+          .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
           .build();
 
   private CanonicalJson() {}

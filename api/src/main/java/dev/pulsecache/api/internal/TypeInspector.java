@@ -211,7 +211,10 @@ final class TypeInspector {
     BeanDescription description = decoding.introspectBeanDescription(type);
     var _ = description.findProperties(); // Collects the ignored names.
     List<String> names = new ArrayList<>(description.getIgnoredPropertyNames());
-    var ignorals = description.getPropertyIgnorals();
+    var ignorals =
+        decoding
+            .getConfig()
+            .getDefaultPropertyIgnorals(type.getRawClass(), description.getClassInfo());
     if (ignorals != null) {
       names.addAll(ignorals.getIgnored());
     }
