@@ -6,42 +6,60 @@ import java.lang.reflect.Method;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.aopalliance.intercept.MethodInterceptor;
+import org.springframework.aop.Advisor;
 import org.springframework.aop.framework.Advised;
 import org.springframework.aop.framework.AopProxyUtils;
 import org.springframework.aop.framework.ProxyFactory;
 import org.springframework.aop.support.AopUtils;
 import org.springframework.aop.support.DefaultPointcutAdvisor;
 import org.springframework.aop.support.annotation.AnnotationMatchingPointcut;
-import org.springframework.beans.factory.ObjectProvider;
 import org.springframework.beans.factory.config.BeanPostProcessor;
+import org.springframework.context.ApplicationContext;
 import org.springframework.core.MethodIntrospector;
 import org.springframework.core.annotation.AnnotatedElementUtils;
+import org.springframework.core.annotation.MergedAnnotations;
+import org.springframework.http.ResponseEntity;
+import org.springframework.util.function.SingletonSupplier;
+import org.springframework.web.bind.annotation.ResponseBody;
+import org.springframework.web.method.ControllerAdviceBean;
+import org.springframework.web.servlet.mvc.method.annotation.RequestMappingHandlerAdapter;
+import org.springframework.web.servlet.mvc.method.annotation.ResponseBodyAdvice;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * Registers each {@link PulseCacheable} method as an endpoint and intercepts its calls.
+ * Intercepts the calls of each {@link PulseCacheable} method, and the rendering of its results.
  *
- * <p>This post-processor is unordered, so it runs after all of Spring's and its advice is the last
- * of the proxy. Method security and validation therefore run on every call.
+ * <p>This post-processor is unordered, so it runs after all of Spring's and can put its advice
+ * last. Method security and the application's aspects therefore run on every call.
  */
-record CacheablePostProcessor(ObjectProvider<EmbeddedNode> node, ObjectProvider<JsonMapper> mapper)
-    implements BeanPostProcessor {
+record CacheablePostProcessor(ApplicationContext context) implements BeanPostProcessor {
   private static final AnnotationMatchingPointcut POINTCUT =
       new AnnotationMatchingPointcut(null, PulseCacheable.class, true);
+  private static final String TRANSACTION_ADVICE = "TransactionInterceptor";
+  private static final Set<String> SKIPPABLE_ADVICE =
+      Set.of(TRANSACTION_ADVICE, "MethodValidationInterceptor");
 
   @Override
   public Object postProcessAfterInitialization(Object bean, String beanName) {
-    Object target = Objects.requireNonNullElse(AopProxyUtils.getSingletonTarget(bean), bean);
-    if (!AopUtils.canApply(POINTCUT, target.getClass())) {
+    if (bean instanceof RequestMappingHandlerAdapter adapter) {
+      ResultHandler.addTo(adapter);
+    }
+    Class<?> type =
+        Objects.requireNonNullElse(AopProxyUtils.getSingletonTarget(bean), bean).getClass();
+    if (!AopUtils.canApply(POINTCUT, type)) {
       return bean;
     }
-    Map<Method, CachedMethod> methods = registerMethods(target);
+    Map<Method, CachedMethod> methods = createMethods(type);
     MethodInterceptor interceptor =
-        invocation -> requireNonNull(methods.get(invocation.getMethod())).invoke(invocation);
+        invocation ->
+            requireNonNull(
+                    methods.get(AopUtils.getMostSpecificMethod(invocation.getMethod(), type)))
+                .invoke(invocation);
     var advisor = new DefaultPointcutAdvisor(POINTCUT, interceptor);
     if (bean instanceof Advised proxy) {
-      proxy.addAdvisor(advisor);
+      proxy.addAdvisor(findAdvisorIndex(proxy.getAdvisors()), advisor);
       return bean;
     }
     var factory = new ProxyFactory(bean);
@@ -50,19 +68,51 @@ record CacheablePostProcessor(ObjectProvider<EmbeddedNode> node, ObjectProvider<
     return factory.getProxy(bean.getClass().getClassLoader());
   }
 
-  private Map<Method, CachedMethod> registerMethods(Object target) {
+  /** A method's own transaction belongs inside its run, if no other advice would be skipped. */
+  private static int findAdvisorIndex(Advisor[] advisors) {
+    for (int index = advisors.length - 1; index >= 0; index--) {
+      String name = advisors[index].getAdvice().getClass().getSimpleName();
+      if (name.equals(TRANSACTION_ADVICE)) {
+        return index;
+      } else if (!SKIPPABLE_ADVICE.contains(name)) {
+        break;
+      }
+    }
+    return advisors.length;
+  }
+
+  private Map<Method, CachedMethod> createMethods(Class<?> type) {
     MethodIntrospector.MetadataLookup<PulseCacheable> lookup =
         method -> AnnotatedElementUtils.findMergedAnnotation(method, PulseCacheable.class);
     Map<Method, CachedMethod> methods = new HashMap<>();
-    MethodIntrospector.selectMethods(target.getClass(), lookup)
+    MethodIntrospector.selectMethods(type, lookup)
         .forEach(
             (method, annotation) -> {
-              MethodValidator.checkMethod(target.getClass(), method);
+              MethodValidator.checkMethod(method);
+              var isOnlyRendered = SingletonSupplier.of(() -> isOnlyRendered(type, method));
               methods.put(
                   method,
                   new CachedMethod(
-                      node.getObject(), mapper.getObject(), target, method, annotation));
+                      context.getBean(EmbeddedNode.class),
+                      context.getBeanProvider(JsonMapper.class).getIfUnique(JsonMapper::shared),
+                      method,
+                      annotation,
+                      isOnlyRendered::obtain));
             });
     return methods;
+  }
+
+  private boolean isOnlyRendered(Class<?> type, Method method) {
+    var annotations =
+        MergedAnnotations.from(method, MergedAnnotations.SearchStrategy.TYPE_HIERARCHY);
+    return (method.getReturnType() == ResponseEntity.class
+            || annotations.isPresent(ResponseBody.class)
+            || AnnotatedElementUtils.hasAnnotation(type, ResponseBody.class))
+        && !annotations.isPresent("jakarta.validation.Constraint")
+        && !annotations.isPresent("jakarta.validation.Valid")
+        && ControllerAdviceBean.findAnnotatedBeans(context).stream()
+            .filter(advice -> advice.isApplicableToBeanType(type))
+            .map(advice -> requireNonNull(advice.getBeanType()))
+            .noneMatch(ResponseBodyAdvice.class::isAssignableFrom);
   }
 }

@@ -2,10 +2,12 @@ package dev.pulsecache.spring;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.pulsecache.api.ReadContext;
 import dev.pulsecache.postgres.PostgresTracker;
+import dev.pulsecache.postgres.SqlScope;
+import dev.pulsecache.postgres.UncacheableReason;
 import java.lang.reflect.Modifier;
 import java.sql.Connection;
-import java.sql.SQLException;
 import javax.sql.DataSource;
 import org.aopalliance.intercept.MethodInterceptor;
 import org.aopalliance.intercept.MethodInvocation;
@@ -14,7 +16,7 @@ import org.springframework.aop.framework.ProxyFactory;
 import org.springframework.beans.factory.ObjectProvider;
 import org.springframework.beans.factory.config.BeanPostProcessor;
 
-/** Proxies every data source bean, so that each connection is a {@link TrackedConnection}. */
+/** Proxies every data source bean, and passes the connections of one to the tracker. */
 record DataSourcePostProcessor(
     ObjectProvider<EmbeddedNode> nodeProvider, ObjectProvider<PulseProperties> properties)
     implements BeanPostProcessor {
@@ -24,32 +26,54 @@ record DataSourcePostProcessor(
       return bean;
     }
     EmbeddedNode node = nodeProvider.getObject();
-    PostgresTracker tracker =
-        beanName.equals(properties.getObject().dataSource())
-            ? node.createTracker(dataSource)
-            : null;
-    var factory = new ProxyFactory(bean);
+    boolean isTracked = beanName.equals(properties.getObject().dataSource());
+    return wrapDataSource(dataSource, node, isTracked ? node.createTracker(dataSource) : null);
+  }
+
+  /** {@code tracker} is null for a data source of another database. */
+  static DataSource wrapDataSource(
+      DataSource dataSource, EmbeddedNode node, @Nullable PostgresTracker tracker) {
+    var factory = new ProxyFactory(dataSource);
     // A subclass keeps the bean injectable by its class, such as HikariDataSource.
-    factory.setProxyTargetClass(!Modifier.isFinal(bean.getClass().getModifiers()));
+    factory.setProxyTargetClass(!Modifier.isFinal(dataSource.getClass().getModifiers()));
     MethodInterceptor interceptor =
         invocation ->
             invocation.getMethod().getName().equals("getConnection")
                 ? openConnection(invocation, node, tracker)
                 : invocation.proceed();
     factory.addAdvice(interceptor);
-    return factory.getProxy();
+    return (DataSource) factory.getProxy();
   }
 
   private static Connection openConnection(
       MethodInvocation invocation, EmbeddedNode node, @Nullable PostgresTracker tracker)
       throws Throwable {
-    try {
-      return TrackedConnection.wrapConnection(
-          (Connection) requireNonNull(invocation.proceed()), node, tracker);
-    } catch (SQLException | RuntimeException e) {
-      node.monitor.markUncacheable(
-          InputMonitor.attributeOperation(), InputMonitor.Reason.SQL_ERROR);
-      throw e;
+    return ObservedConnection.callDriver(
+        () -> {
+          var connection = (Connection) requireNonNull(invocation.proceed());
+          return ObservedConnection.wrapConnection(
+              tracker == null
+                  ? connection
+                  : tracker.wrapConnection(connection, node.serviceNode, new ThreadScope()),
+              tracker != null);
+        });
+  }
+
+  private static final class ThreadScope implements SqlScope {
+    @Override
+    public @Nullable ReadContext findContext() {
+      TrackingScope scope = TrackingScope.attributeOperation();
+      if (!scope.isCacheable) {
+        scope.markUncacheable(MissCause.EARLY_QUERY);
+      }
+      return scope.findContext();
+    }
+
+    @Override
+    public void reportUncacheable(UncacheableReason reason, String detail) {
+      TrackingScope.attributeOperation()
+          .markUncacheable(
+              new MissCause(MissCause.toTag(reason), detail, reason.getUnsavedReason()));
     }
   }
 }

@@ -16,30 +16,37 @@ import dev.pulsecache.transport.EpollLoop;
 import dev.pulsecache.transport.IoLoop;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.MeterBinder;
-import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import javax.sql.DataSource;
+import org.jspecify.annotations.Nullable;
 
 /** The application's {@link ServiceNode} with its event loop, admin server and meters. */
 final class EmbeddedNode implements MeterBinder, AutoCloseable {
   final ServiceNode serviceNode;
   final InstanceConfig instance;
-  final InputMonitor monitor;
 
   private final IoLoop loop;
-  private final CompositeMeterRegistry registries = new CompositeMeterRegistry();
+  private final List<MeterRegistry> registries = new CopyOnWriteArrayList<>();
   private final Deque<Runnable> closeActions = new ConcurrentLinkedDeque<>();
+  private final Map<String, MethodEndpoint> endpointsByMethodName = new ConcurrentHashMap<>();
+  private volatile @Nullable PostgresTracker tracker;
 
   EmbeddedNode(PulseProperties properties) throws IOException {
+    Agent.install();
     var watcher = new ClusterFileWatcher(Path.of(properties.clusterFile()));
     ClusterConfig config = watcher.getConfig();
     if (!(config.getProcess(properties.instanceId()) instanceof InstanceConfig instanceConfig)) {
@@ -48,7 +55,6 @@ final class EmbeddedNode implements MeterBinder, AutoCloseable {
     }
     ChannelFactory channelFactory = ChannelFactory.create(config, ChannelCustomizer.NONE);
     instance = instanceConfig;
-    monitor = new InputMonitor(registries);
     loop = new EpollLoop("pulse-main");
     closeActions.push(loop::close);
     try {
@@ -66,8 +72,7 @@ final class EmbeddedNode implements MeterBinder, AutoCloseable {
 
   private void startAdminServer(ChannelFactory channelFactory) throws IOException {
     var registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-    registries.add(registry);
-    serviceNode.bindTo(registries);
+    bindTo(registry);
     var server =
         new AdminServer(
             channelFactory,
@@ -93,10 +98,30 @@ final class EmbeddedNode implements MeterBinder, AutoCloseable {
     var _ = executor.scheduleWithFixedDelay(poll, intervalMs, intervalMs, TimeUnit.MILLISECONDS);
   }
 
-  /** Returns a tracker that is closed with this node. */
+  MethodEndpoint getEndpoint(String methodName) {
+    return endpointsByMethodName.computeIfAbsent(
+        methodName, name -> new MethodEndpoint(this, name, registries));
+  }
+
+  long getTimeoutNs() {
+    return serviceNode.getConfig().requestTimeout().toNanos();
+  }
+
+  /** Returns why the node has stopped itself, or null. Only a restart recovers from that. */
+  @Nullable Throwable findFailure() {
+    CompletableFuture<Void> termination = serviceNode.getTermination();
+    return termination.isCompletedExceptionally() ? termination.exceptionNow() : null;
+  }
+
+  /** Returns the tracker of the application's database, which is closed with this node. */
   PostgresTracker createTracker(DataSource dataSource) {
-    var tracker = new PostgresTracker(dataSource);
-    closeActions.push(tracker::close);
+    var newTracker = new PostgresTracker(dataSource);
+    closeActions.push(newTracker::close);
+    tracker = newTracker;
+    return newTracker;
+  }
+
+  @Nullable PostgresTracker findTracker() {
     return tracker;
   }
 
@@ -111,6 +136,7 @@ final class EmbeddedNode implements MeterBinder, AutoCloseable {
   @Override
   public void bindTo(MeterRegistry registry) {
     registries.add(registry);
+    serviceNode.bindTo(registry);
   }
 
   @Override

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.pulsecache.bridge.ApplicationBridge;
 import dev.pulsecache.config.Address;
-import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.runtime.handler.HandlerContext;
 import dev.pulsecache.runtime.handler.Registration;
 import dev.pulsecache.sidecar.api.HttpMessage;
@@ -54,10 +53,7 @@ final class LinkServer implements SmartLifecycle {
     }
     bridge = node.createBridge(address);
     HttpService service = HttpService.of(node.instance.service());
-    String readName = service.readEndpoint().getName();
-    node.serviceNode.addEndpoint(
-        new Registration<>(
-            service.readEndpoint(), (context, request) -> handleRead(readName, context, request)));
+    node.serviceNode.addEndpoint(new Registration<>(service.readEndpoint(), this::handleRead));
     node.serviceNode.addEndpoint(new Registration<>(service.writeEndpoint(), bridge::forwardWrite));
     try {
       node.serviceNode.listen(node.instance.linkAddress());
@@ -66,16 +62,23 @@ final class LinkServer implements SmartLifecycle {
     }
   }
 
-  private HttpMessage handleRead(String endpointName, HandlerContext context, HttpMessage request) {
-    try (var scope = new TrackingScope(endpointName, context, false)) {
-      readScopes.put(context, scope);
-      HttpMessage response = requireNonNull(bridge).forwardRead(context, request);
-      if (!scope.isCacheable) {
-        context.getScope().markUnsaved(UnsavedReason.UNTRACKED_INPUT);
-      }
-      return response;
+  private HttpMessage handleRead(HandlerContext context, HttpMessage request) {
+    var scope = new TrackingScope(context, false);
+    readScopes.put(context, scope);
+    try {
+      return requireNonNull(bridge).forwardRead(context, request);
     } finally {
       readScopes.remove(context);
+      if (!scope.isCacheable) {
+        scope.markUncacheable(MissCause.NOT_CACHEABLE_AT_CALLERS);
+      }
+      MissCause cause = scope.close();
+      if (cause != null) {
+        context.markUnsaved(cause.reason());
+        if (scope.endpoint != null) {
+          scope.endpoint.reportCause(cause);
+        }
+      }
     }
   }
 

@@ -1,24 +1,23 @@
 package dev.pulsecache.spring;
 
+import jakarta.servlet.ServletRequest;
+import jakarta.servlet.ServletResponse;
+import jakarta.servlet.http.HttpSession;
+import java.io.Closeable;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.lang.reflect.Parameter;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Future;
 import java.util.stream.Stream;
-import org.springframework.beans.BeanUtils;
-import org.springframework.core.ResolvableType;
-import org.springframework.core.annotation.AnnotatedElementUtils;
 import org.springframework.core.io.InputStreamSource;
 import org.springframework.http.HttpEntity;
-import org.springframework.transaction.annotation.Transactional;
+import org.springframework.ui.Model;
+import org.springframework.ui.ModelMap;
 import org.springframework.util.ClassUtils;
+import org.springframework.web.context.request.WebRequest;
 import org.springframework.web.context.request.async.DeferredResult;
 import org.springframework.web.context.request.async.WebAsyncTask;
 import org.springframework.web.servlet.ModelAndView;
@@ -27,12 +26,20 @@ import org.springframework.web.servlet.mvc.method.annotation.StreamingResponseBo
 
 /** Rejects, at start-up, a {@link PulseCacheable} method that cannot be cached safely. */
 final class MethodValidator {
-  private static final Set<Class<?>> CONTAINER_TYPES =
-      Set.of(List.class, Set.class, Map.class, Optional.class);
+  private static final List<Class<?>> UNSUPPORTED_PARAMETER_TYPES =
+      List.of(
+          ServletRequest.class,
+          ServletResponse.class,
+          HttpSession.class,
+          WebRequest.class,
+          Model.class,
+          ModelMap.class,
+          Closeable.class);
   private static final List<Class<?>> UNSUPPORTED_RESULT_TYPES =
       List.of(
           void.class,
           Future.class,
+          Stream.class,
           CompletionStage.class,
           Callable.class,
           DeferredResult.class,
@@ -45,20 +52,16 @@ final class MethodValidator {
 
   private MethodValidator() {}
 
-  static void checkMethod(Class<?> beanType, Method method) {
+  static void checkMethod(Method method) {
     if ((method.getModifiers() & (Modifier.FINAL | Modifier.STATIC | Modifier.PRIVATE)) != 0) {
       throw createException(method, "a proxy cannot intercept a final, static or private method");
     }
-    if (AnnotatedElementUtils.hasAnnotation(method, Transactional.class)
-        || AnnotatedElementUtils.hasAnnotation(beanType, Transactional.class)) {
-      throw createException(
-          method, "its body runs on another thread; move @Transactional to a bean that it calls");
-    }
     for (Parameter parameter : method.getParameters()) {
-      if (!isValueType(ResolvableType.forType(parameter.getParameterizedType()), new HashSet<>())) {
+      if (UNSUPPORTED_PARAMETER_TYPES.stream()
+          .anyMatch(type -> type.isAssignableFrom(parameter.getType()))) {
         throw createException(
             method,
-            "parameter '%s' cannot be part of a cache key; use simple values, or records and collections of them"
+            "parameter '%s' cannot be part of a cache key; bind the values that the method needs"
                 .formatted(parameter));
       }
     }
@@ -66,21 +69,6 @@ final class MethodValidator {
     if (UNSUPPORTED_RESULT_TYPES.stream().anyMatch(type -> type.isAssignableFrom(bodyType))) {
       throw createException(method, "a result of type " + bodyType.getName() + " cannot be cached");
     }
-  }
-
-  private static boolean isValueType(ResolvableType type, Set<Class<?>> visitedRecords) {
-    Class<?> rawType = type.toClass();
-    if (rawType.isRecord()) {
-      return !visitedRecords.add(rawType)
-          || Stream.of(rawType.getRecordComponents())
-              .allMatch(
-                  component ->
-                      isValueType(
-                          ResolvableType.forType(component.getGenericType()), visitedRecords));
-    }
-    return CONTAINER_TYPES.contains(rawType)
-        ? Stream.of(type.getGenerics()).allMatch(element -> isValueType(element, visitedRecords))
-        : BeanUtils.isSimpleProperty(rawType);
   }
 
   private static IllegalStateException createException(Method method, String problem) {

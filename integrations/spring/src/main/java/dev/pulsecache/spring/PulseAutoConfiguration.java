@@ -1,20 +1,34 @@
 package dev.pulsecache.spring;
 
+import dev.pulsecache.postgres.PostgresTracker;
+import feign.Capability;
 import jakarta.servlet.Filter;
+import jakarta.servlet.ServletRequestListener;
 import java.io.IOException;
+import javax.sql.DataSource;
 import org.springframework.beans.factory.ObjectProvider;
 import org.springframework.boot.autoconfigure.AutoConfiguration;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnBooleanProperty;
+import org.springframework.boot.autoconfigure.condition.ConditionalOnClass;
+import org.springframework.boot.availability.AvailabilityChangeEvent;
+import org.springframework.boot.availability.LivenessState;
+import org.springframework.boot.availability.ReadinessState;
 import org.springframework.boot.context.properties.EnableConfigurationProperties;
+import org.springframework.boot.flyway.autoconfigure.FlywayConfigurationCustomizer;
+import org.springframework.boot.health.contributor.HealthIndicator;
 import org.springframework.boot.http.client.ClientHttpRequestFactoryBuilder;
 import org.springframework.boot.http.client.HttpClientSettings;
 import org.springframework.boot.restclient.RestClientCustomizer;
 import org.springframework.boot.web.servlet.FilterRegistrationBean;
+import org.springframework.boot.webclient.WebClientCustomizer;
+import org.springframework.context.ApplicationContext;
 import org.springframework.context.annotation.Bean;
+import org.springframework.context.annotation.Configuration;
 import org.springframework.core.Ordered;
+import org.springframework.core.annotation.Order;
 import org.springframework.core.env.Environment;
 import org.springframework.core.task.TaskDecorator;
-import tools.jackson.databind.json.JsonMapper;
+import org.springframework.http.client.reactive.ClientHttpConnector;
 
 /** Makes the application an instance of a Pulse Cache cluster. */
 @AutoConfiguration
@@ -22,13 +36,31 @@ import tools.jackson.databind.json.JsonMapper;
 @EnableConfigurationProperties(PulseProperties.class)
 public final class PulseAutoConfiguration {
   @Bean
-  EmbeddedNode pulseNode(PulseProperties properties) throws IOException {
-    return new EmbeddedNode(properties);
+  EmbeddedNode pulseNode(PulseProperties properties, ApplicationContext context)
+      throws IOException {
+    var node = new EmbeddedNode(properties);
+    var _ =
+        node.serviceNode
+            .getTermination()
+            .whenCompleteAsync(
+                (_, failure) -> {
+                  if (failure != null) {
+                    AvailabilityChangeEvent.publish(
+                        context, failure, ReadinessState.REFUSING_TRAFFIC);
+                    AvailabilityChangeEvent.publish(context, failure, LivenessState.BROKEN);
+                  }
+                });
+    return node;
   }
 
   @Bean
   LinkServer pulseLinkServer(EmbeddedNode node, Environment environment) {
     return new LinkServer(node, environment);
+  }
+
+  @Bean
+  ClusterCalls pulseClusterCalls(EmbeddedNode node) {
+    return new ClusterCalls(node);
   }
 
   @Bean
@@ -39,16 +71,21 @@ public final class PulseAutoConfiguration {
   }
 
   @Bean
-  RestClientCustomizer pulseRestClientCustomizer(
-      EmbeddedNode node,
-      ClientHttpRequestFactoryBuilder<?> factoryBuilder,
-      HttpClientSettings settings) {
-    return new RestClientRouter(node, () -> factoryBuilder.build(settings));
+  ServletRequestListener pulseRequestListener() {
+    return new ScopeFilter.RequestListener();
   }
 
   @Bean
-  static ExternalCallDetector pulseExternalCallDetector(ObjectProvider<EmbeddedNode> node) {
-    return new ExternalCallDetector(node);
+  ServerPorts pulseServerPorts() {
+    return new ServerPorts();
+  }
+
+  @Bean
+  RestClientCustomizer pulseRestClientCustomizer(
+      ClusterCalls calls,
+      ClientHttpRequestFactoryBuilder<?> factoryBuilder,
+      HttpClientSettings settings) {
+    return new RestClientRouter(calls, () -> factoryBuilder.build(settings));
   }
 
   @Bean
@@ -57,14 +94,65 @@ public final class PulseAutoConfiguration {
   }
 
   @Bean
-  static CacheablePostProcessor pulseCacheablePostProcessor(
-      ObjectProvider<EmbeddedNode> node, ObjectProvider<JsonMapper> mapper) {
-    return new CacheablePostProcessor(node, mapper);
+  static CacheablePostProcessor pulseCacheablePostProcessor(ApplicationContext context) {
+    return new CacheablePostProcessor(context);
   }
 
   @Bean
   static DataSourcePostProcessor pulseDataSourcePostProcessor(
       ObjectProvider<EmbeddedNode> node, ObjectProvider<PulseProperties> properties) {
     return new DataSourcePostProcessor(node, properties);
+  }
+
+  @Configuration(proxyBeanMethods = false)
+  @ConditionalOnClass(Capability.class)
+  static class FeignConfiguration {
+    @Bean
+    Capability pulseFeignCapability(ClusterCalls calls) {
+      return new FeignRouter(calls);
+    }
+  }
+
+  @Configuration(proxyBeanMethods = false)
+  @ConditionalOnClass(WebClientCustomizer.class)
+  static class WebClientConfiguration {
+    /** Follows Boot's customizer, which sets the same connector. */
+    @Bean
+    @Order(1)
+    WebClientCustomizer pulseWebClientCustomizer(
+        ClusterCalls calls, ObjectProvider<ClientHttpConnector> connector) {
+      return builder -> builder.clientConnector(new WebClientRouter(calls, connector.getObject()));
+    }
+  }
+
+  @Configuration(proxyBeanMethods = false)
+  @ConditionalOnClass(FlywayConfigurationCustomizer.class)
+  static class FlywayConfiguration {
+    /** With its own user or URL, Flyway has a data source that is no bean. */
+    @Bean
+    FlywayConfigurationCustomizer pulseFlywayCustomizer(
+        EmbeddedNode node, PulseProperties properties, ApplicationContext context) {
+      return configuration -> {
+        if (properties.dataSource() == null) {
+          return;
+        }
+        Object trackedDataSource = context.getBean(properties.dataSource());
+        PostgresTracker tracker = node.findTracker();
+        DataSource dataSource = configuration.getDataSource();
+        if (!trackedDataSource.equals(dataSource)) {
+          configuration.dataSource(
+              DataSourcePostProcessor.wrapDataSource(dataSource, node, tracker));
+        }
+      };
+    }
+  }
+
+  @Configuration(proxyBeanMethods = false)
+  @ConditionalOnClass(HealthIndicator.class)
+  static class HealthConfiguration {
+    @Bean
+    HealthIndicator pulseHealthIndicator(EmbeddedNode node) {
+      return new PulseHealthIndicator(node);
+    }
   }
 }

@@ -1,7 +1,6 @@
 package dev.pulsecache.spring;
 
 import dev.pulsecache.postgres.Dependency;
-import dev.pulsecache.runtime.handler.HandlerContext;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -14,29 +13,39 @@ import org.jspecify.annotations.Nullable;
  * it.
  */
 public final class PulseCache {
-  static final ScopedValue<List<Dependency>> DECLARED_DEPENDENCIES = ScopedValue.newInstance();
-
   private PulseCache() {}
 
-  /** Runs {@code query}, whose JDBC statements must read only the rows of {@code dependency}. */
+  /**
+   * Runs {@code query}.
+   *
+   * @deprecated Dependencies are derived from each statement, so {@code dependency} is ignored.
+   */
+  @Deprecated
+  @SuppressWarnings("InlineMeSuggester")
   public static <T extends @Nullable Object> T runQuery(Dependency dependency, Supplier<T> query) {
-    return runQuery(List.of(dependency), query);
+    return query.get();
   }
 
-  /** Runs {@code query}, whose JDBC statements must read only the rows of {@code dependencies}. */
+  /**
+   * Runs {@code query}.
+   *
+   * @deprecated Dependencies are derived from each statement, so {@code dependencies} is ignored.
+   */
+  @Deprecated
+  @SuppressWarnings("InlineMeSuggester")
   public static <T extends @Nullable Object> T runQuery(
       List<Dependency> dependencies, Supplier<T> query) {
-    return ScopedValue.where(DECLARED_DEPENDENCIES, List.copyOf(dependencies)).call(query::get);
+    return query.get();
   }
 
   /** Prevents caching of the current result and of everything derived from it. */
   public static void markUncacheable() {
-    TrackingScope.updateCurrentContext(HandlerContext::markUncacheable);
+    TrackingScope.attributeOperation().markUncacheable(MissCause.NONDETERMINISTIC);
   }
 
   /** Expires the current result, and everything derived from it, at {@code instant}. */
   public static void expireAt(Instant instant) {
-    TrackingScope.updateCurrentContext(context -> context.expireAt(instant));
+    TrackingScope.attributeOperation().expireAt(instant);
   }
 
   /** Returns an executor that attributes each task's queries and calls to its submitter. */
@@ -46,6 +55,6 @@ public final class PulseCache {
 
   /** Runs background work, such as a message listener, that no cacheable method waits for. */
   public static void runDetached(Runnable task) {
-    ScopedValue.where(TrackingScope.CURRENT, TrackingScope.DETACHED).run(task);
+    TrackingScope.DETACHED.adoptTask(task).run();
   }
 }

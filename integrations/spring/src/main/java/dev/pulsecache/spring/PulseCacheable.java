@@ -7,12 +7,14 @@ import java.lang.annotation.RetentionPolicy;
 import java.lang.annotation.Target;
 
 /**
- * Caches a controller method's result, keyed by its arguments, until a write changes what it read.
+ * Caches a controller method's result until a write changes what it read.
  *
- * <p>Servlet filters, interceptors, argument resolution and method security run on a hit too. Only
- * the method's body is skipped. On a miss the body runs on its own virtual thread with arguments
- * that were decoded from the key, so it sees no request, session, security context or transaction.
- * It must have no side effects.
+ * <p>On a miss the method runs as it would without the annotation. Its key is its arguments and
+ * whatever it reads of the request and the thread, such as the locale, the user or a tenant. A
+ * result with an input that is neither tracked nor in the key is not cached.
+ *
+ * <p>Servlet filters, interceptors, argument resolution, method security and aspects run on a hit
+ * too. The method itself is skipped, so it must have no side effects.
  */
 @Documented
 @Retention(RetentionPolicy.RUNTIME)
@@ -21,8 +23,8 @@ public @interface PulseCacheable {
   /**
    * Whether other services of the cluster may cache the HTTP response, and results derived from it.
    * Their hits do not reach this service, so set it only if the filters' decision for a given
-   * request never changes. It has no effect on a request with a principal, an {@code Authorization}
-   * header or a cookie.
+   * request never changes. It has no effect on a request with a cookie or with a user's
+   * credentials. A calling service's own credentials are a part of the key.
    */
   boolean cacheAtCallers() default false;
 }

@@ -1,6 +1,5 @@
 package dev.pulsecache.spring;
 
-import java.net.URI;
 import java.util.function.Supplier;
 import org.springframework.boot.restclient.RestClientCustomizer;
 import org.springframework.http.client.ClientHttpRequestFactory;
@@ -13,21 +12,15 @@ import org.springframework.web.client.RestClient;
  * <p>Routing is a request factory, so that it follows the application's interceptors, which may add
  * headers.
  */
-record RestClientRouter(EmbeddedNode node, Supplier<ClientHttpRequestFactory> externalFactories)
+record RestClientRouter(ClusterCalls calls, Supplier<ClientHttpRequestFactory> externalFactories)
     implements RestClientCustomizer {
   @Override
   public void customize(RestClient.Builder builder) {
     Supplier<ClientHttpRequestFactory> externalFactory = SingletonSupplier.of(externalFactories);
     builder.requestFactory(
         (uri, method) ->
-            isClusterService(uri)
-                ? new LinkRequest(node, uri, method)
+            calls.isClusterService(uri)
+                ? new LinkRequest(calls, uri, method)
                 : externalFactory.get().createRequest(uri, method));
-  }
-
-  private boolean isClusterService(URI uri) {
-    return "http".equals(uri.getScheme())
-        && uri.getAuthority() != null
-        && node.serviceNode.getConfig().services().containsKey(uri.getAuthority());
   }
 }

@@ -2,15 +2,16 @@ package dev.pulsecache.spring;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.pulsecache.bridge.CachePolicy;
 import dev.pulsecache.sidecar.api.HttpMessage;
 import java.lang.reflect.Method;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.springframework.core.ResolvableType;
+import org.springframework.http.HttpHeaders;
 import org.springframework.http.ResponseEntity;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JavaType;
@@ -19,8 +20,8 @@ import tools.jackson.databind.ObjectWriter;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * Converts a method's return value to and from the cached message. Every hit decodes its own copy,
- * so no caller can modify a cached value.
+ * Converts a return value that advice or a Java caller needs to and from the cached message. Every
+ * hit decodes its own copy, so no caller can modify a cached value.
  */
 final class ResultCodec {
   /** Distinguishes an empty body from null, which has no bytes. */
@@ -72,13 +73,22 @@ final class ResultCodec {
     try {
       byte[] json = writer.writeValueAsBytes(body);
       Object copy = reader.readValue(json);
-      // An entity's equals method may compare only its id.
-      return Objects.deepEquals(body, copy) && Arrays.equals(json, writer.writeValueAsBytes(copy))
-          ? json
-          : null;
+      return KeyEncoder.haveEqualContent(body, copy) ? json : null;
     } catch (JacksonException _) {
       return null;
     }
+  }
+
+  /** Returns {@code result} without the headers that would let a browser or a CDN cache it. */
+  static @Nullable Object removeCachingHeaders(@Nullable Object result) {
+    if (!(result instanceof ResponseEntity<?> entity)) {
+      return result;
+    }
+    HttpHeaders headers = HttpHeaders.copyOf(entity.getHeaders());
+    entity.getHeaders().headerNames().stream()
+        .filter(CachePolicy::isCachingHeader)
+        .forEach(headers::remove);
+    return ResponseEntity.status(entity.getStatusCode()).headers(headers).body(entity.getBody());
   }
 
   @Nullable Object decodeResult(HttpMessage message) {

@@ -1,17 +1,34 @@
 package dev.pulsecache.spring;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.pulsecache.bridge.ApplicationBridge;
 import jakarta.servlet.Filter;
 import jakarta.servlet.FilterChain;
 import jakarta.servlet.ServletException;
 import jakarta.servlet.ServletRequest;
+import jakarta.servlet.ServletRequestEvent;
+import jakarta.servlet.ServletRequestListener;
 import jakarta.servlet.ServletResponse;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletRequestWrapper;
 import java.io.IOException;
 
-/** Binds the {@link TrackingScope} of each request thread. It never answers a request itself. */
+/** Sets the {@link ThreadState} of each request thread. It never answers a request itself. */
 record ScopeFilter(LinkServer server) implements Filter {
+  /** Runs before every filter, any of which may set a thread-local. */
+  static final class RequestListener implements ServletRequestListener {
+    @Override
+    public void requestInitialized(ServletRequestEvent event) {
+      ThreadState.startRequest();
+    }
+
+    @Override
+    public void requestDestroyed(ServletRequestEvent event) {
+      ThreadState.finishRequest();
+    }
+  }
+
   @Override
   public void doFilter(ServletRequest request, ServletResponse response, FilterChain chain)
       throws IOException, ServletException {
@@ -19,17 +36,32 @@ record ScopeFilter(LinkServer server) implements Filter {
     String token = httpRequest.getHeader(ApplicationBridge.CONTEXT_HEADER);
     TrackingScope scope = token == null ? TrackingScope.DETACHED : server.getScope(token);
     try {
-      ScopedValue.where(TrackingScope.CURRENT, scope)
-          .call(
-              () -> {
-                chain.doFilter(
-                    token == null ? request : new ForwardedRequest(httpRequest), response);
-                return null;
-              });
+      ThreadState.callInScope(
+          scope,
+          () -> {
+            runChain(chain, token == null ? request : new ForwardedRequest(httpRequest), response);
+            return null;
+          });
     } catch (IOException | ServletException | RuntimeException e) {
       throw e;
     } catch (Exception e) {
       throw new ServletException(e);
+    }
+  }
+
+  private static void runChain(FilterChain chain, ServletRequest request, ServletResponse response)
+      throws IOException, ServletException {
+    ThreadState thread = requireNonNull(ThreadState.find());
+    thread.isInFilterChain = true;
+    try {
+      chain.doFilter(request, response);
+    } finally {
+      thread.isInFilterChain = false;
+      thread.hasWrittenHit = false;
+      if (thread.unrenderedRun != null) {
+        thread.unrenderedRun.abort(MissCause.NOT_RENDERED);
+        thread.unrenderedRun = null;
+      }
     }
   }
 

@@ -1,6 +1,10 @@
 package dev.pulsecache.spring;
 
+import dev.pulsecache.bridge.CachePolicy;
 import dev.pulsecache.sidecar.api.HttpMessage;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
+import jakarta.servlet.http.HttpServletResponse;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +28,27 @@ final class SpringHeaders {
     var headers = new HttpHeaders();
     message.getHeaders().forEach(header -> headers.add(header.getKey(), header.getValue()));
     return headers;
+  }
+
+  /** Tells browsers and CDNs not to cache a response, since no invalidation reaches them. */
+  static void prohibitDownstreamCaching(HttpServletResponse response) {
+    for (String name : List.copyOf(response.getHeaderNames())) {
+      if (CachePolicy.isCachingHeader(name)) {
+        response.setHeader(name, null);
+      }
+    }
+    response.setHeader(HttpHeaders.CACHE_CONTROL, "no-store");
+  }
+
+  static CachePolicy createPolicy(HttpMessage response, Instant requestTime) {
+    var headers = new DefaultHttpHeaders();
+    response.getHeaders().forEach(header -> headers.add(header.getKey(), header.getValue()));
+    return new CachePolicy(response.getStatusCode(), headers, requestTime);
+  }
+
+  /** Removes the tracing headers, which must not be in a key, and returns their trace context. */
+  static @Nullable String extractTraceContext(HttpHeaders headers) {
+    return toTraceContext(headers.getFirst("traceparent"));
   }
 
   /** Returns null unless {@code traceparent} is a well-formed header value. */

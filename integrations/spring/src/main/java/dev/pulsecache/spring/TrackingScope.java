@@ -1,63 +1,119 @@
 package dev.pulsecache.spring;
 
-import dev.pulsecache.runtime.handler.HandlerContext;
-import java.util.function.Consumer;
+import dev.pulsecache.runtime.integration.IntegrationContext;
+import java.time.Instant;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The handler run to which a thread's queries and calls are attributed. Work that outlives the run
- * cannot affect its result, so a closed scope behaves like {@link #DETACHED}. Thread-safe.
+ * The result to which the queries, calls and I/O of one or more threads are attributed. Work that
+ * outlives the result cannot affect it, so a closed scope behaves like {@link #DETACHED}.
+ * Thread-safe.
+ *
+ * <p>A thread without a scope may be working for any result. Each of its operations increments a
+ * counter. A result is not saved if it involved another thread and that counter changed.
  */
-final class TrackingScope implements AutoCloseable {
-  /** Unbound on a thread whose work may belong to any run. */
-  static final ScopedValue<TrackingScope> CURRENT = ScopedValue.newInstance();
+final class TrackingScope {
+  private static final AtomicLong unattributedOperationCount = new AtomicLong();
 
   /** The scope of work that is known to belong to no cached result. */
-  static final TrackingScope DETACHED = new TrackingScope("", null, false);
+  static final TrackingScope DETACHED = new TrackingScope(null, false);
 
-  final String endpointName;
+  final long startNs = System.nanoTime();
 
   /** Whether the result may be saved. For a forwarded request, its controller method decides. */
   volatile boolean isCacheable;
 
-  private volatile @Nullable HandlerContext context;
+  /** Null unless the scope is that of a method with its own key. */
+  volatile @Nullable RecordedInputs inputs;
 
-  TrackingScope(String endpointName, @Nullable HandlerContext context, boolean isCacheable) {
-    this.endpointName = endpointName;
+  /** The endpoint of the method that made a forwarded request cacheable. */
+  volatile @Nullable MethodEndpoint endpoint;
+
+  private final long initialOperationCount = unattributedOperationCount.get();
+  private final AtomicReference<@Nullable MissCause> cause = new AtomicReference<>();
+  private final AtomicInteger unfinishedTaskCount = new AtomicInteger();
+  private volatile @Nullable IntegrationContext context;
+  private volatile boolean usesOtherThread;
+
+  TrackingScope(@Nullable IntegrationContext context, boolean isCacheable) {
     this.context = context;
     this.isCacheable = isCacheable;
   }
 
-  static TrackingScope getCurrent() {
-    return CURRENT.orElse(DETACHED);
+  static void countUnattributedOperation() {
+    unattributedOperationCount.incrementAndGet();
   }
 
-  static Runnable wrapTask(Runnable task) {
-    if (!CURRENT.isBound()) {
-      return task;
+  /** Returns the scope of an operation that the current thread is about to start. */
+  static TrackingScope attributeOperation() {
+    ThreadState state = ThreadState.find();
+    if (state == null) {
+      countUnattributedOperation();
+      return DETACHED;
     }
-    ScopedValue.Carrier binding = ScopedValue.where(CURRENT, CURRENT.get());
-    return () -> binding.run(task);
+    return state.scope;
   }
 
-  static void updateCurrentContext(Consumer<HandlerContext> update) {
-    InputMonitor.attributeOperation().updateContext(update);
+  /** Returns a task that runs {@code task} in the current thread's scope, if that is known. */
+  static Runnable wrapTask(Runnable task) {
+    ThreadState state = ThreadState.find();
+    return state == null ? task : state.scope.adoptTask(task);
   }
 
-  /** Returns null once the run has ended. */
-  @Nullable HandlerContext findContext() {
+  Runnable adoptTask(Runnable task) {
+    unfinishedTaskCount.incrementAndGet();
+    return () -> {
+      try {
+        ThreadState.callInScope(
+            this,
+            () -> {
+              task.run();
+              return null;
+            });
+      } finally {
+        unfinishedTaskCount.decrementAndGet();
+      }
+    };
+  }
+
+  /** Returns null once the result is complete, or known not to be saved. */
+  @Nullable IntegrationContext findContext() {
+    return cause.get() == null ? context : null;
+  }
+
+  /** Returns the context for calls, which also applies the cache mode, until the scope closes. */
+  @Nullable IntegrationContext findCallContext() {
     return context;
   }
 
-  /** Applies the non-blocking {@code update}, unless the run has ended. */
-  synchronized void updateContext(Consumer<HandlerContext> update) {
+  /** Prevents the save. The first cause is the one reported. */
+  void markUncacheable(MissCause newCause) {
     if (context != null) {
-      update.accept(context);
+      cause.compareAndSet(null, newCause);
     }
   }
 
-  @Override
-  public synchronized void close() {
+  void recordThreadExchange() {
+    usesOtherThread = true;
+  }
+
+  synchronized void expireAt(Instant instant) {
+    if (context != null) {
+      context.expireAt(instant);
+    }
+  }
+
+  /** Returns why the result must not be saved, or null. */
+  synchronized @Nullable MissCause close() {
+    if (unfinishedTaskCount.get() > 0) {
+      markUncacheable(MissCause.UNFINISHED_TASK);
+    } else if (usesOtherThread && unattributedOperationCount.get() != initialOperationCount) {
+      markUncacheable(MissCause.OTHER_THREAD);
+    }
     context = null;
+    return cause.get();
   }
 }

@@ -1,0 +1,45 @@
+package dev.pulsecache.spring;
+
+import java.util.List;
+import java.util.Set;
+import org.springframework.util.ClassUtils;
+import org.springframework.web.method.support.InvocableHandlerMethod;
+
+/** Finds out from the stack whether anything but Spring MVC will see a method's return value. */
+final class HandlerFrames {
+  private static final StackWalker WALKER =
+      StackWalker.getInstance(Set.of(StackWalker.Option.DROP_METHOD_INFO), 24);
+
+  /** Proxy machinery, and advice that never reads a return value. */
+  private static final List<String> TRANSPARENT_PREFIXES =
+      List.of(
+          "io.micrometer.core.aop.",
+          "io.micrometer.observation.",
+          "io.micrometer.tracing.annotation.",
+          "org.springframework.aop.",
+          "org.springframework.security.authorization.method.AuthorizationManagerBeforeMethodInterceptor",
+          "org.springframework.security.authorization.method.PreFilterAuthorizationMethodInterceptor",
+          "org.springframework.security.config.annotation.method.configuration.DeferringMethodInterceptor",
+          "org.springframework.validation.beanvalidation.MethodValidationInterceptor");
+
+  private HandlerFrames() {}
+
+  /** Returns whether only transparent frames separate the starter's advice from Spring MVC. */
+  static boolean isCalledBySpringMvc() {
+    return WALKER.walk(
+        frames ->
+            frames
+                .map(StackWalker.StackFrame::getClassName)
+                .dropWhile(name -> !name.startsWith("org.springframework.aop."))
+                .dropWhile(HandlerFrames::isTransparent)
+                .findFirst()
+                .filter(InvocableHandlerMethod.class.getName()::equals)
+                .isPresent());
+  }
+
+  private static boolean isTransparent(String className) {
+    return className.contains(ClassUtils.CGLIB_CLASS_SEPARATOR + "SpringCGLIB")
+        || (TRANSPARENT_PREFIXES.stream().anyMatch(className::startsWith)
+            && !className.endsWith(".AfterReturningAdviceInterceptor"));
+  }
+}

@@ -1,0 +1,140 @@
+package dev.pulsecache.spring;
+
+import jakarta.servlet.http.HttpServletRequest;
+import jakarta.servlet.http.HttpServletResponse;
+import java.lang.reflect.Method;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Enumeration;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.MDC;
+import org.springframework.context.i18n.LocaleContextHolder;
+import org.springframework.http.HttpHeaders;
+import org.springframework.util.ReflectionUtils;
+
+/** State other than its arguments that a method has read, and that is therefore in its key. */
+sealed interface Input {
+  /** Where inputs are read. A method that Java code calls may have no request or response. */
+  record Source(
+      ThreadState thread,
+      @Nullable HttpServletRequest request,
+      @Nullable HttpServletResponse response) {}
+
+  /** Returns the current value, without a side effect. */
+  @Nullable Object readValue(Source source);
+
+  String getDescription();
+
+  /** A thread-local that the class {@code accessorName} reads. */
+  record Variable(ThreadLocal<?> variable, String accessorName) implements Input {
+    @Override
+    public @Nullable Object readValue(Source source) {
+      Object value = variable.get();
+      if (source.thread.mayHaveUsed(variable)) {
+        return value;
+      }
+      // What an earlier request left behind is a buffer or a formatter, not this request's state.
+      return value == null || value.getClass().isArray() || KeyEncoder.encodeValue(value) == null
+          ? null
+          : value;
+    }
+
+    @Override
+    public String getDescription() {
+      return "a thread-local of " + accessorName;
+    }
+  }
+
+  /** Spring Security's holder, which contains a supplier of the context. */
+  record User(ThreadLocal<?> variable) implements Input {
+    @Override
+    public @Nullable Object readValue(Source source) {
+      return variable.get() instanceof Supplier<?> supplier ? supplier.get() : variable.get();
+    }
+
+    @Override
+    public String getDescription() {
+      return "the security context";
+    }
+  }
+
+  record Binding(ScopedValue<?> variable) implements Input {
+    @Override
+    public @Nullable Object readValue(Source source) {
+      return variable.isBound() ? Collections.singletonList(variable.get()) : null;
+    }
+
+    @Override
+    public String getDescription() {
+      return "a scoped value";
+    }
+  }
+
+  record LocaleContext() implements Input {
+    @Override
+    public Object readValue(Source source) {
+      return List.of(LocaleContextHolder.getLocale(), LocaleContextHolder.getTimeZone());
+    }
+
+    @Override
+    public String getDescription() {
+      return "the locale";
+    }
+  }
+
+  record MdcEntry(String name) implements Input {
+    @Override
+    public @Nullable Object readValue(Source source) {
+      return MDC.get(name);
+    }
+
+    @Override
+    public String getDescription() {
+      return "the MDC entry " + name;
+    }
+  }
+
+  /** The result of a getter of the servlet request. */
+  record RequestProperty(Method getter, List<@Nullable Object> arguments) implements Input {
+    @Override
+    public @Nullable Object readValue(Source source) {
+      if (source.request == null) {
+        return null;
+      }
+      Object value = ReflectionUtils.invokeMethod(getter, source.request, arguments.toArray());
+      return switch (value) {
+        case Enumeration<?> values -> Collections.list(values);
+        case StringBuffer url -> url.toString();
+        case null, default -> value;
+      };
+    }
+
+    @Override
+    public String getDescription() {
+      return "request."
+          + getter.getName()
+          + arguments.toString().replace('[', '(').replace(']', ')');
+    }
+  }
+
+  /** What a filter or an interceptor has already set. {@code name} is in lower case. */
+  record ResponseHeader(String name) implements Input {
+    @Override
+    public @Nullable Object readValue(Source source) {
+      if (source.response == null) {
+        return null;
+      }
+      return name.equalsIgnoreCase(HttpHeaders.CONTENT_TYPE)
+          ? Arrays.asList(source.response.getContentType(), source.response.getCharacterEncoding())
+          : new ArrayList<>(source.response.getHeaders(name));
+    }
+
+    @Override
+    public String getDescription() {
+      return "the response header " + name;
+    }
+  }
+}

@@ -1,0 +1,85 @@
+package dev.pulsecache.spring;
+
+import dev.pulsecache.api.Codec;
+import dev.pulsecache.api.ReadEndpoint;
+import dev.pulsecache.config.CacheMode;
+import dev.pulsecache.runtime.handler.EmbeddedEndpoint;
+import dev.pulsecache.sidecar.api.HttpService;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The endpoint {@code SERVICE.METHOD}, which methods of the same name share. Thread-safe. */
+final class MethodEndpoint {
+  private static final Logger logger = LoggerFactory.getLogger(MethodEndpoint.class);
+  private static final long MAX_COALESCING_WAIT_MS = 1000;
+
+  final String name;
+  final EmbeddedEndpoint results;
+  final RecentCalls recentCalls = new RecentCalls();
+
+  private final List<MeterRegistry> registries;
+  private final Set<String> loggedTags = ConcurrentHashMap.newKeySet();
+  private final Map<ByteBuffer, CountDownLatch> runsByKey = new ConcurrentHashMap<>();
+
+  /** Waiting for another run pays only if its result is saved. */
+  private volatile boolean wasLastRunSaved = true;
+
+  MethodEndpoint(EmbeddedNode node, String methodName, List<MeterRegistry> registries) {
+    this.registries = registries;
+    name = node.instance.service() + "." + methodName;
+    results =
+        node.serviceNode.addEmbeddedEndpoint(
+            ReadEndpoint.of(name, recentCalls, Codec.bytes()),
+            new EmbeddedEndpoint.Options(
+                HttpService.of(node.instance.service()).readEndpoint().getName(),
+                key -> recentCalls.decode(key).state()));
+  }
+
+  /**
+   * Registers {@code completion} as that of the run for {@code key}. If there is one already, waits
+   * for it instead and returns true: the caller may then use only a servable result (R11).
+   */
+  boolean awaitOtherRun(byte[] key, CountDownLatch completion) {
+    CountDownLatch other =
+        wasLastRunSaved && results.getMode() == CacheMode.ON
+            ? runsByKey.putIfAbsent(ByteBuffer.wrap(key), completion)
+            : null;
+    if (other == null) {
+      return false;
+    }
+    try {
+      if (!other.await(MAX_COALESCING_WAIT_MS, TimeUnit.MILLISECONDS)) {
+        runsByKey.remove(ByteBuffer.wrap(key), other);
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+    return true;
+  }
+
+  void completeRun(byte[] key, CountDownLatch completion, boolean isSaved) {
+    wasLastRunSaved = isSaved;
+    runsByKey.remove(ByteBuffer.wrap(key), completion);
+    completion.countDown();
+  }
+
+  /** Counts {@code cause}, and logs the first of each kind. */
+  void reportCause(MissCause cause) {
+    for (MeterRegistry registry : registries) {
+      registry
+          .counter("pulse.spring.uncacheable", "endpoint", name, "reason", cause.tag())
+          .increment();
+    }
+    if (loggedTags.add(cause.tag())) {
+      logger.warn("A result of {} is not cached: {}", name, cause.description());
+    }
+  }
+}

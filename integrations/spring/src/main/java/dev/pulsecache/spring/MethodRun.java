@@ -1,0 +1,191 @@
+package dev.pulsecache.spring;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.pulsecache.bridge.CachePolicy;
+import dev.pulsecache.bridge.UncachedReason;
+import dev.pulsecache.http.Outcomes;
+import dev.pulsecache.protocol.Outcome;
+import dev.pulsecache.protocol.UnsavedReason;
+import dev.pulsecache.runtime.NodeDiagnostics;
+import dev.pulsecache.runtime.handler.EmbeddedEndpoint;
+import dev.pulsecache.sidecar.api.HttpMessage;
+import jakarta.servlet.http.HttpServletRequest;
+import jakarta.servlet.http.HttpServletResponse;
+import java.time.Instant;
+import java.util.Map;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+import org.springframework.web.context.request.RequestAttributes;
+import org.springframework.web.context.request.RequestContextHolder;
+import org.springframework.web.context.request.ServletRequestAttributes;
+import org.springframework.web.context.request.ServletWebRequest;
+
+/**
+ * One execution of a cacheable method on its caller's thread, from the invocation to the save of
+ * its result. Confined to that thread.
+ */
+final class MethodRun {
+  /** What {@code pulse explain} says about a saved call that is no longer cached. */
+  static final String SAVED_STATE =
+      "not cached now: its result has been invalidated or evicted, or has expired";
+
+  private static final String MISS_STATUS = "pulse; fwd=miss; detail=";
+  private static final long SAVE_TIMEOUT_MS = 1000;
+  private static final byte[] NO_BYTES = {};
+
+  final TrackingScope scope;
+
+  private final MethodEndpoint endpoint;
+  private final RecordedInputs inputs;
+  private final Map<String, String> argumentTexts;
+  private final CountDownLatch completion;
+  private final EmbeddedEndpoint.Run run;
+  private final Instant startTime = Instant.now();
+  private final @Nullable HttpServletRequest request;
+  private boolean isFinished;
+
+  /** Renders a return value as Spring MVC would. */
+  interface Renderer {
+    void renderResult(ServletWebRequest request) throws Exception;
+  }
+
+  MethodRun(
+      MethodEndpoint endpoint,
+      RecordedInputs inputs,
+      Map<String, String> argumentTexts,
+      CountDownLatch completion,
+      EmbeddedEndpoint.Run run) {
+    this.endpoint = endpoint;
+    this.inputs = inputs;
+    this.argumentTexts = argumentTexts;
+    this.completion = completion;
+    this.run = run;
+    scope = new TrackingScope(run.getContext(), true);
+    scope.inputs = inputs;
+    HttpServletRequest original = inputs.source.request();
+    request = original == null ? null : new RecordingRequest(original, inputs, scope);
+  }
+
+  /** Runs {@code task} as a part of this run. An exception ends the run. */
+  <T extends @Nullable Object, X extends Throwable> T callRecorded(
+      ScopedValue.CallableOp<T, X> task) throws X {
+    ThreadState thread = inputs.source.thread();
+    RequestAttributes attributes = RequestContextHolder.getRequestAttributes();
+    // A run that is known not to be saved gets the original request.
+    boolean replacesAttributes = request != null && scope.findContext() != null;
+    boolean isInheritable = replacesAttributes && thread.isInherited(attributes);
+    if (replacesAttributes && attributes instanceof ServletRequestAttributes original) {
+      RequestContextHolder.setRequestAttributes(
+          new RecordingAttributes(original, requireNonNull(request), scope), isInheritable);
+    }
+    RecordedInputs outerInputs = thread.inputs;
+    thread.inputs = scope.findContext() == null ? null : inputs;
+    boolean hasReturned = false;
+    try {
+      T result = ThreadState.callInScope(scope, task);
+      hasReturned = true;
+      return result;
+    } finally {
+      thread.inputs = outerInputs;
+      if (replacesAttributes) {
+        RequestContextHolder.setRequestAttributes(attributes, isInheritable);
+      }
+      if (!hasReturned) {
+        abort(MissCause.EXCEPTION);
+      }
+    }
+  }
+
+  /** Renders the result inside the run, since a getter may load a lazy association. */
+  void renderResult(Renderer renderer) throws Exception {
+    HttpServletResponse response = requireNonNull(inputs.source.response());
+    var rendered = new RenderedResponse(response, inputs, scope);
+    callRecorded(
+        () -> {
+          renderer.renderResult(new ServletWebRequest(requireNonNull(request), rendered));
+          return null;
+        });
+    HttpMessage message = null;
+    try {
+      message = rendered.createMessage();
+    } catch (IllegalArgumentException e) {
+      abort(MissCause.create("not_rendered", "its response is malformed: " + e.getMessage()));
+    }
+    if (message != null) {
+      saveMessage(message);
+    }
+    rendered.writeBody();
+  }
+
+  /** Ends the run. Returns whether the status and headers of {@code message} permit caching. */
+  boolean saveMessage(HttpMessage message) {
+    CachePolicy policy = SpringHeaders.createPolicy(message, startTime);
+    UncachedReason reason = policy.getUncachedReason();
+    if (reason != null) {
+      String tag = MissCause.toTag(reason);
+      abort(
+          new MissCause(
+              tag, "its status or headers prohibit it (" + tag + ")", reason.getUnsavedReason()));
+      return false;
+    }
+    if (policy.getExpiryTime() != null) {
+      scope.expireAt(policy.getExpiryTime());
+    }
+    finish(HttpMessage.CODEC.encode(message));
+    if (inputs.source.response() != null) {
+      SpringHeaders.prohibitDownstreamCaching(inputs.source.response());
+    }
+    return true;
+  }
+
+  /** Ends the run without a save, unless it has ended. */
+  void abort(MissCause cause) {
+    scope.markUncacheable(cause);
+    finish(NO_BYTES);
+  }
+
+  private void finish(byte[] output) {
+    if (isFinished) {
+      return;
+    }
+    isFinished = true;
+    byte[] key = inputs.computeFinalKey(scope);
+    MissCause cause = scope.close();
+    UnsavedReason reason = saveOutput(key, output, cause);
+    endpoint.completeRun(inputs.getInitialKey(), completion, reason == null);
+    String status = "pulse; fwd=miss; stored";
+    String state = SAVED_STATE;
+    if (cause != null) {
+      endpoint.reportCause(cause);
+      status = MISS_STATUS + cause.tag();
+      state = "not cached: " + cause.description();
+    } else if (reason != null) {
+      status = MISS_STATUS + MissCause.toTag(reason);
+      state = "not cached: " + NodeDiagnostics.describeReason(reason);
+    }
+    endpoint.recentCalls.addCall(key, argumentTexts, inputs.inputList.getInputs(), state);
+    if (inputs.source.response() != null) {
+      inputs.source.response().setHeader(Outcomes.CACHE_STATUS, status);
+    }
+  }
+
+  /** Returns why the node did not save {@code output}, or null. The response needs no node. */
+  private @Nullable UnsavedReason saveOutput(byte[] key, byte[] output, @Nullable MissCause cause) {
+    try {
+      Outcome outcome =
+          run.finish(key, output, cause == null ? null : cause.reason())
+              .get(SAVE_TIMEOUT_MS, TimeUnit.MILLISECONDS);
+      return outcome instanceof Outcome.Unsaved unsaved ? unsaved.reason() : null;
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      return UnsavedReason.ERROR;
+    } catch (ExecutionException | TimeoutException | RejectedExecutionException _) {
+      return UnsavedReason.ERROR;
+    }
+  }
+}

@@ -1,0 +1,80 @@
+package dev.pulsecache.spring;
+
+import dev.pulsecache.protocol.UnsavedReason;
+import java.util.Locale;
+
+/**
+ * Why the starter does not cache a result.
+ *
+ * @param tag the detail of {@code Cache-Status}, and the reason in {@code pulse.spring.uncacheable}
+ * @param description what the log and {@code pulse explain} say
+ * @param reason what the node and its callers learn
+ */
+record MissCause(String tag, String description, UnsavedReason reason) {
+  static final MissCause EXTERNAL_CALL =
+      create("external_call", "it did network I/O other than a tracked query or call");
+  static final MissCause OTHER_THREAD =
+      create(
+          "other_thread",
+          "it used another thread while an unknown thread did I/O; use PulseCache.wrapExecutor or"
+              + " runDetached");
+  static final MissCause UNFINISHED_TASK =
+      create("other_thread", "a task that it submitted was still running");
+  static final MissCause OTHER_CACHE =
+      create("other_cache", "it read a Spring cache or Hibernate's second-level cache");
+  static final MissCause BAGGAGE =
+      create("thread_state", "it read or sent tracing baggage that its request did not carry");
+  static final MissCause UNTRACKED_DATA_SOURCE =
+      create("untracked_data_source", "it used a data source other than pulse.data-source");
+  static final MissCause EARLY_QUERY =
+      create("untracked_input", "a query ran before the cacheable method");
+  static final MissCause NOT_CACHEABLE_AT_CALLERS =
+      create("untracked_input", "its method or its credentials do not permit caching at callers");
+  static final MissCause ARGUMENT =
+      create("argument", "an argument is too large, or holds state such as a stream or a lock");
+  static final MissCause AUDIT_FAILED =
+      create("audit_failed", "the audit found that it has an untracked input");
+  static final MissCause DISABLED =
+      new MissCause("disabled", "caching is off", UnsavedReason.DISABLED);
+  static final MissCause SQL_ERROR = createError("sql_error", "a JDBC operation failed");
+  static final MissCause OPEN_CONNECTION =
+      create(
+          "open_connection",
+          "a transaction or a JDBC connection was open before it started, and may have changes or"
+              + " settings");
+  static final MissCause JPA_SESSION =
+      create("jpa_session", "the JPA session held entities before it started");
+  static final MissCause WRITE = create("write", "it sent a request other than GET");
+  static final MissCause LOSSY_ENCODING =
+      create(
+          "lossy_encoding",
+          "advice or a Java caller needs its return value, whose JSON does not decode to an equal"
+              + " value");
+  static final MissCause NOT_RENDERED =
+      create("not_rendered", "Spring MVC did not render its result with a message converter");
+  static final MissCause NONDETERMINISTIC =
+      new MissCause(
+          "nondeterministic",
+          "it called PulseCache.markUncacheable()",
+          UnsavedReason.NONDETERMINISTIC);
+  static final MissCause EXCEPTION = createError("error", "it threw an exception");
+  static final MissCause REFUSED_CALL =
+      createError("refused_call", "a circuit breaker, a limiter or an executor refused a call");
+  static final MissCause SLOW_METHOD =
+      createError("timeout", "it made a call after running for request_timeout");
+  static final MissCause NEW_INPUT =
+      new MissCause(
+          "new_input", "a concurrent run added an input to its key", UnsavedReason.NOT_REQUESTED);
+
+  static MissCause create(String tag, String description) {
+    return new MissCause(tag, description, UnsavedReason.UNTRACKED_INPUT);
+  }
+
+  static MissCause createError(String tag, String description) {
+    return new MissCause(tag, description, UnsavedReason.ERROR);
+  }
+
+  static String toTag(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,80 @@
+package dev.pulsecache.spring;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import org.hibernate.engine.spi.SharedSessionContractImplementor;
+import org.jspecify.annotations.Nullable;
+import org.springframework.orm.jpa.EntityManagerHolder;
+import org.springframework.transaction.support.TransactionSynchronizationManager;
+import org.springframework.util.ClassUtils;
+
+/**
+ * The transaction and the JPA sessions that are bound to the thread when a method starts, as with
+ * open-in-view. The libraries are optional, so only the nested classes refer to them.
+ *
+ * @param settings what a session adds to its queries, which belongs in the key
+ * @param cause why the method must bypass the cache, or null
+ */
+record PersistenceState(List<@Nullable Object> settings, @Nullable MissCause cause) {
+  private static final PersistenceState EMPTY = new PersistenceState(List.of(), null);
+  private static final boolean HAS_TRANSACTIONS =
+      isPresent("org.springframework.transaction.support.TransactionSynchronizationManager");
+  private static final boolean HAS_JPA =
+      isPresent("org.springframework.orm.jpa.EntityManagerHolder");
+  private static final boolean HAS_HIBERNATE = isPresent("org.hibernate.Session");
+
+  static PersistenceState readState(ThreadState thread) {
+    if (thread.openConnectionCount.get() > 0 || (HAS_TRANSACTIONS && Transactions.isActive())) {
+      return new PersistenceState(List.of(), MissCause.OPEN_CONNECTION);
+    }
+    return HAS_JPA ? Sessions.readState() : EMPTY;
+  }
+
+  private static boolean isPresent(String className) {
+    return ClassUtils.isPresent(className, PersistenceState.class.getClassLoader());
+  }
+
+  private static final class Transactions {
+    /** A transaction that only supports one also binds its session, which caches entities. */
+    static boolean isActive() {
+      return TransactionSynchronizationManager.isSynchronizationActive()
+          || TransactionSynchronizationManager.isActualTransactionActive();
+    }
+  }
+
+  private static final class Sessions {
+    static PersistenceState readState() {
+      List<@Nullable Object> settings = new ArrayList<>();
+      for (Object resource : TransactionSynchronizationManager.getResourceMap().values()) {
+        if (resource instanceof EntityManagerHolder holder
+            && !(HAS_HIBERNATE && HibernateSessions.addSettings(holder, settings))) {
+          return new PersistenceState(List.of(), MissCause.JPA_SESSION);
+        }
+      }
+      return new PersistenceState(settings, null);
+    }
+  }
+
+  private static final class HibernateSessions {
+    /** Returns false if the session could answer a read without a query. */
+    static boolean addSettings(EntityManagerHolder holder, List<@Nullable Object> settings) {
+      if (!(holder.getEntityManager().getDelegate()
+          instanceof SharedSessionContractImplementor session)) {
+        return false;
+      }
+      settings.add(session.getTenantIdentifierValue());
+      new TreeMap<>(session.getLoadQueryInfluencers().getEnabledFilters())
+          .forEach(
+              (name, filter) -> {
+                settings.add(name);
+                for (String parameter : filter.getFilterDefinition().getParameterNames()) {
+                  settings.add(filter.getParameterValue(parameter));
+                }
+              });
+      var context = session.getPersistenceContext();
+      return context.getNumberOfManagedEntities() == 0
+          && (context.getEntityHoldersByKey() == null || context.getEntityHoldersByKey().isEmpty());
+    }
+  }
+}

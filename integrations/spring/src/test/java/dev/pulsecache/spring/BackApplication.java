@@ -1,0 +1,22 @@
+package dev.pulsecache.spring;
+
+import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
+import org.springframework.context.annotation.Configuration;
+import org.springframework.context.annotation.Import;
+import org.springframework.data.jpa.repository.config.EnableJpaRepositories;
+
+@Configuration(proxyBeanMethods = false)
+@EnableAutoConfiguration
+@EnableJpaRepositories(considerNestedRepositories = true)
+@Import({
+  SecurityConfiguration.class,
+  PriceController.class,
+  JpaController.class,
+  ContextController.class,
+  ContextController.TenantFilter.class,
+  ContextController.TenantBean.class,
+  ResultController.class,
+  ResultController.Enveloped.class,
+  ResultController.Envelope.class
+})
+class BackApplication {}

@@ -1,0 +1,218 @@
+package dev.pulsecache.spring;
+
+import jakarta.servlet.Filter;
+import jakarta.servlet.FilterChain;
+import jakarta.servlet.ServletException;
+import jakarta.servlet.ServletRequest;
+import jakarta.servlet.ServletResponse;
+import jakarta.servlet.http.HttpServletRequest;
+import jakarta.servlet.http.HttpServletResponse;
+import java.io.IOException;
+import java.text.DecimalFormat;
+import java.text.NumberFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicReference;
+import org.slf4j.LoggerFactory;
+import org.slf4j.MDC;
+import org.springframework.context.i18n.LocaleContextHolder;
+import org.springframework.http.ResponseEntity;
+import org.springframework.security.access.prepost.PreAuthorize;
+import org.springframework.security.core.annotation.CurrentSecurityContext;
+import org.springframework.security.core.context.SecurityContextHolder;
+import org.springframework.web.bind.annotation.CookieValue;
+import org.springframework.web.bind.annotation.GetMapping;
+import org.springframework.web.bind.annotation.PathVariable;
+import org.springframework.web.bind.annotation.RestController;
+import org.springframework.web.context.annotation.RequestScope;
+
+/** Reads state that is bound to the request or its thread. */
+@RestController
+class ContextController {
+  static final ThreadLocal<String> TENANT = new ThreadLocal<>();
+
+  private static final ThreadLocal<String> REFERENCED_TENANT = new ThreadLocal<>();
+  private static final ThreadLocal<String> INHERITED_TENANT = new InheritableThreadLocal<>();
+  private static final ThreadLocal<TenantBean> HOLDER = ThreadLocal.withInitial(TenantBean::new);
+  private static final ThreadLocal<AtomicReference<String>> OPAQUE_TENANT = new ThreadLocal<>();
+  private static final ScopedValue<String> SCOPED_TENANT = ScopedValue.newInstance();
+  private static final ThreadLocal<NumberFormat> FORMAT =
+      ThreadLocal.withInitial(() -> new DecimalFormat("000"));
+
+  @RequestScope
+  static class TenantBean {
+    private String name;
+
+    String getName() {
+      return name;
+    }
+
+    void setName(String name) {
+      this.name = name;
+    }
+  }
+
+  /** Stores the header {@code Tenant} in every way that applications do. */
+  record TenantFilter(TenantBean bean) implements Filter {
+    @Override
+    public void doFilter(ServletRequest request, ServletResponse response, FilterChain chain)
+        throws IOException, ServletException {
+      String tenant = ((HttpServletRequest) request).getHeader("Tenant");
+      if (tenant == null) {
+        chain.doFilter(request, response);
+        return;
+      }
+      TENANT.set(tenant);
+      REFERENCED_TENANT.set(tenant);
+      INHERITED_TENANT.set(tenant);
+      OPAQUE_TENANT.set(new AtomicReference<>(tenant));
+      HOLDER.get().setName(tenant);
+      bean.setName(tenant);
+      request.setAttribute("tenant", tenant);
+      try (var _ = MDC.putCloseable("tenant", tenant)) {
+        ScopedValue.where(SCOPED_TENANT, tenant)
+            .call(
+                () -> {
+                  chain.doFilter(request, response);
+                  return null;
+                });
+      } catch (Exception e) {
+        throw new ServletException(e);
+      } finally {
+        TENANT.remove();
+        REFERENCED_TENANT.remove();
+        INHERITED_TENANT.remove();
+        OPAQUE_TENANT.remove();
+        HOLDER.get().setName(null);
+      }
+    }
+  }
+
+  private final TenantBean bean;
+  private final HttpServletRequest request;
+  private final HttpServletResponse response;
+
+  ContextController(TenantBean bean, HttpServletRequest request, HttpServletResponse response) {
+    this.bean = bean;
+    this.request = request;
+    this.response = response;
+  }
+
+  // Each source has its own method, which learns only that input.
+
+  @PulseCacheable
+  @GetMapping("/tenant/thread-local")
+  String getTenantFromThreadLocal() {
+    return "tenant " + TENANT.get();
+  }
+
+  @PulseCacheable
+  @GetMapping("/tenant/default")
+  String getTenantOrDefault() {
+    return "tenant " + TENANT.get();
+  }
+
+  @PulseCacheable
+  @GetMapping("/tenant/method-reference")
+  String getTenantFromMethodReference() {
+    return "tenant " + Optional.<String>empty().orElseGet(REFERENCED_TENANT::get);
+  }
+
+  @PulseCacheable
+  @GetMapping("/tenant/holder")
+  String getTenantFromHolder() {
+    return "tenant " + HOLDER.get().getName();
+  }
+
+  @PulseCacheable
+  @GetMapping("/tenant/scoped-value")
+  String getTenantFromScopedValue() {
+    return "tenant " + SCOPED_TENANT.orElse("null");
+  }
+
+  @PulseCacheable
+  @GetMapping("/tenant/mdc")
+  String getTenantFromMdc() {
+    return "tenant " + MDC.get("tenant");
+  }
+
+  @PulseCacheable
+  @GetMapping("/tenant/bean")
+  String getTenantFromBean() {
+    return "tenant " + bean.getName();
+  }
+
+  @PulseCacheable
+  @GetMapping("/tenant/header")
+  String getTenantFromHeader() {
+    return "tenant " + request.getHeader("Tenant");
+  }
+
+  @PulseCacheable
+  @GetMapping("/tenant/attribute")
+  String getTenantFromAttribute() {
+    return "tenant " + request.getAttribute("tenant");
+  }
+
+  @PulseCacheable
+  @GetMapping("/inherited-tenant")
+  String getInheritedTenant() throws Exception {
+    var task = new FutureTask<>(INHERITED_TENANT::get);
+    Thread.startVirtualThread(task);
+    return "tenant " + task.get();
+  }
+
+  @PulseCacheable
+  @GetMapping("/state/{kind}")
+  String useState(@PathVariable String kind) {
+    switch (kind) {
+      case "opaque" -> {
+        return OPAQUE_TENANT.get().get();
+      }
+      case "session" -> request.getSession().setAttribute("visited", true);
+      default -> response.setHeader("X-Test", "1");
+    }
+    return kind;
+  }
+
+  /** Uses thread-locals that hold no state of the request. */
+  @PulseCacheable
+  @GetMapping("/shared")
+  String getSharedResult() {
+    LoggerFactory.getLogger("test.events").info("A logger reads the MDC");
+    return FORMAT.get().format(7);
+  }
+
+  @PulseCacheable
+  @GetMapping("/amount")
+  String formatAmount() {
+    return String.format(LocaleContextHolder.getLocale(), "%,.2f", 1234.5);
+  }
+
+  @PulseCacheable
+  @GetMapping("/current-user")
+  String getCurrentUser() {
+    return SecurityContextHolder.getContext().getAuthentication().getName();
+  }
+
+  @PulseCacheable(cacheAtCallers = true)
+  @GetMapping({"/user", "/secured/user"})
+  ResponseEntity<String> getUser(
+      @CurrentSecurityContext(expression = "authentication.name") String user,
+      @CookieValue(defaultValue = "none") String cart) {
+    return ResponseEntity.ok().varyBy("Cookie").body(user + " " + cart);
+  }
+
+  @PulseCacheable
+  @PreAuthorize("authentication.name == 'ada'")
+  @GetMapping("/authorized")
+  Object getAuthorizedResult() {
+    return List.of(Optional.of("secret")); // It can be cached only in its rendered form.
+  }
+
+  @GetMapping("/trace")
+  String getTraceparent() {
+    return request.getHeader("traceparent");
+  }
+}

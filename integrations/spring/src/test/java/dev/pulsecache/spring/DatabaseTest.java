@@ -1,0 +1,184 @@
+package dev.pulsecache.spring;
+
+import static dev.pulsecache.spring.Requests.getBody;
+import static dev.pulsecache.spring.Requests.getCacheStatus;
+import static dev.pulsecache.spring.Requests.isHit;
+import static dev.pulsecache.spring.Requests.readUncached;
+import static dev.pulsecache.spring.Requests.sendGet;
+import static dev.pulsecache.spring.Requests.waitForHit;
+import static dev.pulsecache.spring.TestServices.back;
+import static dev.pulsecache.spring.TestServices.front;
+import static dev.pulsecache.spring.TestServices.server;
+import static dev.pulsecache.store.StoreCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import java.sql.Connection;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import javax.sql.DataSource;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.springframework.http.ResponseEntity;
+import org.springframework.jdbc.core.simple.JdbcClient;
+
+@ExtendWith(TestServices.Extension.class)
+class DatabaseTest {
+  @BeforeEach
+  void resetPrice() {
+    setPrice(100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "/price",
+        "/price/wrong-declaration",
+        "/price/boot-executor",
+        "/price/wrapped-executor",
+        "/transactional-price"
+      })
+  void cachesQueryUntilTransactionCommits(String target) {
+    assertThat(waitForHit(back, target)).isEqualTo("100");
+    setPrice(101);
+    assertThat(getBody(back, target)).isEqualTo("101");
+  }
+
+  @Test
+  void neverServesRolledBackValue() {
+    PriceController prices = back.getBean(PriceController.class);
+    Runnable readAndFail =
+        () -> {
+          assertThat(waitForHit(back, "/price")).isEqualTo("100");
+          assertThat(prices.getPrice()).isEqualTo("666");
+          throw new IllegalStateException("roll back");
+        };
+    assertThat(prices.getPrice()).isEqualTo("100");
+    assertThatThrownBy(() -> prices.setPrice(666, readAndFail)).hasMessage("roll back");
+    assertThat(getBody(back, "/price")).isEqualTo("100");
+    assertThat(prices.getPrice()).isEqualTo("100");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"101, true, 101", "0, false, 100"})
+  void staysFreshWhenTransactionStallsAfterBarrier(int cents, boolean commits, String expected)
+      throws Exception {
+    String target = "/call?url=http://back/price";
+    assertThat(waitForHit(front, target)).isEqualTo("100");
+    CompletableFuture<Void> write;
+    try (Connection connection = server.openConnection();
+        Statement statement = connection.createStatement()) {
+      statement.execute("SELECT pg_advisory_lock(1)");
+      write = CompletableFuture.runAsync(() -> setPrice(cents), Thread::startVirtualThread);
+      waitUntil(() -> statement.executeQuery("SELECT FROM pg_locks WHERE NOT granted").next());
+      for (int index = 0; index < 20; index++) {
+        ResponseEntity<String> response = sendGet(front, target);
+        assertThat(response.getBody()).isEqualTo("100");
+        assertThat(isHit(response)).isFalse();
+      }
+    }
+    assertThat(write.handle((_, failure) -> failure == null).join()).isEqualTo(commits);
+    assertThat(getBody(front, target)).isEqualTo(expected);
+    assertThat(waitForHit(front, target)).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "common-pool, other_thread, 100",
+    "untracked-table, untracked_table, 100",
+    "own-connection, external_call, 100",
+    "sql-error, sql_error, fallback"
+  })
+  void reportsUntrackedQuery(String mode, String reason, String expected) {
+    assertThat(readUncached(reason, back, "/price/" + mode)).isEqualTo(expected);
+    MeterRegistry registry = back.getBean(MeterRegistry.class);
+    assertThat(
+            registry
+                .counter("pulse.spring.uncacheable", "endpoint", "back.getPrice", "reason", reason)
+                .count())
+        .isPositive();
+  }
+
+  @Test
+  void doesNotCacheFallbackAfterPoolTimeout() throws Exception {
+    List<Connection> connections = new ArrayList<>();
+    try {
+      for (int index = 0; index < 4; index++) {
+        connections.add(back.getBean(DataSource.class).getConnection());
+      }
+      ResponseEntity<String> response = sendGet(back, "/price/fallback");
+      assertThat(response.getBody()).isEqualTo("fallback");
+      assertThat(getCacheStatus(response)).endsWith("detail=sql_error");
+    } finally {
+      for (Connection connection : connections) {
+        connection.close();
+      }
+    }
+    assertThat(getBody(back, "/price/fallback")).isEqualTo("100");
+  }
+
+  @Test
+  void tracksEagerAndLazyAssociationsOfReturnedEntity() {
+    JpaController controller = back.getBean(JpaController.class);
+    assertThat(waitForHit(back, "/owners/1")).contains("Oslo", "Cat");
+    controller.renameCity("Bergen");
+    assertThat(getBody(back, "/owners/1")).contains("Bergen", "Cat");
+    assertThat(waitForHit(back, "/owners/1")).contains("Bergen", "Cat");
+    controller.renamePet("Dog");
+    assertThat(getBody(back, "/owners/1")).contains("Bergen", "Dog");
+  }
+
+  @Test
+  void keepsEntityCachedWhileOtherRowsChange() {
+    waitForHit(back, "/owners/3");
+    JdbcClient jdbc = back.getBean(JdbcClient.class);
+    int hitCount = 0;
+    for (int id = 100; id < 110; id++) {
+      jdbc.sql("INSERT INTO city VALUES (?, 'Other')").param(id).update();
+      jdbc.sql("UPDATE pet SET name = name WHERE id = 1").update();
+      jdbc.sql("UPDATE owner SET name = name WHERE id = 1").update();
+      hitCount += isHit(sendGet(back, "/owners/3")) ? 1 : 0;
+    }
+    assertThat(hitCount).isGreaterThan(5); // A lease may lapse on a busy machine.
+  }
+
+  @Test
+  void cachesEachPage() {
+    assertThat(waitForHit(back, "/owners?size=2&sort=id")).contains("[\"Owner 1\",\"Owner 2\"]");
+    assertThat(waitForHit(back, "/owners?size=2&sort=id&page=1")).contains("[\"Owner 3\"]");
+    assertThat(waitForHit(back, "/owners?size=2&sort=id,desc"))
+        .contains("[\"Owner 3\",\"Owner 2\"]");
+  }
+
+  @Test
+  void separatesTenantsAndFiltersOfOpenSession() {
+    assertThat(waitForHit(back, "/notes", "Tenant", "a")).isEqualTo("[\"a-en\",\"a-de\"]");
+    assertThat(waitForHit(back, "/notes", "Tenant", "b")).isEqualTo("[\"b-en\"]");
+    assertThat(waitForHit(back, "/notes", "Tenant", "a", "Language", "de")).isEqualTo("[\"a-de\"]");
+    assertThat(waitForHit(back, "/notes", "Tenant", "a", "Language", "en")).isEqualTo("[\"a-en\"]");
+  }
+
+  @Test
+  void bypassesCacheIfSessionHoldsEntities() {
+    assertThat(waitForHit(back, "/owners/2")).contains("Owner 2");
+    assertThat(readUncached("open_connection", back, "/owners/2", "Rename", "Unsaved"))
+        .contains("Unsaved");
+    assertThat(getBody(back, "/owners/2")).contains("Owner 2");
+  }
+
+  @Test
+  void doesNotCacheReadOfSecondLevelCache() {
+    assertThat(readUncached("other_cache", back, "/country")).contains("Norway");
+  }
+
+  static void setPrice(int cents) {
+    back.getBean(PriceController.class).setPrice(cents, () -> {});
+  }
+}

@@ -1,0 +1,178 @@
+package dev.pulsecache.spring;
+
+import static dev.pulsecache.spring.Requests.authenticateAs;
+import static dev.pulsecache.spring.Requests.getBody;
+import static dev.pulsecache.spring.Requests.getCacheStatus;
+import static dev.pulsecache.spring.Requests.isHit;
+import static dev.pulsecache.spring.Requests.readUncached;
+import static dev.pulsecache.spring.Requests.sendGet;
+import static dev.pulsecache.spring.Requests.waitForHit;
+import static dev.pulsecache.spring.TestServices.back;
+import static dev.pulsecache.spring.TestServices.cluster;
+import static dev.pulsecache.spring.TestServices.front;
+import static dev.pulsecache.store.StoreCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.pulsecache.config.CacheMode;
+import dev.pulsecache.http.AdminClient;
+import dev.pulsecache.http.CacheRoutes;
+import dev.pulsecache.runtime.ServiceNode;
+import dev.pulsecache.runtime.diagnostics.CallExplanation;
+import dev.pulsecache.store.StoreCluster;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.springframework.http.ResponseEntity;
+
+@ExtendWith(TestServices.Extension.class)
+class OperationTest {
+  private static final String CALL_TARGET = "/call?url=http://back/price";
+
+  @BeforeEach
+  void resetPrice() {
+    DatabaseTest.setPrice(100);
+  }
+
+  @Test
+  void explainsHitsAndMisses() throws IOException {
+    assertThat(waitForHit(back, "/price/plain")).isEqualTo("100");
+    assertThat(explainCall("mode=plain").dependencies().toString()).contains("prices", "id");
+    assertThat(getBody(back, "/price/untracked-table")).isEqualTo("100");
+    assertThat(explainCall("mode=untracked-table").state()).contains("not cached", "untracked");
+    assertThat(explainCall("mode=unused").state()).contains("no recent request");
+  }
+
+  @Test
+  void switchesCachingOffAtCallersToo() throws IOException {
+    assertThat(waitForHit(front, CALL_TARGET)).isEqualTo("100");
+    setMode("back.getPrice", CacheMode.OFF);
+    try {
+      assertThat(readUncached("disabled", back, "/price")).isEqualTo("100");
+      assertThat(readUncached("untracked_input", front, CALL_TARGET)).isEqualTo("100");
+    } finally {
+      setMode("back.getPrice", null);
+    }
+    assertThat(waitForHit(front, CALL_TARGET)).isEqualTo("100");
+  }
+
+  @Test
+  void keepsRequestContextWhileCachingIsOff() throws IOException {
+    setMode("back", CacheMode.OFF);
+    try {
+      assertThat(getBody(back, "/amount", "Accept-Language", "de-DE")).isEqualTo("1.234,50");
+      assertThat(getBody(back, "/current-user", authenticateAs("ada"))).isEqualTo("ada");
+      assertThat(getBody(back, "/owners/1")).contains("\"pets\":[{");
+    } finally {
+      setMode("back", null);
+    }
+  }
+
+  @Test
+  void findsUntrackedInputInShadowMode() throws IOException {
+    setMode("back.createResponse", CacheMode.SHADOW);
+    try {
+      assertThat(readUncached("audit_failed", back, "/response?status=200&name=X&value=1"))
+          .isNotEmpty();
+    } finally {
+      setMode("back.createResponse", null);
+    }
+  }
+
+  @Test
+  void revokesResultsWhenItStops() {
+    assertThat(waitForHit(front, CALL_TARGET)).isEqualTo("100");
+    back.close();
+    try {
+      assertThat(isHit(sendGet(front, CALL_TARGET))).isFalse();
+    } finally {
+      TestServices.startBack();
+    }
+    assertThat(waitForHit(front, CALL_TARGET)).isEqualTo("100");
+  }
+
+  /** This pool hands out a connection in the state in which it came back. */
+  @Test
+  void staysFreshOnTomcatPoolWithoutAutoCommit() {
+    back.close();
+    TestServices.startBack(
+        "--spring.datasource.type=org.apache.tomcat.jdbc.pool.DataSource",
+        "--spring.datasource.tomcat.default-auto-commit=false");
+    try {
+      for (int cents = 101; cents < 105; cents++) {
+        DatabaseTest.setPrice(cents);
+        for (String target : List.of("/price", "/transactional-price")) {
+          assertThat(getBody(back, target)).isEqualTo("" + cents);
+          assertThat(waitForHit(back, target)).isEqualTo("" + cents);
+        }
+      }
+    } finally {
+      back.close();
+      TestServices.startBack();
+    }
+  }
+
+  @Test
+  void readsUncachedAndReportsOutageWhileStoreHasNoQuorum() throws IOException {
+    assertThat(waitForHit(back, "/price")).isEqualTo("100");
+    List<String> replicaIds = List.of("store-0-0", "store-0-1");
+    replicaIds.forEach(cluster::stopProcess);
+    try {
+      assertThat(readUncached("store_unavailable", back, "/price")).isEqualTo("100");
+      assertThat(readUncached("store_unavailable", front, CALL_TARGET)).isEqualTo("100");
+      assertThat(getBody(back, "/price/outage")).isEqualTo("100");
+      assertThat(explainCall("mode=outage").state()).contains("store");
+      assertThatThrownBy(() -> DatabaseTest.setPrice(101))
+          .hasStackTraceContaining("the write barrier failed");
+      ResponseEntity<String> health = sendGet(back, "/actuator/health");
+      assertThat(health.getStatusCode().value()).isEqualTo(503);
+      assertThat(health.getBody()).contains("store");
+      assertThat(getBody(back, "/actuator/health/readiness")).contains("UP");
+    } finally {
+      replicaIds.forEach(cluster::startProcess);
+    }
+    assertThat(waitForHit(front, CALL_TARGET)).isEqualTo("100");
+    assertThat(sendGet(back, "/actuator/health").getStatusCode().value()).isEqualTo(200);
+  }
+
+  @Test
+  void servesNoHitAfterItsManagerFails() {
+    assertThat(waitForHit(front, "/constant")).isEqualTo("constant");
+    ServiceNode node = front.getBean(EmbeddedNode.class).serviceNode;
+    var _ =
+        node.clearCache(
+            _ -> {
+              throw new OutOfMemoryError("injected");
+            });
+    try {
+      assertThat(node.getTermination()).failsWithin(StoreCluster.TIMEOUT);
+      ResponseEntity<String> response = sendGet(front, "/constant");
+      assertThat(response.getBody()).isEqualTo("constant");
+      assertThat(getCacheStatus(response)).endsWith("detail=node_failed");
+      assertThat(getBody(front, "/actuator/health")).contains("DOWN", "injected");
+      waitUntil(() -> getBody(front, "/actuator/health/liveness").contains("DOWN"));
+    } finally {
+      front.close();
+      TestServices.startFront();
+    }
+  }
+
+  private static CallExplanation explainCall(String query) throws IOException {
+    var request = new CacheRoutes.ExplainRequest("back.getPrice", null, query);
+    return postToAdmin(CacheRoutes.EXPLAIN_PATH, request, CallExplanation.class);
+  }
+
+  private static void setMode(String target, CacheMode mode) throws IOException {
+    postToAdmin(CacheRoutes.MODES_PATH, new CacheRoutes.ModeChange(target, mode), Object.class);
+  }
+
+  private static <T> T postToAdmin(String path, Object request, Class<T> type) throws IOException {
+    try (var admin = new AdminClient(cluster.getConfig(), StoreCluster.TIMEOUT)) {
+      return admin
+          .postJson(cluster.getConfig().getProcess("back-0").adminAddress(), path, request, type)
+          .join();
+    }
+  }
+}

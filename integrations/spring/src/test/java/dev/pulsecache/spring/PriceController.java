@@ -1,0 +1,99 @@
+package dev.pulsecache.spring;
+
+import dev.pulsecache.postgres.Dependency;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.concurrent.CompletableFuture;
+import org.springframework.core.task.AsyncTaskExecutor;
+import org.springframework.dao.DataAccessException;
+import org.springframework.jdbc.core.simple.JdbcClient;
+import org.springframework.transaction.annotation.Transactional;
+import org.springframework.web.bind.annotation.GetMapping;
+import org.springframework.web.bind.annotation.PathVariable;
+import org.springframework.web.bind.annotation.PutMapping;
+import org.springframework.web.bind.annotation.RequestBody;
+import org.springframework.web.bind.annotation.RestController;
+
+@RestController
+class PriceController {
+  private static final String QUERY = "SELECT cents FROM prices WHERE id = 1";
+
+  private final JdbcClient jdbc;
+  private final AsyncTaskExecutor executor;
+
+  PriceController(JdbcClient jdbc, AsyncTaskExecutor executor) {
+    this.jdbc = jdbc;
+    this.executor = executor;
+  }
+
+  private String runQuery(String sql) {
+    return jdbc.sql(sql).query(String.class).single();
+  }
+
+  private String queryPrice() {
+    return runQuery(QUERY);
+  }
+
+  @PulseCacheable(cacheAtCallers = true)
+  @GetMapping({"/price", "/secured/price"})
+  String getPrice() {
+    return queryPrice();
+  }
+
+  @PulseCacheable
+  @GetMapping("/price/{mode}")
+  @SuppressWarnings("deprecation") // Programs still call runQuery.
+  String getPrice(@PathVariable String mode) throws SQLException {
+    return switch (mode) {
+      case "wrong-declaration" ->
+          PulseCache.runQuery(Dependency.onRows("prices", "id", 2), this::queryPrice);
+      case "common-pool" -> CompletableFuture.supplyAsync(this::queryPrice).join();
+      case "boot-executor" -> executor.submitCompletable(this::queryPrice).join();
+      case "wrapped-executor" ->
+          CompletableFuture.supplyAsync(
+                  this::queryPrice, PulseCache.wrapExecutor(Thread::startVirtualThread))
+              .join();
+      case "untracked-table" -> runQuery("SELECT 100 * id FROM untracked");
+      case "sql-error" -> queryWithFallback("SELECT cents / 0 FROM prices");
+      case "fallback" -> queryWithFallback(QUERY);
+      case "own-connection" -> queryOwnConnection();
+      default -> queryPrice();
+    };
+  }
+
+  private String queryWithFallback(String sql) {
+    try {
+      return runQuery(sql);
+    } catch (DataAccessException _) {
+      return "fallback";
+    }
+  }
+
+  private static String queryOwnConnection() throws SQLException {
+    try (Connection connection = DriverManager.getConnection(TestServices.server.getUrl());
+        ResultSet row = connection.createStatement().executeQuery(QUERY)) {
+      return row.next() ? row.getString(1) : "";
+    }
+  }
+
+  @PulseCacheable
+  @Transactional(readOnly = true)
+  @GetMapping("/transactional-price")
+  String getPriceInTransaction() {
+    return queryPrice();
+  }
+
+  @Transactional
+  @PutMapping("/price")
+  void putPrice(@RequestBody String cents) {
+    setPrice(Integer.parseInt(cents), () -> {});
+  }
+
+  @Transactional
+  void setPrice(int cents, Runnable beforeCommit) {
+    jdbc.sql("UPDATE prices SET cents = ?").param(cents).update();
+    beforeCommit.run();
+  }
+}

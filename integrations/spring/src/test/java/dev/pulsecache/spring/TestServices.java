@@ -1,0 +1,120 @@
+package dev.pulsecache.spring;
+
+import dev.pulsecache.config.ClusterFile;
+import dev.pulsecache.postgres.PostgresSchema;
+import dev.pulsecache.postgres.PostgresServer;
+import dev.pulsecache.store.StoreCluster;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.Statement;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.extension.BeforeAllCallback;
+import org.junit.jupiter.api.extension.ExtensionContext;
+import org.springframework.boot.SpringApplication;
+import org.springframework.context.ConfigurableApplicationContext;
+import org.springframework.util.FileSystemUtils;
+
+/**
+ * Two Spring Boot services, a store and PostgreSQL on real sockets, shared by all test classes.
+ * Only {@code back} has a database.
+ */
+final class TestServices implements AutoCloseable {
+  static PostgresServer server;
+  static StoreCluster cluster;
+  static ConfigurableApplicationContext front;
+  static ConfigurableApplicationContext back;
+  private static Path directory;
+
+  static final class Extension implements BeforeAllCallback {
+    @Override
+    public void beforeAll(ExtensionContext context) throws Exception {
+      var store = context.getRoot().getStore(ExtensionContext.Namespace.GLOBAL);
+      if (store.get(TestServices.class) == null) {
+        server = PostgresServer.start();
+        store.put(TestServices.class, new TestServices());
+        startServices();
+      }
+    }
+  }
+
+  private static void startServices() throws Exception {
+    directory = Files.createTempDirectory("pulse-spring");
+    try (Connection connection = server.openConnection();
+        Statement statement = connection.createStatement()) {
+      statement.execute(
+          """
+          CREATE ROLE application LOGIN;
+          CREATE ROLE migrator LOGIN;
+          GRANT CREATE ON SCHEMA public TO migrator
+          """);
+      PostgresSchema.installSchema(connection);
+    }
+    cluster = new StoreCluster(directory, 1, Map.of("front", 1, "back", 1), Map.of(), _ -> {});
+    cluster.stopProcess("front-0");
+    cluster.stopProcess("back-0");
+    ClusterFile.parse("services: {front: {}, back: {}}")
+        .withField("audit_sample_rate", 0)
+        .withProcesses(cluster.getConfig().getProcesses())
+        .write(directory.resolve("cluster.yaml"));
+    startBack();
+    startFront();
+  }
+
+  static void startBack(String... extraSettings) {
+    String url = server.getUrl().replaceFirst("\\?.*", "");
+    back =
+        startService(
+            BackApplication.class,
+            extraSettings,
+            "--pulse.instance-id=back-0",
+            "--pulse.data-source=dataSource",
+            "--spring.datasource.url=" + url,
+            "--spring.datasource.username=application",
+            "--spring.datasource.hikari.maximum-pool-size=4",
+            "--spring.datasource.hikari.connection-timeout=2000",
+            "--spring.flyway.user=migrator",
+            "--spring.jpa.properties.hibernate.cache.region.factory_class="
+                + MapRegionFactory.class.getName());
+  }
+
+  static void startFront() {
+    front =
+        startService(
+            FrontApplication.class,
+            new String[0],
+            "--pulse.instance-id=front-0",
+            "--spring.threads.virtual.enabled=true",
+            "--spring.http.serviceclient.back.base-url=http://back",
+            "--spring.autoconfigure.exclude="
+                + "org.springframework.boot.jdbc.autoconfigure.DataSourceAutoConfiguration");
+  }
+
+  private static ConfigurableApplicationContext startService(
+      Class<?> type, String[] extraSettings, String... settings) {
+    String[] commonSettings = {
+      "--server.port=0",
+      "--server.address=127.0.0.1",
+      "--spring.main.banner-mode=off",
+      "--management.endpoint.health.show-details=always",
+      "--management.tracing.sampling.probability=1",
+      "--pulse.cluster-file=" + directory.resolve("cluster.yaml")
+    };
+    return SpringApplication.run(
+        type,
+        Stream.of(commonSettings, settings, extraSettings)
+            .flatMap(Stream::of)
+            .toArray(String[]::new));
+  }
+
+  @Override
+  public void close() throws Exception {
+    for (AutoCloseable resource : new AutoCloseable[] {front, back, cluster, server}) {
+      if (resource != null) {
+        resource.close();
+      }
+    }
+    FileSystemUtils.deleteRecursively(directory);
+  }
+}

@@ -1,0 +1,2 @@
+ALTER TABLE city ADD COLUMN population int;
+UPDATE city SET population = 700000;
