@@ -1,12 +1,13 @@
 #!/usr/bin/env bash
 # Starts PostgreSQL, the store and three Spring Boot services, and serves until interrupted.
 #   --check      looks for stale reads under concurrent writes, and exits
+#   --hit-rate   measures the hit rate of each read under five unrelated writes a second, and exits
 #   --benchmark  measures latency and goodput, and exits; CLIENT_CPUS pins the load generator
 #   --baseline   like --benchmark, with plain HTTP and no starter, store or triggers
 set -euo pipefail
 mode=$*
-[[ $mode =~ ^(--check|--benchmark|--baseline)?$ ]] ||
-  { echo "Usage: $0 [--check | --benchmark | --baseline]" >&2; exit 2; }
+[[ $mode =~ ^(--check|--hit-rate|--benchmark|--baseline)?$ ]] ||
+  { echo "Usage: $0 [--check | --hit-rate | --benchmark | --baseline]" >&2; exit 2; }
 PATH=$PATH:$(printf '%s\n' /usr/lib/postgresql/*/bin | sort -V | tail -n 1)
 for program in initdb curl; do
   command -v $program >/dev/null || { echo "This example needs PostgreSQL and curl." >&2; exit 1; }
@@ -49,21 +50,23 @@ sed "s/127\.0\.0\./$subnet./g" "$source_directory/cluster.yaml" >cluster.yaml
 echo "Starting PostgreSQL and the services..."
 "${as_postgres[@]}" initdb --pgdata=postgres --auth=trust --username=postgres --no-sync >postgres.log
 "${as_postgres[@]}" pg_ctl start --pgdata=postgres --options="-h $host -p 7432 -k ''" &>>postgres.log
-psql --quiet --no-psqlrc --set=ON_ERROR_STOP=1 --file="$source_directory/schema.sql" "postgresql://postgres@$host:7432"
-export PULSE_POSTGRES_URL="jdbc:postgresql://$host:7432/postgres?user=postgres"
+psql --quiet --no-psqlrc --set=ON_ERROR_STOP=1 "postgresql://postgres@$host:7432" \
+  --command='CREATE ROLE shop LOGIN; CREATE ROLE shop_owner LOGIN; GRANT CREATE ON SCHEMA public TO shop_owner'
+database_url=jdbc:postgresql://$host:7432/postgres
 
-settings=(--server.address="$host" --spring.datasource.url="$PULSE_POSTGRES_URL")
+settings=(--server.address="$host" --spring.datasource.url="$database_url")
 if [[ $mode == --baseline ]]; then
-  settings+=(--pulse.enabled=false --shop.promotions-url="http://$host:8081" --shop.catalog-url="http://$host:8082")
+  settings+=(--pulse.enabled=false --spring.flyway.locations=classpath:db/migration
+    --shop.promotions-url="http://$host:8081" --shop.catalog-url="http://$host:8082")
 else
-  "$bin/pulse" postgres track products id
-  "$bin/pulse" postgres track discounts id
+  PULSE_POSTGRES_URL="$database_url?user=postgres" "$bin/pulse" postgres install
   "$bin/pulse" up --config cluster.yaml --host "$subnet.2" >store.log
 fi
 
 services=(storefront promotions catalog)
 for index in "${!services[@]}"; do
-  "$java" -Xmx512m -XX:+UseSerialGC --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow \
+  "$java" -Xmx512m -XX:+UseSerialGC -XX:+EnableDynamicAgentLoading \
+    --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow \
     -cp "$classpath" dev.pulsecache.springshop.ShopApplication "${settings[@]}" \
     --spring.profiles.active="${services[index]}" --server.port="808$index" &>"${services[index]}.log" &
   service_pids+=($!)
@@ -83,11 +86,16 @@ case $mode in
     "$java" -cp "$classpath" "$source_directory/client/ConsistencyCheck.java" "$url"
     "$bin/pulse" explain --config cluster.yaml '/storefront/getOffer?id=1'
     ;;
+  --hit-rate)
+    "$java" "$source_directory/client/HitRate.java" "$host"
+    ;;
   --benchmark | --baseline)
     ${CLIENT_CPUS:+taskset -c $CLIENT_CPUS} "$java" "$source_directory/client/Benchmark.java" "$url"
     ;;
   *)
-    echo "Try:  curl -i $url/offers/1;  curl -X PUT '$url/offers/1/price?cents=250'"
+    echo "Try:  curl -i $url/offers/1"
+    echo "      curl -X PUT --oauth2-bearer example-admin-token '$url/offers/1/price?cents=250'"
+    echo "      curl -i --oauth2-bearer example-admin-token 'http://$host:8082/brands/1/products?page=2&size=3'"
     wait
     ;;
 esac

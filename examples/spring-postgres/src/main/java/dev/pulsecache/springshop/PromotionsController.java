@@ -1,10 +1,6 @@
 package dev.pulsecache.springshop;
 
-import dev.pulsecache.postgres.Dependency;
-import dev.pulsecache.spring.PulseCache;
 import dev.pulsecache.spring.PulseCacheable;
-import dev.pulsecache.springshop.CatalogController.Product;
-import org.springframework.beans.factory.annotation.Value;
 import org.springframework.context.annotation.Profile;
 import org.springframework.jdbc.core.simple.JdbcClient;
 import org.springframework.transaction.annotation.Transactional;
@@ -13,33 +9,37 @@ import org.springframework.web.bind.annotation.PathVariable;
 import org.springframework.web.bind.annotation.PutMapping;
 import org.springframework.web.bind.annotation.RequestParam;
 import org.springframework.web.bind.annotation.RestController;
-import org.springframework.web.client.RestClient;
 
 @Profile("promotions")
 @RestController
 class PromotionsController {
-  record Promotion(int discountCents, int discountedCents) {}
+  record Discount(String campaign, int cents) {}
+
+  record Promotion(String campaign, int discountCents, int discountedCents) {}
 
   private final JdbcClient jdbc;
-  private final RestClient catalog;
+  private final CatalogClient catalog;
 
-  PromotionsController(
-      JdbcClient jdbc,
-      RestClient.Builder builder,
-      @Value("${shop.catalog-url}") String catalogUrl) {
+  PromotionsController(JdbcClient jdbc, CatalogClient catalog) {
     this.jdbc = jdbc;
-    this.catalog = builder.baseUrl(catalogUrl).build();
+    this.catalog = catalog;
   }
 
   @PulseCacheable(cacheAtCallers = true)
   @GetMapping("/promotions/{id}")
   Promotion getPromotion(@PathVariable int id) {
-    Product product =
-        catalog.get().uri("/products/{id}", id).retrieve().requiredBody(Product.class);
-    var query = jdbc.sql("SELECT cents FROM discounts WHERE id = ?").param(id).query(int.class);
-    int discountCents =
-        PulseCache.runQuery(Dependency.onRows("discounts", "id", id), query::single);
-    return new Promotion(discountCents, product.cents() - discountCents);
+    int cents = catalog.getProduct(id).cents();
+    Discount discount =
+        jdbc.sql(
+                """
+                SELECT campaigns.name AS campaign, discounts.cents
+                FROM discounts JOIN campaigns ON campaigns.id = discounts.campaign_id
+                WHERE discounts.id = ?
+                """)
+            .param(id)
+            .query(Discount.class)
+            .single();
+    return new Promotion(discount.campaign(), discount.cents(), cents - discount.cents());
   }
 
   @Transactional
