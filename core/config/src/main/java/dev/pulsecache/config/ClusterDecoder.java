@@ -109,7 +109,9 @@ final class ClusterDecoder {
     YamlNode interval = node.get("interval").orDefault(formatMs(defaults.leaseIntervalNs()));
     YamlNode linkTimeout = node.get("link_timeout").orDefault(formatMs(defaults.linkTimeoutNs()));
     YamlNode clockInterval =
-        node.get("clock_interval").orDefault(formatMs(defaults.clockIntervalNs()));
+        node.get("clock_interval")
+            .orDefault(
+                formatMs(Math.min(defaults.clockIntervalNs(), duration.asDuration().toNanos())));
     YamlNode drift = node.get("max_clock_drift").orDefault(defaults.maxClockDrift());
     var lease =
         new LeaseSettings(

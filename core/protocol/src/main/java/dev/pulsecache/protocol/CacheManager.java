@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * #save}. Either outcome goes to {@link GrantorLink#respond}, or straight to a local client.
  */
 public final class CacheManager extends Manager {
+  /** An entry service with fewer links keeps its leases while it is idle; they cost little. */
+  private static final int MIN_SUSPENDED_LINK_COUNT = 32;
+
   private static final Outcome NO_RESENDER =
       new Outcome.Unsaved(Status.UNAVAILABLE, NO_BYTES, UnsavedReason.ERROR);
 
@@ -32,15 +35,20 @@ public final class CacheManager extends Manager {
 
   final List<Migration> migrations = new ArrayList<>();
   final List<GuardRelease> guardReleases = new ArrayList<>();
+  final long[] minDeadlinesNs = new long[Deadlines.HEIGHT_COUNT];
   boolean isDraining;
 
   private final long incarnationId;
   private final Map<String, LinkGroup> groupsByName = new HashMap<>();
   private final AtomicInteger clearCount = new AtomicInteger();
-  private final long[] minDeadlinesNs = new long[Deadlines.HEIGHT_COUNT];
+  private final RenewalWaiters renewalWaiters = new RenewalWaiters(this);
+  private final IdleTimer idleTimer = new IdleTimer(this);
   private final long[] minRounds = new long[Deadlines.HEIGHT_COUNT];
   private Consumer<Resend> resender = resend -> resend.listener().accept(NO_RESENDER);
   private @Nullable Runnable onDrained;
+  private boolean isIdle;
+  private boolean isSuspended;
+  private long resumedNs = Long.MIN_VALUE;
 
   /**
    * Creates a manager. {@code incarnationId} is a random number, from which it numbers its links.
@@ -75,6 +83,11 @@ public final class CacheManager extends Manager {
             settings.leaseDurationNs(),
             outcome -> runStep(() -> listener.accept(outcome)));
     runBeforeFlush(() -> resender.accept(resend));
+  }
+
+  /** Replaces {@link LeaseSettings#getIdleTimeoutNs}. Simulations lower it. */
+  public void setIdleTimeout(long timeoutNs) {
+    idleTimeoutNs = timeoutNs;
   }
 
   /** Sets the number of dependents from which an entry gets a guard (R15). Simulations lower it. */
@@ -112,7 +125,48 @@ public final class CacheManager extends Manager {
   }
 
   /**
-   * Returns the newest result for {@code key} in any state, for an audit. It must not be served.
+   * Lets a read for which {@link #findResult} returned null wait briefly, if its result lacks only
+   * a lease. If this returns true, {@code listener} later gets the servable result, or null.
+   */
+  public boolean awaitRenewal(CallKey key, Consumer<@Nullable CachedResponse> listener) {
+    resumeLeases();
+    CachedResponse result = grantor.results.find(key);
+    return result != null && !hasFailed() && renewalWaiters.tryAdd(result, resumedNs, listener);
+  }
+
+  /** R19. */
+  void resumeLeases() {
+    if (isSuspended) {
+      isSuspended = false;
+      resumedNs = clock.getMonotonicNs();
+      Deadlines.markUsed(leaseLimits.timesNs);
+      runStep(() -> holder.links.values().forEach(link -> link.resumeLease(resumedNs)));
+    }
+  }
+
+  @Override
+  void onLeaseRequested(long nowNs) {
+    resumeLeases();
+  }
+
+  /** R19: an idle manager whose callers need no lease needs none either. */
+  private void suspendLeasesIfIdle(long nowNs) {
+    boolean wasUsed = leaseLimits.pollUsed();
+    if (wasUsed) {
+      resumeLeases();
+    }
+    isIdle = idleTimer.pollTimeout(wasUsed, nowNs) || (isIdle && !wasUsed);
+    if (isIdle
+        && !isSuspended
+        && (holder.links.size() >= MIN_SUSPENDED_LINK_COUNT || !grantor.links.isEmpty())
+        && grantor.links.values().stream().noneMatch(GrantorLink::isLeased)) {
+      isSuspended = true;
+      holder.links.values().forEach(HolderLink::suspendLease);
+    }
+  }
+
+  /**
+   * * Returns the newest result for {@code key} in any state, for an audit. It must not be served.
    */
   public @Nullable CachedResponse peekResult(CallKey key) {
     return grantor.results.find(key);
@@ -135,6 +189,7 @@ public final class CacheManager extends Manager {
   }
 
   private Outcome trySave(CallKey key, Status status, byte[] body, ReadSet readSet) {
+    Deadlines.markUsed(leaseLimits.timesNs);
     UnsavedReason reason = checkSave(key, status, body, readSet);
     if (reason != null) {
       return new Outcome.Unsaved(status, body, reason);
@@ -261,6 +316,14 @@ public final class CacheManager extends Manager {
   @Override
   void handleTick(long nowNs) {
     super.handleTick(nowNs);
+    if (!renewalWaiters.isEmpty()) {
+      requestLeaseRenewal();
+    }
+  }
+
+  @Override
+  void scanHolderLinks(long nowNs) {
+    suspendLeasesIfIdle(nowNs);
     holder.links.values().removeIf(link -> retireIfUnused(link, nowNs));
     groupsByName.values().removeIf(group -> !group.removeExpiredIds(nowNs));
     for (HolderLink link : holder.links.values()) {
@@ -298,11 +361,15 @@ public final class CacheManager extends Manager {
     long round = Long.MAX_VALUE;
     for (int height = 0; height < Deadlines.HEIGHT_COUNT; height++) {
       if (leaseLimits.hasHeight(height)) {
+        if (leaseLimitNs > leaseLimits.getNs(height)) {
+          renewalWaiters.recordRenewal(height, leaseLimitNs - nowNs);
+        }
         leaseLimits.raise(height, leaseLimitNs, round == Long.MAX_VALUE ? localRound : round);
       }
       leaseLimitNs = Math.min(leaseLimitNs, minDeadlinesNs[height]);
       round = Math.min(round, minRounds[height]);
     }
+    renewalWaiters.notifyWaiters(nowNs);
   }
 
   @Override

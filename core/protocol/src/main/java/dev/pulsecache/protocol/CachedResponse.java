@@ -103,9 +103,15 @@ public final class CachedResponse implements Outcome {
     return isValidUnderLease(clock) && (expiry == null || !expiry.hasPassed(clock));
   }
 
+  /** Returns whether a lease is all that this response needs to be servable. */
+  boolean isRenewable(Clock clock) {
+    return isValid() && (expiry == null || !expiry.hasPassed(clock));
+  }
+
   /**
-   * Returns whether every execution of the call between its save and now must have had this output.
-   * Near an expiry that is unknown, because another instance's wall clock may have passed it.
+   * * Returns whether every execution of the call between its save and now must have had this
+   * output. Near an expiry that is unknown, because another instance's wall clock may have passed
+   * it.
    */
   public boolean isComparable(Clock clock) {
     return isValidUnderLease(clock)
@@ -137,6 +143,7 @@ public final class CachedResponse implements Outcome {
   }
 
   void recordHit() {
+    Deadlines.markUsed(deadlinesNs);
     byte current = frequency;
     if (current < MAX_FREQUENCY) {
       frequency = (byte) (current + 1);

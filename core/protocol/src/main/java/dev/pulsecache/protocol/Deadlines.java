@@ -11,8 +11,10 @@ final class Deadlines {
   static final int HEIGHT_COUNT = MAX_HEIGHT + 1;
   static final long EXPIRED = Long.MIN_VALUE;
 
-  /** Read by hits on any thread. */
-  final AtomicLongArray timesNs = new AtomicLongArray(HEIGHT_COUNT);
+  private static final int USED_INDEX = HEIGHT_COUNT;
+
+  /** Read by hits on any thread. A last element is nonzero after a use (R19). */
+  final AtomicLongArray timesNs = new AtomicLongArray(HEIGHT_COUNT + 1);
 
   final long[] rounds = new long[HEIGHT_COUNT];
 
@@ -36,6 +38,18 @@ final class Deadlines {
       latestNs = Math.max(latestNs, getNs(above));
     }
     return latestNs;
+  }
+
+  /** Thread-safe. It writes only after a poll, so hits do not contend. */
+  static void markUsed(AtomicLongArray timesNs) {
+    if (timesNs.getOpaque(USED_INDEX) == 0) {
+      timesNs.setOpaque(USED_INDEX, 1);
+    }
+  }
+
+  /** Returns whether {@link #markUsed} has been called since the last poll. */
+  boolean pollUsed() {
+    return timesNs.getAndSet(USED_INDEX, 0) != 0;
   }
 
   boolean hasHeight(int height) {

@@ -11,10 +11,25 @@ public sealed interface Frame {
    *
    * @param timeoutNs the time that remains until the caller's deadline
    * @param traceContext W3C trace context, opaque to the protocol and hidden from handlers
+   * @param clockSample saves a frame of its own if present
    */
   record Request(
-      long requestId, RequestKind kind, CallKey key, long timeoutNs, @Nullable String traceContext)
-      implements Frame {}
+      long requestId,
+      RequestKind kind,
+      CallKey key,
+      long timeoutNs,
+      @Nullable String traceContext,
+      @Nullable ClockSample clockSample)
+      implements Frame {
+    public Request(
+        long requestId,
+        RequestKind kind,
+        CallKey key,
+        long timeoutNs,
+        @Nullable String traceContext) {
+      this(requestId, kind, key, timeoutNs, traceContext, null);
+    }
+  }
 
   /** Grantor to holder: the answer to a {@link Request}. */
   sealed interface Response extends Frame {
@@ -82,6 +97,9 @@ public sealed interface Frame {
       long[] rounds,
       @Nullable StorePosition position)
       implements Frame {}
+
+  /** Holder to grantor: send no lease and save nothing until the next clock sample (R19). */
+  record EndLease() implements Frame {}
 
   /** Holder to grantor, as the first frame: an id that no other link in the cluster has (R18). */
   record Identify(long linkId) implements Frame {}

@@ -19,6 +19,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class Grantor implements ResponseTable.Owner {
 
+  /**
+   * Lets a healthy holder whose lease has ended acknowledge first, because a timeout costs a scan.
+   */
+  private static final long MIN_TIMEOUT_NS = 50_000_000;
+
   // Fields of a result.
   private static final int HEIGHT = 1;
   private static final int FIRST_GRANT = 2;
@@ -142,7 +147,8 @@ final class Grantor implements ResponseTable.Owner {
         grant != NONE;
         grant = grantsByResult.getNext(grant)) {
       GrantorLink link = getLink(grant);
-      grants.markInvalidated(grant, Math.max(lastTickNs, link.sentLimits.getNs(height)));
+      grants.markInvalidated(
+          grant, Math.max(lastTickNs + MIN_TIMEOUT_NS, link.sentLimits.getNs(height)));
       link.enqueueInvalidation(grants.getId(grant));
       invalidatedGrantCount++;
     }
@@ -224,14 +230,19 @@ final class Grantor implements ResponseTable.Owner {
     return !deadResults.isEmpty();
   }
 
-  void tick(long nowNs) {
+  void tick(long nowNs, boolean shouldScanLinks) {
     lastTickNs = nowNs;
     awaitedResults.tick(nowNs);
-    links.values().removeIf(this::removeIfUnused);
     boolean hasLapsedGrants = grants.hasAnyTimedOut(nowNs);
-    for (GrantorLink link : links.values()) {
-      link.tick(nowNs);
-      hasLapsedGrants |= link.grantCount > 0 && link.hasLapsed(nowNs);
+    if (shouldScanLinks) {
+      links.values().removeIf(this::removeIfUnused);
+      for (GrantorLink link : links.values()) {
+        link.tick(nowNs);
+        hasLapsedGrants |= link.grantCount > 0 && link.hasLapsed(nowNs);
+        if (link.isClosed) {
+          manager.requestLinkScan();
+        }
+      }
     }
     if (hasLapsedGrants && !isScanningTimeouts) {
       // Only a fault leads here, so a scan is cheaper than an index of grants by link and time.

@@ -18,7 +18,11 @@ public final class GrantorLink extends ProtocolLink {
 
   private final LongArrayList pendingInvalidations = new LongArrayList();
   private boolean isRetired;
-  private boolean hasClockSample;
+  private boolean isLeased;
+
+  /** The samples after the one that asked for the lease. */
+  private long sampleCount;
+
   private long sampleTimestampNs;
   private long sampleReceivedNs;
   private long lastLeaseNs;
@@ -27,8 +31,19 @@ public final class GrantorLink extends ProtocolLink {
     super(manager, sink, peerName);
   }
 
+  /** Call it as soon as {@code request} has arrived. */
+  public void receiveClockSample(Frame.Request request) {
+    if (request.clockSample() != null) {
+      receive(request.clockSample());
+    }
+  }
+
+  boolean isLeased() {
+    return isLeased && !isClosed;
+  }
+
   /**
-   * Answers {@code request}. If it asks for a save and {@code outcome} is a result that is still
+   * * Answers {@code request}. If it asks for a save and {@code outcome} is a result that is still
    * valid, this adds a grant and enqueues the response in one step (R1).
    */
   public void respond(Frame.Request request, Outcome outcome) {
@@ -39,7 +54,7 @@ public final class GrantorLink extends ProtocolLink {
     UnsavedReason reason;
     if (!(outcome instanceof CachedResponse result)) {
       reason = ((Outcome.Unsaved) outcome).reason();
-    } else if (request.kind() != RequestKind.READ || !hasClockSample || isClosed) {
+    } else if (request.kind() != RequestKind.READ || !isLeased()) {
       reason = UnsavedReason.NOT_REQUESTED;
     } else if (!result.isValid()) {
       reason = UnsavedReason.INVALIDATED;
@@ -95,6 +110,7 @@ public final class GrantorLink extends ProtocolLink {
       case Frame.Keep keep -> manager.grantor.awaitedResults.handleKeep(this, keep.grantId());
       case Frame.ClockSample sample -> handleClockSample(sample.timestampNs(), nowNs);
       case Frame.Identify identify when holderLinkId == null -> holderLinkId = identify.linkId();
+      case Frame.EndLease _ -> isLeased = false;
       case Frame.Retire retire -> manager.grantor.retireLinks(retire.linkIds());
       default -> rejectFrame(frame);
     }
@@ -108,13 +124,18 @@ public final class GrantorLink extends ProtocolLink {
 
   /** Every sample gives a safe conversion, so keep the one that gives the latest deadlines. */
   private void handleClockSample(long timestampNs, long nowNs) {
-    long gainNs = hasClockSample ? timestampNs - toHolderClock(nowNs) : Long.MAX_VALUE;
+    sampleCount = isLeased ? sampleCount + 1 : 0;
+    long gainNs = isLeased ? timestampNs - toHolderClock(nowNs) : Long.MAX_VALUE;
     if (gainNs > 0) {
-      hasClockSample = true;
       sampleTimestampNs = timestampNs;
       sampleReceivedNs = nowNs;
     }
-    if (gainNs > manager.settings.leaseIntervalNs() / 8) {
+    if (!isLeased) {
+      isLeased = true;
+      manager.onLeaseRequested(nowNs);
+    }
+    // The second sample corrects the first, which may have waited for a connection or an election.
+    if (gainNs > manager.settings.leaseIntervalNs() / (sampleCount == 1 ? 128 : 8)) {
       sendLease(nowNs);
     }
   }
@@ -142,7 +163,7 @@ public final class GrantorLink extends ProtocolLink {
   }
 
   void tick(long nowNs) {
-    if (hasClockSample && !isClosed) {
+    if (isLeased()) {
       closeIfSilent(nowNs, manager.settings.getSilenceTimeoutNs());
     }
   }
@@ -153,7 +174,7 @@ public final class GrantorLink extends ProtocolLink {
    * lease downstream do not show in a minimum with those of a longer one.
    */
   void renewLeaseIfDue(long nowNs) {
-    if (!hasClockSample || isClosed) {
+    if (!isLeased()) {
       return;
     }
     boolean isDue = nowNs - lastLeaseNs >= manager.settings.getRenewalTimeoutNs();

@@ -11,10 +11,12 @@ final class HolderLease {
   private static final int REVOCATION_MARGIN_DIVISOR = 5;
 
   enum State {
-    /** No read has asked for a save. */
+    /** No read has asked for a save, or none since the link was last idle. */
     UNLEASED,
     AWAITING_LEASE,
     CURRENT,
+    /** Not renewed, because the manager is idle. It holds back the lease limits (R19). */
+    SUSPENDED,
     /** Late or closed. It holds back the lease limits while its entries migrate. */
     RECOVERING,
     /** It holds back the lease limits until the remaining dependents are revoked. */
@@ -25,7 +27,8 @@ final class HolderLease {
       return switch (this) {
         case UNLEASED -> next == AWAITING_LEASE;
         case AWAITING_LEASE, LATE -> next == CURRENT || next == LATE;
-        case CURRENT -> next == RECOVERING || next == REVOKING;
+        case CURRENT -> next != AWAITING_LEASE && next != CURRENT && next != LATE;
+        case SUSPENDED -> next == CURRENT || next == REVOKING;
         case RECOVERING -> next == CURRENT || next == REVOKING;
         case REVOKING -> next == LATE;
       };
@@ -37,6 +40,7 @@ final class HolderLease {
   private final Manager manager;
   private State state = State.UNLEASED;
   private long stateStartNs;
+  private long graceEndNs = Long.MIN_VALUE;
   private long durationNs;
   private @Nullable StorePosition position;
 
@@ -52,8 +56,11 @@ final class HolderLease {
     if (!state.canTransitionTo(next)) {
       throw new IllegalStateException("a lease cannot change from " + state + " to " + next);
     }
-    state = next;
     stateStartNs = manager.clock.getMonotonicNs();
+    if (state == State.SUSPENDED) {
+      graceEndNs = stateStartNs + manager.settings.linkTimeoutNs();
+    }
+    state = next;
   }
 
   /** Returns the grantor's lease duration, or 0 before its first lease. */
@@ -73,6 +80,19 @@ final class HolderLease {
         && lease.rounds().length == lease.deadlinesNs().length;
   }
 
+  /**
+   * Returns whether this link may be the one that sets a lease limit, so that a renewal raises it.
+   */
+  boolean mayBeEarliest(long[] minDeadlinesNs) {
+    for (int mask = deadlines.heightMask; mask != 0; mask &= mask - 1) {
+      int height = Integer.numberOfTrailingZeros(mask);
+      if (deadlines.getNs(height) <= minDeadlinesNs[height]) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   void extend(Frame.Lease lease) {
     durationNs = lease.leaseDurationNs();
     position = lease.position();
@@ -88,7 +108,7 @@ final class HolderLease {
   }
 
   boolean acceptsDependents() {
-    return state == State.CURRENT || state == State.RECOVERING;
+    return state == State.CURRENT || state == State.SUSPENDED || state == State.RECOVERING;
   }
 
   /**
@@ -102,7 +122,7 @@ final class HolderLease {
   boolean isOnTime(long nowNs) {
     LeaseSettings settings = manager.settings;
     double requiredShare = 1 - (double) settings.linkTimeoutNs() / settings.leaseDurationNs();
-    return deadlines.getNs(0) >= nowNs + (long) (durationNs * requiredShare);
+    return nowNs < graceEndNs || deadlines.getNs(0) >= nowNs + (long) (durationNs * requiredShare);
   }
 
   /** Returns whether a renewal is overdue. False for a peer that never sent a lease. */
@@ -122,7 +142,8 @@ final class HolderLease {
     for (int mask = deadlines.heightMask; mask != 0; mask &= mask - 1) {
       deadlineNs = Math.min(deadlineNs, deadlines.getNs(Integer.numberOfTrailingZeros(mask)));
     }
-    return nowNs - stateStartNs > durationNs / MIN_RECOVERY_DIVISOR
+    return nowNs >= graceEndNs
+        && nowNs - stateStartNs > durationNs / MIN_RECOVERY_DIVISOR
         && deadlineNs < nowNs + durationNs / REVOCATION_MARGIN_DIVISOR;
   }
 

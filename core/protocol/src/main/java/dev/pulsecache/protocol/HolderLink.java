@@ -28,6 +28,7 @@ public final class HolderLink extends ProtocolLink {
   private final LongArrayList pendingAcks = new LongArrayList();
   private final LongArrayList pendingReleases = new LongArrayList();
   private final Queue<Consumer<long[]>> reclaimListeners = new ArrayDeque<>(0);
+  private final IdleTimer idleTimer;
   private @Nullable Migration migration;
   private boolean isGoingAway;
 
@@ -43,6 +44,7 @@ public final class HolderLink extends ProtocolLink {
     this.holder = manager.holder;
     this.lease = new HolderLease(manager);
     this.group = group;
+    this.idleTimer = new IdleTimer(manager);
     this.publicId = incarnationId + id;
     entriesByGrantId.defaultReturnValue(RecordTable.NONE);
   }
@@ -52,11 +54,35 @@ public final class HolderLink extends ProtocolLink {
    * the first call asks the grantor for a lease.
    */
   public RequestKind prepareRead() {
+    Deadlines.markUsed(lease.deadlines.timesNs);
+    cache.resumeLeases();
     requestLease();
     State state = lease.getState();
     return cache.isDraining || state == State.REVOKING || state == State.LATE
         ? RequestKind.READ_UNSAVED
         : RequestKind.READ;
+  }
+
+  /** Returns the clock sample for a request that is about to be sent, if one is useful. */
+  public Frame.@Nullable ClockSample pollClockSample(long nowNs) {
+    if (!isRenewed() || nowNs - lastSampleNs < getSampleIntervalNs() / 4) {
+      return null;
+    }
+    lastSampleNs = nowNs;
+    manager.runStep(this::flushReplies);
+    return new Frame.ClockSample(nowNs);
+  }
+
+  private boolean isRenewed() {
+    State state = lease.getState();
+    return !isClosed
+        && state != State.UNLEASED
+        && state != State.AWAITING_LEASE
+        && state != State.SUSPENDED;
+  }
+
+  private long getSampleIntervalNs() {
+    return manager.settings.getSampleIntervalNs(lease.getDurationNs());
   }
 
   /** Starts the lease exchange, which also drives {@link #isLate}. Idempotent. */
@@ -81,6 +107,7 @@ public final class HolderLink extends ProtocolLink {
       isGoingAway = true;
       manager.runStep(
           () -> {
+            cache.resumeLeases();
             flushReplies();
             startMigration();
           });
@@ -93,7 +120,18 @@ public final class HolderLink extends ProtocolLink {
   }
 
   /**
-   * Handles the response to the call {@code key}, and installs an entry if it is saved.
+   * Closes the link if it has neither a lease nor entries. The caller has no request outstanding on
+   * it.
+   */
+  public void closeIfUnused() {
+    if (isUnused() && !isRenewed() && !lease.boundsLeaseLimits()) {
+      isConfirmed = false; // The peer has not failed.
+      close("the link is idle");
+    }
+  }
+
+  /**
+   * * Handles the response to the call {@code key}, and installs an entry if it is saved.
    *
    * @param routingHash whatever is needed to route a {@link Resend} of the call
    */
@@ -187,10 +225,13 @@ public final class HolderLink extends ProtocolLink {
     if (isClosed) {
       return;
     }
+    if (lease.mayBeEarliest(cache.minDeadlinesNs)) {
+      manager.requestLeaseRenewal();
+    }
     lease.extend(renewal);
     confirmPeer();
     boolean isOnTime = lease.isOnTime(manager.clock.getMonotonicNs());
-    if (!lease.boundsLeaseLimits()) {
+    if (lease.getState() == State.AWAITING_LEASE || lease.getState() == State.LATE) {
       lease.transitionTo(isOnTime ? State.CURRENT : State.LATE);
       // The previous sample may have waited for the connection, which shortens every deadline.
       sendClockSample();
@@ -201,7 +242,6 @@ public final class HolderLink extends ProtocolLink {
       }
     }
     group.closeSupersededLinks(this);
-    manager.requestLeaseRenewal();
   }
 
   private void confirmPeer() {
@@ -236,6 +276,9 @@ public final class HolderLink extends ProtocolLink {
   }
 
   private void startRecovery() {
+    if (lease.getState() == State.SUSPENDED) {
+      cache.resumeLeases();
+    }
     if (lease.getState() == State.CURRENT) {
       lease.transitionTo(State.RECOVERING);
     }
@@ -294,16 +337,51 @@ public final class HolderLink extends ProtocolLink {
     } else if (state == State.RECOVERING && lease.hasRecoveryTimedOut(nowNs)) {
       releaseEntries();
     }
-    if (isClosed || state == State.UNLEASED || state == State.AWAITING_LEASE) {
+    if (isClosed || migration != null) {
+      manager.requestLinkScan();
+    }
+    if (state == State.UNLEASED || state == State.SUSPENDED) {
+      flushReplies();
+    }
+    if (!isRenewed()) {
       return;
     }
-    if (nowNs - lastSampleNs
-        >= Math.min(manager.settings.clockIntervalNs(), lease.getDurationNs() / 2)) {
+    if (idleTimer.pollTimeout(lease.deadlines.pollUsed(), nowNs) && tryEndLease()) {
+      return;
+    }
+    if (nowNs - lastSampleNs >= getSampleIntervalNs()) {
       sendClockSample();
       flushReplies();
     }
     // A grantor with a longer lease renews less often.
-    closeIfSilent(nowNs, Math.max(manager.settings.getSilenceTimeoutNs(), lease.getDurationNs()));
+    closeIfSilent(nowNs, Math.max(manager.settings.leaseDurationNs(), lease.getDurationNs()));
+  }
+
+  /** R19: a link on which nothing depends needs no lease. */
+  private boolean tryEndLease() {
+    if (lease.getState() != State.CURRENT
+        || entriesByGrantId.values().intStream().anyMatch(holder::hasDependents)) {
+      return false;
+    }
+    lease.transitionTo(State.UNLEASED);
+    send(new Frame.EndLease());
+    releaseEntries();
+    return true;
+  }
+
+  void suspendLease() {
+    if (lease.getState() == State.CURRENT && migration == null) {
+      lease.transitionTo(State.SUSPENDED);
+      send(new Frame.EndLease());
+    }
+  }
+
+  void resumeLease(long nowNs) {
+    if (lease.getState() == State.SUSPENDED) {
+      lease.transitionTo(State.CURRENT);
+      resetSilence(nowNs);
+      sendClockSample();
+    }
   }
 
   private void sendClockSample() {

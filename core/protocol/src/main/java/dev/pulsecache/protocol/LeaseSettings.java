@@ -12,7 +12,7 @@ public record LeaseSettings(
     long clockIntervalNs,
     double maxClockDrift) {
   public static final LeaseSettings DEFAULT =
-      new LeaseSettings(2_000_000_000L, 500_000_000L, 1_000_000_000L, 1_000_000_000L, 0.01);
+      new LeaseSettings(2_000_000_000L, 500_000_000L, 1_000_000_000L, 2_000_000_000L, 0.01);
 
   /** Returns the time after which a lease is renewed although no new round has arrived (R13). */
   long getRenewalTimeoutNs() {
@@ -21,6 +21,25 @@ public record LeaseSettings(
 
   /** Returns the time without a control frame after which a leased link is closed (R9). */
   long getSilenceTimeoutNs() {
-    return clockIntervalNs + linkTimeoutNs;
+    return Math.max(clockIntervalNs, leaseDurationNs) + linkTimeoutNs;
+  }
+
+  /** Returns the time without use after which a lease may end (R19). */
+  public long getIdleTimeoutNs() {
+    return 5 * leaseDurationNs;
+  }
+
+  /**
+   * Returns the greatest age of a clock sample. Drift over that age costs each level at most 1% of
+   * the grantor's lease.
+   */
+  long getSampleIntervalNs(long grantorLeaseNs) {
+    return Math.min(
+        clockIntervalNs, (long) ((double) grantorLeaseNs * Math.min(1, 0.01 / maxClockDrift)));
+  }
+
+  /** Returns how often healthy links are examined. */
+  long getScanIntervalNs() {
+    return leaseIntervalNs / 5;
   }
 }

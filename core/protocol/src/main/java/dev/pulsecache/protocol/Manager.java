@@ -38,6 +38,7 @@ public abstract sealed class Manager permits CacheManager, OriginManager {
 
   @Nullable BiConsumer<Enum<?>, Enum<?>> transitionListener;
 
+  long idleTimeoutNs;
   long unchangedResultCount;
   long linkTimeoutCount;
   long leaseFrameCount;
@@ -47,6 +48,9 @@ public abstract sealed class Manager permits CacheManager, OriginManager {
   private volatile boolean hasFailed;
   private Consumer<Throwable> failureListener = _ -> {};
   private boolean isRenewalRequested;
+  private boolean isScanRequested;
+  private long nextScanNs = Long.MIN_VALUE;
+  private long lastRound;
   private int nextLinkId;
 
   /** Bookkeeping requested since the last slice. */
@@ -55,6 +59,7 @@ public abstract sealed class Manager permits CacheManager, OriginManager {
   Manager(Clock clock, LeaseSettings settings, MemoryLimits limits) {
     this.clock = clock;
     this.settings = settings;
+    this.idleTimeoutNs = settings.getIdleTimeoutNs();
     this.budget = new MemoryBudget(limits);
     this.evictor = new Evictor(budget);
     this.grantor = new Grantor(this);
@@ -115,9 +120,29 @@ public abstract sealed class Manager permits CacheManager, OriginManager {
   }
 
   void handleTick(long nowNs) {
-    grantor.tick(nowNs);
-    requestLeaseRenewal();
+    boolean isScanDue = isScanRequested || nowNs >= nextScanNs;
+    isScanRequested = false;
+    grantor.tick(nowNs, isScanDue);
+    if (isScanDue) {
+      nextScanNs = nowNs + settings.getScanIntervalNs();
+      scanHolderLinks(nowNs);
+    }
+    long round = getLocalRound();
+    if (isScanDue || round != lastRound) {
+      lastRound = round;
+      requestLeaseRenewal();
+    }
   }
+
+  void scanHolderLinks(long nowNs) {}
+
+  /** Makes the next tick examine every link, because one is not healthy. */
+  final void requestLinkScan() {
+    isScanRequested = true;
+  }
+
+  /** Called when a holder asks for a lease on a link that had none. */
+  void onLeaseRequested(long nowNs) {}
 
   /** Calls {@link #runPendingWork(int)} with a slice of a few hundred microseconds. */
   public final boolean runPendingWork() {

@@ -43,6 +43,7 @@ public abstract sealed class ProtocolLink permits GrantorLink, HolderLink {
   public final void onClosed() {
     if (!isClosed) {
       isClosed = true;
+      manager.requestLinkScan();
       manager.runStep(this::handleClose);
     }
   }
@@ -73,6 +74,10 @@ public abstract sealed class ProtocolLink permits GrantorLink, HolderLink {
 
   final void rejectFrame(Frame frame) {
     close("invalid or misdirected " + frame.getClass().getSimpleName() + " frame");
+  }
+
+  final void resetSilence(long nowNs) {
+    lastReceivedNs = nowNs;
   }
 
   /** R9: closes a leased link on which no control frame has arrived for {@code timeoutNs}. */

@@ -82,6 +82,7 @@ final class FrameDecoder {
       case FrameHeader.PONG -> new Frame.Pong();
       case FrameHeader.GO_AWAY -> new Frame.GoAway();
       case FrameHeader.CONGESTION -> new Frame.Congestion(input.readLong(), input.readInt());
+      case FrameHeader.END_LEASE -> new Frame.EndLease();
       case FrameHeader.IDENTIFY -> new Frame.Identify(input.readLong());
       case FrameHeader.RETIRE -> new Frame.Retire(GrantIdCodec.readGrantIds(input));
       case FrameHeader.RECLAIM -> readReclaim(input);
@@ -97,7 +98,8 @@ final class FrameDecoder {
     String endpoint = readEndpoint(input);
     String traceContext = input.readBoolean() ? readString(input) : null;
     CallKey key = new CallKey(endpoint, readPayload(input));
-    return new Frame.Request(requestId, kind, key, timeoutNs, traceContext);
+    Frame.ClockSample sample = input.readBoolean() ? new Frame.ClockSample(input.readLong()) : null;
+    return new Frame.Request(requestId, kind, key, timeoutNs, traceContext, sample);
   }
 
   private String readEndpoint(ByteBuf input) {

@@ -46,6 +46,7 @@ final class FrameEncoder {
       case Frame.Retire(long[] linkIds) -> writeBatch(output, FrameHeader.RETIRE, linkIds);
       case Frame.Reclaim reclaim -> writeReclaim(output, reclaim);
       case Frame.Reclaimed(long[] grantIds) -> writeBatch(output, FrameHeader.RECLAIMED, grantIds);
+      case Frame.EndLease _ -> output.writeInt(FrameHeader.encode(FrameHeader.END_LEASE, 0));
       case Frame.Ping _ -> output.writeInt(FrameHeader.encode(FrameHeader.PING, 0));
       case Frame.Pong _ -> output.writeInt(FrameHeader.encode(FrameHeader.PONG, 0));
       case Frame.GoAway _ -> output.writeInt(FrameHeader.encode(FrameHeader.GO_AWAY, 0));
@@ -69,6 +70,11 @@ final class FrameEncoder {
       writeString(output, traceContext);
     }
     writePayload(output, request.key().getArgument());
+    Frame.ClockSample sample = request.clockSample();
+    output.writeBoolean(sample != null);
+    if (sample != null) {
+      output.writeLong(sample.timestampNs());
+    }
     finishFrame(output, headerIndex, FrameHeader.REQUEST);
   }
 

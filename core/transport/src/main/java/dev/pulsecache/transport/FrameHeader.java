@@ -23,6 +23,7 @@ final class FrameHeader {
   static final int RETIRE = 21;
   static final int RECLAIM = 22;
   static final int RECLAIMED = 23;
+  static final int END_LEASE = 24;
 
   private FrameHeader() {}
 

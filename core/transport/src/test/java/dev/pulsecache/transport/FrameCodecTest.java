@@ -34,7 +34,9 @@ class FrameCodecTest {
   private static final List<Frame> FRAMES =
       List.of(
           new Frame.Request(1, RequestKind.READ, KEY, 5_000_000_000L, null),
-          new Frame.Request(Long.MAX_VALUE, RequestKind.WRITE, KEY, -1, "00-trace"),
+          new Frame.Request(
+              Long.MAX_VALUE, RequestKind.WRITE, KEY, -1, "00-trace", new Frame.ClockSample(-7)),
+          new Frame.EndLease(),
           new Frame.UnsavedResponse(3, Status.OUTCOME_UNKNOWN, new byte[0], UnsavedReason.DISABLED),
           new Frame.SavedResponse(
               4, Status.OK, new byte[300], (7L << 32) | 9, 16, null, new long[0]),
@@ -88,7 +90,7 @@ class FrameCodecTest {
     assertThat(decodeFrames(encodeFrames(requests))).isEqualTo(requests);
     Frame first = requests.getFirst();
     assertThat(encodeFrames(List.of(first, first)))
-        .hasSize(encodeFrames(List.of(first)).length + 10);
+        .hasSize(encodeFrames(List.of(first)).length + 11);
   }
 
   @Test

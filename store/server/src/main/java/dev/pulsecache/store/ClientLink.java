@@ -50,6 +50,9 @@ final class ClientLink implements LinkListener {
   @Override
   public void onFrame(Frame frame) {
     if (frame instanceof Frame.Request request) {
+      if (attachment != null) {
+        attachment.protocolLink.receiveClockSample(request);
+      }
       if (replica.queueDelay.isQueueing()) {
         link.send(new Frame.Congestion(request.requestId(), replica.congestionSourceId));
       }

@@ -95,7 +95,8 @@ final class Relays {
                 request.kind(),
                 call,
                 request.timeoutNs(),
-                request.traceContext()));
+                request.traceContext(),
+                request.clockSample()));
       } else if (relay == null) {
         local.onFrame(request);
       } else {

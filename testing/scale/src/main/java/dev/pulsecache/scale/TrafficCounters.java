@@ -51,7 +51,9 @@ final class TrafficCounters implements WriteObserver {
         callCount++;
         callCountsByEndpoint.addTo(
             receiver.store == null ? request.key().getEndpoint() : Node.STORE, 1);
-      } else if (frame instanceof Frame.Lease || frame instanceof Frame.ClockSample) {
+      } else if (frame instanceof Frame.Lease
+          || frame instanceof Frame.ClockSample
+          || frame instanceof Frame.EndLease) {
         leaseFrameCount++;
         if (frame instanceof Frame.Lease) {
           leaseReceivers.set(process.getIndex());

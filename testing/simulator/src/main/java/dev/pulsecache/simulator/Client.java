@@ -95,7 +95,14 @@ final class Client {
         new PendingRequest(id, link, call, cluster.freshness.getVersion(), deadlineNs, listener));
     connection
         .socket()
-        .send(new Frame.Request(id, link.prepareRead(), call.key(), timeoutNs, null));
+        .send(
+            new Frame.Request(
+                id,
+                link.prepareRead(),
+                call.key(),
+                timeoutNs,
+                null,
+                link.pollClockSample(loop.process.getClock().getMonotonicNs())));
   }
 
   private Server selectServer(Call call) {

@@ -3,6 +3,7 @@ package dev.pulsecache.simulator;
 import static dev.pulsecache.simulator.environment.Scheduler.MILLISECOND_NS;
 import static dev.pulsecache.simulator.environment.Scheduler.SECOND_NS;
 
+import dev.pulsecache.protocol.LeaseSettings;
 import dev.pulsecache.simulator.environment.Network;
 import dev.pulsecache.simulator.environment.SeededRandom;
 import dev.pulsecache.simulator.environment.SimulatedProcess;
@@ -15,6 +16,7 @@ final class FaultInjector {
     CRASH,
     DRAIN,
     CACHE_CLEAR,
+    SHORT_IDLE_TIMEOUT,
     HANDLER_STALL,
     EXCEPTION,
     PAUSE,
@@ -73,6 +75,8 @@ final class FaultInjector {
       case CRASH -> crashInstance(instance, durationNs);
       case DRAIN -> instance.drain(durationNs, () -> finishDrain(instance));
       case CACHE_CLEAR -> clearCache(instance);
+      case SHORT_IDLE_TIMEOUT ->
+          shortenIdleTimeouts(random.nextLogUniform(MILLISECOND_NS, SECOND_NS));
       case HANDLER_STALL -> instance.stallHandlers(durationNs);
       case EXCEPTION -> {
         StoreReplica leader = shard.getLeader();
@@ -125,6 +129,15 @@ final class FaultInjector {
             restart.run();
           }
         });
+  }
+
+  private void shortenIdleTimeouts(long timeoutNs) {
+    for (ServiceInstance instance : cluster.getInstances()) {
+      instance.manager.setIdleTimeout(timeoutNs);
+      cluster.scheduler.schedule(
+          endNs - cluster.scheduler.getNowNs(),
+          () -> instance.manager.setIdleTimeout(LeaseSettings.DEFAULT.getIdleTimeoutNs()));
+    }
   }
 
   private void finishDrain(ServiceInstance instance) {

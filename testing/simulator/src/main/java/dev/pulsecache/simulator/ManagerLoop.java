@@ -159,8 +159,17 @@ final class ManagerLoop {
         frame ->
             execute(
                 frame instanceof Frame.Request || frame instanceof Frame.Reclaim
-                    ? () -> onRequest.accept(link, frame)
-                    : () -> link.receive(frame)),
+                    ? () -> {
+                      if (frame instanceof Frame.Request request) {
+                        link.receiveClockSample(request);
+                      }
+                      onRequest.accept(link, frame);
+                    }
+                    : () -> {
+                      cluster.coverage.incrementIf(
+                          frame instanceof Frame.EndLease, Path.ENDED_LEASE);
+                      link.receive(frame);
+                    }),
         () -> execute(link::onClosed));
   }
 }

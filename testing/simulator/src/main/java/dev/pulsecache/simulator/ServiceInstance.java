@@ -45,11 +45,7 @@ final class ServiceInstance implements Server {
     this.loop = new ManagerLoop(cluster, process, manager, limits);
     this.client = new Client(cluster, manager, loop);
     this.outgoingReads = new CheckedCoalescer(cluster, process, client::sendRequest);
-    this.incomingReads =
-        new CheckedCoalescer(
-            cluster,
-            process,
-            (call, listener) -> new HandlerRun(this, (ServiceCall) call, listener).start());
+    this.incomingReads = new CheckedCoalescer(cluster, process, this::executeRead);
     manager.setGuardThreshold(cluster.profile.guardThreshold());
     manager.setRerunExecutor(rerun -> scheduleHandlerStep(() -> executeRerun(rerun)));
     loop.startTicks(
@@ -87,6 +83,24 @@ final class ServiceInstance implements Server {
   /** Submits a read from an external client. {@code listener} is not called after a crash. */
   void submitRead(ServiceCall call, Consumer<Outcome> listener) {
     loop.schedule(0, () -> serveRead(call, listener));
+  }
+
+  private void executeRead(Call call, Consumer<Outcome> listener) {
+    Runnable handler = () -> new HandlerRun(this, (ServiceCall) call, listener).start();
+    int startVersion = cluster.freshness.getVersion();
+    Consumer<@Nullable CachedResponse> onRenewed =
+        renewed -> {
+          if (renewed == null) {
+            handler.run();
+          } else {
+            cluster.coverage.increment(Path.HIT_AFTER_RENEWAL);
+            cluster.freshness.checkAnswer(process, call, renewed, startVersion);
+            listener.accept(renewed);
+          }
+        };
+    if (!manager.awaitRenewal(call.key(), onRenewed)) {
+      handler.run();
+    }
   }
 
   private void serveRead(Call call, Consumer<Outcome> listener) {

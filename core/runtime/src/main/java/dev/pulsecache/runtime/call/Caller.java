@@ -13,11 +13,13 @@ import dev.pulsecache.protocol.Resend;
 import dev.pulsecache.runtime.call.ExecutionMode.CacheUse;
 import dev.pulsecache.transport.IoLoop;
 import dev.pulsecache.transport.Transport;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  * the event loop unless a method says otherwise.
  */
 public final class Caller {
+  private static final long IDLE_SCAN_INTERVAL_NS = 5_000_000_000L;
+
   final IoLoop loop;
   final Transport transport;
   final CacheManager manager;
@@ -34,8 +38,10 @@ public final class Caller {
   final Auditor auditor;
   final ResponseBudget responseBudget = new ResponseBudget(Runtime.getRuntime().maxMemory() / 6);
 
-  /** Copied on write, because a tick may open connections. */
-  final List<Connection> connections = new CopyOnWriteArrayList<>();
+  final Set<Connection> connections = new LinkedHashSet<>();
+
+  /** The connections with something outstanding. A tick may append to it. */
+  final List<Connection> activeConnections = new ArrayList<>();
 
   long retryCount;
   volatile boolean isClosed;
@@ -44,6 +50,7 @@ public final class Caller {
   private final ExternalReads externalReads = new ExternalReads(this);
   private final DeadlineList deadlines = new DeadlineList();
   private final Coalescer<Call<?>> coalescer;
+  private long nextIdleScanNs = Long.MIN_VALUE;
   private volatile ReadInterceptor interceptor = ReadInterceptor.NONE;
 
   public Caller(Transport transport, CacheManager manager, Clock clock, RandomGenerator random) {
@@ -101,8 +108,13 @@ public final class Caller {
   public void tick(long nowNs) {
     deadlines.expireOverdue(nowNs);
     coalescer.tick();
-    for (Connection connection : connections) {
-      connection.tick(nowNs);
+    for (int index = 0; index < activeConnections.size(); index++) {
+      activeConnections.get(index).tick(nowNs);
+    }
+    activeConnections.removeIf(Connection::tryDeactivate);
+    if (nowNs >= nextIdleScanNs) {
+      nextIdleScanNs = nowNs + IDLE_SCAN_INTERVAL_NS;
+      connections.forEach(connection -> connection.closeIfIdle(nowNs));
     }
   }
 

@@ -22,6 +22,7 @@ final class Connection implements LinkListener {
   private static final long PING_DELAY_NS = 100_000_000;
   private static final long STALL_TIMEOUT_NS = 300_000_000;
   private static final long CLOSE_TIMEOUT_NS = 5_000_000_000L;
+  private static final long IDLE_TIMEOUT_NS = 60_000_000_000L;
 
   final Peer peer;
   final HolderLink protocolLink;
@@ -32,6 +33,8 @@ final class Connection implements LinkListener {
   private final Long2ObjectOpenHashMap<Exchange> exchangesByRequestId =
       new Long2ObjectOpenHashMap<>();
   private long lastRequestId;
+  private long lastRequestNs;
+  private boolean isActive;
 
   /** The newest request at {@link #lastCheckNs}. If it outlasts the ping delay, a ping follows. */
   private long watchedRequestId;
@@ -41,7 +44,7 @@ final class Connection implements LinkListener {
   private boolean isPingOutstanding;
   private long pingSentNs;
   private boolean isPingOverdue;
-  private boolean isStalled;
+
   private boolean isGoingAway;
   private boolean isPeerRemoved;
 
@@ -53,19 +56,52 @@ final class Connection implements LinkListener {
         caller.transport.connect(
             InetSocketAddress.createUnresolved(address.host(), address.port()), peer.getId(), this);
     this.protocolLink = caller.manager.openHolderLink(link, peer.toString(), peer.leaderRead);
-    this.lastCheckNs = caller.clock.getMonotonicNs();
+    this.lastRequestNs = caller.clock.getMonotonicNs();
     caller.connections.add(this);
   }
 
+  /** Makes {@link #tick} run until nothing is outstanding. */
+  private void activate() {
+    if (!isActive) {
+      isActive = true;
+      lastCheckNs = caller.clock.getMonotonicNs();
+      watchedRequestId = lastRequestId;
+      hasProgressSinceCheck = true;
+      caller.activeConnections.add(this);
+    }
+  }
+
+  /** Returns whether the connection needs no more ticks. */
+  boolean tryDeactivate() {
+    isActive =
+        link.isOpen()
+            && (!exchangesByRequestId.isEmpty()
+                || isPingOutstanding
+                || isPingOverdue
+                || congestion.needsPing()
+                || isGoingAway
+                || isPeerRemoved);
+    return !isActive;
+  }
+
+  void closeIfIdle(long nowNs) {
+    if (!isActive && nowNs - lastRequestNs >= IDLE_TIMEOUT_NS) {
+      protocolLink.closeIfUnused();
+      if (!link.isOpen()) {
+        peer.releaseConnection(this);
+      }
+    }
+  }
+
   boolean isHealthy() {
-    return !isStalled && link.isOpen();
+    return !isPingOverdue && !protocolLink.isLate() && link.isOpen();
   }
 
   int getPendingCount() {
     return exchangesByRequestId.size();
   }
 
-  boolean trySend(Exchange exchange, long timeoutNs) {
+  boolean trySend(Exchange exchange, long nowNs) {
     if (!link.isWritable()) {
       return false;
     }
@@ -73,6 +109,9 @@ final class Connection implements LinkListener {
     if (kind == RequestKind.READ) {
       kind = protocolLink.prepareRead();
     }
+    lastRequestNs = nowNs;
+    activate();
+    long timeoutNs = exchange.getDeadlineNs() - nowNs;
     exchangesByRequestId.put(++lastRequestId, exchange);
     congestion.recordRequest(lastRequestId, caller.clock);
     if (congestion.isCongested()) {
@@ -80,13 +119,19 @@ final class Connection implements LinkListener {
     }
     link.send(
         new Frame.Request(
-            lastRequestId, kind, exchange.prepareAttempt(), timeoutNs, exchange.traceContext));
+            lastRequestId,
+            kind,
+            exchange.prepareAttempt(),
+            timeoutNs,
+            exchange.traceContext,
+            protocolLink.pollClockSample(nowNs)));
     return true;
   }
 
   /** Closing earlier would leave the outcome of a write unknown. Retried at every tick. */
   void closeAfterWrites() {
     isPeerRemoved = true;
+    activate();
     if (exchangesByRequestId.values().stream()
         .noneMatch(exchange -> exchange.kind == RequestKind.WRITE && !exchange.isDone())) {
       link.close("the peer is no longer a member");
@@ -94,6 +139,7 @@ final class Connection implements LinkListener {
   }
 
   void sendPing() {
+    activate();
     isPingOutstanding = true;
     pingSentNs = caller.clock.getMonotonicNs();
     link.send(new Frame.Ping());
@@ -107,6 +153,7 @@ final class Connection implements LinkListener {
       case Frame.Congestion notice -> handleCongestion(notice);
       case Frame.GoAway _ -> {
         isGoingAway = true;
+        activate();
         peer.detachConnection(this);
         protocolLink.migrateEntries();
       }
@@ -180,10 +227,10 @@ final class Connection implements LinkListener {
     }
     long pingAgeNs = isPingOutstanding ? nowNs - pingSentNs : 0;
     isPingOverdue |= pingAgeNs >= STALL_TIMEOUT_NS;
-    isStalled = isPingOverdue || protocolLink.isLate();
+
     if (pingAgeNs >= CLOSE_TIMEOUT_NS) {
       link.close("no response for " + TimeUnit.NANOSECONDS.toMillis(pingAgeNs) + " ms");
-    } else if (isStalled) {
+    } else if (isPingOverdue || protocolLink.isLate()) {
       List.copyOf(exchangesByRequestId.values()).forEach(exchange -> exchange.handleStall(this));
     }
   }

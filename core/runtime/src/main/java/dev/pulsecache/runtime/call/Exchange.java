@@ -67,8 +67,8 @@ final class Exchange implements DeadlineList.Operation {
     if (isDone) {
       return;
     }
-    long timeoutNs = deadlineNs - caller.clock.getMonotonicNs();
-    if (timeoutNs <= 0 || caller.isClosed) {
+    long nowNs = caller.clock.getMonotonicNs();
+    if (nowNs >= deadlineNs || caller.isClosed) {
       complete(Failures.TIMEOUT);
       return;
     }
@@ -79,7 +79,7 @@ final class Exchange implements DeadlineList.Operation {
     }
     Connection selected = peer.getConnection();
     connection = selected;
-    if (!selected.trySend(this, timeoutNs)) {
+    if (!selected.trySend(this, nowNs)) {
       handleLinkFailure(selected, false, "the link is closed or its send queue is full");
     }
   }

@@ -109,6 +109,13 @@ public final class Peer {
     }
   }
 
+  /** Drops a connection that was closed for being idle. The peer stays healthy. */
+  void releaseConnection(Connection source) {
+    if (source.equals(connection)) {
+      connection = null;
+    }
+  }
+
   /** Stops using {@code source} for new requests. */
   void detachConnection(Connection source) {
     if (source.equals(connection)) {

@@ -278,6 +278,22 @@ public final class Dispatcher {
   private final class CoalescerDriver implements Coalescer.Driver<IncomingRequest> {
     @Override
     public void start(Coalescer.Execution<IncomingRequest> execution) {
+      if (!manager.awaitRenewal(
+          execution.getKey(), renewed -> continueExecution(execution, renewed))) {
+        runHandler(execution);
+      }
+    }
+
+    private void continueExecution(
+        Coalescer.Execution<IncomingRequest> execution, @Nullable CachedResponse renewed) {
+      if (renewed == null) {
+        runHandler(execution);
+      } else {
+        coalescer.complete(execution, renewed);
+      }
+    }
+
+    private void runHandler(Coalescer.Execution<IncomingRequest> execution) {
       List<IncomingRequest> requests = execution.getReads();
       startHandler(
           requests.getFirst(),

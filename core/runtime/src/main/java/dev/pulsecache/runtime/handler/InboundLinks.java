@@ -41,6 +41,7 @@ public final class InboundLinks {
       @Override
       public void onFrame(Frame frame) {
         if (frame instanceof Frame.Request request) {
+          protocolLink.receiveClockSample(request);
           dispatcher.handleLinkRequest(callerLink, request);
         } else if (frame instanceof Frame.Ping) {
           link.send(new Frame.Pong());

@@ -1,0 +1,74 @@
+package dev.pulsecache.protocol;
+
+import static dev.pulsecache.protocol.TestChain.createKey;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Leases that nothing uses end, and come back on the next use (R19). */
+class IdleLeaseTest {
+  private static final long IDLE_MS = 25_000;
+
+  private final TestChain chain = new TestChain(TestChain.LARGE);
+  private final List<CachedResponse> renewals = new ArrayList<>();
+
+  @Test
+  void idleChainSendsNoLeaseAndKeepsItsResult() {
+    chain.call("page", List.of("price"), new byte[1]);
+    chain.advanceMs(IDLE_MS);
+    long frameCount = countLeaseFrames();
+    chain.advanceMs(IDLE_MS);
+    assertThat(countLeaseFrames()).isEqualTo(frameCount);
+    assertThat(chain.service.findResult(createKey("page"))).isNull();
+
+    assertThat(chain.service.awaitRenewal(createKey("page"), renewals::add)).isTrue();
+    chain.runUntilIdle();
+    assertThat(renewals)
+        .containsExactly(chain.service.findResult(createKey("page")))
+        .doesNotContainNull();
+  }
+
+  @Test
+  void writeDuringASuspensionIsSeenAfterIt() {
+    chain.call("page", List.of("price"), new byte[1]);
+    chain.advanceMs(IDLE_MS);
+    chain.serviceToOrigin.toHolder.isPaused = true;
+    var isReady = chain.beginWrite("price");
+    chain.advanceMs(100);
+    assertThat(isReady).isTrue();
+
+    assertThat(chain.service.awaitRenewal(createKey("page"), renewals::add)).isTrue();
+    chain.serviceToOrigin.toHolder.isPaused = false;
+    chain.advanceMs(20);
+    assertThat(renewals).containsOnlyNulls().hasSize(1);
+  }
+
+  @Test
+  void hitsAloneKeepEveryLease() {
+    chain.call("page", List.of("price"), new byte[1]);
+    for (int second = 0; second < 60; second += 3) {
+      chain.advanceMs(3000);
+      assertThat(chain.isCachedAtGateway("page")).isTrue();
+    }
+  }
+
+  @Test
+  void waitForARenewalIsBounded() {
+    chain.call("page", List.of("price"), new byte[1]);
+    chain.advanceMs(IDLE_MS);
+    chain.serviceToOrigin.toHolder.isPaused = true;
+    chain.service.awaitRenewal(createKey("page"), renewals::add);
+    chain.advanceMs(300);
+    assertThat(renewals).containsOnlyNulls().hasSize(1);
+    assertThat(chain.service.awaitRenewal(createKey("page"), renewals::add)).isFalse();
+  }
+
+  private long countLeaseFrames() {
+    return List.of(chain.origin, chain.service, chain.gateway).stream()
+        .map(Manager::getStats)
+        .mapToLong(stats -> stats.leaseFrameCount() + stats.clockFrameCount())
+        .sum();
+  }
+}
