@@ -1,0 +1,72 @@
+# Results that survive a failure
+
+## Problem
+
+A failure changes no row, yet R9 revoked everything derived from a late or closed link. A page reads dozens of rows, so one store
+leader's crash emptied most top-level caches: 2 million results and 108,000 failed requests on 45 machines. Writes then waited for a
+whole lease (2.7 s with the election).
+
+## Options for a store leader
+
+About 500,000 keys have to move within the second that the old lease leaves. Only the last option was built; the costs of the
+others are estimates.
+
+| Option | Leader's cost per key | Verdict |
+|---|---|---|
+| Read every key again and compare the bytes | A request, a row lookup or an initial value, and a body: about 4 µs | 2 s. It also cannot cover PostgreSQL keys, which have no content. |
+| Followers mirror the grant table | None at a failover | Every grant would be replicated all the time. |
+| One wildcard grant per link | None | Each write would go to every client of the shard: 900 frames at full size. |
+| Grants by key hash, without result records | About 0.06 µs | A hash match cannot be probed, so early cutoff is lost, and eviction needs a second path. |
+| The holder names its keys and a log position; the leader grants those unchanged since (R17) | A hash lookup, a result and a grant | Chosen. Afterwards they are ordinary grants. |
+
+The position is not a log index. A restored store repeats indexes and terms, so a term has a random id, and the position counts changed
+keys within it. The history is a bounded map from key hash to last change, which every replica keeps.
+
+A deploy of the replicas can change an initial value without any write. The first version would have preserved the old one for good.
+A term now logs a hash of the application, and another hash ends the history.
+
+## Ending the successor's wait
+
+The first idea was to log each client incarnation, and to have it promise to reject earlier terms. That needs term comparisons at every
+client, and a client can open a new link to the deposed leader after its promise. Logging each *link* is simpler: a deposed leader cannot
+commit a new one, and the promise becomes "this link is closed and nothing depends on it" (R18). The same frame frees the grants of a
+reset link at a service, whose writes used to wait for a lease. The price is one commit before a link's first read.
+
+Two faults were found on the way. Reads that waited for that commit were evaluated in one burst, past the leader's time slices; they now
+enter the read queue after it. And the first clock sample of a link waits at a follower during the election, which made the new lease
+shorter than the old, so reclaiming waited for the next round: write p99 was 684 ms in the simulated crash below.
+
+A planned handover used to revoke everything so that the successor need not wait. It is now an ordinary change of leader.
+
+## Services
+
+There is no position for a service, so its calls are sent again and compared (R16). Three details took the most thought.
+
+- **Old guards.** A result that consumed a guarded response has an edge to the guard, or names a local guard that has. Revoking those
+  would undo the migration. Releasing the guard right after its responses is unsafe: a result that is still being revoked may wait only
+  through the local guard, and a write reaches only the guard. The guard is therefore held until every other entry of the link is freed.
+- **A late link used to keep its entries** and lose only their dependents. With guards detached, that had the same hole, so it releases
+  them. This removed a mode, and a clause of early cutoff.
+- **Pacing.** Every caller resends at once, to instances that have just taken over the failed one's requests, and none knows how many
+  others there are. A fixed window is right for 2 callers or for 400, so the window follows latency.
+
+## Figures
+
+`bin/simulate scale`, `pullwick-peak.yaml` at 16,000 requests/s with a round trip of 0.2 ms, commit `c6c7ef0`. Each row is the worst second.
+
+| Fault | Errors | Handler runs per request | Results revoked |
+|---|--:|--:|--:|
+| None | 0 | 2.2 | 12,000 |
+| Leader crash | 0 | 2.3 | 30,000 |
+| Leader pause | 0 | 2.5 | 58,000 |
+| Crash of one of two `product_info` instances | 0 | 3.4 | 13,000 |
+| Drain of one of two instances of three services at once | 0 | 5.8, for 4 s | 73,000 |
+
+A drain moves entries whose dependents will never be read again, because a holder cannot see the hits above it.
+
+## Not built: leases from a coordinator
+
+If every process held one lease from a membership service, as in FaRM, links would need none, and a failure would be announced
+instead of timed out. Lease traffic would be linear in processes. It was rejected on paper. An announcement is complete only when every
+process has freed what it derived, and those reports wait for each other in a cycle when two processes fail; breaking that needs a second
+kind of acknowledgement. One slow process anywhere would delay every write that is blocked, and the coordinator's outage would stop all hits.
