@@ -51,7 +51,7 @@ public final class ClusterFileWatcher {
       logger.info("Reloaded {}", file);
       return true;
     } catch (InvalidInputException e) {
-      logger.error("Keeping the previous configuration:\n{}", e.getMessage());
+      logger.error("Keeping the previous configuration: {}", e.getMessage());
       return false;
     }
   }

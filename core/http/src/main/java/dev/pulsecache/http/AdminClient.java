@@ -1,5 +1,6 @@
 package dev.pulsecache.http;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.pulsecache.config.Address;
 import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.config.TlsConfig;
@@ -13,6 +14,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
@@ -37,20 +39,22 @@ public final class AdminClient implements AutoCloseable {
     }
   }
 
-  private final HttpClient client;
+  private static final long RELOAD_INTERVAL_NS = 1_000_000_000;
+
+  private final @Nullable TlsCredentials credentials;
   private final String scheme;
   private final Duration timeout;
 
+  @GuardedBy("this")
+  private HttpClient client;
+
+  @GuardedBy("this")
+  private long lastReloadNs = System.nanoTime();
+
   public AdminClient(ClusterConfig config, Duration timeout) {
-    HttpClient.Builder builder =
-        HttpClient.newBuilder()
-            .version(HttpClient.Version.HTTP_1_1)
-            .proxy(HttpClient.Builder.NO_PROXY);
     TlsConfig tls = config.security().tls();
-    if (tls != null) {
-      builder.sslContext(new TlsCredentials(config.name(), tls).createJdkClientContext());
-    }
-    this.client = builder.build();
+    this.credentials = tls == null ? null : new TlsCredentials(config.name(), tls);
+    this.client = createClient(credentials);
     this.scheme = config.security().getAdminScheme();
     this.timeout = timeout;
   }
@@ -84,18 +88,42 @@ public final class AdminClient implements AutoCloseable {
 
   /** Aborts the requests in progress. */
   @Override
-  public void close() {
+  public synchronized void close() {
     client.shutdownNow();
   }
 
   private CompletableFuture<String> sendRequest(
       HttpRequest.Builder request, Address address, String target) {
     URI uri = URI.create(scheme + "://" + address + target);
-    return client
+    return getClient()
         .sendAsync(request.uri(uri).timeout(timeout).build(), HttpResponse.BodyHandlers.ofString())
         .thenApply(AdminClient::getBody)
         // The request's own timeout ends with the response headers.
         .orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS);
+  }
+
+  /** Follows changed certificates, so that a dashboard can outlive them. */
+  private synchronized HttpClient getClient() {
+    if (credentials != null && System.nanoTime() - lastReloadNs > RELOAD_INTERVAL_NS) {
+      lastReloadNs = System.nanoTime();
+      credentials.reloadFiles();
+      if (!credentials.getJdkClientContext().equals(client.sslContext())) {
+        client.shutdown(); // Its requests in progress complete.
+        client = createClient(credentials);
+      }
+    }
+    return client;
+  }
+
+  private static HttpClient createClient(@Nullable TlsCredentials credentials) {
+    HttpClient.Builder builder =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .proxy(HttpClient.Builder.NO_PROXY);
+    if (credentials != null) {
+      builder.sslContext(credentials.getJdkClientContext());
+    }
+    return builder.build();
   }
 
   private static String getBody(HttpResponse<String> response) {

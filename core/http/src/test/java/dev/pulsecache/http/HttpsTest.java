@@ -33,7 +33,7 @@ class HttpsTest {
   @BeforeAll
   static void createCertificates() throws Exception {
     files = DevelopmentCertificates.createFiles(directory, "test", List.of("127.0.0.1"));
-    memberContext = new TlsCredentials("test", files).createJdkClientContext();
+    memberContext = new TlsCredentials("test", files).getJdkClientContext();
     var builder =
         SslContextBuilder.forClient()
             .sslProvider(SslProvider.JDK)

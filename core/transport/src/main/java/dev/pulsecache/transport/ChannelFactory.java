@@ -17,7 +17,6 @@ import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.unix.Socket;
 import io.netty.handler.ssl.ClientAuth;
-import io.netty.handler.ssl.SslContext;
 import io.netty.util.AttributeKey;
 import io.netty.util.NetUtil;
 import java.io.IOException;
@@ -60,8 +59,7 @@ public final class ChannelFactory implements TransportFactory {
   private static final int MAX_ACCEPTS_PER_ITERATION = 1024;
 
   private final @Nullable TlsCredentials credentials;
-  private final @Nullable SslContext serverContext;
-  private final @Nullable SslContext clientContext;
+  private final ClientAuth clientAuth;
   private final boolean allowPlaintext;
   private final ChannelCustomizer customizer;
 
@@ -71,8 +69,7 @@ public final class ChannelFactory implements TransportFactory {
       boolean allowPlaintext,
       ChannelCustomizer customizer) {
     this.credentials = credentials;
-    this.serverContext = credentials == null ? null : credentials.createServerContext(clientAuth);
-    this.clientContext = credentials == null ? null : credentials.createClientContext();
+    this.clientAuth = clientAuth;
     this.allowPlaintext = allowPlaintext;
     this.customizer = customizer;
   }
@@ -95,6 +92,11 @@ public final class ChannelFactory implements TransportFactory {
   public Transport createTransport(
       IoLoop loop, String clusterName, String instanceId, LinkSettings settings) {
     return new SocketTransport(loop, this, clusterName, instanceId, settings);
+  }
+
+  /** Returns null without TLS. */
+  public @Nullable TlsCredentials getCredentials() {
+    return credentials;
   }
 
   /** Returns the admin server's variant: no customizer, and an optional client certificate. */
@@ -190,8 +192,10 @@ public final class ChannelFactory implements TransportFactory {
               @Override
               protected void initChannel(Channel channel) {
                 configureChannel(channel);
-                if (clientContext != null) {
-                  channel.pipeline().addLast(clientContext.newHandler(channel.alloc()));
+                if (credentials != null) {
+                  channel
+                      .pipeline()
+                      .addLast(credentials.getClientContext().newHandler(channel.alloc()));
                 }
                 initializer.accept(channel);
               }
@@ -271,8 +275,10 @@ public final class ChannelFactory implements TransportFactory {
       connectionCount.incrementAndGet();
       channel.closeFuture().addListener(_ -> connectionCount.decrementAndGet());
       configureChannel(channel);
-      if (serverContext != null) {
-        channel.pipeline().addLast(serverContext.newHandler(channel.alloc()));
+      if (credentials != null) {
+        channel
+            .pipeline()
+            .addLast(credentials.getServerContext(clientAuth).newHandler(channel.alloc()));
       }
       initializer.accept(channel);
     }

@@ -5,32 +5,21 @@ import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.config.ClusterFileWatcher;
 import dev.pulsecache.config.InstanceConfig;
 import dev.pulsecache.config.InvalidInputException;
-import dev.pulsecache.http.AdminServer;
 import dev.pulsecache.http.CacheRoutes;
+import dev.pulsecache.http.ProcessHost;
 import dev.pulsecache.postgres.PostgresTracker;
-import dev.pulsecache.runtime.NodeOptions;
 import dev.pulsecache.runtime.ServiceNode;
 import dev.pulsecache.transport.ChannelCustomizer;
-import dev.pulsecache.transport.ChannelFactory;
-import dev.pulsecache.transport.EpollLoop;
-import dev.pulsecache.transport.IoLoop;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.MeterBinder;
-import io.micrometer.prometheusmetrics.PrometheusConfig;
-import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
-import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
 
@@ -39,9 +28,8 @@ final class EmbeddedNode implements MeterBinder, AutoCloseable {
   final ServiceNode serviceNode;
   final InstanceConfig instance;
 
-  private final IoLoop loop;
+  private final ProcessHost host;
   private final List<MeterRegistry> registries = new CopyOnWriteArrayList<>();
-  private final Deque<Runnable> closeActions = new ConcurrentLinkedDeque<>();
   private final Map<String, MethodEndpoint> endpointsByMethodName = new ConcurrentHashMap<>();
   private volatile @Nullable PostgresTracker tracker;
 
@@ -53,49 +41,20 @@ final class EmbeddedNode implements MeterBinder, AutoCloseable {
       throw new InvalidInputException(
           "pulse.instance-id: " + properties.instanceId() + " is a store replica");
     }
-    ChannelFactory channelFactory = ChannelFactory.create(config, ChannelCustomizer.NONE);
     instance = instanceConfig;
-    loop = new EpollLoop("pulse-main");
-    closeActions.push(loop::close);
+    host = new ProcessHost(config, ChannelCustomizer.NONE);
     try {
       serviceNode =
-          ServiceNode.startClient(
-              loop, config, instance.id(), NodeOptions.DEFAULT.withChannelFactory(channelFactory));
-      closeActions.push(serviceNode::close);
-      startAdminServer(channelFactory);
-      watchClusterFile(watcher);
+          ServiceNode.startClient(host.getLoop(), config, instance.id(), host.createNodeOptions());
+      host.addCloseAction(serviceNode::close);
+      bindTo(host.getMeterRegistry());
+      CacheRoutes.addRoutes(
+          host.startAdminServer(instance.adminAddress(), serviceNode::isReady), serviceNode);
+      host.watchClusterFile(watcher, serviceNode::updateConfig);
     } catch (IOException | RuntimeException e) {
-      close();
+      host.close();
       throw e;
     }
-  }
-
-  private void startAdminServer(ChannelFactory channelFactory) throws IOException {
-    var registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-    bindTo(registry);
-    var server =
-        new AdminServer(
-            channelFactory,
-            instance.adminAddress().toSocketAddress(),
-            registry,
-            serviceNode::isReady);
-    closeActions.push(server::close);
-    CacheRoutes.addRoutes(server, serviceNode);
-  }
-
-  private void watchClusterFile(ClusterFileWatcher watcher) {
-    ScheduledExecutorService executor =
-        Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().name("pulse-config").daemon().factory());
-    closeActions.push(executor::close);
-    long intervalMs = ClusterFileWatcher.POLL_INTERVAL.toMillis();
-    Runnable poll =
-        () -> {
-          if (watcher.pollChange()) {
-            serviceNode.updateConfig(watcher.getConfig());
-          }
-        };
-    var _ = executor.scheduleWithFixedDelay(poll, intervalMs, intervalMs, TimeUnit.MILLISECONDS);
   }
 
   MethodEndpoint getEndpoint(String methodName) {
@@ -116,7 +75,7 @@ final class EmbeddedNode implements MeterBinder, AutoCloseable {
   /** Returns the tracker of the application's database, which is closed with this node. */
   PostgresTracker createTracker(DataSource dataSource) {
     var newTracker = new PostgresTracker(dataSource);
-    closeActions.push(newTracker::close);
+    host.addCloseAction(newTracker::close);
     tracker = newTracker;
     return newTracker;
   }
@@ -128,19 +87,21 @@ final class EmbeddedNode implements MeterBinder, AutoCloseable {
   /** Returns a bridge that is closed with this node. */
   ApplicationBridge createBridge(InetSocketAddress serverAddress) {
     var bridge =
-        new ApplicationBridge(loop, serverAddress, serviceNode.getConfig().requestTimeout());
-    closeActions.push(bridge::close);
+        new ApplicationBridge(
+            host.getLoop(), serverAddress, serviceNode.getConfig().requestTimeout());
+    host.addCloseAction(bridge::close);
     return bridge;
   }
 
   @Override
   public void bindTo(MeterRegistry registry) {
     registries.add(registry);
+    host.bindTo(registry);
     serviceNode.bindTo(registry);
   }
 
   @Override
   public void close() {
-    closeActions.forEach(Runnable::run);
+    host.close();
   }
 }

@@ -23,10 +23,11 @@ import java.util.function.BiFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs a {@link PulseProcess} as the whole JVM: arguments, reloads, signals and exit status. */
+/** Runs a {@link PulseProcess} as the whole JVM: arguments, signals and exit status. */
 public final class ProcessRunner {
   private static final Logger logger = LoggerFactory.getLogger(ProcessRunner.class);
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(25);
+  private static final Duration FAILURE_POLL_INTERVAL = Duration.ofMillis(250);
 
   private ProcessRunner() {}
 
@@ -75,11 +76,9 @@ public final class ProcessRunner {
     ProcessOptions options = optionsFactory.apply(config, processConfig);
     try (PulseProcess process = PulseProcess.start(config, processConfig, options)) {
       logger.info("Started {} on {}", processConfig.id(), processConfig.getAddresses());
-      while (!stopRequest.await(ClusterFileWatcher.POLL_INTERVAL.toMillis(), MILLISECONDS)) {
+      process.watchClusterFile(watcher);
+      while (!stopRequest.await(FAILURE_POLL_INTERVAL.toMillis(), MILLISECONDS)) {
         process.checkNotFailed();
-        if (watcher.pollChange()) {
-          process.updateConfig(watcher.getConfig());
-        }
       }
       logger.info("Draining {}", processConfig.id());
       process.drain().get(DRAIN_TIMEOUT.toMillis(), MILLISECONDS);

@@ -2,24 +2,20 @@ package dev.pulsecache.launcher;
 
 import dev.pulsecache.config.Address;
 import dev.pulsecache.config.ClusterConfig;
+import dev.pulsecache.config.ClusterFileWatcher;
 import dev.pulsecache.config.InstanceConfig;
 import dev.pulsecache.config.ProcessConfig;
 import dev.pulsecache.config.ReplicaConfig;
 import dev.pulsecache.http.AdminServer;
+import dev.pulsecache.http.ProcessHost;
 import dev.pulsecache.runtime.ApplicationRegistry;
 import dev.pulsecache.runtime.NodeOptions;
 import dev.pulsecache.runtime.ServiceNode;
 import dev.pulsecache.sidecar.Sidecar;
 import dev.pulsecache.store.StoreNode;
-import dev.pulsecache.transport.ChannelFactory;
-import dev.pulsecache.transport.EpollLoop;
 import dev.pulsecache.transport.IoLoop;
 import io.micrometer.core.instrument.MeterRegistry;
-import io.micrometer.prometheusmetrics.PrometheusConfig;
-import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -28,22 +24,18 @@ import java.util.concurrent.CompletableFuture;
  * admin server. Thread-safe.
  */
 public final class PulseProcess implements AutoCloseable {
-  private final IoLoop loop;
+  private final ProcessHost host;
   private final ProcessRole role;
-  private final PrometheusMeterRegistry meterRegistry =
-      new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
   private final AdminServer adminServer;
   private volatile boolean serving;
 
-  private PulseProcess(
-      IoLoop loop, ProcessRole role, ChannelFactory channelFactory, Address adminAddress)
+  private PulseProcess(ProcessHost host, ProcessRole role, Address adminAddress)
       throws IOException {
-    this.loop = loop;
+    this.host = host;
     this.role = role;
-    role.bindTo(meterRegistry);
-    this.adminServer =
-        new AdminServer(
-            channelFactory, adminAddress.toSocketAddress(), meterRegistry, this::isReady);
+    host.bindTo(host.getMeterRegistry());
+    role.bindTo(host.getMeterRegistry());
+    this.adminServer = host.startAdminServer(adminAddress, this::isReady);
     role.addAdminRoutes(adminServer);
   }
 
@@ -54,16 +46,13 @@ public final class PulseProcess implements AutoCloseable {
     boolean isSidecar = Sidecar.isSidecar(config, processConfig);
     ApplicationRegistry application =
         ApplicationLoader.loadApplication(isSidecar ? null : config.application());
-    ChannelFactory channelFactory = ChannelFactory.create(config, options.channelCustomizer());
-    NodeOptions nodeOptions =
-        NodeOptions.DEFAULT
-            .withClock(options.clock())
-            .withChannelFactory(channelFactory)
-            .withTransportDecorator(options.transportDecorator());
-    Deque<Runnable> rollbackActions = new ArrayDeque<>();
+    var host = new ProcessHost(config, options.channelCustomizer());
     try {
-      var loop = new EpollLoop("pulse-main");
-      rollbackActions.push(loop::close);
+      IoLoop loop = host.getLoop();
+      NodeOptions nodeOptions =
+          host.createNodeOptions()
+              .withClock(options.clock())
+              .withTransportDecorator(options.transportDecorator());
       ProcessRole role =
           switch (processConfig) {
             case InstanceConfig instance when isSidecar ->
@@ -73,9 +62,8 @@ public final class PulseProcess implements AutoCloseable {
             case ReplicaConfig replica ->
                 new ReplicaRole(StoreNode.start(loop, config, replica, application, nodeOptions));
           };
-      rollbackActions.push(role::close);
-      var process = new PulseProcess(loop, role, channelFactory, processConfig.adminAddress());
-      rollbackActions.push(process.adminServer::close);
+      host.addCloseAction(role::close);
+      var process = new PulseProcess(host, role, processConfig.adminAddress());
       options.startListener().accept(process);
       long pid = ProcessHandle.current().pid();
       process.adminServer.addQuery(
@@ -84,13 +72,13 @@ public final class PulseProcess implements AutoCloseable {
       process.serving = true;
       return process;
     } catch (IOException | RuntimeException e) {
-      rollbackActions.forEach(Runnable::run);
+      host.close();
       throw e;
     }
   }
 
   public IoLoop getLoop() {
-    return loop;
+    return host.getLoop();
   }
 
   public AdminServer getAdminServer() {
@@ -98,7 +86,7 @@ public final class PulseProcess implements AutoCloseable {
   }
 
   public MeterRegistry getMeterRegistry() {
-    return meterRegistry;
+    return host.getMeterRegistry();
   }
 
   /** Returns empty in a store replica. */
@@ -119,9 +107,9 @@ public final class PulseProcess implements AutoCloseable {
     return serving && role.isReady();
   }
 
-  /** Applies a changed cluster file. */
-  public void updateConfig(ClusterConfig config) {
-    role.updateConfig(config);
+  /** Applies each change of the cluster file. */
+  void watchClusterFile(ClusterFileWatcher watcher) {
+    host.watchClusterFile(watcher, role::updateConfig);
   }
 
   /** Stops reporting ready. Completes when {@link #close} would fail no request. */
@@ -139,8 +127,6 @@ public final class PulseProcess implements AutoCloseable {
 
   @Override
   public void close() {
-    adminServer.close();
-    role.close();
-    loop.close();
+    host.close();
   }
 }
