@@ -82,6 +82,32 @@ class BenchCommandTest {
     assertThat(report.check().repliesChecked()).isEqualTo(report.check().repliesReceived());
   }
 
+  @Test
+  void comparesEachFaultWithAndWithoutTheCache() throws IOException {
+    Path overlay =
+        Files.writeString(
+            directory.resolve("faults.yaml"),
+            """
+            duration_s: 2
+            faults: [{at_s: 1, action: pause, duration_s: 0.1, target: {type: instance, service: data}}]
+            """);
+
+    assertThat(
+            new CommandLine(new CompareFaultsCommand())
+                .execute(
+                    "src/test/resources/all-steps.yaml",
+                    overlay.toString(),
+                    "--cached-capacity=1",
+                    "--uncached-capacity=0.5",
+                    "--report-dir=" + directory))
+        .isZero();
+    // Each arrival has three requests.
+    assertThat(BenchReport.readJson(directory.resolve("strict-faults.json")).check().repliesChecked())
+        .isEqualTo(3 * 28);
+    assertThat(BenchReport.readJson(directory.resolve("off-faults.json")).check().repliesChecked())
+        .isEqualTo(3 * 14);
+  }
+
   private BenchReport runBenchmark(int expectedExitStatus, String... extraArguments) {
     Path jsonFile = directory.resolve("report.json");
     List<String> arguments =

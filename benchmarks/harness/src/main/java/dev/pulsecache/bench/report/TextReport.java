@@ -1,5 +1,6 @@
 package dev.pulsecache.bench.report;
 
+import java.util.stream.Stream;
 import com.google.errorprone.annotations.FormatMethod;
 import com.google.errorprone.annotations.FormatString;
 import dev.pulsecache.bench.fault.FaultOutcome;
@@ -193,11 +194,12 @@ public final class TextReport {
                 ? ""
                 : String.format(
                     Locale.ROOT,
-                    "; %,d requests and %.3f%% of reads failed in [%d, %d]",
+                    "; %,d requests and %.3f%% of reads failed in [%d, %d]%s",
                     impact.failedRequests(),
                     100 * impact.readErrorShare(),
                     impact.startS(),
-                    impact.endS()));
+                    impact.endS(),
+ overlapsOtherFault(impact, faults) ? ", with other faults" : ""));
       }
     }
     if (!faults.isEmpty()) {
@@ -207,6 +209,14 @@ public final class TextReport {
           faults.stream().filter(FaultOutcome::injected).count(),
           faults.size());
     }
+  }
+
+  private static boolean overlapsOtherFault(FaultOutcome.Impact impact, List<FaultOutcome> faults) {
+    return faults.stream()
+            .flatMap(fault -> Stream.ofNullable(fault.impact()))
+            .filter(other -> other.startS() < impact.endS() && impact.startS() < other.endS())
+            .count()
+        > 1;
   }
 
   private void appendGoodput(BenchReport report) {
