@@ -102,7 +102,8 @@ class BenchCommandTest {
                     "--report-dir=" + directory))
         .isZero();
     // Each arrival has three requests.
-    assertThat(BenchReport.readJson(directory.resolve("strict-faults.json")).check().repliesChecked())
+    assertThat(
+            BenchReport.readJson(directory.resolve("strict-faults.json")).check().repliesChecked())
         .isEqualTo(3 * 28);
     assertThat(BenchReport.readJson(directory.resolve("off-faults.json")).check().repliesChecked())
         .isEqualTo(3 * 14);

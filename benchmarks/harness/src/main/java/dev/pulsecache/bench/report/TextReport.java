@@ -1,6 +1,5 @@
 package dev.pulsecache.bench.report;
 
-import java.util.stream.Stream;
 import com.google.errorprone.annotations.FormatMethod;
 import com.google.errorprone.annotations.FormatString;
 import dev.pulsecache.bench.fault.FaultOutcome;
@@ -12,6 +11,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Formats a report for a terminal. */
@@ -199,7 +199,7 @@ public final class TextReport {
                     100 * impact.readErrorShare(),
                     impact.startS(),
                     impact.endS(),
- overlapsOtherFault(impact, faults) ? ", with other faults" : ""));
+                    overlapsOtherFault(impact, faults) ? ", with other faults" : ""));
       }
     }
     if (!faults.isEmpty()) {
