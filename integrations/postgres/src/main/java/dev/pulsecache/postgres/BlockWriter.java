@@ -1,5 +1,6 @@
 package dev.pulsecache.postgres;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.pulsecache.api.ServiceException;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -21,29 +22,41 @@ import org.jspecify.annotations.Nullable;
  */
 final class BlockWriter {
   /** Must be far below {@link BlockResolver#MIN_BLOCK_AGE_NS}. */
-  static final long JOIN_WINDOW_NS = TimeUnit.MILLISECONDS.toNanos(100);
+  static final long JOIN_WINDOW_NS = TimeUnit.MILLISECONDS.toNanos(200);
 
   private static final long MAX_PAUSE_NS = TimeUnit.MILLISECONDS.toNanos(2);
   private static final int MIN_CONSECUTIVE_WRITE_COUNT = 4;
   private static final int MAX_SHARED_KEY_COUNT = 64;
   private static final int MAX_HISTORY_COUNT = 4096;
 
-  private record KeySet(long sourceId, long serverId, List<Long> keys) {}
-
-  /** The recent writes of one key set. Guarded by its own lock. */
+  /** The recent writes of one list of keys. */
   private static final class History {
-    long lastWriteNs;
-    int consecutiveWriteCount;
-    @Nullable HeldBlock sharedBlock;
+    volatile long lastWriteNs;
+    volatile @Nullable HeldBlock sharedBlock;
+
+    @GuardedBy("this")
+    private int consecutiveWriteCount;
+
+    /**
+     * Counts a transaction that began at {@code startNs}, and returns whether to share its block.
+     */
+    synchronized boolean countWrite(long startNs) {
+      boolean isConsecutive = startNs - lastWriteNs < MAX_PAUSE_NS;
+      consecutiveWriteCount =
+          isConsecutive ? Math.min(consecutiveWriteCount + 1, MIN_CONSECUTIVE_WRITE_COUNT) : 1;
+      return consecutiveWriteCount == MIN_CONSECUTIVE_WRITE_COUNT;
+    }
   }
 
   /** A block in the store, with a count of the reasons to keep it. */
   private final class HeldBlock {
     final Block block;
+    final long clusterId;
     final long requestedAtNs;
     final AtomicInteger referenceCount = new AtomicInteger(1);
 
-    HeldBlock(Block block, long requestedAtNs) {
+    HeldBlock(Block block, long clusterId, long requestedAtNs) {
+      this.clusterId = clusterId;
       this.block = block;
       this.requestedAtNs = requestedAtNs;
     }
@@ -64,11 +77,11 @@ final class BlockWriter {
   private final SourceRegistry registry;
   private final BlockResolver resolver;
   private final ScheduledExecutorService executor;
-  private final Map<KeySet, History> histories =
+  private final Map<List<Long>, History> histories =
       Collections.synchronizedMap(
           new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true) {
             @Override
-            protected boolean removeEldestEntry(Map.Entry<KeySet, History> eldest) {
+            protected boolean removeEldestEntry(Map.Entry<List<Long>, History> eldest) {
               return size() > MAX_HISTORY_COUNT;
             }
           });
@@ -84,6 +97,16 @@ final class BlockWriter {
     this.executor = executor;
   }
 
+  /** Returns the barrier of {@code transaction} if a shared block has its keys, or null. */
+  @Nullable CommitBarrier joinSharedBlock(Changes.Transaction transaction) {
+    History history = histories.get(transaction.keys());
+    HeldBlock block = history == null ? null : history.sharedBlock;
+    // The transaction had its id before this instant, on which BlockResolver relies.
+    return history != null && block != null && block.tryJoin(store.getMonotonicNs())
+        ? createBarrier(transaction, block, history)
+        : null;
+  }
+
   /** Blocks the changed keys, and waits until no result derived from them is servable. */
   CommitBarrier passBarrier(Changes changes, long deadlineNs) {
     long clusterId =
@@ -93,62 +116,45 @@ final class BlockWriter {
       throw new ServiceException(
           ServiceException.Kind.UNAVAILABLE, SourceRecord.describeOtherCluster());
     }
+    Changes.Transaction transaction = changes.transaction();
+    CommitBarrier barrier = joinSharedBlock(transaction);
+    if (barrier != null) {
+      return barrier;
+    }
     History history =
-        changes.keys().size() > MAX_SHARED_KEY_COUNT
+        transaction.keys().size() > MAX_SHARED_KEY_COUNT
             ? new History()
-            : histories.computeIfAbsent(
-                new KeySet(changes.sourceId(), changes.serverId(), changes.keys()),
-                _ -> new History());
-    HeldBlock block = acquireBlock(changes, history, deadlineNs);
-    recordWrite(history);
-    return new CommitBarrier(
-        clusterId + ":" + changes.digest(),
-        () ->
-            resolver.hasEnded(
-                changes.systemId(), changes.transactionId(), /* includesEarlier= */ false),
-        () -> {
-          recordWrite(history);
-          block.release();
-        });
-  }
-
-  private void recordWrite(History history) {
-    synchronized (history) {
-      history.lastWriteNs = store.getMonotonicNs();
-    }
-  }
-
-  private HeldBlock acquireBlock(Changes changes, History history, long deadlineNs) {
-    // The transaction had its id before this instant, on which BlockResolver relies.
+            : histories.computeIfAbsent(transaction.keys(), _ -> new History());
     long nowNs = store.getMonotonicNs();
-    boolean isShared;
-    synchronized (history) {
-      boolean isConsecutive = nowNs - changes.ageNs() - history.lastWriteNs < MAX_PAUSE_NS;
-      history.consecutiveWriteCount =
-          isConsecutive
-              ? Math.min(history.consecutiveWriteCount + 1, MIN_CONSECUTIVE_WRITE_COUNT)
-              : 1;
-      if (history.sharedBlock != null && history.sharedBlock.tryJoin(nowNs)) {
-        return history.sharedBlock;
-      }
-      isShared = history.consecutiveWriteCount == MIN_CONSECUTIVE_WRITE_COUNT;
-    }
+    boolean isShared = history.countWrite(nowNs - changes.ageNs());
     var block =
         new Block(
             changes.sourceId(),
             UUID.randomUUID().toString(),
             changes.systemId(),
-            isShared ? Block.SHARED : changes.transactionId());
+            isShared ? Block.SHARED : transaction.id());
     store.runCall(
-        () -> store.createStore(deadlineNs).commitAsync(block.createInsertion(changes.keys())));
-    var heldBlock = new HeldBlock(block, nowNs);
+        () -> store.createStore(deadlineNs).commitAsync(block.createInsertion(transaction.keys())));
+    var heldBlock = new HeldBlock(block, clusterId, nowNs);
     if (isShared) {
       heldBlock.referenceCount.incrementAndGet();
       var _ = executor.schedule(heldBlock::release, JOIN_WINDOW_NS, TimeUnit.NANOSECONDS);
-      synchronized (history) {
-        history.sharedBlock = heldBlock;
-      }
+      history.sharedBlock = heldBlock;
     }
-    return heldBlock;
+    return createBarrier(transaction, heldBlock, history);
+  }
+
+  private CommitBarrier createBarrier(
+      Changes.Transaction transaction, HeldBlock held, History history) {
+    history.lastWriteNs = store.getMonotonicNs();
+    return new CommitBarrier(
+        held.clusterId + ":" + transaction.digest(),
+        () ->
+            resolver.hasEnded(
+                held.block.systemId(), transaction.id(), /* includesEarlier= */ false),
+        () -> {
+          history.lastWriteNs = store.getMonotonicNs();
+          held.release();
+        });
   }
 }

@@ -16,7 +16,6 @@ import java.util.regex.Pattern;
  *
  * @param clusterId the cluster to which the database is attached, or 0 before its first use
  * @param ageNs how long the transaction had been open
- * @param digest covers the source, the transaction and the keys
  */
 record Changes(
     long clusterId,
@@ -24,11 +23,18 @@ record Changes(
     long ageNs,
     long sourceId,
     long systemId,
-    long transactionId,
-    List<Long> keys,
-    String digest) {
+    Transaction transaction) {
+  /** The part that a receipt covers: a result of {@code pulse.format_changes()}. */
+  record Transaction(long id, List<Long> keys, String digest) {
+    static Transaction parse(String text) {
+      List<Long> fields = Arrays.stream(text.split(" ", -1)).map(Long::valueOf).toList();
+      return new Transaction(
+          fields.getFirst(), fields.subList(1, fields.size()), computeDigest(text));
+    }
+  }
+
   private static final Pattern FORMAT =
-      Pattern.compile("v2 (\\S+) (\\S+) (\\S+) ((\\S+) (\\S+) (\\S+) (.+))");
+      Pattern.compile("v2 (\\S+) (\\S+) (\\S+) (\\S+) (\\S+) (\\S+ .+)");
 
   /** Throws {@link IllegalArgumentException} if {@code text} is malformed. */
   static Changes parse(String text) {
@@ -42,11 +48,9 @@ record Changes(
         Long.parseLong(fields.group(1)),
         Long.parseLong(fields.group(2)),
         TimeUnit.MICROSECONDS.toNanos(Long.parseLong(fields.group(3))),
+        Long.parseLong(fields.group(4)),
         Long.parseLong(fields.group(5)),
-        Long.parseLong(fields.group(6)),
-        Long.parseLong(fields.group(7)),
-        Arrays.stream(fields.group(8).split(" ", -1)).map(Long::valueOf).toList(),
-        computeDigest(fields.group(4)));
+        Transaction.parse(fields.group(6)));
   }
 
   private static String computeDigest(String text) {

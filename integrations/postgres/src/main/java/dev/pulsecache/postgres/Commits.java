@@ -2,28 +2,64 @@ package dev.pulsecache.postgres;
 
 import dev.pulsecache.postgres.PostgresDriver.TransactionState;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.Optional;
-import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
-/** The steps between the last change of a transaction and its commit. */
-final class Commits {
-  private Commits() {}
+/**
+ * The steps between the last change of a transaction and its commit. The transaction holds its row
+ * locks throughout, so they take as few round trips as possible.
+ *
+ * @param writer is asked only if the transaction changed a tracked table
+ * @param deadlineNs returns the deadline of the barrier
+ */
+record Commits(Supplier<BlockWriter> writer, LongSupplier deadlineNs) {
+  /** Equals {@code pulse.format_changes()}, but works without the schema. */
+  private static final String CHANGED_KEYS_SQL =
+      "SELECT pg_current_xact_id_if_assigned()::text || rtrim(nullif(current_setting('pulse.keys', true), ''))";
+
+  private static final String CONFIRM_SQL = "SELECT pulse.confirm_barrier(?)";
+
+  /** Passes any barrier that the open transaction needs, and commits it. */
+  void commitTransaction(Connection connection) throws SQLException {
+    Optional<CommitBarrier> barrier = confirmChanges(connection, CONFIRM_SQL + ";COMMIT");
+    connection.commit(); // After that COMMIT, this only informs the pool.
+    barrier.ifPresent(CommitBarrier::release);
+  }
 
   /** Returns empty if the connection has no open transaction that needs a barrier. */
-  static Optional<CommitBarrier> prepareCommit(
-      Connection connection, Function<String, CommitBarrier> barrierFactory) throws SQLException {
-    // The first query works without the schema pulse.
-    if (PostgresDriver.getTransactionState(connection) != TransactionState.OPEN
-        || !Connections.queryBoolean(connection, "current_setting('pulse.keys', true) <> ''")) {
+  Optional<CommitBarrier> prepareCommit(Connection connection) throws SQLException {
+    return confirmChanges(connection, CONFIRM_SQL);
+  }
+
+  /** {@code changes} is a result of {@code pulse.get_changes()}. */
+  CommitBarrier passBarrier(String changes) {
+    return writer.get().passBarrier(Changes.parse(changes), deadlineNs.getAsLong());
+  }
+
+  private Optional<CommitBarrier> confirmChanges(Connection connection, String confirmationSql)
+      throws SQLException {
+    String changedKeys =
+        PostgresDriver.getTransactionState(connection) == TransactionState.OPEN
+            ? Connections.queryText(connection, CHANGED_KEYS_SQL)
+            : null;
+    if (changedKeys == null) {
       return Optional.empty();
     }
-    String changes = Connections.queryText(connection, "SELECT pulse.get_changes()");
-    if (changes == null) {
-      return Optional.empty();
+    CommitBarrier barrier = writer.get().joinSharedBlock(Changes.Transaction.parse(changedKeys));
+    if (barrier == null) {
+      String changes = Connections.queryText(connection, "SELECT pulse.get_changes()");
+      if (changes == null) {
+        return Optional.empty(); // The database is detached.
+      }
+      barrier = passBarrier(changes);
     }
-    CommitBarrier barrier = barrierFactory.apply(changes);
-    Connections.queryText(connection, "SELECT pulse.confirm_barrier(?)", barrier.getReceipt());
+    try (PreparedStatement confirmation = connection.prepareStatement(confirmationSql)) {
+      confirmation.setString(1, barrier.getReceipt());
+      confirmation.execute();
+    }
     return Optional.of(barrier);
   }
 

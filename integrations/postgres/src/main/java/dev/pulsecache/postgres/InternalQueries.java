@@ -33,11 +33,10 @@ final class InternalQueries {
   }
 
   /** {@code timeoutSeconds} is that of the application's statement, or 0. */
-  InternalQueries(Connection connection, int timeoutSeconds)
-      throws SQLException, UncacheableException {
+  InternalQueries(Connection connection, int timeoutSeconds) throws SQLException {
     TransactionState state = PostgresDriver.getTransactionState(connection);
     if (state == TransactionState.FAILED) {
-      throw new UncacheableException(UncacheableReason.SQL_ERROR, "the transaction has failed");
+      throw new SQLException("the transaction has failed", "25P02");
     }
     this.connection = connection;
     this.timeoutSeconds = timeoutSeconds;
@@ -80,15 +79,20 @@ final class InternalQueries {
       boolean hasRows = executeStatement(statement);
       checkSession(statement);
       for (RowReader reader : readers) {
-        while (!hasRows && statement.getUpdateCount() >= 0) {
-          hasRows = statement.getMoreResults();
-        }
-        for (ResultSet rows = statement.getResultSet(); rows.next(); ) {
+        for (ResultSet rows = skipToRows(statement, hasRows); rows.next(); ) {
           reader.readRow(rows);
         }
         hasRows = statement.getMoreResults();
       }
     }
+  }
+
+  private static ResultSet skipToRows(Statement statement, boolean isAtRows) throws SQLException {
+    boolean hasRows = isAtRows;
+    while (!hasRows && statement.getUpdateCount() >= 0) {
+      hasRows = statement.getMoreResults();
+    }
+    return statement.getResultSet();
   }
 
   /** Runs {@code sql}, undoes its local settings, and returns the details of its messages. */

@@ -19,7 +19,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import javax.sql.DataSource;
@@ -79,14 +78,12 @@ public final class PostgresTracker implements AutoCloseable {
 
   /** Returns a view of {@code connection} whose queries and commits belong to one handler run. */
   public Connection wrapConnection(Connection connection, ReadContext context) {
-    Function<String, CommitBarrier> barrierFactory =
-        changes -> {
-          context
-              .markUncacheable(); // From here on, a failure of the handler may have had an effect.
-          return passHandlerBarrier(context, changes);
-        };
+    if (ExternalReads.allowsWrites(getScope(context))) {
+      context.markUncacheable(); // A failure of the handler may have had an effect.
+    }
     return JdbcProxy.createProxy(
-        Connection.class, new TrackedConnection(this, connection, () -> context, barrierFactory));
+        Connection.class,
+        new TrackedConnection(this, connection, () -> context, createCommits(context)));
   }
 
   /**
@@ -96,8 +93,7 @@ public final class PostgresTracker implements AutoCloseable {
    */
   public Connection wrapConnection(Connection connection, ServiceNode node, SqlScope scope) {
     return JdbcProxy.createProxy(
-        Connection.class,
-        new TrackedConnection(this, connection, scope, changes -> passBarrier(node, changes)));
+        Connection.class, new TrackedConnection(this, connection, scope, createCommits(node)));
   }
 
   /**
@@ -258,17 +254,17 @@ public final class PostgresTracker implements AutoCloseable {
   @CanIgnoreReturnValue
   public <T> T runTransaction(WriteContext context, SqlFunction<T> transaction)
       throws SQLException {
-    return commitTransaction(transaction, connection -> prepareCommit(context, connection));
+    // Once a commit was attempted, a failure of the handler may have had an effect.
+    return commitTransaction(transaction, createCommits(context), context::markUncacheable);
   }
 
   /** Like {@link #runTransaction(WriteContext, SqlFunction)}, for code outside a handler. */
   @CanIgnoreReturnValue
   public <T> T runTransaction(ServiceNode node, SqlFunction<T> transaction) throws SQLException {
-    return commitTransaction(transaction, connection -> prepareCommit(node, connection));
+    return commitTransaction(transaction, createCommits(node), () -> {});
   }
 
-  private <T> T commitTransaction(
-      SqlFunction<T> transaction, SqlFunction<Optional<CommitBarrier>> preparation)
+  private <T> T commitTransaction(SqlFunction<T> transaction, Commits commits, Runnable onAttempt)
       throws SQLException {
     return Connections.useConnection(
         dataSource,
@@ -279,9 +275,13 @@ public final class PostgresTracker implements AutoCloseable {
             throw new SQLException(
                 "the transaction was rolled back, because one of its statements failed", "25P02");
           }
-          Optional<CommitBarrier> barrier = preparation.apply(connection);
-          connection.commit();
-          barrier.ifPresent(CommitBarrier::release);
+          try {
+            commits.commitTransaction(connection);
+          } catch (SQLException e) {
+            onAttempt.run();
+            throw e;
+          }
+          onAttempt.run();
           return result;
         });
   }
@@ -294,8 +294,7 @@ public final class PostgresTracker implements AutoCloseable {
    */
   public Optional<CommitBarrier> prepareCommit(WriteContext context, Connection connection)
       throws SQLException {
-    Optional<CommitBarrier> barrier =
-        Commits.prepareCommit(connection, changes -> passBarrier(context, changes));
+    Optional<CommitBarrier> barrier = createCommits(context).prepareCommit(connection);
     context.markUncacheable(); // From here on, a failure of the handler may have had an effect.
     return barrier;
   }
@@ -303,7 +302,7 @@ public final class PostgresTracker implements AutoCloseable {
   /** Like {@link #prepareCommit(WriteContext, Connection)}, for code outside a handler. */
   public Optional<CommitBarrier> prepareCommit(ServiceNode node, Connection connection)
       throws SQLException {
-    return Commits.prepareCommit(connection, changes -> passBarrier(node, changes));
+    return createCommits(node).prepareCommit(connection);
   }
 
   /**
@@ -316,20 +315,27 @@ public final class PostgresTracker implements AutoCloseable {
    *     cluster
    */
   public CommitBarrier passBarrier(WriteContext context, String changes) {
-    return passHandlerBarrier(context, changes);
+    return createCommits(context).passBarrier(changes);
   }
 
   /** Like {@link #passBarrier(WriteContext, String)}, for code outside a handler. */
   public CommitBarrier passBarrier(ServiceNode node, String changes) {
-    DatabaseMonitor monitor = getMonitor(node.getStoreClient());
-    long deadlineNs = monitor.store.getMonotonicNs() + node.getConfig().requestTimeout().toNanos();
-    return monitor.blockWriter.passBarrier(Changes.parse(changes), deadlineNs);
+    return createCommits(node).passBarrier(changes);
   }
 
-  private CommitBarrier passHandlerBarrier(ReadContext context, String changes) {
-    return getMonitor(StoreClient.fromContext(context))
-        .blockWriter
-        .passBarrier(Changes.parse(changes), ExternalReads.getDeadlineNs(getScope(context)));
+  private Commits createCommits(ServiceNode node) {
+    StoreClient client = node.getStoreClient();
+    return new Commits(
+        () -> getMonitor(client).blockWriter,
+        () ->
+            client.getExternalReads().getMonotonicNs()
+                + node.getConfig().requestTimeout().toNanos());
+  }
+
+  private Commits createCommits(ReadContext context) {
+    return new Commits(
+        () -> getMonitor(StoreClient.fromContext(context)).blockWriter,
+        () -> ExternalReads.getDeadlineNs(getScope(context)));
   }
 
   /**

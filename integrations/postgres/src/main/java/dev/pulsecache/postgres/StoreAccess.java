@@ -62,7 +62,7 @@ final class StoreAccess {
       if (!awaitCompletion(instance.observeCalls(reads), READ_TIMEOUT_NS)) {
         throw createUnavailableException();
       }
-      reads.forEach(CallFuture::join);
+      reads.forEach(ExternalReads::joinMiss);
     } catch (ServiceException e) {
       if (e.getKind() != ServiceException.Kind.OVERLOADED) {
         failingSinceNs.compareAndSet(NOT_FAILING, startNs);

@@ -3,6 +3,7 @@ package dev.pulsecache.postgres;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pulsecache.api.ReadContext;
 import dev.pulsecache.postgres.Connections.SqlCloseable;
+import dev.pulsecache.postgres.PostgresDriver.TransactionState;
 import java.lang.reflect.Method;
 import java.sql.Connection;
 import java.sql.DatabaseMetaData;
@@ -11,7 +12,6 @@ import java.sql.SQLTransactionRollbackException;
 import java.sql.Statement;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,12 +19,10 @@ import org.jspecify.annotations.Nullable;
  * commit. It works at the level of JDBC, so it sees every statement of an ORM. Not thread-safe.
  */
 final class TrackedConnection extends JdbcProxy {
-  /** Passes the barrier for a result of {@code pulse.get_changes()}. */
-  private final Function<String, CommitBarrier> barrierFactory;
-
   private final PostgresTracker tracker;
   private final Connection connection;
   private final SqlScope scope;
+  private final Commits commits;
 
   /** The run that this connection last marked. Its further statements need no tracking. */
   private @Nullable ReadContext uncacheableContext;
@@ -32,14 +30,11 @@ final class TrackedConnection extends JdbcProxy {
   private boolean hasChangedSettings;
 
   TrackedConnection(
-      PostgresTracker tracker,
-      Connection connection,
-      SqlScope scope,
-      Function<String, CommitBarrier> barrierFactory) {
+      PostgresTracker tracker, Connection connection, SqlScope scope, Commits commits) {
     this.tracker = tracker;
     this.connection = connection;
     this.scope = scope;
-    this.barrierFactory = barrierFactory;
+    this.commits = commits;
   }
 
   Connection getDelegate() {
@@ -80,21 +75,29 @@ final class TrackedConnection extends JdbcProxy {
       connection.commit(); // The driver refuses it.
       return;
     }
-    runCommit(
+    rollBackOnFailure(
         () -> {
-          connection.commit();
+          commits.commitTransaction(connection);
           return true;
         });
   }
 
-  /** Runs {@code commit} once any open transaction has passed the barrier. */
-  @CanIgnoreReturnValue
+  /**
+   * Runs a {@code COMMIT} that is sent as text, once any open transaction has passed the barrier.
+   */
   <T> T runCommit(SqlAction<T> commit) throws SQLException {
-    Optional<CommitBarrier> barrier;
+    Optional<CommitBarrier> barrier = rollBackOnFailure(() -> commits.prepareCommit(connection));
+    T result = commit.run();
+    barrier.ifPresent(CommitBarrier::release);
+    return result;
+  }
+
+  /** A failed commit must end the transaction. */
+  @CanIgnoreReturnValue
+  private <T> T rollBackOnFailure(SqlAction<T> step) throws SQLException {
     try {
-      barrier = Commits.prepareCommit(connection, barrierFactory);
+      return step.run();
     } catch (SQLException | RuntimeException e) {
-      // A failed commit must end the transaction.
       try (SqlCloseable _ = () -> Connections.executeSql(connection, "ROLLBACK")) {
         throw e instanceof SQLException failure
             ? failure
@@ -102,9 +105,6 @@ final class TrackedConnection extends JdbcProxy {
                 "rolled back, because the write barrier failed: " + e.getMessage(), "40000", e);
       }
     }
-    T result = commit.run();
-    barrier.ifPresent(CommitBarrier::release);
-    return result;
   }
 
   /** Runs a statement of an auto-commit connection in a transaction that passes the barrier. */
@@ -141,6 +141,9 @@ final class TrackedConnection extends JdbcProxy {
       throw new UncacheableException(
           UncacheableReason.UNTRACKED_SESSION,
           "the application changed a setting or the schema of the connection");
+    }
+    if (PostgresDriver.getTransactionState(connection) == TransactionState.FAILED) {
+      throw new UncacheableException(UncacheableReason.SQL_ERROR, "the transaction has failed");
     }
     var queries = new InternalQueries(connection, timeoutSeconds);
     long fingerprint =

@@ -55,7 +55,7 @@ BEGIN
 END $$;
 
 CREATE OR REPLACE FUNCTION pulse.handle_ddl_end() RETURNS event_trigger LANGUAGE plpgsql
-SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 DECLARE
   is_change boolean;
 BEGIN
@@ -85,7 +85,7 @@ END $$;
 
 -- The catalog no longer describes dropped objects. A tracked table shows by its triggers.
 CREATE OR REPLACE FUNCTION pulse.handle_ddl_drop() RETURNS event_trigger LANGUAGE plpgsql
-SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 BEGIN
   IF current_setting('pulse.is_installing', true) IS DISTINCT FROM 'on' AND EXISTS (
       SELECT FROM pg_event_trigger_dropped_objects()
@@ -101,7 +101,7 @@ END $$;
 
 -- This command commits before ddl_command_end fires, so no barrier could precede its effect.
 CREATE OR REPLACE FUNCTION pulse.handle_ddl_start() RETURNS event_trigger LANGUAGE plpgsql
-SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 BEGIN
   IF current_query() ~* '\mdetach\M[^;]*\mconcurrently\M'
       AND (SELECT is_enforced FROM pulse.binding)

@@ -44,7 +44,7 @@ $$;
 
 -- Returns why changes of the rows of target might go unnoticed, or NULL.
 CREATE OR REPLACE FUNCTION pulse.find_table_problem(target regclass) RETURNS text
-LANGUAGE sql STABLE AS $$
+LANGUAGE sql STABLE SET jit = off AS $$
   SELECT CASE
     WHEN root IS NULL THEN format('%s is not tracked; run "pulse postgres track"', target)
     WHEN NOT pulse.is_trackable(root) THEN
@@ -167,7 +167,7 @@ END $$;
 
 -- Tracks a table. Its key columns are the indexed ones, added_columns, and those that it had.
 CREATE OR REPLACE FUNCTION pulse.track_table(target regclass, added_columns text[] DEFAULT '{}')
-RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 DECLARE
   invalid_column text := (SELECT unnest(added_columns)
                           EXCEPT SELECT name FROM pulse.list_hashable_columns(target) LIMIT 1);
@@ -195,7 +195,7 @@ END $$;
 
 -- The transaction must pass the barrier.
 CREATE OR REPLACE FUNCTION pulse.untrack_table(target regclass) RETURNS void LANGUAGE plpgsql
-SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 BEGIN
   PERFORM pulse.check_owner(target);
   PERFORM set_config('pulse.is_installing', 'on', true);

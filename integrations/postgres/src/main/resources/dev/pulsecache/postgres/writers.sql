@@ -42,23 +42,21 @@ BEGIN
   END LOOP;
 END $$;
 
--- Returns "SOURCE_ID SYSTEM_ID TRANSACTION_ID KEY...".
-CREATE OR REPLACE FUNCTION pulse.format_changes() RETURNS text LANGUAGE plpgsql AS $$
-BEGIN
-  RETURN (SELECT concat_ws(' ', source_id, system_identifier, pg_current_xact_id(),
-                           trim(current_setting('pulse.keys', true)))
-          FROM pulse.installation, pg_control_system());
-END $$;
+-- Returns "TRANSACTION_ID KEY...", the text that a receipt covers.
+CREATE OR REPLACE FUNCTION pulse.format_changes() RETURNS text LANGUAGE sql
+RETURN pg_current_xact_id()::text || rtrim(current_setting('pulse.keys', true));
 
--- Returns "v2 CLUSTER_ID SERVER_ID AGE_US " and the formatted changes, or NULL if no barrier is
--- needed. CLUSTER_ID is 0 while the database is unbound. AGE_US is the age of the transaction.
+-- Returns "v2 CLUSTER_ID SERVER_ID AGE_US SOURCE_ID SYSTEM_ID TRANSACTION_ID KEY...", or NULL if no
+-- barrier is needed. CLUSTER_ID is 0 while the database is unbound. AGE_US is the transaction's age.
 CREATE OR REPLACE FUNCTION pulse.get_changes() RETURNS text LANGUAGE plpgsql AS $$
 BEGIN
   IF current_setting('pulse.keys', true) <> '' THEN
+    -- No join: these tables have no statistics, and a large estimate would turn on JIT compilation.
     RETURN (SELECT concat_ws(' ', 'v2', coalesce(cluster_id, 0), pulse.get_server_id(),
                      (extract(epoch FROM clock_timestamp() - now()) * 1000000)::bigint,
-                     pulse.format_changes())
-            FROM pulse.binding WHERE is_enforced);
+                     (SELECT source_id FROM pulse.installation),
+                     (pg_control_system()).system_identifier, pulse.format_changes())
+            FROM pulse.binding WHERE is_enforced LIMIT 1);
   END IF;
   RETURN NULL;
 END $$;
@@ -66,7 +64,7 @@ END $$;
 -- A receipt is "CLUSTER_ID:DIGEST".
 CREATE OR REPLACE FUNCTION pulse.confirm_barrier(receipt text) RETURNS text LANGUAGE plpgsql AS $$
 BEGIN
-  IF receipt ~ '^-?[0-9]+:' AND (SELECT cluster_id IS NULL FROM pulse.binding) THEN
+  IF (SELECT cluster_id IS NULL FROM pulse.binding) AND receipt ~ '^-?[0-9]+:' THEN
     PERFORM pulse.bind_cluster(split_part(receipt, ':', 1)::bigint, 0);
   END IF;
   RETURN set_config('pulse.receipt', receipt, true);

@@ -5,6 +5,7 @@ import static dev.pulsecache.store.StoreCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.pulsecache.api.ServiceException;
 import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.runtime.ServiceNode;
 import dev.pulsecache.store.StoreCluster;
@@ -85,7 +86,9 @@ final class AttachmentTest extends TrackerTestBase {
 
     // Both would otherwise wait for the request's deadline, which is that of the test.
     assertUncacheable(createPriceQuery(2), "7", UnsavedReason.STORE_UNAVAILABLE);
-    assertThatThrownBy(() -> commitSql(UPDATE)).hasMessageContaining("pulse postgres detach");
+    assertThatThrownBy(() -> commitSql(UPDATE))
+        .hasFieldOrPropertyWithValue("kind", ServiceException.Kind.UNAVAILABLE)
+        .hasMessageContaining("pulse postgres detach");
     assertThat(tracker.findProblem()).isPresent();
 
     replicaIds.forEach(cluster::startProcess);

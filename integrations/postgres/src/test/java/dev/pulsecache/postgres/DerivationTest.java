@@ -268,6 +268,7 @@ final class DerivationTest extends TrackerTestBase {
   @Test
   void explainsDependenciesAndReasons() {
     var query = new Query("SELECT name FROM offers WHERE id = 11");
+    cacheQuery(new Query(query.sql() + " LIMIT 1")); // The second query finds its grants cached.
     cacheQuery(query);
     assertThat(explainQuery(query).dependencies())
         .extracting(CallExplanation.Dependency::label)

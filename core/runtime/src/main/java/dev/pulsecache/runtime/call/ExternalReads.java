@@ -72,6 +72,13 @@ public final class ExternalReads {
     return completion;
   }
 
+  /** Joins a read unless it was a hit, whose decoded value would replace its label. */
+  public static void joinMiss(CallFuture<?> future) {
+    if (future instanceof Call<?> call) {
+      call.join();
+    }
+  }
+
   /** Revokes every result derived from the reads that match {@code filter}, without waiting. */
   public void revokeReads(Predicate<CallKey> filter) {
     caller.loop.execute(() -> caller.manager.clear(filter, () -> {}));
