@@ -53,6 +53,13 @@
 
   <build>
     <plugins>
+      <!-- The fault tests mostly wait for leases. -->
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <forkCount>2</forkCount>
+        </configuration>
+      </plugin>
       <!-- Other modules' tests use PostgresServer. -->
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>

@@ -105,7 +105,10 @@ public final class PostgresTracker implements AutoCloseable {
       throws SQLException {
     if (!Proxy.isProxyClass(connection.getClass())
         || !(Proxy.getInvocationHandler(connection) instanceof TrackedConnection)) {
-      declareExternalDependencies(context, dependencies);
+      markUncacheable(
+          context,
+          UncacheableReason.UNTRACKED_STATEMENT,
+          "the connection is not from PostgresTracker.wrapConnection");
     }
   }
 

@@ -237,6 +237,14 @@ final class DerivationTest extends TrackerTestBase {
     assertThat(cluster.callUntilCached(READER, SCRIPT, script)).isEqualTo("acme");
     commitSql("UPDATE brands SET name = 'z'");
     assertThat(cluster.call(READER, SCRIPT, script)).isEqualTo("z");
+
+    int unseen =
+        addScript(
+            context -> {
+              tracker.declareDependencies(context, connection, wrong);
+              return executeSql(connection, sql);
+            });
+    assertUncacheable(SCRIPT, unseen, UnsavedReason.UNTRACKED_STATEMENT);
   }
 
   @Test

@@ -186,11 +186,13 @@ final class PostgresBenchmark {
           SqlFunction<String> update = connection -> runOperation(connection, request);
           return request.schema().equals("tracked")
               ? tracker.runTransaction(context, update)
-              : runUntracked(connection -> {
-connection.setAutoCommit(false);
-String rowCount = update.apply(connection);
-connection.commit();
-return rowCount;});
+              : runUntracked(
+                  connection -> {
+                    connection.setAutoCommit(false);
+                    String rowCount = update.apply(connection);
+                    connection.commit();
+                    return rowCount;
+                  });
         });
   }
 

@@ -5,9 +5,6 @@ import static dev.pulsecache.store.StoreCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.pulsecache.api.Row;
-import dev.pulsecache.api.StoreWriter;
-import dev.pulsecache.store.StoreCluster;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -174,17 +171,6 @@ final class PostgresFaultTest extends TrackerTestBase {
     connection.commit();
     assertThat(readPrice(1)).isEqualTo("5");
     assertThat(cacheQuery(createPriceQuery(1))).isEqualTo("5");
-  }
-
-  private List<Block> listBlocks() throws SQLException {
-    long sourceId =
-        Long.parseLong(executeSql(connection, "SELECT source_id FROM pulse.installation"));
-    StoreWriter store =
-        cluster
-            .getInstance(WRITER)
-            .getStoreClient()
-            .createDetachedStore(StoreCluster.TIMEOUT.toNanos());
-    return store.scan(Block.INDEX.getKey(sourceId)).stream().map(Row::value).toList();
   }
 
   private static void assertBlockedFor(long durationMs) {

@@ -9,6 +9,8 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pulsecache.api.ReadContext;
 import dev.pulsecache.api.ReadEndpoint;
 import dev.pulsecache.api.Registry;
+import dev.pulsecache.api.Row;
+import dev.pulsecache.api.StoreWriter;
 import dev.pulsecache.api.WriteEndpoint;
 import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.UnsavedReason;
@@ -179,6 +181,17 @@ abstract class TrackerTestBase {
     assertThat(cacheQuery(query)).isEqualTo(before);
     commitSql(sql);
     assertThat(runQuery(query)).isEqualTo(after);
+  }
+
+  List<Block> listBlocks() throws SQLException {
+    long sourceId =
+        Long.parseLong(executeSql(connection, "SELECT source_id FROM pulse.installation"));
+    StoreWriter store =
+        cluster
+            .getInstance(WRITER)
+            .getStoreClient()
+            .createDetachedStore(StoreCluster.TIMEOUT.toNanos());
+    return store.scan(Block.INDEX.getKey(sourceId)).stream().map(Row::value).toList();
   }
 
   static void commitSql(String sql) {

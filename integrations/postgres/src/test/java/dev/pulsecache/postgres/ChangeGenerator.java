@@ -1,0 +1,130 @@
+package dev.pulsecache.postgres;
+
+import java.util.List;
+
+/** Generates a schema, and writes and migrations for it. Some of those fail, which is harmless. */
+final class ChangeGenerator {
+  static final List<String> TAGS = List.of("x", "X", "y", "z");
+
+  /** The sessions in which queries run. */
+  static final List<String> SESSION_SETTINGS =
+      List.of(
+          "SET TimeZone = 'UTC'",
+          "SET TimeZone = 'Asia/Tokyo'; SET search_path = tenant, public",
+          "SET ROLE reader");
+
+  private static final List<String> TABLES = List.of("a", "b", "c", "untracked");
+
+  private final Choices choices;
+
+  ChangeGenerator(Choices choices) {
+    this.choices = choices;
+  }
+
+  String generateSchema() {
+    var sql =
+        new StringBuilder(
+            """
+            CREATE SCHEMA tenant;
+            CREATE TYPE mood AS ENUM ('sad', 'glad');
+            CREATE COLLATION ignore_case (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
+            CREATE TABLE a (id int PRIMARY KEY, ref bigint, tag varchar(5), odd %s, val int);
+            CREATE INDEX ON a (ref); CREATE INDEX ON a (tag); CREATE INDEX ON a (odd);
+            CREATE TABLE b (LIKE a INCLUDING ALL);
+            CREATE TABLE untracked (LIKE a INCLUDING ALL);
+            CREATE TABLE c (LIKE a INCLUDING ALL) PARTITION BY RANGE (id);
+            CREATE TABLE c_low PARTITION OF c FOR VALUES FROM (0) TO (5);
+            CREATE TABLE c_high PARTITION OF c FOR VALUES FROM (5) TO (99);
+            ALTER TABLE b ENABLE ROW LEVEL SECURITY;
+            """
+                .formatted(choices.oddType.sql()));
+    sql.append(generatePolicy()).append(generateFunction()).append(generateViews());
+    for (int index = 0; index < 8 * TABLES.size(); index++) {
+      sql.append(generateUpsert(TABLES.get(index % TABLES.size())));
+    }
+    return sql
+        + "GRANT USAGE ON SCHEMA public TO reader; SELECT pulse.track_table('a'), pulse.track_table('b'), pulse.track_table('c')";
+  }
+
+  String generateWrite() {
+    String table = choices.pick("a", "a", "b", "b", "c", "c", "untracked", "tenant.a");
+    String where = " WHERE id = " + choices.pickId();
+    return switch (choices.pickIndex(8)) {
+      case 0 -> "DELETE FROM " + table + where;
+      case 1 -> "UPDATE " + table + " SET id = " + choices.pickId() + where;
+      case 2, 3 -> "UPDATE " + table + " SET val = " + choices.pickIndex(100) + where;
+      default -> generateUpsert(table);
+    };
+  }
+
+  String generateMigration() {
+    String alter = "DROP VIEW joined, grouped; ALTER TABLE " + choices.pick("a", "b");
+    return switch (choices.pickIndex(12)) {
+      case 0 ->
+          "ALTER TABLE a RENAME TO swap; ALTER TABLE b RENAME TO a; ALTER TABLE swap RENAME TO b";
+      case 1 ->
+          alter
+              + " ALTER ref TYPE "
+              + choices.pick("int", "bigint", "numeric")
+              + ";"
+              + generateViews();
+      case 2 ->
+          alter
+              + " ALTER tag TYPE "
+              + choices.pick("text", "text COLLATE ignore_case")
+              + ";"
+              + generateViews();
+      case 3, 4 -> generateViews();
+      case 5 -> generatePolicy();
+      case 6 -> generateFunction();
+      case 7 -> "ALTER TABLE b " + choices.pick("ENABLE", "DISABLE") + " ROW LEVEL SECURITY";
+      case 8 ->
+          choices.pick(
+              "ALTER TABLE c DETACH PARTITION c_high",
+              "ALTER TABLE c ATTACH PARTITION c_high FOR VALUES FROM (5) TO (99)");
+      case 9 ->
+          "CREATE TABLE tenant.a (LIKE b INCLUDING ALL);"
+              + choices.pick("", "SELECT pulse.track_table('tenant.a')");
+      case 10 -> "DROP TABLE tenant.a";
+      default -> "TRUNCATE " + choices.pick("c_low", "tenant.a");
+    };
+  }
+
+  private String generateUpsert(String table) {
+    return ("INSERT INTO %s VALUES (%d, %s, '%s', '%s', %d) ON CONFLICT (id) DO UPDATE"
+            + " SET (ref, tag, odd, val) = (excluded.ref, excluded.tag, excluded.odd, excluded.val);")
+        .formatted(
+            table,
+            choices.pickId(),
+            choices.pickIndex(8) == 0 ? "NULL" : choices.pickId(),
+            choices.pick(TAGS),
+            choices.pick(choices.oddType.values()),
+            choices.pickIndex(100));
+  }
+
+  private String generateViews() {
+    return """
+        CREATE OR REPLACE VIEW joined AS SELECT x.id, y.ref, x.tag, x.odd, y.val FROM a x %s b y ON y.id = x.%s;
+        CREATE OR REPLACE VIEW grouped AS SELECT id, ref, tag, odd, (sum(val) OVER (PARTITION BY %s))::int AS val FROM c;
+        GRANT SELECT ON ALL TABLES IN SCHEMA public TO reader;
+        """
+        .formatted(
+            choices.pick("JOIN", "LEFT JOIN"),
+            choices.pick("id", "ref"),
+            choices.pick("ref", "tag"));
+  }
+
+  private String generatePolicy() {
+    return "DROP POLICY IF EXISTS visible ON b; CREATE POLICY visible ON b USING (%s);"
+        .formatted(
+            choices.pick(
+                "val < 70",
+                "EXISTS (SELECT FROM c WHERE c.id = b.id)",
+                "id IN (SELECT id FROM c WHERE val > 20)"));
+  }
+
+  private String generateFunction() {
+    return "CREATE OR REPLACE FUNCTION count_related(numeric) RETURNS bigint %s LANGUAGE sql AS 'SELECT count(*) FROM %s WHERE ref = $1';"
+        .formatted(choices.pick("STABLE", "IMMUTABLE"), choices.pick(TABLES));
+  }
+}
