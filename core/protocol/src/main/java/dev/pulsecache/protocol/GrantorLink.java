@@ -178,7 +178,8 @@ public final class GrantorLink extends ProtocolLink {
       return;
     }
     boolean isDue = nowNs - lastLeaseNs >= manager.settings.getRenewalTimeoutNs();
-    for (int mask = sentLimits.heightMask; mask != 0 && !isDue; mask &= mask - 1) {
+    // A link without grants follows height 0, so that it becomes current as soon as possible.
+    for (int mask = Math.max(1, sentLimits.heightMask); mask != 0 && !isDue; mask &= mask - 1) {
       int height = Integer.numberOfTrailingZeros(mask);
       long remainingNs = Math.max(sentLimits.getNs(height), nowNs) - nowNs;
       isDue =
