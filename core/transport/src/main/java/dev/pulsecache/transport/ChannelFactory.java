@@ -12,9 +12,12 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.RecvByteBufAllocator;
+import io.netty.channel.ServerChannel;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
+import io.netty.channel.epoll.EpollServerDomainSocketChannel;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.unix.DomainSocketAddress;
 import io.netty.channel.unix.Socket;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.util.AttributeKey;
@@ -22,6 +25,7 @@ import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -127,19 +131,52 @@ public final class ChannelFactory implements TransportFactory {
   public Channel listen(
       IoLoop loop, InetSocketAddress address, int maxConnectionCount, Consumer<Channel> initializer)
       throws IOException {
+    return bind(
+        loop,
+        EpollServerSocketChannel.class,
+        resolveAddress(address),
+        new Acceptor(maxConnectionCount, initializer));
+  }
+
+  /** Like {@link #listen}, but also accepts the {@link LocalSockets} of {@link #connectToPeer}. */
+  public Channel listenToPeers(
+      IoLoop loop, InetSocketAddress address, int maxConnectionCount, Consumer<Channel> initializer)
+      throws IOException {
+    var acceptor = new Acceptor(maxConnectionCount, initializer);
+    Channel server = bind(loop, EpollServerSocketChannel.class, resolveAddress(address), acceptor);
+    SocketAddress localAddress =
+        LocalSockets.findAddress((InetSocketAddress) server.localAddress());
+    if (localAddress != null) {
+      try {
+        Channel localServer =
+            bind(loop, EpollServerDomainSocketChannel.class, localAddress, acceptor);
+        server.closeFuture().addListener(_ -> localServer.close());
+      } catch (IOException e) {
+        server.close();
+        throw e;
+      }
+    }
+    return server;
+  }
+
+  private static Channel bind(
+      IoLoop loop, Class<? extends ServerChannel> type, SocketAddress address, Acceptor acceptor)
+      throws IOException {
     ChannelFuture binding =
         new ServerBootstrap()
             .group(EpollLoop.getNettyLoop(loop))
-            .channel(EpollServerSocketChannel.class)
+            .channel(type)
             .option(ChannelOption.RECVBUF_ALLOCATOR, createAcceptPolicy())
-            .childHandler(new Acceptor(maxConnectionCount, initializer))
-            .bind(resolveAddress(address))
+            .childHandler(acceptor)
+            .bind(address)
             .awaitUninterruptibly();
     if (!binding.isSuccess()) {
+      String name =
+          address instanceof InetSocketAddress tcp
+              ? NetUtil.toSocketAddressString(tcp)
+              : address.toString().replace('\0', '@');
       throw new IOException(
-          "Cannot listen on %s: %s"
-              .formatted(NetUtil.toSocketAddressString(address), binding.cause().getMessage()),
-          binding.cause());
+          "Cannot listen on %s: %s".formatted(name, binding.cause().getMessage()), binding.cause());
     }
     return binding.channel();
   }
@@ -185,21 +222,7 @@ public final class ChannelFactory implements TransportFactory {
   public ChannelFuture connect(
       IoLoop loop, InetSocketAddress address, Consumer<Channel> initializer) {
     Channel channel = new EpollSocketChannel();
-    channel
-        .pipeline()
-        .addLast(
-            new ChannelInitializer<>() {
-              @Override
-              protected void initChannel(Channel channel) {
-                configureChannel(channel);
-                if (credentials != null) {
-                  channel
-                      .pipeline()
-                      .addLast(credentials.getClientContext().newHandler(channel.alloc()));
-                }
-                initializer.accept(channel);
-              }
-            });
+    addClientInitializer(channel, initializer);
     registerChannel(loop, channel);
     ChannelPromise connection = channel.newPromise();
     connection.addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
@@ -216,6 +239,39 @@ public final class ChannelFactory implements TransportFactory {
               }
             });
     return connection;
+  }
+
+  /**
+   * Like {@link #connect}, but uses a Unix socket if a local peer has called {@link
+   * #listenToPeers}.
+   */
+  public ChannelFuture connectToPeer(
+      IoLoop loop, InetSocketAddress address, Consumer<Channel> initializer) {
+    DomainSocketAddress localAddress = LocalSockets.findAddress(address);
+    Channel channel = localAddress == null ? null : LocalSockets.tryConnect(localAddress);
+    if (channel == null) {
+      return connect(loop, address, initializer);
+    }
+    addClientInitializer(channel, initializer);
+    return registerChannel(loop, channel);
+  }
+
+  private void addClientInitializer(Channel newChannel, Consumer<Channel> initializer) {
+    newChannel
+        .pipeline()
+        .addLast(
+            new ChannelInitializer<>() {
+              @Override
+              protected void initChannel(Channel channel) {
+                configureChannel(channel);
+                if (credentials != null) {
+                  channel
+                      .pipeline()
+                      .addLast(credentials.getClientContext().newHandler(channel.alloc()));
+                }
+                initializer.accept(channel);
+              }
+            });
   }
 
   private InetSocketAddress resolveAddress(InetSocketAddress address) throws IOException {

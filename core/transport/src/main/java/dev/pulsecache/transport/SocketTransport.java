@@ -40,7 +40,7 @@ final class SocketTransport implements Transport {
   public InetSocketAddress listen(InetSocketAddress address, Function<Link, LinkListener> acceptor)
       throws IOException {
     Channel serverChannel =
-        channelFactory.listen(
+        channelFactory.listenToPeers(
             loop,
             address,
             settings.maxInboundLinkCount(),
@@ -64,7 +64,7 @@ final class SocketTransport implements Transport {
     addLink(link);
     try {
       channelFactory
-          .connect(loop, address, link::attachChannel)
+          .connectToPeer(loop, address, link::attachChannel)
           .addListener(
               connection -> {
                 if (!connection.isSuccess()) {

@@ -40,11 +40,17 @@ public final class SystemClock implements Clock {
   }
 
   private static long readClockNs(int clockId) {
-    long[] timespec =
-        Thread.currentThread() instanceof LoopThread thread ? thread.timespec : new long[2];
+    if (Thread.currentThread() instanceof LoopThread thread) {
+      return readClockNs(clockId, thread.timespec, thread.timespecSegment);
+    }
+    long[] timespec = new long[2];
+    return readClockNs(clockId, timespec, MemorySegment.ofArray(timespec));
+  }
+
+  private static long readClockNs(int clockId, long[] timespec, MemorySegment timespecSegment) {
     int returnCode;
     try {
-      returnCode = (int) CLOCK_GETTIME.invokeExact(clockId, MemorySegment.ofArray(timespec));
+      returnCode = (int) CLOCK_GETTIME.invokeExact(clockId, timespecSegment);
     } catch (Throwable e) {
       throw new IllegalStateException("clock_gettime(" + clockId + ") failed", e);
     }

@@ -86,12 +86,30 @@ final class StoreFaultTest {
   @Test
   void shedsAReadBacklogAndKeepsServing() {
     cluster = TestApplication.startCluster(directory, 1, TestApplication.LONG_LEASE);
-    var keys = LongStream.range(0, 2000).mapToObj(index -> SLOW_ROWS.getKey(index)).toList();
+    List<CompletableFuture<?>> bulkReads = new ArrayList<>();
 
-    assertThatThrownBy(() -> cluster.evaluate(READER, context -> context.getStore().getAll(keys)))
-        .isInstanceOfSatisfying(
-            ServiceException.class,
-            failure -> assertThat(failure.getKind()).isEqualTo(ServiceException.Kind.OVERLOADED));
+    // Each read takes the leader 250 ms, and a new one arrives five times as often.
+    Awaitility.await()
+        .atMost(TIMEOUT)
+        .pollInterval(Duration.ofMillis(50))
+        .until(
+            () -> {
+              long firstIndex = 50L * bulkReads.size();
+              var keys =
+                  LongStream.range(firstIndex, firstIndex + 50)
+                      .mapToObj(index -> SLOW_ROWS.getKey(index))
+                      .toList();
+              bulkReads.add(
+                  cluster.evaluateAsync(
+                      READER, TIMEOUT, context -> context.getStore().getAll(keys)));
+              return bulkReads.stream().anyMatch(CompletableFuture::isCompletedExceptionally);
+            });
+
+    assertThat(bulkReads.getFirst()).succeedsWithin(TIMEOUT);
+    assertThat(bulkReads)
+        .filteredOn(CompletableFuture::isCompletedExceptionally)
+        .extracting(read -> ((ServiceException) read.exceptionNow()).getKind())
+        .containsOnly(ServiceException.Kind.OVERLOADED);
 
     assertThat(cluster.call(WRITER, INCREMENT, "key")).isOne();
     assertThat(cluster.call(READER, GET, "key")).isOne();

@@ -28,9 +28,11 @@ public final class JvmCommand {
           "--enable-native-access=ALL-UNNAMED",
           "--sun-misc-unsafe-memory-access=allow",
           "-Dio.netty.leakDetection.level=disabled",
+          "-Dio.netty.channel.epoll.epollWaitThreshold=0",
           "-Djdk.trackAllThreads=false",
           "-XX:+ExitOnOutOfMemoryError",
           "-XX:+UseCompactObjectHeaders",
+          "-XX:+UseTransparentHugePages",
           "-XX:-UsePerfData",
           "-XX:CICompilerCount=2",
           "-XX:ConcGCThreads=1");

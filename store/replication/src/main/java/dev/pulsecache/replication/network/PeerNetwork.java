@@ -81,7 +81,7 @@ public final class PeerNetwork {
   /** Binds the local member's address. Blocks, so it must not be called on the event loop. */
   public void listen() throws IOException {
     channels.add(
-        channelFactory.listen(
+        channelFactory.listenToPeers(
             loop,
             getLocalMember().address(),
             MAX_INBOUND_CONNECTION_COUNT,
@@ -222,7 +222,7 @@ public final class PeerNetwork {
 
   private Channel connectPeer(Member peer, Consumer<Channel> initializer) {
     ChannelFuture connection =
-        channelFactory.connect(
+        channelFactory.connectToPeer(
             loop,
             peer.address(),
             channel -> {
