@@ -40,3 +40,22 @@ The store cannot compare values: the default of a missing field is whatever the 
 each conditional write would block `commitAsync` and add a holder to invalidate. So the bytes are tried first, and only after a
 failure does the client read the rows and retry with their bytes. That also covers rows whose maps `1cdd00b` left unsorted, and
 custom codecs. A loop that fails for a real conflict would read the row next anyway.
+
+## Cost
+
+The leader reads the stored row once more for each write of a record. An update function that returns its row unchanged, timed alone
+on a shared machine whose runs differ by up to 2 times, so the figures are rough:
+
+| Row | `1cdd00b` | Search in a tree (one run) | Search while parsing (three runs) |
+|---|--:|--:|--:|
+| 10 list elements | 5 to 11 µs | 26 µs | 12 to 15 µs |
+| 10,000 list elements | 4.1 to 8.6 ms | 7.6 ms | 7.6 to 10.6 ms |
+
+The streaming search is kept because it allocates no tree; the large case is within the noise. Sorting maps and sets by the new rules
+and reading queries strictly showed no difference above the noise.
+
+## Jackson versions
+
+Spring Boot replaces Jackson 3.3.0 by 3.1.8. Lowering our own version looked like the simple answer, until the codec's tests ran on
+it: 3.1.8 refuses a row that lacks a primitive field, and misreads `Locale` keys with a script as 3.3.0 stored them. The codec now
+uses only methods of both, and sets the first behavior explicitly. The second remains for a Spring service that reads such a row.

@@ -35,7 +35,7 @@ final class JsonTrees {
     return output.toByteArray();
   }
 
-  private static Object readValue(JsonParser parser) {
+  static Object readValue(JsonParser parser) {
     return switch (parser.currentToken()) {
       case START_OBJECT -> {
         Map<String, Object> fields = new LinkedHashMap<>();

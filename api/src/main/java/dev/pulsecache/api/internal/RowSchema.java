@@ -10,6 +10,8 @@ import java.util.Map;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
 
 /**
  * The JSON fields that one version of a type declares. A write changes only those: the store copies
@@ -56,21 +58,21 @@ public final class RowSchema {
    * @throws UnknownFieldException if a field cannot be preserved
    */
   public byte[] mergeUnknownFields(byte @Nullable [] stored, byte[] replacement) {
-    Object storedTree;
     try {
-      storedTree = stored == null ? JsonTrees.NULL : JsonTrees.parseTree(stored);
+      if (stored == null || findUnknownField(document.root(), stored) == null) {
+        return replacement;
+      }
     } catch (JacksonException e) {
       return replacement; // The table had another codec.
     }
-    return findUnknownField(document.root(), storedTree) == null
-        ? replacement
-        : JsonTrees.formatTree(
-            mergeValues(document.root(), storedTree, JsonTrees.parseTree(replacement)));
+    return JsonTrees.formatTree(
+        mergeValues(
+            document.root(), JsonTrees.parseTree(stored), JsonTrees.parseTree(replacement)));
   }
 
   /** Throws {@link UnknownFieldException} if decoding {@code json} would drop a field. */
   public void checkNoUnknownField(byte[] json, String description) {
-    String field = findUnknownField(document.root(), JsonTrees.parseTree(json));
+    String field = findUnknownField(document.root(), json);
     if (field != null) {
       throw new UnknownFieldException(description, field);
     }
@@ -105,29 +107,40 @@ public final class RowSchema {
         : Integer.valueOf(((Node.Container) node).content());
   }
 
-  /** Returns the name of an unknown field at any depth. A null field holds nothing to lose. */
-  private @Nullable String findUnknownField(int index, Object value) {
-    Node node = resolveNode(index, value);
-    if (node != null && value instanceof Map<?, ?> fields) {
-      for (Map.Entry<?, ?> field : fields.entrySet()) {
-        Integer child = findChildIndex(node, field.getKey());
-        if (child == null && !field.getValue().equals(JsonTrees.NULL)) {
-          return (String) field.getKey();
-        }
-        String name = child == null ? null : findUnknownField(child, field.getValue());
-        if (name != null) {
-          return name;
-        }
-      }
-    } else if (node instanceof Node.Container container && value instanceof List<?> elements) {
-      for (Object element : elements) {
-        String name = findUnknownField(container.content(), element);
-        if (name != null) {
-          return name;
-        }
-      }
+  /**
+   * Returns the name of an unknown field at any depth. A null field holds nothing to lose. It
+   * builds no tree, because the store's leader runs it for every write and it rarely finds one.
+   */
+  private @Nullable String findUnknownField(int index, byte[] json) {
+    try (JsonParser parser = CanonicalJson.MAPPER.createParser(json)) {
+      parser.nextToken();
+      return findUnknownField(index, parser);
     }
-    return null;
+  }
+
+  /** Consumes the value at the parser's current token, unless it finds a field. */
+  private @Nullable String findUnknownField(int index, JsonParser parser) {
+    Node node = index == OPAQUE ? null : document.nodes().get(index);
+    String unknown = null;
+    if (node instanceof Node.Union && parser.isExpectedStartObjectToken()) {
+      Object tree = JsonTrees.readValue(parser); // The type id may be any of its fields.
+      unknown = findUnknownField(resolveIndex(index, tree), JsonTrees.formatTree(tree));
+    } else if (node != null && parser.isExpectedStartObjectToken()) {
+      while (unknown == null && parser.nextName() != null) {
+        String name = parser.currentName();
+        Integer child = findChildIndex(node, name);
+        if (parser.nextToken() != JsonToken.VALUE_NULL) {
+          unknown = child == null ? name : findUnknownField(child, parser);
+        }
+      }
+    } else if (node instanceof Node.Container container && parser.isExpectedStartArrayToken()) {
+      while (unknown == null && parser.nextToken() != JsonToken.END_ARRAY) {
+        unknown = findUnknownField(container.content(), parser);
+      }
+    } else {
+      parser.skipChildren();
+    }
+    return unknown;
   }
 
   private Object removeUnknownFields(int index, Object value) {
@@ -208,7 +221,7 @@ public final class RowSchema {
     }
     for (Map.Entry<Object, Queue<Object>> group : unmatched.entrySet()) {
       for (Object removed : group.getValue()) {
-        String field = findUnknownField(content, removed);
+        String field = findUnknownField(content, JsonTrees.formatTree(removed));
         // Of two elements with equal declared fields, the writer may have removed either.
         boolean isAmbiguous = !removed.equals(matches.getOrDefault(group.getKey(), removed));
         if (field != null && (hasNewElement || isAmbiguous)) {
