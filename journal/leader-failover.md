@@ -17,6 +17,9 @@ so these are rough. About 45 ms of a crash pass before the kernel closes the soc
 | Probe, immediate pre-vote, 0.6 s timeout | 264, 354, 354, 398, 415, 465 | 504, 570, 611, 669, 673, 704 |
 | Also holding requests during the election | 208, 212, 217, 221, 227, 238, 279, 312 | 465, 490, 502, 554, 671 |
 
+With results that survive and the early end of the successor's wait, the first write succeeded 232 to 395 ms after SIGKILL (6 runs, about 2,200
+before) and 541 to 766 ms after SIGSTOP (4 runs, about 3,200 before).
+
 I expected the first change to settle the crash, and it gained nothing that a client could see. The logs showed a leader after 120
 to 200 ms; the rest was the client's doubling backoff across three replicas.
 

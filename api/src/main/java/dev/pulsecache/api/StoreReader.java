@@ -33,7 +33,7 @@ public interface StoreReader {
    * change in the range that was read invalidates the result. If the prefix is not within one
    * partition, that range is one page on each shard. Successive pages are not a snapshot.
    *
-   * @throws RejectedException if the limit or the cursor is invalid
+   * @throws InvalidRequestException if the limit or the cursor is invalid
    */
   default <V> Page<V> scanPage(Scan<V> scan) {
     return scanPageAsync(scan).join();

@@ -15,7 +15,9 @@ import dev.pulsecache.transport.ChannelFactory;
 import dev.pulsecache.transport.EpollLoop;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
@@ -27,6 +29,14 @@ import picocli.CommandLine.Parameters;
     subcommands = {StoreCommand.BackupCommand.class, StoreCommand.RestoreCommand.class})
 final class StoreCommand {
   private StoreCommand() {}
+
+  private static int parsePartCount(String table, String text) {
+    if (!text.matches("(?i)all|\\d{1,9}")) {
+      throw new InvalidInputException(
+          "--partition-parts %s=%s: expected a count or all".formatted(table, text));
+    }
+    return text.equalsIgnoreCase("all") ? Integer.MAX_VALUE : Integer.parseInt(text);
+  }
 
   private static List<ShardConfig> getShards(ClusterConfig config) {
     if (config.store().shards().isEmpty()) {
@@ -60,7 +70,7 @@ final class StoreCommand {
 
   @Command(
       name = "restore",
-      description = "Writes a backup into a running store with the same number of shards.")
+      description = "Writes a backup into a running store with any number of shards.")
   static final class RestoreCommand extends AdminCommand {
     @Parameters(paramLabel = "DIRECTORY", description = "A directory that backup created.")
     private Path directory = Path.of("");
@@ -70,16 +80,26 @@ final class StoreCommand {
         description = "Overwrite or delete the store's rows. Without it, the store must be empty.")
     private boolean mayReplace;
 
+    @Option(
+        names = "--partition-parts",
+        paramLabel = "TABLE=N",
+        description =
+            "A table's argument of withPartitionParts, or all. Needed for another shard count, if the backup does not show it.")
+    private Map<String, String> partitionParts = new LinkedHashMap<>();
+
     @Override
     int execute(ClusterConfig config, AdminClient client) throws IOException {
       var _ = getShards(config);
+      Map<String, Integer> partCounts = new LinkedHashMap<>();
+      partitionParts.forEach((table, text) -> partCounts.put(table, parsePartCount(table, text)));
       NodeOptions options =
           NodeOptions.DEFAULT.withChannelFactory(
               ChannelFactory.create(config, ChannelCustomizer.NONE));
       try (var loop = new EpollLoop("pulse-restore");
           var node = ServiceNode.startClient(loop, config, "store-restore", options)) {
         BackupManifest manifest =
-            Restore.restoreBackup(directory, node.getStoreClient().listShardClients(), mayReplace);
+            Restore.restoreBackup(
+                directory, node.getStoreClient().listShardClients(), mayReplace, partCounts);
         System.out.printf(
             "Restored %,d rows of cluster %s as of %s%n",
             manifest.getRowCount(), manifest.clusterName(), manifest.time());

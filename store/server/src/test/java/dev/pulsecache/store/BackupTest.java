@@ -1,6 +1,7 @@
 package dev.pulsecache.store;
 
 import static dev.pulsecache.store.StoreCluster.waitUntil;
+import static dev.pulsecache.store.TestApplication.ACCOUNTS;
 import static dev.pulsecache.store.TestApplication.BLOBS;
 import static dev.pulsecache.store.TestApplication.COUNTERS;
 import static dev.pulsecache.store.TestApplication.GET;
@@ -29,6 +30,7 @@ import org.junit.jupiter.api.io.TempDir;
 final class BackupTest {
   private static final int SHARD_COUNT = 2;
 
+  private Map<String, Integer> partitionPartCounts = Map.of();
   @TempDir private Path directory;
   @AutoClose private StoreCluster cluster;
 
@@ -98,6 +100,33 @@ final class BackupTest {
   }
 
   @Test
+  void movesAReleasedStoreToAnotherShardCount() throws Exception {
+    cluster.close();
+    ReleasedStoreTest.extractStore(Files.createDirectory(directory.resolve("released")));
+    cluster = TestApplication.startCluster(directory.resolve("released"), SHARD_COUNT, Map.of());
+    cluster.evaluate(
+        WRITER, context -> context.getStore().putAsync(ACCOUNTS.getKey("a", 1), 7L).join());
+    Path backup = writeBackup();
+    cluster.close();
+    cluster = TestApplication.startCluster(directory.resolve("new"), 3, Map.of());
+    cluster.call(WRITER, INCREMENT, "replaced");
+
+    // The rows of "items" and "counters" show their counts. One row cannot rule out every other.
+    partitionPartCounts = Map.of("items", 2, "blobs", 1);
+    assertThatThrownBy(() -> restoreBackup(backup, true))
+        .hasMessageContainingAll("items: declared otherwise", "accounts: not declared")
+        .hasMessageNotContaining("counters");
+    partitionPartCounts = Map.of("accounts", 1, "blobs", Integer.MAX_VALUE);
+    restoreBackup(backup, true);
+
+    cluster.evaluate(READER, context -> ReleasedStoreTest.assertReleasedRows(context.getStore()));
+    long value =
+        cluster.evaluate(
+            READER, context -> context.getStore().get(ACCOUNTS.getKey("a", 1)).orElseThrow());
+    assertThat(value).isEqualTo(7);
+  }
+
+  @Test
   void refusesADamagedBackupBeforeItWrites() throws Exception {
     Path backup = writeBackup();
     cluster.call(WRITER, INCREMENT, "key");
@@ -134,7 +163,10 @@ final class BackupTest {
 
   private void restoreBackup(Path backup, boolean mayReplace) throws IOException {
     Restore.restoreBackup(
-        backup, cluster.getInstance(WRITER).getStoreClient().listShardClients(), mayReplace);
+        backup,
+        cluster.getInstance(WRITER).getStoreClient().listShardClients(),
+        mayReplace,
+        partitionPartCounts);
   }
 
   private BackupSource findLeader(int shardIndex) {

@@ -9,10 +9,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pulsecache.api.Batch;
+import dev.pulsecache.api.InvalidRequestException;
 import dev.pulsecache.api.Key;
 import dev.pulsecache.api.Page;
 import dev.pulsecache.api.ReadEndpoint;
-import dev.pulsecache.api.RejectedException;
 import dev.pulsecache.api.Row;
 import dev.pulsecache.api.Scan;
 import java.nio.file.Path;
@@ -125,7 +125,7 @@ final class PagedReadTest {
     Scan<Long> scan = Scan.of(COUNTERS.getKey(), limit).withCursor(cursor);
 
     assertThatThrownBy(() -> cluster.evaluate(READER, context -> context.getStore().scanPage(scan)))
-        .isInstanceOf(RejectedException.class)
+        .isInstanceOf(InvalidRequestException.class)
         .hasMessageContaining(expectedMessage);
   }
 

@@ -10,12 +10,14 @@ import dev.pulsecache.api.ReadContext;
 import dev.pulsecache.api.ReadEndpoint;
 import dev.pulsecache.api.Registry;
 import dev.pulsecache.api.Row;
+import dev.pulsecache.api.Scan;
 import dev.pulsecache.api.WriteEndpoint;
 import java.util.List;
 
 /**
  * Three levels of services over values that only grow. Every view reads counter 0, which makes it
- * hot; a quotient of its own counter, which most writes leave unchanged; and a scan of a group.
+ * hot; a quotient of its own counter, which most writes leave unchanged; and a scan and a page of a
+ * group.
  */
 final class StressApplication implements Application {
   static final int COUNTER_COUNT = 16;
@@ -37,12 +39,14 @@ final class StressApplication implements Application {
       ReadEndpoint.of("rows.get_value", Integer.class, Long.class);
   private static final ReadEndpoint<Integer, Long> GET_QUOTIENT =
       ReadEndpoint.of("rows.get_quotient", Integer.class, Long.class);
+  private static final ReadEndpoint<Integer, Long> GET_PAGE =
+      ReadEndpoint.of("rows.get_page", Integer.class, Long.class);
   private static final ReadEndpoint<Integer, Group> GET_GROUP =
       ReadEndpoint.of("rows.get_group", Integer.class, Group.class);
 
   record Group(long recordedCount, long scannedCount) {}
 
-  record View(int id, long hotValue, long quotient, Group group, String padding) {}
+  record View(int id, long hotValue, long quotient, Group group, long pagedCount, String padding) {}
 
   record Insert(int groupIndex, long rowId) {}
 
@@ -58,9 +62,16 @@ final class StressApplication implements Application {
                 context.call(GET_VALUE, 0),
                 context.call(GET_QUOTIENT, id % COUNTER_COUNT),
                 context.call(GET_GROUP, id % GROUP_COUNT),
+                context.call(GET_PAGE, id % GROUP_COUNT),
                 "x".repeat(id % 7 * 500)));
     registry.addRead(GET_VALUE, StressApplication::readCounter);
     registry.addRead(GET_QUOTIENT, (context, index) -> readCounter(context, index) / DIVISOR);
+    registry.addRead(
+        GET_PAGE,
+        (context, index) ->
+            context.getStore().scanPage(Scan.of(ACCOUNTS.getKey(index), 2)).rows().stream()
+                .mapToLong(Row::value)
+                .sum());
     registry.addRead(
         GET_GROUP,
         (context, index) -> {

@@ -125,6 +125,9 @@ final class StressClients implements AutoCloseable {
           .as("scannedCount")
           .isEqualTo(view.group().recordedCount())
           .isBetween(minRowCount, group.startedCount.get());
+      assertThat(view.pagedCount())
+          .as("pagedCount")
+          .isBetween(minRowCount, group.startedCount.get());
       readCount.incrementAndGet();
     }
   }

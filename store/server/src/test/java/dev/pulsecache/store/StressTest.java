@@ -18,8 +18,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Combines guards, early cutoff, eviction, scans, batches, mode switches and partitions on the real
- * runtime and store. For a long campaign, set {@code stress.rounds} and {@code stress.seed}.
+ * Combines guards, early cutoff, eviction, scans, batches, mode switches, crashes and partitions on
+ * the real runtime and store. For a long campaign, set {@code stress.rounds} and {@code
+ * stress.seed}.
  */
 final class StressTest {
   private static final int ROUND_COUNT = Integer.getInteger("stress.rounds", 2);
@@ -71,6 +72,7 @@ final class StressTest {
         partitionNetwork(
             (sender, receiver) -> sender.equals(leaderId) || receiver.equals(leaderId));
         runUndisturbed(clients);
+        restartLeader(clients);
         String relayedLeaderId = cluster.awaitLeaderId(random.nextInt(2));
         partitionNetwork(
             (sender, receiver) -> sender.equals(relayedLeaderId) && receiver.startsWith("rows"));
@@ -110,6 +112,19 @@ final class StressTest {
       node.overrideCacheMode(service, mode).join();
       clients.waitForProgress();
     }
+  }
+
+  private void restartLeader(StressClients clients) {
+    String leaderId = cluster.awaitLeaderId(random.nextInt(2));
+    StoreCluster.waitUntil(
+        () ->
+            cluster.getConfig().store().shards().stream()
+                .flatMap(shard -> shard.replicas().stream())
+                .allMatch(replica -> cluster.getReplica(replica.id()).isReady()));
+    cluster.stopProcess(leaderId);
+    runUndisturbed(clients);
+    cluster.startProcess(leaderId);
+    StoreCluster.waitUntil(cluster.getReplica(leaderId)::isReady);
   }
 
   /** Lasts longer than a lease, so that writes complete without the processes that are cut off. */

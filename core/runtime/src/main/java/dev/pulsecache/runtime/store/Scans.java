@@ -2,9 +2,9 @@ package dev.pulsecache.runtime.store;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.pulsecache.api.InvalidRequestException;
 import dev.pulsecache.api.Key;
 import dev.pulsecache.api.Page;
-import dev.pulsecache.api.RejectedException;
 import dev.pulsecache.api.Row;
 import dev.pulsecache.api.Scan;
 import dev.pulsecache.api.Table;
@@ -33,7 +33,7 @@ final class Scans {
 
   static ScanRequest createRequest(Scan<?> scan) {
     if (scan.limit() < 1 || scan.limit() > Scan.MAX_LIMIT) {
-      throw new RejectedException(
+      throw new InvalidRequestException(
           "limit is %d, expected 1 to %d".formatted(scan.limit(), Scan.MAX_LIMIT));
     }
     KeyRange range = createRequest(scan.prefix()).range();
@@ -108,7 +108,7 @@ final class Scans {
     }
   }
 
-  private static RejectedException createCursorFailure() {
-    return new RejectedException("cursor is not the nextCursor of a page");
+  private static InvalidRequestException createCursorFailure() {
+    return new InvalidRequestException("cursor is not the nextCursor of a page");
   }
 }

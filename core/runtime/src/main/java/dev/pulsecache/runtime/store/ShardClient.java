@@ -1,10 +1,11 @@
 package dev.pulsecache.runtime.store;
 
+import dev.pulsecache.api.CallFuture;
 import dev.pulsecache.protocol.KeyRange;
 import dev.pulsecache.runtime.store.StoreClient.ShardTarget;
 import java.util.List;
 
-/** Blocking, uncached access to the encoded rows of one shard, for tools. Thread-safe. */
+/** Uncached access to the encoded rows of one shard, for tools. Thread-safe. */
 public final class ShardClient {
   private static final long TIMEOUT_NS = 30_000_000_000L;
 
@@ -21,12 +22,10 @@ public final class ShardClient {
   }
 
   /** Replaces or deletes {@code rows} atomically. They must belong on this shard. */
-  public void writeRows(List<KeyValue> rows) {
-    if (!rows.isEmpty()) {
-      List<WriteOperation> operations =
-          rows.stream().<WriteOperation>map(WriteOperation.Put::new).toList();
-      createStore().startWrite(target, operations, _ -> true).join();
-    }
+  public CallFuture<?> writeRowsAsync(List<KeyValue> rows) {
+    List<WriteOperation> operations =
+        rows.stream().<WriteOperation>map(WriteOperation.Put::new).toList();
+    return createStore().startWrite(target, operations, _ -> true);
   }
 
   private ScopedStore createStore() {

@@ -26,7 +26,9 @@ public final class DataDirectory implements Closeable {
   static final String LOG_PREFIX = "log-";
   static final String SNAPSHOT_PREFIX = "snapshot-";
 
-  private static final int FORMAT_VERSION = 1;
+  /** Version 2 adds to what entries may contain, so version 1 needs only a new identity file. */
+  private static final int FORMAT_VERSION = 2;
+
   private static final String QUARANTINE_PREFIX = "corrupt-";
   private static final String CHECKSUM_KEY = "crc32c=";
   private static final String DATA_FILE_PATTERN = "(log|snapshot)-\\d{10}";
@@ -126,8 +128,7 @@ public final class DataDirectory implements Closeable {
       checkIdentity(file);
     } else if (listFiles(DATA_FILE_PATTERN).isEmpty()) {
       markIncomplete();
-      renameDurably(
-          Files.writeString(getTemporaryPath("identity"), appendChecksum(identity)), file);
+      writeIdentity();
     } else {
       throw new CorruptDataException(file, "file is missing");
     }
@@ -162,11 +163,19 @@ public final class DataDirectory implements Closeable {
     if (!content.equals(appendChecksum(storedIdentity))) {
       throw new CorruptDataException(file, "checksum mismatch");
     }
-    if (!storedIdentity.equals(identity)) {
+    if (storedIdentity.equals(identity.replaceFirst("\\d+", "1"))) {
+      writeIdentity(); // From now on, a release that cannot read the entries refuses the directory.
+    } else if (!storedIdentity.equals(identity)) {
       throw new IOException(
           "Data directory %s has %s, but this replica requires %s"
               .formatted(path, storedIdentity.lines().toList(), identity.lines().toList()));
     }
+  }
+
+  private void writeIdentity() throws IOException {
+    renameDurably(
+        Files.writeString(getTemporaryPath("identity"), appendChecksum(identity)),
+        getIdentityPath());
   }
 
   private void markIncomplete() throws IOException {
