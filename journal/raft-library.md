@@ -35,6 +35,7 @@ Reading its source before writing the adapter found these, several of which need
 | Timeouts are whole seconds | A logical clock with 100 ms per second, which skips missed ticks |
 | The leader's flush blocks its thread | Replaced by a background sync |
 | Snapshots block, stay in memory and are triggered by entry count | Written to files in the background, by bytes |
+| Its snapshot keeps a fixed number of entries, even if they are already truncated, which exposes empty slots. `RandomFaultTest` hit this once; at default settings it needs a start or a snapshot download shortly before every 524,288th entry | We set the snapshot first, so it skips its own |
 | Finds the end of a follower's log with one round trip per entry | Messages carry the sender's last index |
 | Never lowers a follower's match index | Reset on every new connection |
 | Ignores a chunk request that arrives after a retransmission | Our own handler |

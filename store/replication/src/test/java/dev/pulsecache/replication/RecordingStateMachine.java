@@ -23,6 +23,10 @@ class RecordingStateMachine implements StateMachine {
     return leadershipTerm;
   }
 
+  synchronized long getLastIndex() {
+    return lastIndex;
+  }
+
   synchronized int getRestoreCount() {
     return restoreCount;
   }

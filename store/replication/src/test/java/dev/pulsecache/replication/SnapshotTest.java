@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -99,6 +100,39 @@ class SnapshotTest extends GroupTestBase {
 
     createWait().failFast(follower.log.getTermination()::isDone).until(follower.log::isReady);
     group.waitForValues(value);
+  }
+
+  /**
+   * MicroRaft's own snapshot, at entry 128, would keep 12 entries although only 3 are in memory.
+   */
+  @Test
+  void passesTheEntryCountLimitSoonAfterARestart() throws IOException {
+    group.snapshotThresholdBytes = 2048;
+    group.startAll();
+    while (group.waitForLeader().stateMachine.getLastIndex() < 124) {
+      group.writeValues("small");
+    }
+    group.writeValues("x".repeat(5000));
+    String followerId = group.getIdsExcept(group.waitForLeader().id).getFirst();
+    Path dataDirectory = group.getDataDirectory(followerId);
+    waitUntil(() -> hasSnapshotAbove(dataDirectory, 5000));
+    group.stopReplica(followerId);
+    group.startAll();
+    CompletableFuture<Void> termination = group.getReplica(followerId).log.getTermination();
+
+    group.writeValues("126", "127", "128", "129", "130");
+    waitUntil(() -> group.getReplica(followerId).stateMachine.getLastIndex() >= 128);
+    createWait().during(Duration.ofMillis(300)).failFast(termination::isDone).until(() -> true);
+
+    group.writeValues("y".repeat(5000));
+
+    waitUntil(() -> hasSnapshotAbove(dataDirectory, 10_000) || termination.isDone());
+    assertThat(termination).isNotDone();
+  }
+
+  private static boolean hasSnapshotAbove(Path dataDirectory, long sizeBytes) {
+    return Stream.of(dataDirectory.toFile().listFiles())
+        .anyMatch(file -> file.getName().matches("snapshot-\\d+") && file.length() > sizeBytes);
   }
 
   private void startReplicasWithBlockedSnapshots(String... blockedIds) throws IOException {

@@ -19,8 +19,9 @@ import org.jspecify.annotations.Nullable;
  * take at most two thirds of {@link ReplicaSettings#maxLogHeapBytes} before a snapshot, and the
  * rest while that is written; see {@link #isFull}.
  *
- * <p>MicroRaft's own snapshots block, count entries instead of bytes, and cannot be disabled. They
- * get a placeholder, which only truncates the log in memory and makes a real snapshot due.
+ * <p>MicroRaft's own snapshots block, count entries instead of bytes, and cannot be disabled. A
+ * placeholder takes the place of each, which only truncates the log in memory and makes a real
+ * snapshot due.
  */
 final class LogCompactor {
   /** The approximate heap size of an entry without its data. */
@@ -57,6 +58,22 @@ final class LogCompactor {
 
   void countAppliedEntry(byte[] data) {
     appliedBytes += getHeapBytes(data);
+  }
+
+  /**
+   * Call it for each applied entry. Where MicroRaft is about to take a snapshot, this sets the
+   * placeholder first, so that it does not. Its own truncation keeps a fixed number of entries, and
+   * would extend the log back over entries that are already gone.
+   */
+  void setPlaceholderIfDue(RaftLog log, LogPosition applied) {
+    int interval = getPlaceholderInterval();
+    if (applied.index() % interval == 0) {
+      long minTruncationIndex =
+          applied.index() - RaftLog.getMaxLogEntryCountToKeepAfterSnapshot(interval);
+      log.setSnapshot(
+          models.createPlaceholderEntry(applied),
+          Math.max(minTruncationIndex, findTruncationIndex(log, applied.index())));
+    }
   }
 
   /** Returns whether {@code byteCount} more bytes must wait until the running snapshot ends. */

@@ -13,6 +13,7 @@ import io.microraft.model.log.SnapshotChunk;
 import io.microraft.model.log.SnapshotEntry;
 import io.microraft.model.message.AppendEntriesRequest;
 import io.microraft.persistence.RestoredRaftState;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -92,13 +93,23 @@ final class RaftModels {
   }
 
   SnapshotEntry createSnapshotEntry(SnapshotFile file) {
+    return createSnapshotEntry(new LogPosition(file.term(), file.index()), createChunks(file));
+  }
+
+  private SnapshotEntry createSnapshotEntry(LogPosition position, List<SnapshotChunk> chunks) {
     return FACTORY
         .createSnapshotEntryBuilder()
-        .setTerm(file.term())
-        .setIndex(file.index())
-        .setSnapshotChunks(createChunks(file))
+        .setTerm(position.term())
+        .setIndex(position.index())
+        .setSnapshotChunks(chunks)
         .setGroupMembersView(membersView)
         .build();
+  }
+
+  /** Its list of chunks is mutable, so that a file at the same index can replace them. */
+  SnapshotEntry createPlaceholderEntry(LogPosition position) {
+    SnapshotChunk chunk = createChunk(position.term(), position.index(), 0, 1, CHUNK_PLACEHOLDER);
+    return createSnapshotEntry(position, new ArrayList<>(List.of(chunk)));
   }
 
   RestoredRaftState createRestoredState(StoredState state) {

@@ -72,6 +72,7 @@ final class StateMachineDriver implements io.microraft.statemachine.StateMachine
 
   @Override
   public void takeSnapshot(long index, Consumer<Object> chunkConsumer) {
+    // A stopped replica applies nothing, and so has set no placeholder.
     chunkConsumer.accept(RaftModels.CHUNK_PLACEHOLDER);
   }
 
@@ -100,6 +101,7 @@ final class StateMachineDriver implements io.microraft.statemachine.StateMachine
     int term = node.get().state().log().getLogEntry(index).getTerm();
     lastApplied = new LogPosition(term, index);
     compactor.countAppliedEntry(data);
+    compactor.setPlaceholderIfDue(node.get().state().log(), lastApplied);
     if (data.length > 0) {
       stateMachine.applyEntry(term, index, data);
     } else if (isLeaderIn(term) && leadershipTerm != term) {
