@@ -22,12 +22,13 @@ import dev.pulsecache.runtime.call.ExecutionMode;
 import dev.pulsecache.runtime.call.ExecutionMode.CacheUse;
 import dev.pulsecache.runtime.call.ReadInterceptor;
 import dev.pulsecache.runtime.handler.Dispatcher;
-import dev.pulsecache.runtime.handler.EmbeddedEndpoint;
+import dev.pulsecache.runtime.handler.EmbeddedRuns;
 import dev.pulsecache.runtime.handler.HandlerContext;
 import dev.pulsecache.runtime.handler.HandlerServices;
 import dev.pulsecache.runtime.handler.HostedEndpoint;
 import dev.pulsecache.runtime.handler.InboundLinks;
 import dev.pulsecache.runtime.handler.Registration;
+import dev.pulsecache.runtime.integration.EmbeddedEndpoint;
 import dev.pulsecache.runtime.routing.Membership;
 import dev.pulsecache.runtime.scheduler.HandlerScheduler;
 import dev.pulsecache.runtime.store.StoreClient;
@@ -179,7 +180,7 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
             (_, _) -> {
               throw new RejectedException(endpoint.getName() + " serves only its own process");
             });
-    return new EmbeddedEndpoint(addEndpoint(registration), options, services, manager, clock);
+    return new EmbeddedRuns(addEndpoint(registration), options, services, manager, clock);
   }
 
   /** Returns this instance's endpoint named {@code service.method}, or null. */

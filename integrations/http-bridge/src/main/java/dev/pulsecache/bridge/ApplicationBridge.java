@@ -1,7 +1,10 @@
 package dev.pulsecache.bridge;
 
 import dev.pulsecache.bridge.RequestContexts.RequestContext;
+import dev.pulsecache.runtime.ServiceNode;
 import dev.pulsecache.runtime.handler.HandlerContext;
+import dev.pulsecache.runtime.handler.Registration;
+import dev.pulsecache.runtime.integration.IntegrationContext;
 import dev.pulsecache.sidecar.api.HttpMessage;
 import dev.pulsecache.sidecar.api.HttpService;
 import dev.pulsecache.transport.IoLoop;
@@ -12,6 +15,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +25,11 @@ import org.jspecify.annotations.Nullable;
 public final class ApplicationBridge implements AutoCloseable {
   /** The header of a forwarded request whose value {@link #findContext} takes. */
   public static final String CONTEXT_HEADER = Messages.CONTEXT_HEADER;
+
+  /** Runs around the forwarding of each read. */
+  public interface ReadObserver {
+    HttpMessage observeRead(IntegrationContext context, Supplier<HttpMessage> forwarding);
+  }
 
   private final ApplicationHandler handler;
 
@@ -40,15 +49,28 @@ public final class ApplicationBridge implements AutoCloseable {
   }
 
   /**
-   * Limits the caching of a handler's result as the status and headers of {@code response} require.
+   * Returns the trace context in a request's headers, for {@link IntegrationContext#callTraced}.
    */
-  public static void applyCachePolicy(HandlerContext context, HttpMessage response) {
-    new CachePolicy(response.getStatusCode(), copyHeaders(response.getHeaders()), Instant.now())
-        .restrictCaching(context);
+  public static @Nullable String encodeTraceContext(List<Map.Entry<String, String>> entries) {
+    return Messages.encodeTraceContext(copyHeaders(entries));
   }
 
-  /** The handler of {@link HttpService#readEndpoint}. */
-  public HttpMessage forwardRead(HandlerContext context, HttpMessage request) {
+  public static CachePolicy createPolicy(
+      int statusCode, List<Map.Entry<String, String>> entries, Instant requestTime) {
+    return new CachePolicy(statusCode, copyHeaders(entries), requestTime);
+  }
+
+  /** Makes {@code node} answer the calls of {@code service} by forwarding them. */
+  public void addEndpoints(ServiceNode node, HttpService service, ReadObserver observer) {
+    node.addEndpoint(
+        new Registration<>(
+            service.readEndpoint(),
+            (context, request) ->
+                observer.observeRead(context, () -> forwardRead(context, request))));
+    node.addEndpoint(new Registration<>(service.writeEndpoint(), handler::handleWrite));
+  }
+
+  private HttpMessage forwardRead(HandlerContext context, HttpMessage request) {
     Instant requestTime = Instant.now();
     return handler.forwardRequest(
         new RequestContext(context, false),
@@ -61,13 +83,8 @@ public final class ApplicationBridge implements AutoCloseable {
         });
   }
 
-  /** The handler of {@link HttpService#writeEndpoint}. */
-  public HttpMessage forwardWrite(HandlerContext context, HttpMessage request) {
-    return handler.handleWrite(context, request);
-  }
-
   /** Returns the context of a request in progress, or null. Waits for the event loop. */
-  public @Nullable HandlerContext findContext(String token) {
+  public @Nullable IntegrationContext findContext(String token) {
     return handler
         .loop()
         .submit(() -> handler.contexts().getContext(token).handlerContext)

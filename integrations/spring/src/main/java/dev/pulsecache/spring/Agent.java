@@ -3,15 +3,15 @@ package dev.pulsecache.spring;
 import static java.lang.constant.ConstantDescs.CD_Object;
 import static java.lang.constant.ConstantDescs.CD_void;
 
+import java.lang.classfile.Attributes;
 import java.lang.classfile.ClassFile;
-import java.lang.classfile.ClassHierarchyResolver;
 import java.lang.classfile.ClassModel;
-import java.lang.classfile.ClassTransform;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeTransform;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.MethodTransform;
+import java.lang.classfile.attribute.StackMapTableAttribute;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.lang.instrument.ClassFileTransformer;
@@ -171,34 +171,29 @@ final class Agent implements ClassFileTransformer {
       byte[] bytes) {
     List<Target> matches = className == null ? List.of() : findTargets(className);
     try {
-      return matches.isEmpty() ? null : insertHooks(loader, bytes, matches);
+      return matches.isEmpty() ? null : insertHooks(bytes, matches);
     } catch (RuntimeException | LinkageError e) {
       recordFailure(e); // The JVM would ignore it.
       return null;
     }
   }
 
-  private static byte[] insertHooks(
-      @Nullable ClassLoader loader, byte[] bytes, List<Target> matches) {
-    ClassHierarchyResolver resolver =
-        ClassHierarchyResolver.ofResourceParsing(
-            loader == null ? ClassLoader.getPlatformClassLoader() : loader);
-    ClassFile classFile = ClassFile.of(ClassFile.ClassHierarchyResolverOption.of(resolver));
+  private static byte[] insertHooks(byte[] bytes, List<Target> matches) {
+    // Generating stack maps would need every class that a method mentions, optional ones too.
+    ClassFile classFile = ClassFile.of(ClassFile.StackMapsOption.DROP_STACK_MAPS);
     ClassModel model = classFile.parse(bytes);
-    ClassTransform transform = ClassTransform.ACCEPT_ALL;
-    for (Target target : matches) {
-      transform =
-          transform.andThen(
-              (builder, element) -> {
-                if (element instanceof MethodModel method && target.matchesMethod(method)) {
-                  builder.transformMethod(
-                      method, MethodTransform.transformingCode(new Prologue(target.hook, method)));
-                } else {
-                  builder.with(element);
-                }
-              });
-    }
-    return classFile.transformClass(model, transform);
+    return classFile.transformClass(
+        model,
+        (builder, element) -> {
+          for (Target target : matches) {
+            if (element instanceof MethodModel method && target.matchesMethod(method)) {
+              builder.transformMethod(
+                  method, MethodTransform.transformingCode(new Prologue(target.hook, method)));
+              return;
+            }
+          }
+          builder.with(element);
+        });
   }
 
   /** Passes the receiver, or else the first argument if the hook needs it, to the listener. */
@@ -219,6 +214,15 @@ final class Agent implements ClassFileTransformer {
     @Override
     public void accept(CodeBuilder code, CodeElement element) {
       code.with(element);
+    }
+
+    /** The prologue has no branch and no local variable, so the original frames stay valid. */
+    @Override
+    public void atEnd(CodeBuilder code) {
+      method
+          .code()
+          .flatMap(original -> original.findAttribute(Attributes.stackMapTable()))
+          .ifPresent(frames -> code.with(StackMapTableAttribute.of(frames.entries())));
     }
   }
 }

@@ -46,7 +46,7 @@ final class ClusterCalls {
     TrackingScope scope = TrackingScope.attributeOperation();
     HttpService service = servicesByName.computeIfAbsent(uri.getAuthority(), HttpService::of);
     HttpHeaders headers = HttpHeaders.copyOf(originalHeaders);
-    String traceContext = SpringHeaders.extractTraceContext(headers);
+    String traceContext = ApplicationBridge.encodeTraceContext(SpringHeaders.listEntries(headers));
     headers.set(HttpHeaders.HOST, uri.getAuthority());
     Credentials.markServiceCredentials(headers, scope);
     recordBaggage(headers.getFirst(BAGGAGE), scope);
@@ -56,7 +56,7 @@ final class ClusterCalls {
     try {
       return ThreadState.callTracked(
           () -> {
-            if (method.equals("GET")) {
+            if (method.equals("GET") || method.equals("HEAD")) {
               return sendRead(service, request, scope, traceContext);
             }
             scope.markUncacheable(MissCause.WRITE);

@@ -42,11 +42,13 @@ enum Hook {
   SCOPED_VALUE_READ("java/lang/ScopedValue get isBound orElse orElseThrow"),
 
   /** Reports the first argument. Loggers read the whole map by another method. */
-  MDC_READ("org/slf4j/MDC get"),
+  MDC_READ("org/slf4j/MDC get", "org/apache/logging/log4j/ThreadContext get"),
 
   /** Brave itself reads fields with the overloads that take a context. */
   BAGGAGE_READ(
-      "io/opentelemetry/api/baggage/Baggage getEntryValue",
+      "io/opentelemetry/api/baggage/ImmutableBaggage getEntryValue getEntry",
+      "io/micrometer/tracing/otel/bridge/OtelBaggageInScope get",
+      "io/micrometer/tracing/otel/bridge/OtelBaggageManager getAllBaggage getBaggage",
       "brave/baggage/BaggageField getValue() getAllValues()",
       "io/micrometer/tracing/brave/bridge/BraveBaggageInScope get"),
 

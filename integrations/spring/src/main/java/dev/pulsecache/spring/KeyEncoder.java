@@ -78,12 +78,11 @@ final class KeyEncoder {
   }
 
   /**
-   * Returns whether two values differ at most in the classes of their JDK collections. Unlike
-   * {@code equals}, this sees the order of a set and every field of an entity.
+   * Like {@link #encodeValue}, but ignores the classes of JDK collections. Unlike {@code equals},
+   * it sees the order of a set and every field of an entity.
    */
-  static boolean haveEqualContent(Object first, @Nullable Object second) {
-    String encoding = new KeyEncoder(false).encodeRoot(first);
-    return encoding != null && encoding.equals(new KeyEncoder(false).encodeRoot(second));
+  static @Nullable String encodeContent(@Nullable Object value) {
+    return new KeyEncoder(false).encodeRoot(value);
   }
 
   private @Nullable String encodeRoot(@Nullable Object value) {

@@ -57,7 +57,9 @@ final class LinkRequest extends AbstractClientHttpRequest {
       int bodyLength = bytes.length - message.getBodyOffset();
       statusCode = HttpStatusCode.valueOf(message.getStatusCode());
       headers = SpringHeaders.copyFrom(message);
-      headers.setContentLength(bodyLength);
+      if (headers.getContentLength() < 0) { // A response to HEAD has its own.
+        headers.setContentLength(bodyLength);
+      }
       body = new ByteArrayInputStream(bytes, message.getBodyOffset(), bodyLength);
     }
 

@@ -1,11 +1,8 @@
 package dev.pulsecache.spring;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.pulsecache.bridge.ApplicationBridge;
 import dev.pulsecache.config.Address;
-import dev.pulsecache.runtime.handler.HandlerContext;
-import dev.pulsecache.runtime.handler.Registration;
+import dev.pulsecache.runtime.integration.IntegrationContext;
 import dev.pulsecache.sidecar.api.HttpMessage;
 import dev.pulsecache.sidecar.api.HttpService;
 import java.io.IOException;
@@ -13,6 +10,7 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.springframework.context.SmartLifecycle;
 import org.springframework.core.env.Environment;
@@ -24,7 +22,7 @@ import org.springframework.core.env.Environment;
 final class LinkServer implements SmartLifecycle {
   private final EmbeddedNode node;
   private final Environment environment;
-  private final Map<HandlerContext, TrackingScope> readScopes = new ConcurrentHashMap<>();
+  private final Map<IntegrationContext, TrackingScope> readScopes = new ConcurrentHashMap<>();
   private volatile @Nullable ApplicationBridge bridge;
 
   LinkServer(EmbeddedNode node, Environment environment) {
@@ -34,7 +32,7 @@ final class LinkServer implements SmartLifecycle {
 
   /** Returns the scope of the forwarded read that {@code token} names, or the detached scope. */
   TrackingScope getScope(String token) {
-    HandlerContext context = bridge == null ? null : bridge.findContext(token);
+    IntegrationContext context = bridge == null ? null : bridge.findContext(token);
     return context == null
         ? TrackingScope.DETACHED
         : readScopes.getOrDefault(context, TrackingScope.DETACHED);
@@ -52,9 +50,8 @@ final class LinkServer implements SmartLifecycle {
       address = Address.ofLoopback(port).toSocketAddress();
     }
     bridge = node.createBridge(address);
-    HttpService service = HttpService.of(node.instance.service());
-    node.serviceNode.addEndpoint(new Registration<>(service.readEndpoint(), this::handleRead));
-    node.serviceNode.addEndpoint(new Registration<>(service.writeEndpoint(), bridge::forwardWrite));
+    bridge.addEndpoints(
+        node.serviceNode, HttpService.of(node.instance.service()), this::observeRead);
     try {
       node.serviceNode.listen(node.instance.linkAddress());
     } catch (IOException e) {
@@ -62,11 +59,11 @@ final class LinkServer implements SmartLifecycle {
     }
   }
 
-  private HttpMessage handleRead(HandlerContext context, HttpMessage request) {
+  private HttpMessage observeRead(IntegrationContext context, Supplier<HttpMessage> forwarding) {
     var scope = new TrackingScope(context, false);
     readScopes.put(context, scope);
     try {
-      return requireNonNull(bridge).forwardRead(context, request);
+      return forwarding.get();
     } finally {
       readScopes.remove(context);
       if (!scope.isCacheable) {
@@ -75,10 +72,8 @@ final class LinkServer implements SmartLifecycle {
       MissCause cause = scope.close();
       if (cause != null) {
         context.markUnsaved(cause.reason());
-        if (scope.endpoint != null) {
-          scope.endpoint.reportCause(cause);
-        }
       }
+      scope.causeListener.accept(cause);
     }
   }
 

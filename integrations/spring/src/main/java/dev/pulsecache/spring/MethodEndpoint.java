@@ -1,9 +1,11 @@
 package dev.pulsecache.spring;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.pulsecache.api.Codec;
 import dev.pulsecache.api.ReadEndpoint;
 import dev.pulsecache.config.CacheMode;
-import dev.pulsecache.runtime.handler.EmbeddedEndpoint;
+import dev.pulsecache.runtime.integration.EmbeddedEndpoint;
 import dev.pulsecache.sidecar.api.HttpService;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.ByteBuffer;
@@ -13,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -69,6 +72,16 @@ final class MethodEndpoint {
     wasLastRunSaved = isSaved;
     runsByKey.remove(ByteBuffer.wrap(key), completion);
     completion.countDown();
+  }
+
+  /** Reports a call whose result belongs to a forwarded request, and so has no key of its own. */
+  void reportForwardedCall(Map<String, String> arguments, @Nullable MissCause cause) {
+    String state = "answered for another service, which may cache it; explain that service's call";
+    if (cause != null) {
+      reportCause(cause);
+      state = "not cached: " + cause.description();
+    }
+    recentCalls.addCall(arguments.toString().getBytes(UTF_8), arguments, List.of(), state);
   }
 
   /** Counts {@code cause}, and logs the first of each kind. */

@@ -2,13 +2,13 @@ package dev.pulsecache.spring;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.pulsecache.bridge.ApplicationBridge;
 import dev.pulsecache.bridge.CachePolicy;
 import dev.pulsecache.bridge.UncachedReason;
 import dev.pulsecache.http.Outcomes;
-import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.UnsavedReason;
-import dev.pulsecache.runtime.NodeDiagnostics;
-import dev.pulsecache.runtime.handler.EmbeddedEndpoint;
+import dev.pulsecache.runtime.integration.EmbeddedEndpoint;
 import dev.pulsecache.sidecar.api.HttpMessage;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
@@ -41,6 +41,8 @@ final class MethodRun {
   final TrackingScope scope;
 
   private final MethodEndpoint endpoint;
+  private final ResultCodec resultCodec;
+  private final boolean isAudit;
   private final RecordedInputs inputs;
   private final Map<String, String> argumentTexts;
   private final CountDownLatch completion;
@@ -54,17 +56,20 @@ final class MethodRun {
     void renderResult(ServletWebRequest request) throws Exception;
   }
 
+  /** An audit run replaces a hit, with which the node compares its output. */
   MethodRun(
-      MethodEndpoint endpoint,
+      CachedMethod method,
       RecordedInputs inputs,
       Map<String, String> argumentTexts,
       CountDownLatch completion,
-      EmbeddedEndpoint.Run run) {
-    this.endpoint = endpoint;
+      boolean isAudit) {
+    this.endpoint = method.endpoint;
+    this.resultCodec = method.resultCodec;
     this.inputs = inputs;
     this.argumentTexts = argumentTexts;
     this.completion = completion;
-    this.run = run;
+    this.isAudit = isAudit;
+    run = endpoint.results.startRun(inputs.getInitialKey(), isAudit, method.node.getTimeoutNs());
     scope = new TrackingScope(run.getContext(), true);
     scope.inputs = inputs;
     HttpServletRequest original = inputs.source.request();
@@ -110,21 +115,27 @@ final class MethodRun {
           renderer.renderResult(new ServletWebRequest(requireNonNull(request), rendered));
           return null;
         });
-    HttpMessage message = null;
-    try {
-      message = rendered.createMessage();
-    } catch (IllegalArgumentException e) {
-      abort(MissCause.create("not_rendered", "its response is malformed: " + e.getMessage()));
-    }
-    if (message != null) {
-      saveMessage(message);
+    if (saveMessage(rendered.createMessage(), MissCause.NOT_RENDERED)) {
+      SpringHeaders.prohibitDownstreamCaching(response);
     }
     rendered.writeBody();
   }
 
+  /** Ends the run, and saves a copy of its return value. */
+  @SuppressWarnings("NullAway") // It does not infer nullable type arguments.
+  void saveValue(@Nullable Object result) {
+    saveMessage(callRecorded(() -> resultCodec.encodeResult(result)), MissCause.LOSSY_ENCODING);
+  }
+
   /** Ends the run. Returns whether the status and headers of {@code message} permit caching. */
-  boolean saveMessage(HttpMessage message) {
-    CachePolicy policy = SpringHeaders.createPolicy(message, startTime);
+  @CanIgnoreReturnValue
+  private boolean saveMessage(@Nullable HttpMessage message, MissCause causeIfNull) {
+    if (message == null) {
+      abort(causeIfNull);
+      return false;
+    }
+    CachePolicy policy =
+        ApplicationBridge.createPolicy(message.getStatusCode(), message.getHeaders(), startTime);
     UncachedReason reason = policy.getUncachedReason();
     if (reason != null) {
       String tag = MissCause.toTag(reason);
@@ -137,9 +148,6 @@ final class MethodRun {
       scope.expireAt(policy.getExpiryTime());
     }
     finish(HttpMessage.CODEC.encode(message));
-    if (inputs.source.response() != null) {
-      SpringHeaders.prohibitDownstreamCaching(inputs.source.response());
-    }
     return true;
   }
 
@@ -157,16 +165,18 @@ final class MethodRun {
     byte[] key = inputs.computeFinalKey(scope);
     MissCause cause = scope.close();
     UnsavedReason reason = saveOutput(key, output, cause);
-    endpoint.completeRun(inputs.getInitialKey(), completion, reason == null);
+    endpoint.completeRun(inputs.getInitialKey(), completion, reason == null || isAudit);
     String status = "pulse; fwd=miss; stored";
     String state = SAVED_STATE;
     if (cause != null) {
       endpoint.reportCause(cause);
       status = MISS_STATUS + cause.tag();
       state = "not cached: " + cause.description();
+    } else if (isAudit) {
+      status = MISS_STATUS + "audit";
     } else if (reason != null) {
       status = MISS_STATUS + MissCause.toTag(reason);
-      state = "not cached: " + NodeDiagnostics.describeReason(reason);
+      state = "not cached: " + endpoint.results.describeReason(reason);
     }
     endpoint.recentCalls.addCall(key, argumentTexts, inputs.inputList.getInputs(), state);
     if (inputs.source.response() != null) {
@@ -177,10 +187,8 @@ final class MethodRun {
   /** Returns why the node did not save {@code output}, or null. The response needs no node. */
   private @Nullable UnsavedReason saveOutput(byte[] key, byte[] output, @Nullable MissCause cause) {
     try {
-      Outcome outcome =
-          run.finish(key, output, cause == null ? null : cause.reason())
-              .get(SAVE_TIMEOUT_MS, TimeUnit.MILLISECONDS);
-      return outcome instanceof Outcome.Unsaved unsaved ? unsaved.reason() : null;
+      return run.finish(key, output, cause == null ? null : cause.reason())
+          .get(SAVE_TIMEOUT_MS, TimeUnit.MILLISECONDS);
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
       return UnsavedReason.ERROR;

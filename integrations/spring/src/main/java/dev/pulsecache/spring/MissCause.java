@@ -30,6 +30,8 @@ record MissCause(String tag, String description, UnsavedReason reason) {
       create("untracked_input", "a query ran before the cacheable method");
   static final MissCause NOT_CACHEABLE_AT_CALLERS =
       create("untracked_input", "its method or its credentials do not permit caching at callers");
+  static final MissCause FOREIGN_REQUEST =
+      create("request_state", "it was called with a request's attributes, outside that request");
   static final MissCause ARGUMENT =
       create("argument", "an argument is too large, or holds state such as a stream or a lock");
   static final MissCause AUDIT_FAILED =
@@ -44,14 +46,16 @@ record MissCause(String tag, String description, UnsavedReason reason) {
               + " settings");
   static final MissCause JPA_SESSION =
       create("jpa_session", "the JPA session held entities before it started");
-  static final MissCause WRITE = create("write", "it sent a request other than GET");
+  static final MissCause WRITE = create("write", "it sent a request other than GET or HEAD");
   static final MissCause LOSSY_ENCODING =
       create(
           "lossy_encoding",
           "advice or a Java caller needs its return value, whose JSON does not decode to an equal"
               + " value");
   static final MissCause NOT_RENDERED =
-      create("not_rendered", "Spring MVC did not render its result with a message converter");
+      create(
+          "not_rendered",
+          "Spring MVC did not render its result as a response that a hit can repeat");
   static final MissCause NONDETERMINISTIC =
       new MissCause(
           "nondeterministic",

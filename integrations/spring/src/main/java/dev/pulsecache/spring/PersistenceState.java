@@ -36,14 +36,20 @@ record PersistenceState(List<@Nullable Object> settings, @Nullable MissCause cau
   }
 
   private static final class Transactions {
-    /** A transaction that only supports one also binds its session, which caches entities. */
+    /** Any bound resource but a JPA session may hold a connection, a cache or a tenant. */
     static boolean isActive() {
       return TransactionSynchronizationManager.isSynchronizationActive()
-          || TransactionSynchronizationManager.isActualTransactionActive();
+          || TransactionSynchronizationManager.isActualTransactionActive()
+          || TransactionSynchronizationManager.getResourceMap().values().stream()
+              .anyMatch(resource -> !(HAS_JPA && Sessions.isSession(resource)));
     }
   }
 
   private static final class Sessions {
+    static boolean isSession(Object resource) {
+      return resource instanceof EntityManagerHolder;
+    }
+
     static PersistenceState readState() {
       List<@Nullable Object> settings = new ArrayList<>();
       for (Object resource : TransactionSynchronizationManager.getResourceMap().values()) {

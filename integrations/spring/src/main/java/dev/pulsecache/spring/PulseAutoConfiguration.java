@@ -5,8 +5,10 @@ import feign.Capability;
 import jakarta.servlet.Filter;
 import jakarta.servlet.ServletRequestListener;
 import java.io.IOException;
+import java.util.List;
 import javax.sql.DataSource;
 import org.springframework.beans.factory.ObjectProvider;
+import org.springframework.beans.factory.SmartInitializingSingleton;
 import org.springframework.boot.autoconfigure.AutoConfiguration;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnBooleanProperty;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnClass;
@@ -14,12 +16,14 @@ import org.springframework.boot.availability.AvailabilityChangeEvent;
 import org.springframework.boot.availability.LivenessState;
 import org.springframework.boot.availability.ReadinessState;
 import org.springframework.boot.context.properties.EnableConfigurationProperties;
+import org.springframework.boot.context.properties.source.InvalidConfigurationPropertyValueException;
 import org.springframework.boot.flyway.autoconfigure.FlywayConfigurationCustomizer;
 import org.springframework.boot.health.contributor.HealthIndicator;
 import org.springframework.boot.http.client.ClientHttpRequestFactoryBuilder;
 import org.springframework.boot.http.client.HttpClientSettings;
 import org.springframework.boot.restclient.RestClientCustomizer;
 import org.springframework.boot.web.servlet.FilterRegistrationBean;
+import org.springframework.boot.web.servlet.ServletListenerRegistrationBean;
 import org.springframework.boot.webclient.WebClientCustomizer;
 import org.springframework.context.ApplicationContext;
 import org.springframework.context.annotation.Bean;
@@ -71,8 +75,26 @@ public final class PulseAutoConfiguration {
   }
 
   @Bean
-  ServletRequestListener pulseRequestListener() {
-    return new ScopeFilter.RequestListener();
+  ServletListenerRegistrationBean<ServletRequestListener> pulseRequestListener() {
+    var registration =
+        new ServletListenerRegistrationBean<ServletRequestListener>(
+            new ScopeFilter.RequestListener());
+    registration.setOrder(Ordered.HIGHEST_PRECEDENCE);
+    return registration;
+  }
+
+  @Bean
+  SmartInitializingSingleton pulseDataSourceCheck(
+      PulseProperties properties, ApplicationContext context) {
+    return () -> {
+      List<String> names = List.of(context.getBeanNamesForType(DataSource.class));
+      if (properties.dataSource() != null && !names.contains(properties.dataSource())) {
+        throw new InvalidConfigurationPropertyValueException(
+            "pulse.data-source",
+            properties.dataSource(),
+            "The data source beans are " + names + ".");
+      }
+    };
   }
 
   @Bean

@@ -59,8 +59,15 @@ final class RenderedResponse extends HttpServletResponseWrapper {
     }
   }
 
-  /** Returns the status, the headers that rendering wrote, and the body. */
-  HttpMessage createMessage() {
+  /**
+   * Returns the status, the headers that rendering wrote, and the body, or null if a hit could not
+   * repeat them.
+   */
+  @Nullable HttpMessage createMessage() {
+    String length = response.getHeader(HttpHeaders.CONTENT_LENGTH);
+    if (length != null && !length.equals(Integer.toString(body.size()))) {
+      return null; // A response to HEAD can state the length of a body that it lacks.
+    }
     List<Map.Entry<String, String>> headers = new ArrayList<>();
     for (String name : writtenNames) {
       if (!name.equalsIgnoreCase(HttpHeaders.CONTENT_TYPE)) {
@@ -69,7 +76,7 @@ final class RenderedResponse extends HttpServletResponseWrapper {
         headers.add(Map.entry(name, response.getContentType()));
       }
     }
-    return HttpMessage.createResponse(getStatus(), headers, ByteBuffer.wrap(body.toByteArray()));
+    return SpringHeaders.createResponse(getStatus(), headers, ByteBuffer.wrap(body.toByteArray()));
   }
 
   /** Sends the buffered body. */

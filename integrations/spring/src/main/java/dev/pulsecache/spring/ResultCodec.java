@@ -2,7 +2,6 @@ package dev.pulsecache.spring;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.pulsecache.bridge.CachePolicy;
 import dev.pulsecache.sidecar.api.HttpMessage;
 import java.lang.reflect.Method;
 import java.nio.ByteBuffer;
@@ -11,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.springframework.core.ResolvableType;
-import org.springframework.http.HttpHeaders;
 import org.springframework.http.ResponseEntity;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JavaType;
@@ -54,12 +52,12 @@ final class ResultCodec {
     int statusCode = entity.getStatusCode().value();
     Object body = entity.getBody();
     if (body == null) {
-      return HttpMessage.createResponse(statusCode, headers);
+      return SpringHeaders.createResponse(statusCode, headers);
     }
     byte[] bytes = encodeBody(body);
     return bytes == null
         ? null
-        : HttpMessage.createResponse(
+        : SpringHeaders.createResponse(
             statusCode, headers, ByteBuffer.wrap(NON_NULL_PREFIX), ByteBuffer.wrap(bytes));
   }
 
@@ -70,25 +68,17 @@ final class ResultCodec {
     if (bodyClass == String.class) {
       return ((String) body).getBytes(UTF_8);
     }
+    // This comes first, since it rejects an entity without loading its lazy associations.
+    String content = KeyEncoder.encodeContent(body);
+    if (content == null) {
+      return null;
+    }
     try {
       byte[] json = writer.writeValueAsBytes(body);
-      Object copy = reader.readValue(json);
-      return KeyEncoder.haveEqualContent(body, copy) ? json : null;
+      return content.equals(KeyEncoder.encodeContent(reader.readValue(json))) ? json : null;
     } catch (JacksonException _) {
       return null;
     }
-  }
-
-  /** Returns {@code result} without the headers that would let a browser or a CDN cache it. */
-  static @Nullable Object removeCachingHeaders(@Nullable Object result) {
-    if (!(result instanceof ResponseEntity<?> entity)) {
-      return result;
-    }
-    HttpHeaders headers = HttpHeaders.copyOf(entity.getHeaders());
-    entity.getHeaders().headerNames().stream()
-        .filter(CachePolicy::isCachingHeader)
-        .forEach(headers::remove);
-    return ResponseEntity.status(entity.getStatusCode()).headers(headers).body(entity.getBody());
   }
 
   @Nullable Object decodeResult(HttpMessage message) {

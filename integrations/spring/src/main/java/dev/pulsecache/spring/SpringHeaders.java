@@ -1,21 +1,20 @@
 package dev.pulsecache.spring;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import dev.pulsecache.bridge.CachePolicy;
 import dev.pulsecache.sidecar.api.HttpMessage;
-import io.netty.handler.codec.http.DefaultHttpHeaders;
 import jakarta.servlet.http.HttpServletResponse;
-import java.time.Instant;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.springframework.http.HttpHeaders;
+import org.springframework.http.ResponseEntity;
 
 /** Converts headers between Spring's types and those of {@link HttpMessage}. */
 final class SpringHeaders {
-  private static final Pattern TRACEPARENT = Pattern.compile("[0-9a-f-]{55}");
-
   private SpringHeaders() {}
 
   static List<Map.Entry<String, String>> listEntries(HttpHeaders headers) {
@@ -40,19 +39,24 @@ final class SpringHeaders {
     response.setHeader(HttpHeaders.CACHE_CONTROL, "no-store");
   }
 
-  static CachePolicy createPolicy(HttpMessage response, Instant requestTime) {
-    var headers = new DefaultHttpHeaders();
-    response.getHeaders().forEach(header -> headers.add(header.getKey(), header.getValue()));
-    return new CachePolicy(response.getStatusCode(), headers, requestTime);
+  static ResponseEntity<?> removeCachingHeaders(ResponseEntity<?> entity) {
+    HttpHeaders headers = HttpHeaders.copyOf(entity.getHeaders());
+    entity.getHeaders().headerNames().stream()
+        .filter(CachePolicy::isCachingHeader)
+        .forEach(headers::remove);
+    return ResponseEntity.status(entity.getStatusCode()).headers(headers).body(entity.getBody());
   }
 
-  /** Removes the tracing headers, which must not be in a key, and returns their trace context. */
-  static @Nullable String extractTraceContext(HttpHeaders headers) {
-    return toTraceContext(headers.getFirst("traceparent"));
-  }
-
-  /** Returns null unless {@code traceparent} is a well-formed header value. */
-  static @Nullable String toTraceContext(@Nullable String traceparent) {
-    return traceparent != null && TRACEPARENT.matcher(traceparent).matches() ? traceparent : null;
+  /** Returns null if a message cannot hold {@code headers} exactly. */
+  static @Nullable HttpMessage createResponse(
+      int statusCode, List<Map.Entry<String, String>> headers, ByteBuffer... bodyParts) {
+    try {
+      return headers.stream()
+              .allMatch(header -> ISO_8859_1.newEncoder().canEncode(header.getValue()))
+          ? HttpMessage.createResponse(statusCode, headers, bodyParts)
+          : null;
+    } catch (IllegalArgumentException _) {
+      return null;
+    }
   }
 }

@@ -23,14 +23,12 @@ final class ThreadLocalClassifier {
           "io.micrometer.core.",
           "io.micrometer.observation.",
           "io.micrometer.tracing.",
-          "io.netty.",
           "io.opentelemetry.",
           "org.apache.catalina.",
           "org.apache.coyote.",
           "org.apache.logging.",
           "org.apache.tomcat.",
           "org.eclipse.jetty.",
-          "org.hibernate.",
           "org.postgresql.",
           "org.slf4j.",
           "org.springframework.aop.framework.",
@@ -38,8 +36,11 @@ final class ThreadLocalClassifier {
           "org.springframework.beans.",
           "org.springframework.transaction.",
           "org.springframework.web.context.request.RequestContextHolder",
-          "reactor.",
           "tools.jackson.");
+
+  /** Expression languages and Groovy call through these. */
+  private static final List<String> REFLECTION_PREFIXES =
+      List.of("java.lang.invoke.", "java.lang.reflect.", "jdk.internal.reflect.");
 
   /** Hidden frames attribute a reference such as {@code variable::get} to its author. */
   private static final StackWalker WALKER =
@@ -92,6 +93,7 @@ final class ThreadLocalClassifier {
                 .dropWhile(type -> type != ThreadLocal.class)
                 .dropWhile(ThreadLocal.class::isAssignableFrom)
                 .map(Class::getName)
+                .dropWhile(name -> REFLECTION_PREFIXES.stream().anyMatch(name::startsWith))
                 .findFirst()
                 .orElse("an unknown class"));
   }

@@ -5,6 +5,7 @@ import java.time.Instant;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,8 +30,10 @@ final class TrackingScope {
   /** Null unless the scope is that of a method with its own key. */
   volatile @Nullable RecordedInputs inputs;
 
-  /** The endpoint of the method that made a forwarded request cacheable. */
-  volatile @Nullable MethodEndpoint endpoint;
+  /**
+   * Set by the method that makes a forwarded request cacheable. It gets {@link #close}'s result.
+   */
+  volatile Consumer<@Nullable MissCause> causeListener = _ -> {};
 
   private final long initialOperationCount = unattributedOperationCount.get();
   private final AtomicReference<@Nullable MissCause> cause = new AtomicReference<>();

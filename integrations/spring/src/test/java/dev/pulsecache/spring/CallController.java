@@ -12,6 +12,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.util.Base64;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.MDC;
@@ -112,7 +113,7 @@ class CallController {
 
   @PulseCacheable
   @GetMapping("/cluster/{kind}")
-  String callCluster(@PathVariable String kind) {
+  String callCluster(@PathVariable String kind) throws InterruptedException {
     String url = "http://back/price";
     return switch (kind) {
       case "feign" -> feignBack.getPrice();
@@ -122,6 +123,14 @@ class CallController {
           Mono.zip(fetchBody("http://back/user"), fetchBody("http://back/user"))
               .flatMap(_ -> fetchBody(url))
               .block();
+      case "head" -> {
+        var response = client.head().uri(url).retrieve().toBodilessEntity();
+        yield "length " + response.getHeaders().getContentLength();
+      }
+      case "slow" -> {
+        Thread.sleep(TestServices.cluster.getConfig().requestTimeout());
+        yield readBody("http://back/price?uncached");
+      }
       case "service-token" ->
           client
               .get()
@@ -138,6 +147,20 @@ class CallController {
   @GetMapping("/traced-call")
   String callInTrace() {
     return MDC.get("traceId") + " " + readBody("http://back/trace");
+  }
+
+  @PulseCacheable
+  @GetMapping("/token-call")
+  String callWithToken(@RequestParam long expiry) {
+    byte[] claims = ("{\"exp\":" + expiry + "}").getBytes(UTF_8);
+    String token =
+        "e30." + Base64.getUrlEncoder().withoutPadding().encodeToString(claims) + ".c2ln";
+    return client
+        .get()
+        .uri("http://back/response?status=200&name=X&value=1")
+        .headers(headers -> headers.setBearerAuth(token))
+        .retrieve()
+        .body(String.class);
   }
 
   @PulseCacheable

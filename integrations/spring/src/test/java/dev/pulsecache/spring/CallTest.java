@@ -11,6 +11,7 @@ import static dev.pulsecache.spring.TestServices.back;
 import static dev.pulsecache.spring.TestServices.front;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Instant;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -79,6 +80,26 @@ class CallTest {
   void continuesTraceThatStartsInCacheableMethod() {
     String[] traceIds = getBody(front, "/traced-call").split(" ", -1);
     assertThat(traceIds[1]).startsWith("00-" + traceIds[0] + "-");
+  }
+
+  @Test
+  void tracksHeadRequest() {
+    assertThat(waitForHit(front, "/cluster/head")).isEqualTo("length 3");
+    DatabaseTest.setPrice(1000);
+    assertThat(getBody(front, "/cluster/head")).isEqualTo("length 4");
+  }
+
+  @Test
+  void completesCallThatStartsAfterRequestTimeout() {
+    assertThat(getBody(front, "/cluster/slow")).isEqualTo("100");
+  }
+
+  @Test
+  void expiresResultWithServiceToken() {
+    long nowS = Instant.now().getEpochSecond();
+    assertThat(waitForHit(front, "/token-call?expiry=" + (nowS + 3600))).isNotEmpty();
+    String target = "/token-call?expiry=" + (nowS - 1);
+    assertThat(getBody(front, target)).isNotEqualTo(getBody(front, target));
   }
 
   @Test

@@ -1,5 +1,9 @@
 package dev.pulsecache.spring;
 
+import brave.baggage.BaggageField;
+import brave.baggage.BaggageFields;
+import brave.propagation.TraceContext;
+import io.opentelemetry.api.baggage.Baggage;
 import jakarta.servlet.Filter;
 import jakarta.servlet.FilterChain;
 import jakarta.servlet.ServletException;
@@ -33,6 +37,7 @@ class ContextController {
   static final ThreadLocal<String> TENANT = new ThreadLocal<>();
 
   private static final ThreadLocal<String> REFERENCED_TENANT = new ThreadLocal<>();
+  private static final ThreadLocal<String> REFLECTED_TENANT = new ThreadLocal<>();
   private static final ThreadLocal<String> INHERITED_TENANT = new InheritableThreadLocal<>();
   private static final ThreadLocal<TenantBean> HOLDER = ThreadLocal.withInitial(TenantBean::new);
   private static final ThreadLocal<AtomicReference<String>> OPAQUE_TENANT = new ThreadLocal<>();
@@ -64,6 +69,7 @@ class ContextController {
         return;
       }
       TENANT.set(tenant);
+      REFLECTED_TENANT.set(tenant);
       REFERENCED_TENANT.set(tenant);
       INHERITED_TENANT.set(tenant);
       OPAQUE_TENANT.set(new AtomicReference<>(tenant));
@@ -81,6 +87,7 @@ class ContextController {
         throw new ServletException(e);
       } finally {
         TENANT.remove();
+        REFLECTED_TENANT.remove();
         REFERENCED_TENANT.remove();
         INHERITED_TENANT.remove();
         OPAQUE_TENANT.remove();
@@ -156,6 +163,12 @@ class ContextController {
   }
 
   @PulseCacheable
+  @GetMapping("/tenant/reflection")
+  String getTenantByReflection() throws ReflectiveOperationException {
+    return "tenant " + ThreadLocal.class.getMethod("get").invoke(REFLECTED_TENANT);
+  }
+
+  @PulseCacheable
   @GetMapping("/inherited-tenant")
   String getInheritedTenant() throws Exception {
     var task = new FutureTask<>(INHERITED_TENANT::get);
@@ -170,6 +183,12 @@ class ContextController {
       case "opaque" -> {
         return OPAQUE_TENANT.get().get();
       }
+      case "otel-baggage" -> {
+        return String.valueOf(Baggage.current().getEntryValue("tenant"));
+      }
+      case "brave-baggage" -> {
+        return String.valueOf(BaggageField.create("tenant").getValue());
+      }
       case "session" -> request.getSession().setAttribute("visited", true);
       default -> response.setHeader("X-Test", "1");
     }
@@ -181,6 +200,8 @@ class ContextController {
   @GetMapping("/shared")
   String getSharedResult() {
     LoggerFactory.getLogger("test.events").info("A logger reads the MDC");
+    // Brave reads this field whenever a span starts, to copy it to the MDC.
+    var _ = BaggageFields.TRACE_ID.getValue(TraceContext.newBuilder().traceId(1).spanId(1).build());
     return FORMAT.get().format(7);
   }
 

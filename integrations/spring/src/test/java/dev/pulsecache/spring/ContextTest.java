@@ -9,6 +9,7 @@ import static dev.pulsecache.spring.Requests.waitForHit;
 import static dev.pulsecache.spring.TestServices.back;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,6 +23,7 @@ class ContextTest {
       strings = {
         "/tenant/thread-local",
         "/tenant/method-reference",
+        "/tenant/reflection",
         "/tenant/holder",
         "/tenant/scoped-value",
         "/tenant/mdc",
@@ -55,7 +57,12 @@ class ContextTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"opaque, thread_state, a", "session, request_state, session"})
+  @CsvSource({
+    "opaque, thread_state, a",
+    "otel-baggage, thread_state, null",
+    "brave-baggage, thread_state, null",
+    "session, request_state, session"
+  })
   void doesNotCacheStateThatCannotBeInKey(String kind, String reason, String expected) {
     assertThat(readUncached(reason, back, "/state/" + kind, "Tenant", "a")).isEqualTo(expected);
   }
@@ -64,6 +71,19 @@ class ContextTest {
   void keepsHeaderThatMethodSetsOnResponse() {
     assertThat(readUncached("request_state", back, "/state/response")).isEqualTo("response");
     assertThat(sendGet(back, "/state/response").getHeaders().get("X-Test")).containsExactly("1");
+  }
+
+  @Test
+  void separatesTenantsOfCallsOutsideRequest() {
+    ContextController controller = back.getBean(ContextController.class);
+    for (String tenant : List.of("a", "a", "b", "a")) {
+      ContextController.TENANT.set(tenant);
+      try {
+        assertThat(controller.getTenantFromThreadLocal()).isEqualTo("tenant " + tenant);
+      } finally {
+        ContextController.TENANT.remove();
+      }
+    }
   }
 
   @Test

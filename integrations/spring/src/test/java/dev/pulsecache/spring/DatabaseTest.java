@@ -41,6 +41,7 @@ class DatabaseTest {
       strings = {
         "/price",
         "/price/wrong-declaration",
+        "/price/wrapping-data-source",
         "/price/boot-executor",
         "/price/wrapped-executor",
         "/transactional-price"
@@ -93,6 +94,7 @@ class DatabaseTest {
   @CsvSource({
     "common-pool, other_thread, 100",
     "untracked-table, untracked_table, 100",
+    "other-data-source, untracked_data_source, 100",
     "own-connection, external_call, 100",
     "sql-error, sql_error, fallback"
   })

@@ -64,6 +64,8 @@ class OperationTest {
     try {
       assertThat(getBody(back, "/amount", "Accept-Language", "de-DE")).isEqualTo("1.234,50");
       assertThat(getBody(back, "/current-user", authenticateAs("ada"))).isEqualTo("ada");
+      String target = "/response?status=200&name=Cache-Control&value=max-age=600";
+      assertThat(sendGet(back, target).getHeaders().getCacheControl()).isEqualTo("no-store");
       assertThat(getBody(back, "/owners/1")).contains("\"pets\":[{");
     } finally {
       setMode("back", null);

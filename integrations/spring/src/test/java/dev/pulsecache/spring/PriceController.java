@@ -6,9 +6,14 @@ import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.concurrent.CompletableFuture;
+import javax.sql.DataSource;
+import org.springframework.beans.factory.annotation.Qualifier;
+import org.springframework.context.annotation.Bean;
 import org.springframework.core.task.AsyncTaskExecutor;
 import org.springframework.dao.DataAccessException;
 import org.springframework.jdbc.core.simple.JdbcClient;
+import org.springframework.jdbc.datasource.DelegatingDataSource;
+import org.springframework.jdbc.datasource.DriverManagerDataSource;
 import org.springframework.transaction.annotation.Transactional;
 import org.springframework.web.bind.annotation.GetMapping;
 import org.springframework.web.bind.annotation.PathVariable;
@@ -22,8 +27,26 @@ class PriceController {
 
   private final JdbcClient jdbc;
   private final AsyncTaskExecutor executor;
+  private final JdbcClient otherJdbc;
+  private final JdbcClient wrappingJdbc;
 
-  PriceController(JdbcClient jdbc, AsyncTaskExecutor executor) {
+  @Bean(defaultCandidate = false)
+  static DataSource otherDataSource() {
+    return new DriverManagerDataSource(TestServices.server.getUrl());
+  }
+
+  @Bean(defaultCandidate = false)
+  static DataSource wrappingDataSource(DataSource dataSource) {
+    return new DelegatingDataSource(dataSource);
+  }
+
+  PriceController(
+      JdbcClient jdbc,
+      AsyncTaskExecutor executor,
+      @Qualifier("otherDataSource") DataSource other,
+      @Qualifier("wrappingDataSource") DataSource wrapping) {
+    otherJdbc = JdbcClient.create(other);
+    wrappingJdbc = JdbcClient.create(wrapping);
     this.jdbc = jdbc;
     this.executor = executor;
   }
@@ -59,6 +82,8 @@ class PriceController {
       case "sql-error" -> queryWithFallback("SELECT cents / 0 FROM prices");
       case "fallback" -> queryWithFallback(QUERY);
       case "own-connection" -> queryOwnConnection();
+      case "other-data-source" -> otherJdbc.sql(QUERY).query(String.class).single();
+      case "wrapping-data-source" -> wrappingJdbc.sql(QUERY).query(String.class).single();
       default -> queryPrice();
     };
   }

@@ -6,6 +6,7 @@ import dev.pulsecache.config.CacheMode;
 import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.runtime.call.CallCounters;
 import dev.pulsecache.runtime.call.ReuseFilter;
+import dev.pulsecache.runtime.integration.EmbeddedEndpoint;
 import dev.pulsecache.runtime.scheduler.EndpointSchedule;
 import java.util.List;
 import java.util.Map;

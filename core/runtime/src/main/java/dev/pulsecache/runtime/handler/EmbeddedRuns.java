@@ -12,39 +12,27 @@ import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.ReadSet;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.protocol.UnsavedReason;
+import dev.pulsecache.runtime.NodeDiagnostics;
 import dev.pulsecache.runtime.call.Auditor;
 import dev.pulsecache.runtime.call.CallPolicy;
 import dev.pulsecache.runtime.call.ExecutionMode;
 import dev.pulsecache.runtime.call.ExecutionMode.CacheUse;
+import dev.pulsecache.runtime.integration.EmbeddedEndpoint;
 import dev.pulsecache.runtime.integration.IntegrationContext;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A read endpoint whose handler a framework runs on its own thread, such as a controller method.
- * The node saves, invalidates, counts and audits its results, but neither schedules, coalesces nor
- * sheds its runs. Thread-safe.
- */
-public final class EmbeddedEndpoint {
-  /**
-   * What the node needs to know about the framework.
-   *
-   * @param enclosingEndpoint an endpoint whose results may contain this one's, and are therefore
-   *     revoked when the mode of this one changes
-   * @param missExplainer says why the call with a given argument is not cached
-   */
-  public record Options(String enclosingEndpoint, Function<byte[], String> missExplainer) {}
-
+/** Implements {@link EmbeddedEndpoint} on a hosted endpoint's counters and mode. */
+public final class EmbeddedRuns implements EmbeddedEndpoint {
   private final HostedEndpoint endpoint;
   private final HandlerServices services;
   private final CacheManager manager;
   private final Clock clock;
   private final Auditor auditor;
 
-  public EmbeddedEndpoint(
+  public EmbeddedRuns(
       HostedEndpoint endpoint,
-      Options options,
+      EmbeddedEndpoint.Options options,
       HandlerServices services,
       CacheManager manager,
       Clock clock) {
@@ -56,21 +44,23 @@ public final class EmbeddedEndpoint {
     endpoint.embeddedOptions = options;
   }
 
+  @Override
   public CacheMode getMode() {
     return endpoint.mode;
   }
 
+  @Override
   public boolean hasFailedAudit() {
     return auditor.hasFailed(endpoint.getName());
   }
 
-  /** Returns the saved output for {@code argument}, which must not be modified, or null. */
+  @Override
   public byte @Nullable [] findResult(byte[] argument) {
     Outcome hit = endpoint.mode == CacheMode.OFF ? null : manager.findResult(createKey(argument));
     return hit == null ? null : hit.body();
   }
 
-  /** Counts a hit and returns true, or returns false if an audit run must replace that hit. */
+  @Override
   public boolean admitHit() {
     if (auditor.shouldSample()) {
       return false;
@@ -79,31 +69,34 @@ public final class EmbeddedEndpoint {
     return true;
   }
 
-  /** Starts a run, whose calls must complete within {@code timeoutNs}. */
-  public Run startRun(
-      byte[] argument, boolean isAudit, long timeoutNs, @Nullable String traceContext) {
+  @Override
+  public Run startRun(byte[] argument, boolean isAudit, long timeoutNs) {
     CacheMode mode = endpoint.mode;
     CacheUse cacheUse = isAudit ? CacheUse.BYPASS : CacheUse.of(mode);
     var policy =
         new CallPolicy(
-            new ExecutionMode.ReadOnly(cacheUse), clock.getMonotonicNs() + timeoutNs, traceContext);
+            new ExecutionMode.ReadOnly(cacheUse), clock.getMonotonicNs() + timeoutNs, null);
     CallKey key = createKey(argument);
     CachedResponse expected = isAudit || mode == CacheMode.SHADOW ? manager.peekResult(key) : null;
-    return new Run(services.createDetachedContext(policy), key, expected, isAudit);
+    return new ScopedRun(services.createDetachedContext(policy), key, expected, isAudit);
+  }
+
+  @Override
+  public String describeReason(UnsavedReason reason) {
+    return NodeDiagnostics.describeReason(reason);
   }
 
   private CallKey createKey(byte[] argument) {
     return new CallKey(endpoint.getName(), argument);
   }
 
-  /** One execution of the handler. */
-  public final class Run {
+  private final class ScopedRun implements Run {
     private final HandlerContext context;
     private final CallKey initialKey;
     private final @Nullable CachedResponse expected;
     private final boolean isAudit;
 
-    private Run(
+    ScopedRun(
         HandlerContext context, CallKey key, @Nullable CachedResponse expected, boolean isAudit) {
       this.context = context;
       this.initialKey = key;
@@ -111,18 +104,13 @@ public final class EmbeddedEndpoint {
       this.isAudit = isAudit;
     }
 
+    @Override
     public IntegrationContext getContext() {
       return context;
     }
 
-    /**
-     * Saves {@code output} unless the context prevents it. With a {@code reason}, the context stays
-     * usable for tasks that outlive the run.
-     *
-     * @param argument may differ from the initial one, if the run found further inputs
-     * @param reason why the caller prohibits the save, or null
-     */
-    public CompletableFuture<Outcome> finish(
+    @Override
+    public CompletableFuture<@Nullable UnsavedReason> finish(
         byte[] argument, byte[] output, @Nullable UnsavedReason reason) {
       ReadSet readSet = reason == null ? context.getScope().close() : null;
       return services
@@ -135,7 +123,7 @@ public final class EmbeddedEndpoint {
                         : saveOutput(createKey(argument), output, requireNonNull(readSet));
                 endpoint.handlerRunCount++;
                 endpoint.counters.recordMiss(outcome);
-                return outcome;
+                return outcome instanceof Outcome.Unsaved unsaved ? unsaved.reason() : null;
               });
     }
 

@@ -1,0 +1,210 @@
+package dev.pulsecache.spring;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.pulsecache.bridge.ApplicationBridge;
+import dev.pulsecache.config.CacheMode;
+import dev.pulsecache.http.Outcomes;
+import dev.pulsecache.sidecar.api.HttpMessage;
+import jakarta.servlet.http.HttpServletRequest;
+import jakarta.servlet.http.HttpServletResponse;
+import java.io.IOException;
+import java.lang.reflect.Array;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.concurrent.CountDownLatch;
+import org.aopalliance.intercept.MethodInvocation;
+import org.jspecify.annotations.Nullable;
+import org.springframework.http.HttpHeaders;
+import org.springframework.http.ResponseEntity;
+import org.springframework.web.context.request.RequestAttributes;
+import org.springframework.web.context.request.RequestContextHolder;
+import org.springframework.web.context.request.ServletRequestAttributes;
+import org.springframework.web.method.HandlerMethod;
+import org.springframework.web.servlet.HandlerMapping;
+
+/**
+ * One call of a {@link CachedMethod}. A miss runs the method on the calling thread with the
+ * original arguments. What is saved depends on who receives the return value:
+ *
+ * <ul>
+ *   <li>If only a message converter does, the rendered response. A hit writes it and returns null.
+ *   <li>If advice or a Java caller does, the value itself, provided that it can be copied exactly.
+ *   <li>If another service may cache it, the response to the enclosing forwarded request.
+ * </ul>
+ */
+final class MethodCall {
+  private final CachedMethod method;
+  private final MethodEndpoint endpoint;
+  private final MethodInvocation invocation;
+  private final ThreadState thread;
+  private final @Nullable HttpServletRequest request;
+  private final @Nullable HttpServletResponse response;
+
+  /** Whether the thread has request attributes that the run could not record. */
+  private final boolean hasForeignAttributes;
+
+  private final boolean isHandler;
+  private final CountDownLatch completion = new CountDownLatch(1);
+
+  /** {@code cause} says why the call bypasses the cache; {@code output} is that of a hit. */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Lookup(
+      RecordedInputs inputs, @Nullable MissCause cause, byte @Nullable [] output) {}
+
+  MethodCall(CachedMethod method, MethodInvocation invocation, ThreadState thread) {
+    this.method = method;
+    this.endpoint = method.endpoint;
+    this.invocation = invocation;
+    this.thread = thread;
+    RequestAttributes attributes = RequestContextHolder.getRequestAttributes();
+    // On any other thread, the request may already have ended.
+    ServletRequestAttributes servlet =
+        thread.isInFilterChain && attributes instanceof ServletRequestAttributes own ? own : null;
+    request = servlet == null ? null : servlet.getRequest();
+    response = servlet == null ? null : servlet.getResponse();
+    hasForeignAttributes = attributes != null && servlet == null;
+    isHandler =
+        request != null
+            && response != null
+            && request.getAttribute(HandlerMapping.BEST_MATCHING_HANDLER_ATTRIBUTE)
+                instanceof HandlerMethod handler
+            && handler.getMethod().equals(invocation.getMethod());
+  }
+
+  @Nullable Object answerCall() throws Throwable {
+    if (isCacheableAtCallers()) {
+      return runForCaller();
+    }
+    thread.scope.markUncacheable(MissCause.NOT_CACHEABLE_AT_CALLERS);
+    boolean isRendered =
+        isHandler && method.isOnlyRendered() && HandlerFrames.isCalledBySpringMvc();
+    Lookup lookup = thread.callUnobserved(() -> lookUpResult(isRendered));
+    if (lookup.output != null && endpoint.results.admitHit()) {
+      byte[] key = lookup.inputs.getInitialKey();
+      if (!endpoint.recentCalls.containsKey(key)) {
+        endpoint.recentCalls.addCall(
+            key, formatArguments(), method.inputList.getInputs(), MethodRun.SAVED_STATE);
+      }
+      return answerFromCache(HttpMessage.CODEC.decode(lookup.output), isRendered);
+    }
+    var run =
+        new MethodRun(
+            method,
+            lookup.inputs,
+            formatArguments(),
+            completion,
+            /* isAudit= */ lookup.output != null);
+    if (lookup.cause != null) {
+      run.scope.markUncacheable(lookup.cause);
+    }
+    Object result = run.callRecorded(invocation::proceed);
+    if (lookup.cause != null) {
+      run.abort(lookup.cause);
+    } else if (isRendered) {
+      thread.unrenderedRun = run;
+      return result;
+    } else {
+      run.saveValue(result);
+    }
+    return prohibitDownstreamCaching(result);
+  }
+
+  private boolean isCacheableAtCallers() {
+    return isHandler
+        && method.cacheAtCallers
+        && thread.scope.findContext() != null
+        && method.findBypassCause() == null
+        && endpoint.results.getMode() == CacheMode.ON
+        && Credentials.permitCachingAtCaller(requireNonNull(request), thread.scope);
+  }
+
+  private @Nullable Object runForCaller() throws Throwable {
+    TrackingScope scope = thread.scope;
+    Map<String, String> arguments = formatArguments();
+    scope.causeListener = cause -> endpoint.reportForwardedCall(arguments, cause);
+    scope.isCacheable = true;
+    if (!requireNonNull(response).containsHeader(HttpHeaders.CACHE_CONTROL)) {
+      // Spring Security would add no-store. The bridge replaces this value.
+      response.setHeader(HttpHeaders.CACHE_CONTROL, "public");
+    }
+    try {
+      return invocation.proceed();
+    } catch (Throwable e) {
+      scope.markUncacheable(MissCause.EXCEPTION);
+      throw e;
+    }
+  }
+
+  private Lookup lookUpResult(boolean isRendered) {
+    var source = new Input.Source(thread, request, response);
+    MissCause cause = hasForeignAttributes ? MissCause.FOREIGN_REQUEST : method.findBypassCause();
+    String arguments = null;
+    if (cause == null) {
+      PersistenceState persistence = PersistenceState.readState(thread);
+      Integer statusCode = response == null ? null : response.getStatus();
+      arguments =
+          KeyEncoder.encodeValue(
+              Arrays.asList(
+                  method.id,
+                  isRendered,
+                  statusCode,
+                  persistence.settings(),
+                  invocation.getArguments()));
+      cause = arguments == null ? MissCause.ARGUMENT : persistence.cause();
+    }
+    if (cause != null) {
+      // This key keeps the calls apart in pulse explain.
+      String texts = formatArguments().toString();
+      return new Lookup(
+          new RecordedInputs(new RecordedInputs.InputList(), source, texts), cause, null);
+    }
+    var inputs = new RecordedInputs(method.inputList, source, requireNonNull(arguments));
+    byte[] output = endpoint.results.findResult(inputs.getInitialKey());
+    if (output == null && endpoint.awaitOtherRun(inputs.getInitialKey(), completion)) {
+      // The other run may have added inputs to the key.
+      inputs = new RecordedInputs(method.inputList, source, arguments);
+      output = endpoint.results.findResult(inputs.getInitialKey());
+    }
+    return new Lookup(inputs, null, output);
+  }
+
+  private Map<String, String> formatArguments() {
+    return RecentCalls.formatArguments(method.parameterNames, invocation.getArguments());
+  }
+
+  private @Nullable Object answerFromCache(HttpMessage message, boolean isRendered)
+      throws IOException {
+    if (response != null) {
+      response.setHeader(Outcomes.CACHE_STATUS, "pulse; hit");
+    }
+    if (!isRendered) {
+      return prohibitDownstreamCaching(method.resultCodec.decodeResult(message));
+    }
+    RenderedResponse.writeMessage(message, requireNonNull(response));
+    thread.hasWrittenHit = true;
+    Class<?> type = invocation.getMethod().getReturnType();
+    return type.isPrimitive() ? Array.get(Array.newInstance(type, 1), 0) : null;
+  }
+
+  /** Applies even while caching is off, since a browser's copy would outlast that. */
+  private @Nullable Object prohibitDownstreamCaching(@Nullable Object result) {
+    if (!isHandler) {
+      return result;
+    }
+    if (result instanceof ResponseEntity<?> entity
+        && ApplicationBridge.createPolicy(
+                    entity.getStatusCode().value(),
+                    SpringHeaders.listEntries(entity.getHeaders()),
+                    Instant.now())
+                .getUncachedReason()
+            != null) {
+      return result;
+    }
+    SpringHeaders.prohibitDownstreamCaching(requireNonNull(response));
+    return result instanceof ResponseEntity<?> entity
+        ? SpringHeaders.removeCachingHeaders(entity)
+        : result;
+  }
+}
