@@ -1,0 +1,44 @@
+# A goodput search that repeats
+
+## Problem
+
+Searches of one commit differed by up to 40%, so no optimization below that size could be shown. Probes passed at 26,800 requests/s and failed at
+20,000 in the same search. The [first search](benchmark-method.md#the-goodput-search) bisected with 8 s probes, which has three faults here:
+
+- The limit that ends it is a p99, and one collector pause fails a short probe. In a bisection, two such failures bound the result for good.
+- Capacity rises for minutes while a hundred JVMs compile, and the warm-up ran at a sixth of the result, where they compile slowly.
+- Growth by 1.6 times overloads the cluster, which empties caches just before the probes that decide. Failed confirmations then lowered the rate by
+  5, 10 and 15%, and never raised it.
+
+It also printed only one rate, so `strict` at its latency limit was compared with `off` at its error limit.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Bisection with 30 s probes | Not built. It needs about ten of them after the warm-up, and still assumes a constant capacity. |
+| One continuous ramp, read off where the limits break | Not built. It ends in overload every time, and no rate is ever held for 30 s. |
+| An up-down staircase of 4 s probes from the warm-up on, then 30 s probes around its last reversals | Chosen. The warm-up is spent near capacity, a chance failure costs one step, and the overshoot is at most 25%. |
+
+The details came from a simulated cluster whose short probes fail one time in five at any rate, over 20 seeds:
+
+| Version | Highest / lowest result |
+|---|--:|
+| Confirmations in growing steps, until the first reversal | 1.23 |
+| Bisect between the last pass and the first failure | 1.16 |
+| Repeat a failure on latency before it ends a fast climb | Below 1.1 |
+
+The wrong guess was that chance failures would only add noise near the threshold. They also halve the step far below it, and the warm-up ended
+before the climb did.
+
+## Naming the limit
+
+A process's CPU time cannot show saturation once it has several threads, nor while it waits for a core. The search reads each thread's running and
+waiting time from `/proc/PID/task/TID/schedstat` between probes. Pauses come from the JVMs' collector logs instead of their management beans, which
+do not report allocation stalls. Both work from outside, and so for any build.
+
+## Other builds
+
+Putting an old build's jars under today's launcher would give it today's JVM options, which are part of what is compared. `--server-build` therefore calls
+that build's own `pulse up --workload`. It relies on the state directory, the two benchmark routes and the reply format, which have not changed since 5fae9a3.
+
