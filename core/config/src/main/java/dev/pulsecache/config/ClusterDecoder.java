@@ -33,7 +33,7 @@ final class ClusterDecoder {
         new MemoryLimits(
             decodeBudget(root.get("memory").get("results").orDefault("64MiB")),
             decodeBudget(root.get("memory").get("dependencies").orDefault("32MiB"))),
-        root.get("routing").get("subset_size").orDefault(64).asInt(1, 100_000),
+        root.get("routing").get("subset_size").orDefault(256).asInt(1, 100_000),
         root.get("request_timeout").orDefault("5s").asDuration(),
         security,
         root.get("jvm_options").asList(YamlNode::asString));

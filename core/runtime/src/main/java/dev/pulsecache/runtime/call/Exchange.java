@@ -58,7 +58,7 @@ final class Exchange implements DeadlineList.Operation {
     this.traceContext = traceContext;
     this.caller = caller;
     this.routingHash = routingHash;
-    this.route = callee.router.createRoute(routingHash, kind == RequestKind.WRITE);
+    this.route = callee.router.createRoute(routingHash, kind);
     this.deadlineNs = deadlineNs;
     this.onDone = onDone;
   }

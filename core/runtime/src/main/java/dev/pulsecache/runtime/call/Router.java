@@ -1,7 +1,9 @@
 package dev.pulsecache.runtime.call;
 
+import dev.pulsecache.protocol.RequestKind;
+
 /** Chooses the peers for the calls to one service or store shard. Called on the event loop. */
 @FunctionalInterface
 public interface Router {
-  Route createRoute(long routingHash, boolean isWrite);
+  Route createRoute(long routingHash, RequestKind kind);
 }

@@ -1,6 +1,7 @@
 package dev.pulsecache.runtime.routing;
 
 import dev.pulsecache.config.Address;
+import dev.pulsecache.protocol.RequestKind;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.runtime.call.Failures;
 import dev.pulsecache.runtime.call.Peer;
@@ -12,15 +13,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Routes the calls to one service. Event loop only.
  *
  * <p>A call goes to the best healthy instance for its routing key, or spills to the runner-up if
- * that instance is much busier or sheds the call. An instance that is warming up leaves some of its
- * calls to the runner-up.
+ * that instance is much busier or sheds the call. An instance that is warming up, or that owns a
+ * hot range, leaves some of its calls to the runner-up.
  */
 final class ServiceRouter implements Router {
   private static final int MAX_ATTEMPT_COUNT = 8;
@@ -41,19 +41,31 @@ final class ServiceRouter implements Router {
 
   private static final int CALLS_PER_STALL_RETRY = 20;
 
+  /**
+   * A link that carries saved responses needs a lease, and this instance's cache absorbs repeats.
+   */
+  private static final int MAX_SAVED_READ_SUBSET_SIZE = 64;
+
+  /** A write gains little from the cache of its key's owner. */
+  private static final int MAX_WRITE_SUBSET_SIZE = 16;
+
   /** Completes when the instances are known, or could not be looked up. Thread-safe. */
   final CompletableFuture<@Nullable Void> firstLookup = new CompletableFuture<>();
 
-  private final long callerHash;
   private List<Peer> members = List.of();
-  private Subset subset = new Subset(new KeyRing(List.of()), 1, 0);
+  private final Subset unsavedReadSubset;
+  private final Subset savedReadSubset;
+  private final Subset writeSubset;
   private int subsetSize;
 
   /** The new calls that are needed to restore the whole burst of retries. */
   private int retryDeficit;
 
   ServiceRouter(String callerId) {
-    this.callerHash = RoutingHash.hashName(callerId);
+    long callerHash = RoutingHash.hashName(callerId);
+    unsavedReadSubset = new Subset(callerHash);
+    savedReadSubset = new Subset(callerHash);
+    writeSubset = new Subset(callerHash);
   }
 
   /**
@@ -79,31 +91,24 @@ final class ServiceRouter implements Router {
     previous.values().forEach(Peer::closeLink);
     if (!newMembers.equals(members) || newSubsetSize != subsetSize) {
       var ring = new KeyRing(peers.stream().map(Peer::toString).toList());
-      if (newSubsetSize == subsetSize) {
-        subset.setRing(ring);
-      } else {
-        subset = new Subset(ring, newSubsetSize, callerHash);
-      }
+      unsavedReadSubset.setRing(ring, newSubsetSize);
+      savedReadSubset.setRing(ring, Math.min(newSubsetSize, MAX_SAVED_READ_SUBSET_SIZE));
+      writeSubset.setRing(ring, Math.min(newSubsetSize, MAX_WRITE_SUBSET_SIZE));
     }
     subsetSize = newSubsetSize;
     members = newMembers;
   }
 
   @Override
-  public Route createRoute(long routingHash, boolean isWrite) {
+  public Route createRoute(long routingHash, RequestKind kind) {
     retryDeficit = Math.max(0, retryDeficit - 1);
-    return new ServiceRoute(routingHash, isWrite);
-  }
-
-  private @Nullable Peer findBestPeer(
-      long routingHash, @Nullable Peer excluded, boolean mustBeHealthy) {
-    return findPeer(
-        routingHash, peer -> !peer.equals(excluded) && (!mustBeHealthy || peer.checkHealth()));
-  }
-
-  private @Nullable Peer findPeer(long routingHash, Predicate<Peer> isUsable) {
-    int found = subset.findInstance(routingHash, index -> isUsable.test(members.get(index)));
-    return found == KeyRing.NO_INSTANCE ? null : members.get(found);
+    Subset subset =
+        switch (kind) {
+          case READ -> savedReadSubset;
+          case READ_UNSAVED, READ_UNCACHED -> unsavedReadSubset;
+          case WRITE -> writeSubset;
+        };
+    return new ServiceRoute(subset, routingHash, kind == RequestKind.WRITE);
   }
 
   /**
@@ -111,6 +116,7 @@ final class ServiceRouter implements Router {
    * every level would multiply the load by the depth of the graph.
    */
   private final class ServiceRoute implements Route {
+    private final Subset subset;
     private final long routingHash;
     private final boolean isWrite;
     private @Nullable Peer lastPeer;
@@ -121,7 +127,8 @@ final class ServiceRouter implements Router {
     /** Attempts that an instance received before it stalled or failed, perhaps because of them. */
     private int lostAttemptCount;
 
-    ServiceRoute(long routingHash, boolean isWrite) {
+    ServiceRoute(Subset subset, long routingHash, boolean isWrite) {
+      this.subset = subset;
       this.routingHash = routingHash;
       this.isWrite = isWrite;
     }
@@ -129,24 +136,45 @@ final class ServiceRouter implements Router {
     @Override
     public @Nullable Peer selectPeer() {
       attemptCount++;
-      Peer peer = findBestPeer(routingHash, lastPeer, true);
-      if (peer == null) {
+      int index = findBestInstance(lastPeer, true);
+      if (index == KeyRing.NO_INSTANCE) {
         unhealthyAttemptCount++;
-        peer = findBestPeer(routingHash, members.size() > 1 ? lastPeer : null, false);
-      } else if (lastPeer == null && !peer.getSlowStart().admitCall()) {
-        peer =
-            Objects.requireNonNullElse(
-                findPeer(
-                    routingHash, other -> other.getSlowStart().isWarm() && other.checkHealth()),
-                peer);
-      } else if (lastPeer == null && peer.getPendingCount() >= SPILL_MIN_PENDING_COUNT) {
-        Peer next = findBestPeer(routingHash, peer, true);
-        if (next != null && next.getPendingCount() * SPILL_LOAD_RATIO < peer.getPendingCount()) {
-          peer = next;
+        index = findBestInstance(members.size() > 1 ? lastPeer : null, false);
+      } else if (lastPeer == null) {
+        index = spillIfBusy(index);
+        subset.load.recordCall(index);
+      }
+      lastPeer = index == KeyRing.NO_INSTANCE ? null : members.get(index);
+      return lastPeer;
+    }
+
+    private int spillIfBusy(int index) {
+      Peer peer = members.get(index);
+      int next = KeyRing.NO_INSTANCE;
+      if (!peer.getSlowStart().admitCall() || subset.load.isAboveBound(index)) {
+        next = subset.findInstance(routingHash, this::hasSpareCapacity);
+      } else if (peer.getPendingCount() >= SPILL_MIN_PENDING_COUNT) {
+        int runnerUp = findBestInstance(peer, true);
+        if (runnerUp != KeyRing.NO_INSTANCE
+            && members.get(runnerUp).getPendingCount() * SPILL_LOAD_RATIO
+                < peer.getPendingCount()) {
+          next = runnerUp;
         }
       }
-      lastPeer = peer;
-      return peer;
+      return next == KeyRing.NO_INSTANCE ? index : next;
+    }
+
+    private boolean hasSpareCapacity(int index) {
+      Peer peer = members.get(index);
+      return !subset.load.isAboveBound(index) && peer.getSlowStart().isWarm() && peer.checkHealth();
+    }
+
+    private int findBestInstance(@Nullable Peer excluded, boolean mustBeHealthy) {
+      return subset.findInstance(
+          routingHash,
+          index ->
+              !members.get(index).equals(excluded)
+                  && (!mustBeHealthy || members.get(index).checkHealth()));
     }
 
     @Override
@@ -184,7 +212,8 @@ final class ServiceRouter implements Router {
     }
 
     private boolean hasAlternative(Peer peer) {
-      return attemptCount < MAX_ATTEMPT_COUNT && findBestPeer(routingHash, peer, true) != null;
+      return attemptCount < MAX_ATTEMPT_COUNT
+          && findBestInstance(peer, true) != KeyRing.NO_INSTANCE;
     }
   }
 }

@@ -2,6 +2,7 @@ package dev.pulsecache.runtime.routing;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -15,22 +16,24 @@ import org.jspecify.annotations.Nullable;
  * group's keys.
  */
 final class Subset {
-  private final int maxSize;
+  LoadBound load = new LoadBound(0, 0);
+
   private final long callerHash;
   private final BitSet requestedOwners = new BitSet();
-  private KeyRing ring;
+  private KeyRing ring = new KeyRing(List.of());
+  private int maxSize;
 
   /** By the index of an owner, the instance that this caller uses instead. Null until needed. */
   private int @Nullable [] substitutes;
 
-  Subset(KeyRing ring, int maxSize, long callerHash) {
-    this.ring = ring;
-    this.maxSize = maxSize;
+  Subset(long callerHash) {
     this.callerHash = callerHash;
   }
 
-  void setRing(KeyRing newRing) {
+  void setRing(KeyRing newRing, int newMaxSize) {
     ring = newRing;
+    maxSize = newMaxSize;
+    load = new LoadBound(ring.getInstanceCount(), Math.min(ring.getInstanceCount(), maxSize));
     requestedOwners.clear();
     substitutes =
         substitutes == null || ring.getInstanceCount() <= maxSize ? null : selectSubstitutes();

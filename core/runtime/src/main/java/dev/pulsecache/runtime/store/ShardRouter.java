@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import dev.pulsecache.config.ReplicaConfig;
 import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Clock;
+import dev.pulsecache.protocol.RequestKind;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.runtime.call.Caller;
 import dev.pulsecache.runtime.call.Peer;
@@ -53,8 +54,8 @@ final class ShardRouter implements Router {
   }
 
   @Override
-  public Route createRoute(long routingHash, boolean isWrite) {
-    return isWrite ? new WriteRoute() : new LeaderRoute();
+  public Route createRoute(long routingHash, RequestKind kind) {
+    return kind == RequestKind.WRITE ? new WriteRoute() : new LeaderRoute();
   }
 
   private class LeaderRoute implements Route {

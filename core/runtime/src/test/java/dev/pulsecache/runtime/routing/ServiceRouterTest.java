@@ -8,6 +8,7 @@ import dev.pulsecache.protocol.CacheManager;
 import dev.pulsecache.protocol.Clock;
 import dev.pulsecache.protocol.LeaseSettings;
 import dev.pulsecache.protocol.MemoryLimits;
+import dev.pulsecache.protocol.RequestKind;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.runtime.call.Caller;
 import dev.pulsecache.runtime.call.Failures;
@@ -17,15 +18,19 @@ import dev.pulsecache.transport.ChannelFactory;
 import dev.pulsecache.transport.EpollLoop;
 import dev.pulsecache.transport.IoLoop;
 import dev.pulsecache.transport.LinkSettings;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ServiceRouterTest {
   private static final int KEY_COUNT = 4_000;
@@ -65,7 +70,7 @@ class ServiceRouterTest {
 
   private static List<String> getOwners(ServiceRouter router) {
     return LongStream.range(0, KEY_COUNT)
-        .mapToObj(key -> router.createRoute(key, false).selectPeer().getId())
+        .mapToObj(key -> router.createRoute(key, RequestKind.READ_UNSAVED).selectPeer().getId())
         .toList();
   }
 
@@ -88,6 +93,40 @@ class ServiceRouterTest {
 
     assertThat(finalCount).isBetween(KEY_COUNT / 5, KEY_COUNT / 3);
     assertThat(earlyCount).isBetween(finalCount / 5, finalCount / 3);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"READ_UNSAVED, 200", "READ, 64", "WRITE, 16"})
+  void subsetSizeDependsOnTheKindOfCall(RequestKind kind, int expectedCount) {
+    ServiceRouter router = createRouter("a", 200, 256);
+    LongFunction<Peer> findPeer = key -> router.createRoute(key, kind).selectPeer();
+    LongStream.range(0, KEY_COUNT).forEach(findPeer::apply);
+
+    assertThat(LongStream.range(0, KEY_COUNT).mapToObj(findPeer).distinct()).hasSize(expectedCount);
+  }
+
+  @Test
+  void hotKeySpreadsOnlyFromACallerThatSeesTheWholeService() {
+    List<String> owners = getOwners(createRouter("a", 50, 256));
+    ServiceRouter wide = createRouter("b", 50, 256);
+    ServiceRouter narrow = createRouter("c", 50, 256);
+    List<String> wideTargets = new ArrayList<>();
+    int movedCount = 0;
+    for (int key = 0; key < KEY_COUNT; key++) {
+      String target = wide.createRoute(key, RequestKind.READ_UNSAVED).selectPeer().getId();
+      movedCount += target.equals(owners.get(key)) ? 0 : 1;
+      wideTargets.add(target);
+      if (key % 4 == 0) {
+        wideTargets.add(wide.createRoute(7, RequestKind.READ_UNSAVED).selectPeer().getId());
+      }
+      int narrowKey = key % 20 == 0 ? key % 100 : 7;
+      assertThat(narrow.createRoute(narrowKey, RequestKind.READ_UNSAVED).selectPeer().getId())
+          .isEqualTo(owners.get(narrowKey));
+    }
+
+    assertThat(Collections.frequency(wideTargets, owners.get(7)))
+        .isLessThan(4 * wideTargets.size() / 50);
+    assertThat(movedCount).isLessThan(KEY_COUNT / 10);
   }
 
   @Test
@@ -123,7 +162,7 @@ class ServiceRouterTest {
 
     assertThat(
             LongStream.range(0, 100_000)
-                .mapToObj(key -> router.createRoute(key, false))
+                .mapToObj(key -> router.createRoute(key, RequestKind.READ_UNSAVED))
                 .filter(route -> route.shouldRetryStalled(route.selectPeer()))
                 .count())
         .isBetween(5_000L, 6_000L);
@@ -131,7 +170,7 @@ class ServiceRouterTest {
 
   @Test
   void shedCallSpillsOnceButDeeperOverloadIsNotRetried() {
-    Route route = createRouter("a", 8, 8).createRoute(1, true);
+    Route route = createRouter("a", 8, 8).createRoute(1, RequestKind.WRITE);
     Peer owner = route.selectPeer();
     byte[] deeperFailure = "stock.get: the instance is overloaded".getBytes(UTF_8);
     assertThat(route.handleFailedResponse(owner, Status.OVERLOADED, deeperFailure))
