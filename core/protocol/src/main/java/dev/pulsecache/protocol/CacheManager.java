@@ -281,6 +281,17 @@ public final class CacheManager extends Manager {
     work.runAfterEarlierTasks(() -> runBeforeFlush(onCleared));
   }
 
+  /** Revokes the results that {@code observer} observes and that have had no hit. */
+  public void revokeUnusedResults(ReuseObserver observer) {
+    runStep(
+        () ->
+            grantor.revokeAll(
+                key -> {
+                  CachedResponse result = grantor.results.find(key);
+                  return result != null && observer.equals(result.reuseObserver);
+                }));
+  }
+
   public LeaseSettings getSettings() {
     return settings;
   }

@@ -34,6 +34,9 @@ public final class CachedResponse implements Outcome {
   /** Whether the body is indexed and counts against the budget. */
   boolean isStored;
 
+  /** Null unless the response is observed and has had no hit. Hits clear it with a benign race. */
+  @Nullable ReuseObserver reuseObserver;
+
   private final Status status;
   private final byte[] body;
 
@@ -142,7 +145,19 @@ public final class CachedResponse implements Outcome {
     return table.getValidStamp(slot) == validStamp;
   }
 
+  /** Reports the first hit or the removal to {@code observer}. Manager's thread only. */
+  public void observeReuse(ReuseObserver observer) {
+    if (frequency == 0 && isStored) {
+      reuseObserver = observer;
+    }
+  }
+
   void recordHit() {
+    ReuseObserver observer = reuseObserver;
+    if (observer != null) {
+      reuseObserver = null;
+      observer.recordFirstHit();
+    }
     Deadlines.markUsed(deadlinesNs);
     byte current = frequency;
     if (current < MAX_FREQUENCY) {

@@ -99,6 +99,10 @@ final class ResponseTable<S extends Enum<S> & RecordState<S>> extends StampedTab
     evictor.remove(response);
     if (response.isStored) {
       response.isStored = false;
+      ReuseObserver observer = response.reuseObserver;
+      if (observer != null) {
+        observer.recordUnusedRemoval();
+      }
       index.remove(response.key, response);
       budget.resultBytes -= response.body().length;
     }

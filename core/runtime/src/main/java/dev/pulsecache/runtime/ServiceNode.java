@@ -8,6 +8,7 @@ import dev.pulsecache.config.CacheMode;
 import dev.pulsecache.config.CacheModes;
 import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.config.InstanceConfig;
+import dev.pulsecache.config.ServiceConfig;
 import dev.pulsecache.protocol.CacheManager;
 import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Clock;
@@ -56,6 +57,11 @@ import org.slf4j.LoggerFactory;
  */
 public final class ServiceNode implements MeterBinder, AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(ServiceNode.class);
+
+  /**
+   * A random load balancer over this many instances seldom sends a request to the same one twice.
+   */
+  private static final int MIN_DILUTED_ENTRY_INSTANCE_COUNT = 128;
 
   final Transport transport;
   final CacheManager manager;
@@ -127,6 +133,12 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
       NodeOptions options)
       throws IOException {
     var node = new ServiceNode(loop, config, instance.id(), options);
+    ServiceConfig service = config.services().get(instance.service());
+    if (service != null
+        && service.entry()
+        && service.instances().size() >= MIN_DILUTED_ENTRY_INSTANCE_COUNT) {
+      node.caller.expectRareReuse();
+    }
     try {
       registry.getRegistrations(instance.service()).forEach(node::addEndpoint);
       node.listen(instance.linkAddress());

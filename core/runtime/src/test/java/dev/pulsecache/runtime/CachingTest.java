@@ -265,6 +265,22 @@ class CachingTest {
   }
 
   @Test
+  void endpointWhoseResultsAreInvalidatedUnusedStopsTrackingAtEveryLevel() {
+    startChain((_, key) -> key);
+    for (int key = 0; key < 200; key++) {
+      cluster.call(FRONT, key);
+      cluster.invalidate("leaf-0");
+    }
+
+    cluster.call(FRONT, -1);
+
+    for (String id : List.of("front-0", "middle-0", "leaf-0")) {
+      waitUntil(() -> cluster.getNode(id).getStats().join().resultCount() == 0);
+    }
+    assertThat(cluster.invoke(FRONT, -1).join()).isInstanceOf(CachedResponse.class);
+  }
+
+  @Test
   void keepsNoRecordsWhileCachingIsOff() {
     startChain((_, _) -> source.get());
     cluster.call(FRONT, 1);

@@ -27,6 +27,9 @@ final class Call<R> implements CallFuture<R>, Runnable, DeadlineList.Operation {
   /** Whether the handler has received the outcome. */
   volatile boolean isJoined;
 
+  /** Whether no result needs the response to be saved. Event loop only. */
+  boolean isSaveOptional;
+
   /** Runs when the outcome is set. Event loop only. */
   @Nullable Runnable completionTask;
 
@@ -92,6 +95,9 @@ final class Call<R> implements CallFuture<R>, Runnable, DeadlineList.Operation {
   public void complete(Outcome newOutcome) {
     if (outcome == null) {
       callee.counters.recordMiss(newOutcome);
+      if (isSaveOptional) {
+        callee.reuseFilter.observeOutcome(newOutcome);
+      }
       scope.completeCall(this, newOutcome);
     }
   }

@@ -45,6 +45,7 @@ public final class Caller {
 
   long retryCount;
   volatile boolean isClosed;
+  private volatile boolean isReuseRare;
 
   private final Map<String, Callee> callees = new ConcurrentHashMap<>();
   private final ExternalReads externalReads = new ExternalReads(this);
@@ -71,7 +72,27 @@ public final class Caller {
 
   /** Returns the callee with this endpoint name; a new one gets {@code router}. Thread-safe. */
   public Callee addCallee(String name, Router router) {
-    return callees.computeIfAbsent(name, _ -> new Callee(name, router));
+    return callees.computeIfAbsent(
+        name,
+        _ -> {
+          var callee = new Callee(name, router);
+          initializeFilter(callee.reuseFilter);
+          return callee;
+        });
+  }
+
+  /**
+   * Makes the filters of endpoints and callees that are added later start selective. Thread-safe.
+   */
+  public void expectRareReuse() {
+    isReuseRare = true;
+  }
+
+  /** Prepares the filter of a new endpoint or callee. Thread-safe. */
+  public void initializeFilter(ReuseFilter filter) {
+    if (isReuseRare) {
+      filter.startSelective();
+    }
   }
 
   /** Returns a live view. Thread-safe. */
@@ -127,7 +148,8 @@ public final class Caller {
   void dispatch(Call<?> call) {
     switch (call.kind) {
       case READ -> {
-        if (call.scope.isSaveable() || call.callee.reuseFilter.admitMiss(call.key)) {
+        call.isSaveOptional = !call.scope.isSaveable();
+        if (!call.isSaveOptional || call.callee.reuseFilter.admitMiss(call.key)) {
           deadlines.add(call);
           coalescer.submit(call.key, call);
         } else {

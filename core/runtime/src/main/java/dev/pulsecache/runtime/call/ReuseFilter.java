@@ -1,70 +1,188 @@
 package dev.pulsecache.runtime.call;
 
+import dev.pulsecache.protocol.CachedResponse;
 import dev.pulsecache.protocol.CallKey;
+import dev.pulsecache.protocol.Outcome;
+import dev.pulsecache.protocol.ReuseObserver;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides whether a miss of one endpoint is worth saving when no caller's result needs it. Every
- * miss is, until the endpoint turns out to have almost no hits. From then on only a key that has
- * missed before is saved, as with TinyLFU's doorkeeper, so a wrong verdict costs one more miss per
- * key and corrects itself. Event loop only. See journal/adaptive-admission.md.
+ * Decides whether a miss of one endpoint is worth saving when no caller's result needs it. Event
+ * loop only, unless a method says otherwise. See journal/adaptive-admission.md.
+ *
+ * <p>Every miss is saved until the filter becomes <i>selective</i>, for one of two reasons. Either
+ * the endpoint has almost no hits, or its responses are invalidated or evicted unused more often
+ * than they are hit: each of those costs an invalidation and an acknowledgement per level, and
+ * keeps a lease running. A selective filter saves only keys that miss repeatedly, as TinyLFU does.
+ * When many keys repeat, it tries saving everything again, after a back-off if that was wasteful
+ * before.
  */
-public final class ReuseFilter {
+public final class ReuseFilter implements ReuseObserver {
   private static final int WINDOW_MISS_COUNT = 4096;
-  private static final int MIN_WINDOW_HIT_COUNT = WINDOW_MISS_COUNT / 32;
-  private static final int INDEX_BITS = 17;
+  private static final int MIN_WINDOW_REUSE_COUNT = WINDOW_MISS_COUNT / 32;
+
+  /**
+   * With this many hits in a window, the links are leased anyway, and any repeated key is saved.
+   */
+  private static final int COMMON_WINDOW_REUSE_COUNT = WINDOW_MISS_COUNT / 8;
+
+  /**
+   * Otherwise a key must miss twice within the first of these distances, or thrice in the second.
+   */
+  private static final int MAX_LAST_DISTANCE = 16;
+
+  private static final int MAX_EARLIER_DISTANCE = 1024;
+
+  /** One key in 32 has a history of its own, which detects reuse at 32 times the distance. */
   private static final int SAMPLE_BITS = 5;
 
+  /** The unused responses that one reused response pays for. */
+  private static final int FIRST_HIT_CREDIT = 2;
+
+  private static final int INITIAL_CREDIT = 32;
+  private static final int MAX_CREDIT = WINDOW_MISS_COUNT;
+
+  /** One write or failure that removes many responses at once says little about the next ones. */
+  private static final int MAX_DEBIT_PER_MISS = 2;
+
+  /** After this many nondeterministic outcomes in a row, asking for a save only costs a lease. */
+  private static final int MAX_UNSHAREABLE_STREAK_LENGTH = 32;
+
+  private static final int MIN_BACKOFF_WINDOW_COUNT = 8;
+  private static final int MAX_BACKOFF_WINDOW_COUNT = 256;
+
   private final CallCounters counters;
+  private final AtomicInteger firstHitCount = new AtomicInteger();
+  private int unusedCount;
+  private int credit = INITIAL_CREDIT;
+  private boolean isWasteReported;
+
+  /** Null while every miss is saved. */
+  private @Nullable MissHistory history;
+
+  private @Nullable MissHistory sampledHistory;
+  private boolean areHitsCommon;
+  private int unshareableStreakLength;
+
+  /** The hits and repeated misses in a window from which a selective filter saves everything. */
+  private int minReuseCount = MIN_WINDOW_REUSE_COUNT;
+
+  private int backoffWindowCount = MIN_BACKOFF_WINDOW_COUNT;
+  private int remainingBackoffWindowCount;
+
+  // The current window.
   private long windowStartHitCount;
   private int missCount;
-
-  /** The remaining hash bits of recently missed keys, or null while every miss is saved. */
-  private short @Nullable [] fingerprints;
-
-  /** The same for one key in 32, so that it detects reuse at 32 times the distance. */
-  private short @Nullable [] sampledFingerprints;
-
   private int sampledRepeatCount;
 
   public ReuseFilter(CallCounters counters) {
     this.counters = counters;
   }
 
+  /** Saves everything only once many keys have repeated. Call it before the filter is shared. */
+  public void startSelective() {
+    minReuseCount = COMMON_WINDOW_REUSE_COUNT;
+    becomeSelective();
+  }
+
   /** Records a miss and returns whether to save its response. */
   public boolean admitMiss(CallKey key) {
+    if (unshareableStreakLength == MAX_UNSHAREABLE_STREAK_LENGTH) {
+      return false;
+    }
     if (++missCount == WINDOW_MISS_COUNT) {
       finishWindow();
     }
-    if (sampledFingerprints != null
-        && (key.hashCode() >>> (Integer.SIZE - SAMPLE_BITS)) == 0
-        && recordKey(sampledFingerprints, key)) {
-      sampledRepeatCount++;
+    int hash = key.hashCode();
+    if (sampledHistory != null && (hash >>> (Integer.SIZE - SAMPLE_BITS)) == 0) {
+      sampledRepeatCount += sampledHistory.getLastDistance(hash) == MissHistory.NEVER ? 0 : 1;
+      sampledHistory.recordMiss(hash);
     }
-    return fingerprints == null || recordKey(fingerprints, key);
+    if (history == null) {
+      updateCredit();
+      return true;
+    }
+    int distance = history.getLastDistance(hash);
+    boolean isAdmitted =
+        areHitsCommon
+            ? distance != MissHistory.NEVER
+            : distance < MAX_LAST_DISTANCE
+                || history.getEarlierDistance(hash) < MAX_EARLIER_DISTANCE;
+    history.recordMiss(hash);
+    return isAdmitted;
   }
 
-  /** Returns whether {@code key} was already recorded. */
-  private static boolean recordKey(short[] fingerprints, CallKey key) {
-    int index = key.hashCode() & (fingerprints.length - 1);
-    short previous = fingerprints[index];
-    fingerprints[index] = (short) ~(key.hashCode() >>> INDEX_BITS); // Never zero, the empty value.
-    return fingerprints[index] == previous;
+  /** Takes the outcome of a miss that was passed to {@link #admitMiss}. */
+  public void observeOutcome(Outcome outcome) {
+    boolean isUnshareable =
+        outcome instanceof Outcome.Unsaved unsaved && !unsaved.reason().isShareable();
+    unshareableStreakLength =
+        isUnshareable ? Math.min(unshareableStreakLength + 1, MAX_UNSHAREABLE_STREAK_LENGTH) : 0;
+    if (history == null && outcome instanceof CachedResponse saved) {
+      saved.observeReuse(this);
+    }
+  }
+
+  /** Returns true once after saving was found wasteful, when the unused responses should go too. */
+  public boolean pollWaste() {
+    boolean wasReported = isWasteReported;
+    isWasteReported = false;
+    return wasReported;
+  }
+
+  /** Thread-safe. */
+  @Override
+  public void recordFirstHit() {
+    firstHitCount.incrementAndGet();
+  }
+
+  @Override
+  public void recordUnusedRemoval() {
+    unusedCount++;
+  }
+
+  private void updateCredit() {
+    long gain = (long) FIRST_HIT_CREDIT * firstHitCount.getAndSet(0);
+    credit = (int) Math.min(MAX_CREDIT, credit + gain - Math.min(unusedCount, MAX_DEBIT_PER_MISS));
+    unusedCount = 0;
+    if (credit < 0) {
+      isWasteReported = true;
+      minReuseCount = COMMON_WINDOW_REUSE_COUNT;
+      remainingBackoffWindowCount = backoffWindowCount;
+      backoffWindowCount = Math.min(2 * backoffWindowCount, MAX_BACKOFF_WINDOW_COUNT);
+      becomeSelective();
+    } else if (credit == MAX_CREDIT) {
+      backoffWindowCount = MIN_BACKOFF_WINDOW_COUNT;
+      minReuseCount = MIN_WINDOW_REUSE_COUNT;
+    }
   }
 
   private void finishWindow() {
-    long hitCount = counters.getHitCount();
-    long reuseCount = hitCount - windowStartHitCount + (sampledRepeatCount << SAMPLE_BITS);
-    if (reuseCount >= MIN_WINDOW_HIT_COUNT) {
-      fingerprints = null;
-    } else if (fingerprints == null) {
-      fingerprints = new short[1 << INDEX_BITS];
-      if (sampledFingerprints == null) {
-        sampledFingerprints = new short[1 << INDEX_BITS];
-      }
+    long hitCount = counters.getHitCount() - windowStartHitCount;
+    long repeatCount = (long) sampledRepeatCount << SAMPLE_BITS;
+    areHitsCommon = hitCount >= COMMON_WINDOW_REUSE_COUNT;
+    if (hitCount + repeatCount < MIN_WINDOW_REUSE_COUNT) {
+      becomeSelective();
+    } else if (history != null
+        && remainingBackoffWindowCount == 0
+        && hitCount + repeatCount >= minReuseCount) {
+      history = null;
+      credit = INITIAL_CREDIT;
+      firstHitCount.set(0);
     }
-    windowStartHitCount = hitCount;
+    remainingBackoffWindowCount = Math.max(0, remainingBackoffWindowCount - 1);
+    windowStartHitCount += hitCount;
     missCount = 0;
     sampledRepeatCount = 0;
+  }
+
+  private void becomeSelective() {
+    if (history == null) {
+      history = new MissHistory();
+    }
+    if (sampledHistory == null) {
+      sampledHistory = new MissHistory();
+    }
   }
 }

@@ -80,6 +80,7 @@ public final class Dispatcher {
             registration,
             cacheSwitch.getMode(registration.endpoint().getName()),
             new QueueDelayMonitor(clock.getMonotonicNs(), requestTimeoutNs));
+    caller.initializeFilter(endpoint.reuseFilter);
     if (endpoints.putIfAbsent(endpoint.getName(), endpoint) != null) {
       throw new IllegalArgumentException("endpoint " + endpoint.getName() + " is already served");
     }
@@ -178,6 +179,9 @@ public final class Dispatcher {
       return;
     }
     deadlines.add(request);
+    if (request.endpoint.reuseFilter.pollWaste()) {
+      manager.revokeUnusedResults(request.endpoint.reuseFilter);
+    }
     if (mayUseCache(request.frame) && savesResults(request.endpoint) && request.shouldSave()) {
       coalescer.submit(request.frame.key(), request);
     } else {

@@ -20,6 +20,7 @@ sealed class IncomingRequest implements DeadlineList.Operation permits ClientReq
   final Frame.Request frame;
   final long arrivalNs;
   private boolean hasReportedCongestion;
+  private boolean isSaveOptional;
   private boolean isDone;
 
   IncomingRequest(HostedEndpoint endpoint, Frame.Request frame, long arrivalNs) {
@@ -34,6 +35,7 @@ sealed class IncomingRequest implements DeadlineList.Operation permits ClientReq
 
   /** Returns whether the result is likely to be reused. */
   boolean shouldSave() {
+    isSaveOptional = true;
     return endpoint.reuseFilter.admitMiss(frame.key());
   }
 
@@ -69,6 +71,9 @@ sealed class IncomingRequest implements DeadlineList.Operation permits ClientReq
     if (!isDone) {
       isDone = true;
       endpoint.counters.recordMiss(outcome);
+      if (isSaveOptional) {
+        endpoint.reuseFilter.observeOutcome(outcome);
+      }
       sendOutcome(outcome);
     }
   }
