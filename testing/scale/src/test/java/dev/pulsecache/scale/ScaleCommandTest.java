@@ -79,7 +79,7 @@ class ScaleCommandTest {
     assertThat(report.get("frames_per_request").asDouble())
         .isCloseTo(2 * (3 - 1.0 / 21), withinPercentage(1));
     assertThat(report.get("lease_frames_per_request").asDouble()).isZero();
-    assertThat(report.get("process_count").asInt()).isEqualTo(31);
+    assertThat(report.get("process_count").asInt()).isEqualTo(28 + 2 * 3);
     assertThat(report.at("/breakdown/link_count_by_edge/gateway -> pages").asInt()).isEqualTo(60);
     assertThat(report.get("error_count").asInt()).isZero();
   }

@@ -62,6 +62,7 @@ public final class ReuseFilter implements ReuseObserver {
   private @Nullable MissHistory history;
 
   private @Nullable MissHistory sampledHistory;
+  private int maxEarlierDistance = MAX_EARLIER_DISTANCE;
   private boolean areHitsCommon;
   private int unshareableStreakLength;
 
@@ -80,9 +81,13 @@ public final class ReuseFilter implements ReuseObserver {
     this.counters = counters;
   }
 
-  /** Saves everything only once many keys have repeated. Call it before the filter is shared. */
+  /**
+   * For an instance with many nearly idle links: saves only very frequent keys until many keys have
+   * repeated. Call it before the filter is shared.
+   */
   public void startSelective() {
     minReuseCount = COMMON_WINDOW_REUSE_COUNT;
+    maxEarlierDistance = MAX_EARLIER_DISTANCE / 8;
     becomeSelective();
   }
 
@@ -107,8 +112,7 @@ public final class ReuseFilter implements ReuseObserver {
     boolean isAdmitted =
         areHitsCommon
             ? distance != MissHistory.NEVER
-            : distance < MAX_LAST_DISTANCE
-                || history.getEarlierDistance(hash) < MAX_EARLIER_DISTANCE;
+            : distance < MAX_LAST_DISTANCE || history.getEarlierDistance(hash) < maxEarlierDistance;
     history.recordMiss(hash);
     return isAdmitted;
   }
