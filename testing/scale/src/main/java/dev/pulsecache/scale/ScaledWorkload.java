@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +39,8 @@ record ScaledWorkload(WorkloadFile file, double keyShare) {
 
   /** A parameter up to this is a loop bound or a size, and not a count of keys. */
   private static final long MAX_KEPT_VALUE = 100;
+
+  private static final String ZIPF_CALL = "zipf_index(";
 
   /** Reads {@code files}. With a null {@code keyShare}, merges keys only as far as needed. */
   static ScaledWorkload read(
@@ -108,6 +111,13 @@ record ScaledWorkload(WorkloadFile file, double keyShare) {
             .map(Object::toString)
             .min(Comparator.comparingDouble(name -> parseNumber(params.get(name))))
             .ifPresent(mergedNames::remove);
+    Map<String, Long> originalValues = new HashMap<>();
+    mergedNames.forEach(name -> originalValues.put(name, (long) parseNumber(params.get(name))));
+    for (String section : List.of("tables", "endpoints", "streams")) {
+      document.computeIfPresent(
+          section,
+          (_, value) -> rewriteTexts(value, text -> mergeZipfIndexes(text, originalValues)));
+    }
     mergedNames.forEach(name -> multiplyInteger(params, name, share));
     for (Map<String, Object> distribution : listSections(document, "distributions")) {
       // A Zipf density on [q, size + q) keeps its shape if both ends are scaled.
@@ -119,6 +129,41 @@ record ScaledWorkload(WorkloadFile file, double keyShare) {
                 .toPlainString());
       }
     }
+  }
+
+  /**
+   * Draws each {@code zipf_index(x, NAME)} over the original keys, so that its tail keeps its mass.
+   */
+  static String mergeZipfIndexes(String expression, Map<String, Long> originalValues) {
+    var text = new StringBuilder(expression);
+    for (int start = text.lastIndexOf(ZIPF_CALL);
+        start >= 0;
+        start = text.lastIndexOf(ZIPF_CALL, start - 1)) {
+      int end = start + ZIPF_CALL.length();
+      for (int depth = 1; depth > 0 && end < text.length(); end++) {
+        depth += text.charAt(end) == '(' ? 1 : text.charAt(end) == ')' ? -1 : 0;
+      }
+      int nameStart = text.lastIndexOf(",", end - 1) + 1;
+      String name = text.substring(nameStart, end - 1).strip();
+      Long size = originalValues.get(name);
+      if (size != null) {
+        text.replace(nameStart, end, " %d) * %s // %d)".formatted(size, name, size))
+            .insert(start, '(');
+      }
+    }
+    return text.toString();
+  }
+
+  private static Object rewriteTexts(Object value, UnaryOperator<String> rewriter) {
+    return switch (value) {
+      case String text -> rewriter.apply(text);
+      case List<?> list -> list.stream().map(element -> rewriteTexts(element, rewriter)).toList();
+      case Map<?, ?> _ -> {
+        asMap(value).replaceAll((_, field) -> field == null ? null : rewriteTexts(field, rewriter));
+        yield value;
+      }
+      default -> value;
+    };
   }
 
   private static void multiplyInteger(Map<String, Object> fields, String name, double factor) {

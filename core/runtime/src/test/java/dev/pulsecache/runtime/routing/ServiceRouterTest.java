@@ -100,7 +100,9 @@ class ServiceRouterTest {
   void subsetSizeDependsOnTheKindOfCall(RequestKind kind, int expectedCount) {
     ServiceRouter router = createRouter("a", 200, 256);
     LongFunction<Peer> findPeer = key -> router.createRoute(key, kind).selectPeer();
-    LongStream.range(0, KEY_COUNT).forEach(findPeer::apply);
+    // The first pass reaches owners until it finds that they are too many.
+    assertThat(LongStream.range(0, KEY_COUNT).mapToObj(findPeer).distinct())
+        .hasSizeLessThanOrEqualTo(2 * expectedCount);
 
     assertThat(LongStream.range(0, KEY_COUNT).mapToObj(findPeer).distinct()).hasSize(expectedCount);
   }
