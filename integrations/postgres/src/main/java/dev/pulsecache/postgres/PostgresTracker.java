@@ -252,7 +252,7 @@ public final class PostgresTracker implements AutoCloseable {
   /**
    * Runs {@code transaction}, passes the barrier and commits. Any failure before that rolls back.
    *
-   * @throws ServiceException if the barrier fails
+   * @throws dev.pulsecache.api.ServiceException if the barrier fails
    */
   @CanIgnoreReturnValue
   public <T> T runTransaction(WriteContext context, SqlFunction<T> transaction)
@@ -314,8 +314,8 @@ public final class PostgresTracker implements AutoCloseable {
    *
    * @param changes the result of {@code SELECT pulse.get_changes()} in that transaction
    * @throws IllegalArgumentException if {@code changes} is malformed
-   * @throws ServiceException if the store is unavailable, or the database is attached to another
-   *     cluster
+   * @throws dev.pulsecache.api.ServiceException if the store is unavailable, or the database is
+   *     attached to another cluster
    */
   public CommitBarrier passBarrier(WriteContext context, String changes) {
     return createCommits(context).passBarrier(changes);
