@@ -50,7 +50,7 @@ final class LinkBenchmark {
   }
 
   private static Frame createResponse(int bodyBytes) {
-    return new Frame.SavedResponse(100_000, Status.OK, new byte[bodyBytes], 50_000, 3, null, new long[0]);
+    return new Frame.SavedResponse(100_000, Status.OK, new byte[bodyBytes], 50_000, 3, null, new long[0], 1);
   }
 
   private static void measureCase(

@@ -9,6 +9,7 @@ import dev.pulsecache.http.server.HttpServer;
 import dev.pulsecache.http.server.ProblemException;
 import dev.pulsecache.http.server.RequestTarget;
 import dev.pulsecache.http.server.ResponseHead;
+import dev.pulsecache.runtime.Meters;
 import dev.pulsecache.transport.ChannelFactory;
 import dev.pulsecache.transport.EpollLoop;
 import dev.pulsecache.transport.IoLoop;
@@ -89,6 +90,7 @@ public final class AdminServer implements AutoCloseable {
       throws IOException {
     var limits = new HttpLimits(1 << 20, 4 << 20, maxConnectionCount, Duration.ofSeconds(75));
     isLoopback = new Address(address.getHostString(), address.getPort()).isLoopback();
+    new Meters(registry).addGauge("not.ready", () -> readiness.getAsBoolean() ? 0 : 1);
     addQuery("/healthz", _ -> Map.of("healthy", true));
     addQuery(
         "/readyz",

@@ -30,7 +30,7 @@ public final class CacheRoutes {
   public static final int MAX_HOT_KEY_COUNT = 20;
 
   /** A {@link dev.pulsecache.protocol.HotKey} with its key as text. */
-  public record HotKeyReport(String key, double barrierRate, double fanOut) {}
+  public record HotKeyReport(String key, double writeRate, double fanOut) {}
 
   /** A null {@code mode} removes the overrides and audit failures of {@code target}. */
   public record ModeChange(String target, @Nullable CacheMode mode) {}

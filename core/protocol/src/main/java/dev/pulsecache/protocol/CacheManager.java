@@ -219,7 +219,14 @@ public final class CacheManager extends Manager {
     }
     CachedResponse result =
         grantor.addResult(
-            key, status, body, readSet.height, readSet.expiry, guards, readSet.entries.size());
+            key,
+            status,
+            body,
+            readSet.height,
+            readSet.expiry,
+            guards,
+            readSet.entries.size(),
+            Guards.isGuard(key) ? 0 : Math.clamp(readSet.runCount, 1, Integer.MAX_VALUE));
     for (CachedResponse entry : readSet.entries) {
       holder.edges.add(result.slot, entry.slot);
     }

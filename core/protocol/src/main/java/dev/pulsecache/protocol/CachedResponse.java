@@ -37,6 +37,7 @@ public final class CachedResponse implements Outcome {
   /** Null unless the response is observed and has had no hit. Hits clear it with a benign race. */
   @Nullable ReuseObserver reuseObserver;
 
+  private final int runCount;
   private final Status status;
   private final byte[] body;
 
@@ -63,7 +64,9 @@ public final class CachedResponse implements Outcome {
       int height,
       @Nullable Expiry expiry,
       CachedResponse[] guards,
+      int runCount,
       AtomicLongArray deadlinesNs) {
+    this.runCount = runCount;
     this.table = table;
     this.slot = slot;
     this.key = key;
@@ -86,6 +89,11 @@ public final class CachedResponse implements Outcome {
   @Override
   public byte[] body() {
     return body;
+  }
+
+  /** Returns how many handlers its call would run without caches, at all levels. */
+  public int getRunCount() {
+    return runCount;
   }
 
   /** Returns whether this response has never been invalidated or removed. */
@@ -171,6 +179,6 @@ public final class CachedResponse implements Outcome {
   /** Returns an unpublished handle to the same record with other content. */
   CachedResponse withContent(Status newStatus, byte[] newBody) {
     return new CachedResponse(
-        table, slot, key, newStatus, newBody, height, expiry, guards, deadlinesNs);
+        table, slot, key, newStatus, newBody, height, expiry, guards, runCount, deadlinesNs);
   }
 }

@@ -50,6 +50,7 @@ public sealed interface Frame {
    * @param grantId never reused on a link; both 32-bit halves are small non-negative numbers
    * @param expiry when the result expires regardless of writes, on the holder's clock
    * @param guardIds the grants of earlier {@link Guard} frames without which it is not servable
+   * @param runCount see {@link CachedResponse#getRunCount}
    */
   record SavedResponse(
       long requestId,
@@ -58,7 +59,8 @@ public sealed interface Frame {
       long grantId,
       int height,
       @Nullable Expiry expiry,
-      long[] guardIds)
+      long[] guardIds,
+      int runCount)
       implements Response {}
 
   /** Grantor to holder: a grant without content, on which later saved responses rely (R15). */
@@ -67,8 +69,16 @@ public sealed interface Frame {
   /** Grantor to holder: stop serving these grants (R2). */
   record Invalidate(long[] grantIds) implements Frame {}
 
-  /** Holder to grantor: nothing derived from these invalidated grants is servable (R3). */
-  record Ack(long[] grantIds) implements Frame {}
+  /**
+   * Holder to grantor: nothing derived from these invalidated grants is servable (R3).
+   *
+   * @param resultCounts for statistics, per grant: the results that its invalidation has reached
+   */
+  record Ack(long[] grantIds, int[] resultCounts) implements Frame {
+    public Ack(long[] grantIds) {
+      this(grantIds, new int[grantIds.length]);
+    }
+  }
 
   /** Holder to grantor: these grants were removed, and nothing depends on them (R12). */
   record Release(long[] grantIds) implements Frame {}

@@ -30,7 +30,11 @@ final class Grantor implements ResponseTable.Owner {
   static final int FIRST_EDGE = 3;
   static final int FIRST_WAITING_EDGE = 4;
   private static final int BYTE_COUNT = 5;
-  private static final int WIDTH = 6;
+
+  /** For statistics: the results that have become unservable with this one, itself included. */
+  private static final int FAN_OUT = 6;
+
+  private static final int WIDTH = 7;
 
   final ResponseTable<ResultState> results;
   final GrantTable grants;
@@ -74,17 +78,31 @@ final class Grantor implements ResponseTable.Owner {
       int height,
       @Nullable Expiry expiry,
       CachedResponse[] guards,
-      int edgeCount) {
+      int edgeCount,
+      int runCount) {
     int slot = results.allocate();
     results.set(slot, HEIGHT, height);
     results.set(slot, FIRST_GRANT, NONE);
     results.set(slot, FIRST_EDGE, NONE);
     results.set(slot, FIRST_WAITING_EDGE, NONE);
     results.set(slot, BYTE_COUNT, (int) getResultBytes(key, edgeCount));
+    results.set(slot, FAN_OUT, runCount == 0 ? 0 : 1); // A key or a guard is no handler's result.
+    for (CachedResponse guard : guards) {
+      results.add(guard.slot, FAN_OUT, 1);
+    }
     results.transitionTo(slot, VALID);
     var result =
         new CachedResponse(
-            results, slot, key, status, body, height, expiry, guards, manager.leaseLimits.timesNs);
+            results,
+            slot,
+            key,
+            status,
+            body,
+            height,
+            expiry,
+            guards,
+            runCount,
+            manager.leaseLimits.timesNs);
     results.publish(result);
     return result;
   }
@@ -165,6 +183,23 @@ final class Grantor implements ResponseTable.Owner {
         });
   }
 
+  void handleAck(GrantorLink link, Frame.Ack ack) {
+    for (int index = 0; index < ack.grantIds().length; index++) {
+      int grant = grants.find(ack.grantIds()[index], link.id);
+      if (grant != NONE) {
+        results.add(grants.get(grant, GrantTable.RESULT), FAN_OUT, ack.resultCounts()[index]);
+        removeGrant(grant, link);
+      }
+    }
+  }
+
+  /** Returns and resets the fan-out, so that a result with several dependencies counts once. */
+  int takeFanOut(int result) {
+    int fanOut = results.get(result, FAN_OUT);
+    results.set(result, FAN_OUT, 0);
+    return Math.max(0, fanOut);
+  }
+
   void removeGrants(GrantorLink link, long[] grantIds) {
     for (long grantId : grantIds) {
       int grant = grants.find(grantId, link.id);
@@ -224,6 +259,11 @@ final class Grantor implements ResponseTable.Owner {
       remainingSteps -= 1 + manager.removeEdges(result, remainingSteps);
       if (results.get(result, FIRST_EDGE) == NONE) {
         manager.budget.reclaimableBytes -= results.get(result, BYTE_COUNT);
+        for (CachedResponse guard : results.getHandle(result).guards) {
+          if (guard.isValid()) {
+            results.add(guard.slot, FAN_OUT, -1);
+          }
+        }
         results.free(deadResults.popInt());
       }
     }

@@ -99,13 +99,20 @@ public final class GrantorLink extends ProtocolLink {
             : new Expiry(result.expiry.epochMs(), toHolderClock(result.expiry.monotonicNs()));
     send(
         new Frame.SavedResponse(
-            requestId, result.status(), result.body(), grantId, result.height, expiry, guardIds));
+            requestId,
+            result.status(),
+            result.body(),
+            grantId,
+            result.height,
+            expiry,
+            guardIds,
+            result.getRunCount()));
   }
 
   @Override
   void handleControlFrame(Frame frame, long nowNs) {
     switch (frame) {
-      case Frame.Ack ack -> manager.grantor.removeGrants(this, ack.grantIds());
+      case Frame.Ack ack -> manager.grantor.handleAck(this, ack);
       case Frame.Release release -> manager.grantor.removeGrants(this, release.grantIds());
       case Frame.Keep keep -> manager.grantor.awaitedResults.handleKeep(this, keep.grantId());
       case Frame.ClockSample sample -> handleClockSample(sample.timestampNs(), nowNs);

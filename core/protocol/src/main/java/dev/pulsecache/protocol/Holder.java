@@ -25,7 +25,11 @@ final class Holder implements ResponseTable.Owner {
   private static final int GRANT_ID = 4;
   private static final int ROUTING_HASH = 6;
   static final int EDGE_COUNT = 8;
-  private static final int WIDTH = 9;
+
+  /** For statistics: the results that have become unservable with this entry. */
+  private static final int FAN_OUT = 9;
+
+  private static final int WIDTH = 10;
 
   final ResponseTable<EntryState> entries;
   final EdgeTable edges;
@@ -55,6 +59,7 @@ final class Holder implements ResponseTable.Owner {
     int slot = entries.allocate();
     entries.set(slot, FIRST_EDGE, NONE);
     entries.set(slot, EDGE_COUNT, 0);
+    entries.set(slot, FAN_OUT, 0);
     entries.set(slot, WAITING_EDGE_COUNT, 0);
     entries.setLong(slot, ROUTING_HASH, routingHash);
     setGrant(slot, link, response.grantId());
@@ -69,6 +74,7 @@ final class Holder implements ResponseTable.Owner {
             response.height(),
             response.expiry(),
             entryGuards,
+            response.runCount(),
             link.lease.deadlines.timesNs);
     entries.publish(entry);
     return entry;
@@ -124,6 +130,8 @@ final class Holder implements ResponseTable.Owner {
     if (grantor.isRevoking(result)) {
       edges.addWaiting(edge);
       entries.add(entry, WAITING_EDGE_COUNT, 1);
+    } else {
+      entries.add(entry, FAN_OUT, grantor.takeFanOut(result));
     }
     return true;
   }
@@ -133,6 +141,7 @@ final class Holder implements ResponseTable.Owner {
         edge != NONE;
         edge = edges.get(edge, EdgeTable.NEXT)) {
       int entry = edges.get(edge, EdgeTable.ENTRY);
+      entries.add(entry, FAN_OUT, grantor.takeFanOut(result));
       entries.add(entry, WAITING_EDGE_COUNT, -1);
       removeIfUnused(entry);
     }
@@ -144,6 +153,9 @@ final class Holder implements ResponseTable.Owner {
     while (edgeCount < stepLimit && grantor.results.get(result, Grantor.FIRST_EDGE) != NONE) {
       int entry = edges.removeFirst(result);
       if (entry != NONE) {
+        if (isAnswerAwaited(entry)) {
+          entries.add(entry, FAN_OUT, grantor.takeFanOut(result)); // A probe keeps its edges.
+        }
         removeIfUnused(entry);
       }
       edgeCount++;
@@ -182,7 +194,7 @@ final class Holder implements ResponseTable.Owner {
     entries.transitionTo(entry, DEAD); // R12: invalid before the grantor can learn of it.
     deadEntries.add(entry);
     if (isAnswerAwaited) {
-      getLink(entry).enqueueAck(getGrantId(entry));
+      getLink(entry).enqueueAck(getGrantId(entry), entries.get(entry, FAN_OUT));
     } else {
       getLink(entry).enqueueRelease(getGrantId(entry));
     }

@@ -1,6 +1,7 @@
 package dev.pulsecache.protocol;
 
 import dev.pulsecache.protocol.HolderLease.State;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
@@ -26,6 +27,7 @@ public final class HolderLink extends ProtocolLink {
   private final CacheManager cache;
   private final Holder holder;
   private final LongArrayList pendingAcks = new LongArrayList();
+  private final IntArrayList pendingResultCounts = new IntArrayList(0);
   private final LongArrayList pendingReleases = new LongArrayList();
   private final Queue<Consumer<long[]>> reclaimListeners = new ArrayDeque<>(0);
   private final IdleTimer idleTimer;
@@ -195,7 +197,8 @@ public final class HolderLink extends ProtocolLink {
             guard.grantId(),
             guard.height(),
             null,
-            Guards.NO_IDS));
+            Guards.NO_IDS,
+            0));
   }
 
   /** Handles a response that no caller awaits. Every response is installed or discarded (R12). */
@@ -268,6 +271,7 @@ public final class HolderLink extends ProtocolLink {
   @Override
   void handleClose() {
     pendingAcks.clear();
+    pendingResultCounts.clear();
     pendingReleases.clear();
     if (isConfirmed) {
       group.searchLeader();
@@ -390,12 +394,13 @@ public final class HolderLink extends ProtocolLink {
     send(new Frame.ClockSample(lastSampleNs));
   }
 
-  void enqueueAck(long grantId) {
+  void enqueueAck(long grantId, int resultCount) {
     if (!isClosed) {
       if (pendingAcks.isEmpty()) {
         manager.runBeforeFlush(this::flushReplies);
       }
       pendingAcks.add(grantId);
+      pendingResultCounts.add(Math.max(0, resultCount));
     }
   }
 
@@ -410,7 +415,9 @@ public final class HolderLink extends ProtocolLink {
   }
 
   void flushReplies() {
-    sendBatch(pendingAcks, Frame.Ack::new);
+    sendBatch(pendingAcks, grantIds -> new Frame.Ack(grantIds, pendingResultCounts.toIntArray()));
+    pendingResultCounts.clear();
+    pendingResultCounts.trim(RETAINED_BATCH_CAPACITY);
     sendBatch(pendingReleases, Frame.Release::new);
   }
 }

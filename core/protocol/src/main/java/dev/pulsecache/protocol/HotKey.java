@@ -1,10 +1,10 @@
 package dev.pulsecache.protocol;
 
 /**
- * A frequently written store key. Both figures are averages over about the last ten seconds.
+ * A frequently written store key. Both figures are averages over the last ten seconds.
  *
- * @param barrierRate write barriers per second; a batch of writes passes one barrier
- * @param fanOut grants that the origin invalidated or probed per barrier
+ * @param writeRate writes per second
+ * @param fanOut results invalidated at all levels per barrier; a batch of writes passes one barrier
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
-public record HotKey(byte[] key, double barrierRate, double fanOut) {}
+public record HotKey(byte[] key, double writeRate, double fanOut) {}

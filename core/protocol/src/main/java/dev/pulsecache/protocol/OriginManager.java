@@ -2,6 +2,8 @@ package dev.pulsecache.protocol;
 
 import static dev.pulsecache.protocol.CachedResponse.NO_BYTES;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
@@ -27,6 +29,10 @@ public final class OriginManager extends Manager {
   private final RangeIndex scannedRanges = new RangeIndex();
 
   private final HotKeyTable hotKeys = new HotKeyTable();
+
+  /** The results for which a barrier waits, so that their fan-out counts for its key. */
+  private final Int2ObjectMap<byte[]> writtenKeysByResult = new Int2ObjectOpenHashMap<>();
+
   private boolean isStarted;
   private boolean isClosed;
   private long lastCheckNs;
@@ -158,7 +164,7 @@ public final class OriginManager extends Manager {
       // A new result would displace this one from the index, where a barrier must find it.
       return new Outcome.Unsaved(status, body, UnsavedReason.INVALIDATED);
     } else if (tryReserve(Grantor.getResultBytes(key, 0), 0)) {
-      result = grantor.addResult(key, Status.OK, NO_BYTES, 0, null, Guards.NONE, 0);
+      result = grantor.addResult(key, Status.OK, NO_BYTES, 0, null, Guards.NONE, 0, 0);
       KeyRange range = KeyRange.fromResultKey(key);
       if (range != null) {
         scannedRanges.addRange(range);
@@ -237,12 +243,11 @@ public final class OriginManager extends Manager {
     barrier.addPrecondition(); // The predecessor's leases (R10).
     for (int index = 0; index < keys.size(); index++) {
       byte[] key = keys.get(index);
-      long initialGrantCount = getNotifiedGrantCount();
-      resolveFor(barrier, new CallKey(KEY, key), nextValues.apply(index));
+      resolveFor(barrier, key, new CallKey(KEY, key), nextValues.apply(index));
       for (KeyRange range : scannedRanges.findRanges(key)) {
-        resolveFor(barrier, range.toResultKey(), null);
+        resolveFor(barrier, key, range.toResultKey(), null);
       }
-      hotKeys.recordBarrier(key, getNotifiedGrantCount() - initialGrantCount, grantor.lastTickNs);
+      hotKeys.recordBarrier(key, grantor.lastTickNs);
     }
     registry.runWhenPredecessorLapsed(barrier::satisfyPrecondition);
   }
@@ -252,28 +257,49 @@ public final class OriginManager extends Manager {
     return grantor.invalidatedGrantCount + grantor.awaitedResults.probedGrantCount;
   }
 
+  /** Counts one write of {@code key} for {@link #listHotKeys}, before its barrier. */
+  public void recordWrite(byte[] key) {
+    hotKeys.recordWrite(key, grantor.lastTickNs);
+  }
+
   /** Returns an estimate of the most written keys, in descending order of rate. */
   public List<HotKey> listHotKeys(int maxCount) {
     return hotKeys.listHotKeys(maxCount, grantor.lastTickNs);
   }
 
-  private void resolveFor(WriteBarrier barrier, CallKey key, @Nullable OriginRead nextValue) {
+  private void resolveFor(
+      WriteBarrier barrier, byte[] writtenKey, CallKey key, @Nullable OriginRead nextValue) {
     CachedResponse result = grantor.results.find(key);
     if (result == null) {
       return;
     }
     barrier.addPrecondition();
+    writtenKeysByResult.put(result.slot, writtenKey);
+    Runnable onResolved =
+        () -> {
+          if (result.isAllocated()) {
+            recordFanOut(result.slot);
+          }
+          barrier.satisfyPrecondition();
+        };
     if (nextValue == null) {
-      grantor.awaitedResults.revoke(result.slot, barrier::satisfyPrecondition);
+      grantor.awaitedResults.revoke(result.slot, onResolved);
     } else {
       byte[] body = nextValue.readBody();
-      grantor.awaitedResults.probe(
-          result.slot, nextValue.getStatus(), body, barrier::satisfyPrecondition);
+      grantor.awaitedResults.probe(result.slot, nextValue.getStatus(), body, onResolved);
+    }
+  }
+
+  private void recordFanOut(int result) {
+    byte[] writtenKey = writtenKeysByResult.remove(result);
+    if (writtenKey != null) {
+      hotKeys.recordInvalidatedResults(writtenKey, grantor.takeFanOut(result), grantor.lastTickNs);
     }
   }
 
   @Override
   void onResultFreed(int result) {
+    recordFanOut(result);
     KeyRange range = KeyRange.fromResultKey(grantor.results.getHandle(result).key);
     if (range != null) {
       scannedRanges.removeRange(range);

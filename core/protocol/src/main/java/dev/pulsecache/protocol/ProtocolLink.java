@@ -5,7 +5,7 @@ import java.util.function.Function;
 
 /** One end of a link. Confined to the manager's thread. */
 public abstract sealed class ProtocolLink permits GrantorLink, HolderLink {
-  private static final int RETAINED_BATCH_CAPACITY = 512;
+  static final int RETAINED_BATCH_CAPACITY = 512;
 
   final int id;
 

@@ -18,6 +18,9 @@ public final class ReadSet {
   @Nullable Expiry expiry;
   int height = 1;
 
+  /** This run, and those that the consumed responses stand for. */
+  long runCount = 1;
+
   private @Nullable UnsavedReason unsavedReason;
 
   ReadSet(int clearCount) {
@@ -29,6 +32,7 @@ public final class ReadSet {
     if (outcome instanceof CachedResponse entry) {
       entries.add(entry);
       Collections.addAll(entries, entry.guards);
+      runCount += entry.getRunCount();
       height = Math.max(height, entry.height + 1);
       if (entry.expiry != null) {
         expireAt(entry.expiry);

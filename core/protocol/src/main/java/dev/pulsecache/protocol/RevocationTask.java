@@ -44,7 +44,7 @@ final class RevocationTask implements WorkQueue.Task {
     var state = entry == NONE ? DEAD : holder.entries.getState(entry);
     if (state == DEAD) {
       if (mode == Mode.INVALIDATE) {
-        link.enqueueAck(grantId);
+        link.enqueueAck(grantId, 0);
       }
       nextIndex++;
       return 1;

@@ -16,12 +16,15 @@ class HotKeyTableTest {
   void findsHotKeysAmongManyColdOnes() {
     for (int index = 0; index < 600_000; index++) {
       long nowNs = index * SECOND_NS / 10_000;
-      table.recordBarrier(("cold" + index).getBytes(UTF_8), 1, nowNs);
+      table.recordWrite(("cold" + index).getBytes(UTF_8), nowNs);
       if (index % 100 == 0) {
-        table.recordBarrier("first".getBytes(UTF_8), 7, nowNs);
+        byte[] key = "first".getBytes(UTF_8);
+        table.recordWrite(key, nowNs);
+        table.recordBarrier(key, nowNs);
+        table.recordInvalidatedResults(key, 7, nowNs);
       }
       if (index % 200 == 0) {
-        table.recordBarrier("second".getBytes(UTF_8), 0, nowNs);
+        table.recordWrite("second".getBytes(UTF_8), nowNs);
       }
     }
 
@@ -30,15 +33,15 @@ class HotKeyTableTest {
     assertThat(hotKeys)
         .map(hotKey -> new String(hotKey.key(), UTF_8))
         .containsExactly("first", "second");
-    assertThat(hotKeys.getFirst().barrierRate()).isCloseTo(100, within(1.0));
+    assertThat(hotKeys.getFirst().writeRate()).isCloseTo(100, within(1.0));
     assertThat(hotKeys.getFirst().fanOut()).isCloseTo(7, within(0.001));
   }
 
   @Test
   void omitsKeyThatIsNoLongerWritten() {
-    table.recordBarrier(new byte[] {1}, 1, 0);
+    table.recordWrite(new byte[] {1}, 0);
 
     assertThat(table.listHotKeys(5, SECOND_NS)).hasSize(1);
-    assertThat(table.listHotKeys(5, 60 * SECOND_NS)).isEmpty();
+    assertThat(table.listHotKeys(5, 11 * SECOND_NS)).isEmpty();
   }
 }

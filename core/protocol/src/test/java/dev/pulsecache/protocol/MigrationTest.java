@@ -258,7 +258,7 @@ class MigrationTest {
                 resend.key(),
                 0,
                 new Frame.SavedResponse(
-                    0, status, body.getBytes(UTF_8), NEW_ID, height, expiry, guardIds)));
+                    0, status, body.getBytes(UTF_8), NEW_ID, height, expiry, guardIds, 1)));
     runUntilIdle();
   }
 

@@ -48,7 +48,7 @@ final class ScriptedLink {
         TestChain.createKey(name),
         0,
         new Frame.SavedResponse(
-            0, Status.OK, body.getBytes(UTF_8), grantId, height, null, guardIds));
+            0, Status.OK, body.getBytes(UTF_8), grantId, height, null, guardIds, 1));
   }
 
   void receiveInvalidation(long... grantIds) {

@@ -1,17 +1,22 @@
 package dev.pulsecache.runtime;
 
+import dev.pulsecache.config.CacheMode;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.runtime.call.CallCounters;
 import dev.pulsecache.runtime.call.Callee;
+import dev.pulsecache.runtime.call.LatencyHistogram;
 import dev.pulsecache.runtime.handler.HostedEndpoint;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 
 /**
  * The meters of a {@link ServiceNode}. The call graph is discovered at run time, and most statuses
@@ -54,6 +59,8 @@ final class NodeMetrics {
         meters.addGauge(
             "overdue.handlers", endpoint::getOverdueHandlerCount, "endpoint", endpoint.getName());
         addCallCounters("request", endpoint.getName(), endpoint.getCounters());
+        addModeGauges(endpoint);
+        addLatencyBuckets(endpoint);
       }
     }
     for (Callee callee : node.caller.getCallees()) {
@@ -71,8 +78,56 @@ final class NodeMetrics {
         });
   }
 
+  private void addModeGauges(HostedEndpoint endpoint) {
+    if (endpoint.isWrite()) {
+      meters.addGauge("endpoint.mode", () -> 1, "endpoint", endpoint.getName(), "mode", "write");
+      return;
+    }
+    for (CacheMode mode : CacheMode.values()) {
+      LongSupplier isCurrent = () -> endpoint.getMode() == mode ? 1 : 0;
+      String label = mode.name().toLowerCase(Locale.ROOT);
+      zeroCounters.add(
+          new LazyCounter(
+              isCurrent,
+              () ->
+                  meters.addGauge(
+                      "endpoint.mode", isCurrent, "endpoint", endpoint.getName(), "mode", label)));
+    }
+  }
+
+  /**
+   * Plain counters with an {@code le} label in seconds, which {@code histogram_quantile} accepts.
+   */
+  private void addLatencyBuckets(HostedEndpoint endpoint) {
+    List<Long> limitsUs = LatencyHistogram.LIMITS_US;
+    LatencyHistogram histogram = endpoint.getMissLatencies();
+    IntConsumer addBucket =
+        index ->
+            meters.addCounter(
+                "request.miss.latency",
+                () -> histogram.getCumulativeCount(index),
+                "endpoint",
+                endpoint.getName(),
+                "le",
+                index == limitsUs.size()
+                    ? "+Inf"
+                    : BigDecimal.valueOf(limitsUs.get(index), 6)
+                        .stripTrailingZeros()
+                        .toPlainString());
+    zeroCounters.add(
+        new LazyCounter(
+            () -> histogram.getCumulativeCount(limitsUs.size()),
+            () -> IntStream.rangeClosed(0, limitsUs.size()).forEach(addBucket)));
+  }
+
   private void addCallCounters(String prefix, String endpoint, CallCounters counters) {
     meters.addCounter(prefix + ".hits", counters::getHitCount, "endpoint", endpoint);
+    zeroCounters.add(
+        new LazyCounter(
+            counters::getSavedRunCount,
+            () ->
+                meters.addCounter(
+                    prefix + ".saved.runs", counters::getSavedRunCount, "endpoint", endpoint)));
     LongSupplier auditFailed = () -> node.hasFailedAudit(endpoint) ? 1 : 0;
     zeroCounters.add(
         new LazyCounter(

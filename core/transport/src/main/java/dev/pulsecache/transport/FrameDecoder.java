@@ -16,6 +16,7 @@ import dev.pulsecache.protocol.StorePosition;
 import dev.pulsecache.protocol.UnsavedReason;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -68,7 +69,7 @@ final class FrameDecoder {
       case FrameHeader.REQUEST -> readRequest(input);
       case FrameHeader.UNSAVED_RESPONSE, FrameHeader.SAVED_RESPONSE -> readResponse(type, input);
       case FrameHeader.INVALIDATE -> new Frame.Invalidate(GrantIdCodec.readGrantIds(input));
-      case FrameHeader.ACK -> new Frame.Ack(GrantIdCodec.readGrantIds(input));
+      case FrameHeader.ACK -> readAck(input);
       case FrameHeader.RELEASE -> new Frame.Release(GrantIdCodec.readGrantIds(input));
       case FrameHeader.CLOCK_SAMPLE -> new Frame.ClockSample(input.readLong());
       case FrameHeader.LEASE -> readLease(input);
@@ -127,7 +128,21 @@ final class FrameDecoder {
     int height = readBoundedVarint(input, "height", MAX_HEIGHT);
     Expiry expiry = input.readBoolean() ? new Expiry(input.readLong(), input.readLong()) : null;
     return new Frame.SavedResponse(
-        requestId, status, body, grantId, height, expiry, GrantIdCodec.readGrantIds(input));
+        requestId,
+        status,
+        body,
+        grantId,
+        height,
+        expiry,
+        GrantIdCodec.readGrantIds(input),
+        readBoundedVarint(input, "run count", Integer.MAX_VALUE));
+  }
+
+  private static Frame readAck(ByteBuf input) {
+    long[] grantIds = GrantIdCodec.readGrantIds(input);
+    var resultCounts = new int[grantIds.length];
+    Arrays.setAll(resultCounts, _ -> readBoundedVarint(input, "result count", Integer.MAX_VALUE));
+    return new Frame.Ack(grantIds, resultCounts);
   }
 
   private static Frame readLease(ByteBuf input) {

@@ -12,6 +12,7 @@ import dev.pulsecache.protocol.StorePosition;
 import io.netty.buffer.ByteBuf;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes the frames of one direction of one link. The inverse of {@link FrameDecoder}. */
 @SuppressWarnings("EnumOrdinal") // Ordinals are wire codes; FrameCodecTest pins them.
@@ -25,9 +26,11 @@ final class FrameEncoder {
       case Frame.SavedResponse response -> writeSavedResponse(output, response);
       case Frame.UnsavedResponse response -> writeUnsavedResponse(output, response);
       case Frame.Invalidate(long[] grantIds) ->
-          writeBatch(output, FrameHeader.INVALIDATE, grantIds);
-      case Frame.Ack(long[] grantIds) -> writeBatch(output, FrameHeader.ACK, grantIds);
-      case Frame.Release(long[] grantIds) -> writeBatch(output, FrameHeader.RELEASE, grantIds);
+          writeBatch(output, FrameHeader.INVALIDATE, grantIds, null);
+      case Frame.Ack(long[] grantIds, int[] resultCounts) ->
+          writeBatch(output, FrameHeader.ACK, grantIds, resultCounts);
+      case Frame.Release(long[] grantIds) ->
+          writeBatch(output, FrameHeader.RELEASE, grantIds, null);
       case Frame.ClockSample(long timestampNs) ->
           output
               .writeInt(FrameHeader.encode(FrameHeader.CLOCK_SAMPLE, Long.BYTES))
@@ -43,10 +46,11 @@ final class FrameEncoder {
           output.writeInt(FrameHeader.encode(FrameHeader.KEEP, Long.BYTES)).writeLong(grantId);
       case Frame.Identify(long linkId) ->
           output.writeInt(FrameHeader.encode(FrameHeader.IDENTIFY, Long.BYTES)).writeLong(linkId);
-      case Frame.Retire(long[] linkIds) -> writeBatch(output, FrameHeader.RETIRE, linkIds);
+      case Frame.Retire(long[] linkIds) -> writeBatch(output, FrameHeader.RETIRE, linkIds, null);
       case Frame.Reclaim reclaim -> writeReclaim(output, reclaim);
-      case Frame.Reclaimed(long[] grantIds) -> writeBatch(output, FrameHeader.RECLAIMED, grantIds);
       case Frame.EndLease _ -> output.writeInt(FrameHeader.encode(FrameHeader.END_LEASE, 0));
+      case Frame.Reclaimed(long[] grantIds) ->
+          writeBatch(output, FrameHeader.RECLAIMED, grantIds, null);
       case Frame.Ping _ -> output.writeInt(FrameHeader.encode(FrameHeader.PING, 0));
       case Frame.Pong _ -> output.writeInt(FrameHeader.encode(FrameHeader.PONG, 0));
       case Frame.GoAway _ -> output.writeInt(FrameHeader.encode(FrameHeader.GO_AWAY, 0));
@@ -107,6 +111,7 @@ final class FrameEncoder {
       output.writeLong(expiry.epochMs()).writeLong(expiry.monotonicNs());
     }
     GrantIdCodec.writeGrantIds(output, response.guardIds(), 0, response.guardIds().length);
+    writeVarint(output, response.runCount());
     finishFrame(output, headerIndex, FrameHeader.SAVED_RESPONSE);
   }
 
@@ -116,12 +121,16 @@ final class FrameEncoder {
     writePayload(output, response.body());
   }
 
-  private static void writeBatch(ByteBuf output, int type, long[] grantIds) {
+  private static void writeBatch(
+      ByteBuf output, int type, long[] grantIds, int @Nullable [] resultCounts) {
     int startIndex = 0;
     do {
       int endIndex = Math.min(grantIds.length, startIndex + WireLimits.MAX_GRANT_IDS_PER_FRAME);
       int headerIndex = startFrame(output);
       GrantIdCodec.writeGrantIds(output, grantIds, startIndex, endIndex);
+      for (int index = startIndex; resultCounts != null && index < endIndex; index++) {
+        writeVarint(output, resultCounts[index]);
+      }
       finishFrame(output, headerIndex, type);
       startIndex = endIndex;
     } while (startIndex < grantIds.length);

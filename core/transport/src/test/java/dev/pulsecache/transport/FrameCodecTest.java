@@ -39,12 +39,13 @@ class FrameCodecTest {
           new Frame.EndLease(),
           new Frame.UnsavedResponse(3, Status.OUTCOME_UNKNOWN, new byte[0], UnsavedReason.DISABLED),
           new Frame.SavedResponse(
-              4, Status.OK, new byte[300], (7L << 32) | 9, 16, null, new long[0]),
+              4, Status.OK, new byte[300], (7L << 32) | 9, 16, null, new long[0], 1),
           new Frame.SavedResponse(
-              5, Status.NOT_FOUND, new byte[] {8}, 0, 0, new Expiry(1, -2), new long[] {3}),
+              5, Status.NOT_FOUND, new byte[] {8}, 0, 0, new Expiry(1, -2), new long[] {3}, 1),
           new Frame.Guard(3, 2),
           new Frame.Invalidate(EXTREME_VALUES),
           new Frame.Ack(new long[0]),
+          new Frame.Ack(new long[] {3, 4}, new int[] {0, Integer.MAX_VALUE}),
           new Frame.Release(new long[] {9, 3, (1L << 32) | 3}),
           new Frame.Probe(6, Status.OK, new byte[] {9}),
           new Frame.Keep(6),

@@ -81,7 +81,7 @@ final class MethodCall {
     boolean isRendered =
         isHandler && method.isOnlyRendered() && HandlerFrames.isCalledBySpringMvc();
     Lookup lookup = thread.callUnobserved(() -> lookUpResult(isRendered));
-    if (lookup.output != null && endpoint.results.admitHit()) {
+    if (lookup.output != null && endpoint.results.admitHit(lookup.inputs.getInitialKey())) {
       byte[] key = lookup.inputs.getInitialKey();
       if (!endpoint.recentCalls.containsKey(key)) {
         endpoint.recentCalls.addCall(

@@ -29,7 +29,7 @@ record ReplicaRole(StoreNode node) implements ProcessRole {
         .map(
             hotKey ->
                 new HotKeyReport(
-                    Key.formatEncoded(hotKey.key()), hotKey.barrierRate(), hotKey.fanOut()))
+                    Key.formatEncoded(hotKey.key()), hotKey.writeRate(), hotKey.fanOut()))
         .toList();
   }
 

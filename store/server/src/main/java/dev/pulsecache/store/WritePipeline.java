@@ -107,6 +107,7 @@ final class WritePipeline {
         break;
       }
       batch.writes.add(write);
+      write.keys.forEach(key -> manager.recordWrite(key.bytes()));
       batch.replies.add(
           write.deadlineNs - batch.startNs > 0
               ? evaluator.evaluateWrite(write.request)
@@ -131,6 +132,7 @@ final class WritePipeline {
     List<byte[]> keys = new ArrayList<>(batch.changedRows.size());
     batch.changedRows.forEach(row -> keys.add(row.key()));
     batch.changedRows.forEach(row -> keys.addAll(ExternalBlocks.getBlockedKeys(row)));
+    keys.subList(batch.changedRows.size(), keys.size()).forEach(manager::recordWrite);
     long initialGrantCount = manager.getNotifiedGrantCount();
     batch.barrier = manager.beginWrite(keys, index -> findNextValue(batch, index), onReady);
     context.metrics().recordFanOut(manager.getNotifiedGrantCount() - initialGrantCount);

@@ -30,6 +30,9 @@ final class Call<R> implements CallFuture<R>, Runnable, DeadlineList.Operation {
   /** Whether no result needs the response to be saved. Event loop only. */
   boolean isSaveOptional;
 
+  /** Whether it was sent for a save, and is not coalesced with another call. Event loop only. */
+  boolean hasOwnExchange;
+
   /** Runs when the outcome is set. Event loop only. */
   @Nullable Runnable completionTask;
 
@@ -97,6 +100,9 @@ final class Call<R> implements CallFuture<R>, Runnable, DeadlineList.Operation {
       callee.counters.recordMiss(newOutcome);
       if (isSaveOptional) {
         callee.reuseFilter.observeOutcome(newOutcome);
+      }
+      if (!hasOwnExchange) {
+        callee.counters.recordReuse(newOutcome);
       }
       scope.completeCall(this, newOutcome);
     }

@@ -1,9 +1,11 @@
 package dev.pulsecache.runtime.call;
 
+import dev.pulsecache.protocol.CachedResponse;
 import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.protocol.UnsavedReason;
 import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Counts the calls of one endpoint. Any thread counts hits. Only the event loop counts the rest, so
@@ -12,11 +14,25 @@ import java.util.concurrent.atomic.LongAdder;
 @SuppressWarnings("EnumOrdinal") // Ordinals index arrays within this class only.
 public final class CallCounters {
   private final LongAdder hitCount = new LongAdder();
+  private final LongAdder savedRunCount = new LongAdder();
   private final long[] countsByStatus = new long[Status.values().length];
   private final long[] countsByReason = new long[UnsavedReason.values().length];
 
-  public void recordHit() {
+  /** {@code hit} is null if its result has been removed since. */
+  public void recordHit(@Nullable Outcome hit) {
     hitCount.increment();
+    recordReuse(hit);
+  }
+
+  /** Counts the handler runs that a hit, or a miss that shared another's run, has saved. */
+  public void recordReuse(@Nullable Outcome outcome) {
+    if (outcome instanceof CachedResponse saved && saved.getRunCount() > 0) {
+      savedRunCount.add(saved.getRunCount());
+    }
+  }
+
+  public long getSavedRunCount() {
+    return savedRunCount.sum();
   }
 
   /** Counts a call that was not a hit. */

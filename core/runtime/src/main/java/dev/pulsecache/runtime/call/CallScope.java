@@ -137,7 +137,7 @@ public final class CallScope {
     if (!isDecoded) {
       chargeOrThrow(callee, hit.body().length);
     }
-    callee.counters.recordHit();
+    callee.counters.recordHit(hit);
   }
 
   @GuardedBy("this")

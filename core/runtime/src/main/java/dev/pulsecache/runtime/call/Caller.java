@@ -211,6 +211,7 @@ public final class Caller {
         return;
       }
       List<Call<?>> calls = execution.getReads();
+      calls.getFirst().hasOwnExchange = true;
       startExchange(
           new Exchange(
               calls.getFirst(),

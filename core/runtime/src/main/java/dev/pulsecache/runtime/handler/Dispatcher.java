@@ -79,7 +79,8 @@ public final class Dispatcher {
         new HostedEndpoint(
             registration,
             cacheSwitch.getMode(registration.endpoint().getName()),
-            new QueueDelayMonitor(clock.getMonotonicNs(), requestTimeoutNs));
+            new QueueDelayMonitor(clock.getMonotonicNs(), requestTimeoutNs),
+            clock);
     caller.initializeFilter(endpoint.reuseFilter);
     if (endpoints.putIfAbsent(endpoint.getName(), endpoint) != null) {
       throw new IllegalArgumentException("endpoint " + endpoint.getName() + " is already served");
@@ -110,7 +111,7 @@ public final class Dispatcher {
     ReadInterceptor.Answer answer = caller.getInterceptor().findAnswer(key);
     Outcome hit = answer != null ? answer.getOutcome() : findResult(endpoint, key);
     if (hit != null) {
-      endpoint.counters.recordHit();
+      endpoint.counters.recordHit(hit);
     }
     return hit;
   }
@@ -161,7 +162,7 @@ public final class Dispatcher {
     }
     Outcome hit = mayUseCache(frame) ? findResult(endpoint, frame.key()) : null;
     if (hit != null) {
-      endpoint.counters.recordHit();
+      endpoint.counters.recordHit(hit);
       link.sendResponse(frame, hit);
     } else {
       submit(new PeerRequest(endpoint, frame, clock.getMonotonicNs(), link));
@@ -299,6 +300,7 @@ public final class Dispatcher {
 
     private void runHandler(Coalescer.Execution<IncomingRequest> execution) {
       List<IncomingRequest> requests = execution.getReads();
+      requests.getFirst().hasOwnRun = true;
       startHandler(
           requests.getFirst(),
           DeadlineList.getLatestDeadlineNs(requests),

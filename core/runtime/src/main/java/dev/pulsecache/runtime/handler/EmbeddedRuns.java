@@ -61,11 +61,11 @@ public final class EmbeddedRuns implements EmbeddedEndpoint {
   }
 
   @Override
-  public boolean admitHit() {
+  public boolean admitHit(byte[] argument) {
     if (auditor.shouldSample()) {
       return false;
     }
-    endpoint.counters.recordHit();
+    endpoint.counters.recordHit(manager.peekResult(createKey(argument)));
     return true;
   }
 
@@ -95,6 +95,7 @@ public final class EmbeddedRuns implements EmbeddedEndpoint {
     private final CallKey initialKey;
     private final @Nullable CachedResponse expected;
     private final boolean isAudit;
+    private final long startNs = clock.getMonotonicNs();
 
     ScopedRun(
         HandlerContext context, CallKey key, @Nullable CachedResponse expected, boolean isAudit) {
@@ -122,7 +123,7 @@ public final class EmbeddedRuns implements EmbeddedEndpoint {
                         ? new Outcome.Unsaved(Status.OK, output, reason)
                         : saveOutput(createKey(argument), output, requireNonNull(readSet));
                 endpoint.handlerRunCount++;
-                endpoint.counters.recordMiss(outcome);
+                endpoint.recordMiss(outcome, startNs);
                 return outcome instanceof Outcome.Unsaved unsaved ? unsaved.reason() : null;
               });
     }

@@ -4,7 +4,11 @@ import dev.pulsecache.api.Endpoint;
 import dev.pulsecache.api.WriteEndpoint;
 import dev.pulsecache.config.CacheMode;
 import dev.pulsecache.protocol.CallKey;
+import dev.pulsecache.protocol.Clock;
+import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.runtime.call.CallCounters;
+import dev.pulsecache.runtime.call.Failures;
+import dev.pulsecache.runtime.call.LatencyHistogram;
 import dev.pulsecache.runtime.call.ReuseFilter;
 import dev.pulsecache.runtime.integration.EmbeddedEndpoint;
 import dev.pulsecache.runtime.scheduler.EndpointSchedule;
@@ -37,7 +41,12 @@ public final class HostedEndpoint {
   /** Null unless this is an {@link EmbeddedEndpoint}. */
   volatile EmbeddedEndpoint.@Nullable Options embeddedOptions;
 
-  HostedEndpoint(Registration<?, ?> registration, CacheMode mode, QueueDelayMonitor queueDelay) {
+  private final Clock clock;
+  private final LatencyHistogram missLatencies = new LatencyHistogram();
+
+  HostedEndpoint(
+      Registration<?, ?> registration, CacheMode mode, QueueDelayMonitor queueDelay, Clock clock) {
+    this.clock = clock;
     this.mode = mode;
     this.queueDelay = queueDelay;
     this.registration = registration;
@@ -92,5 +101,18 @@ public final class HostedEndpoint {
   /** Returns the number of handlers that have not returned a second after their deadline. */
   public int getOverdueHandlerCount() {
     return overdueHandlerCount;
+  }
+
+  /** Returns the durations of the writes and misses that the application answered. */
+  public LatencyHistogram getMissLatencies() {
+    return missLatencies;
+  }
+
+  /** Counts a request that arrived at {@code arrivalNs} and was no hit. Event loop only. */
+  void recordMiss(Outcome outcome, long arrivalNs) {
+    counters.recordMiss(outcome);
+    if (Failures.isAnswer(outcome.status())) {
+      missLatencies.recordDuration(clock.getMonotonicNs() - arrivalNs);
+    }
   }
 }

@@ -19,6 +19,10 @@ sealed class IncomingRequest implements DeadlineList.Operation permits ClientReq
   final HostedEndpoint endpoint;
   final Frame.Request frame;
   final long arrivalNs;
+
+  /** Whether a handler was started to save it, and it is not coalesced with another request. */
+  boolean hasOwnRun;
+
   private boolean hasReportedCongestion;
   private boolean isSaveOptional;
   private boolean isDone;
@@ -70,7 +74,10 @@ sealed class IncomingRequest implements DeadlineList.Operation permits ClientReq
   public void complete(Outcome outcome) {
     if (!isDone) {
       isDone = true;
-      endpoint.counters.recordMiss(outcome);
+      endpoint.recordMiss(outcome, arrivalNs);
+      if (!hasOwnRun) {
+        endpoint.counters.recordReuse(outcome);
+      }
       if (isSaveOptional) {
         endpoint.reuseFilter.observeOutcome(outcome);
       }

@@ -45,7 +45,7 @@ public interface EmbeddedEndpoint {
   byte @Nullable [] findResult(byte[] argument);
 
   /** Counts a hit and returns true, or returns false if an audit run must replace that hit. */
-  boolean admitHit();
+  boolean admitHit(byte[] argument);
 
   /** Starts a run, whose calls must complete within {@code timeoutNs}. */
   Run startRun(byte[] argument, boolean isAudit, long timeoutNs);

@@ -28,7 +28,7 @@ class ReuseFilterTest {
     int admittedCount = 0;
     for (int index = 0; index < keyCount; index++) {
       if (index % 10 == 0) {
-        counters.recordHit();
+        counters.recordHit(null);
       }
       if (admitKey(nextKey++)) {
         if (++admittedCount % reuseInterval == 0) {

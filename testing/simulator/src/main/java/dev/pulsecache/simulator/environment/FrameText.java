@@ -18,6 +18,7 @@ final class FrameText {
             switch (component.getAccessor().invoke(frame)) {
               case null -> "null";
               case long[] numbers -> Arrays.toString(numbers);
+              case int[] numbers -> Arrays.toString(numbers);
               case byte[] bytes ->
                   HexFormat.of().formatHex(bytes, 0, Math.min(bytes.length, Long.BYTES));
               case Object value -> value;
