@@ -102,10 +102,10 @@ class GroceryClusterTest {
                     "set_product?shop=21&sku=milk&name=Milk&priceCents="
                         + priceCents.incrementAndGet());
                 JsonNode state = fetchJson("GET", url + "state");
-                assertThat(state.at("/services/gateway/callees/cart_view").isEmpty()).isFalse();
-                assertThat(state.at("/services/store_db/callees/$store").isEmpty()).isFalse();
-                assertThat(state.at("/services/$store/metrics/store_fan_out_sum").asDouble(0))
-                    .isPositive();
+                assertThat(state.get("edges").values())
+                    .map(
+                        edge -> edge.get("caller").asString() + " " + edge.get("callee").asString())
+                    .contains("gateway cart_view", "store_db $store");
                 assertThat(state.get("hotKeys").values())
                     .anyMatch(
                         hotKey ->

@@ -3,71 +3,89 @@ package dev.pulsecache.dashboard;
 import dev.pulsecache.config.ProcessConfig;
 import dev.pulsecache.config.ReplicaConfig;
 import dev.pulsecache.http.AdminClient;
-import dev.pulsecache.http.CacheRoutes;
-import dev.pulsecache.http.CacheRoutes.HotKeyReport;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Scrapes every process on demand, at most once per second. Not thread-safe. */
+/**
+ * Scrapes a bounded number of processes per poll. A larger cluster is covered by a cycle of polls,
+ * each of which takes an equal share of every service. Not thread-safe.
+ */
 final class ClusterPoller {
-  private static final long MIN_POLL_INTERVAL_NS = 1_000_000_000;
-  private static final long SCRAPE_TIMEOUT_S = 3;
+  static final int MAX_SCRAPES_PER_POLL = 400;
 
-  private final String clusterName;
+  /** A slower response is used by a later poll. */
+  private static final long RESPONSE_WAIT_MS = 1000;
+
   private final DashboardServer.ProcessSource processSource;
   private final AdminClient client;
-  private Map<String, Scrape> scrapesById = Map.of();
-  private @Nullable ClusterState state;
-  private long stateTimeNs;
+  private final Map<String, Figure> figuresBySeries = new ConcurrentHashMap<>();
+  private List<ProcessMonitor> monitors = List.of();
+  private @Nullable String listingFailure;
+  private int pollIndex;
 
-  ClusterPoller(
-      String clusterName, DashboardServer.ProcessSource processSource, AdminClient client) {
-    this.clusterName = clusterName;
+  ClusterPoller(DashboardServer.ProcessSource processSource, AdminClient client) {
     this.processSource = processSource;
     this.client = client;
   }
 
-  ClusterState getState() throws IOException {
-    if (state == null || System.nanoTime() - stateTimeNs >= MIN_POLL_INTERVAL_NS) {
-      state = pollProcesses(processSource.listProcesses());
-      stateTimeNs = System.nanoTime();
+  /** Returns the monitor of every process, after scraping those that are due. */
+  List<ProcessMonitor> pollProcesses() {
+    if (pollIndex == 0) {
+      updateMembership();
     }
-    return state;
+    // The replicas of a shard are compared with each other, so their readings must be recent.
+    Set<Integer> shardsWithLeader =
+        monitors.stream()
+            .filter(monitor -> monitor.getReading().getGauge("store_leader") > 0)
+            .map(monitor -> ((ReplicaConfig) monitor.process).shardIndex())
+            .collect(Collectors.toSet());
+    int cycleLength = getCycleLength();
+    List<CompletableFuture<?>> scrapes = new ArrayList<>();
+    for (int index = 0; index < monitors.size(); index++) {
+      ProcessMonitor monitor = monitors.get(index);
+      if (index % cycleLength == pollIndex
+          || (monitor.process instanceof ReplicaConfig replica
+              && !shardsWithLeader.contains(replica.shardIndex()))) {
+        scrapes.add(monitor.startScrape(client, figuresBySeries));
+      }
+    }
+    pollIndex = (pollIndex + 1) % cycleLength;
+    CompletableFuture.allOf(scrapes.toArray(CompletableFuture<?>[]::new))
+        .completeOnTimeout(null, RESPONSE_WAIT_MS, TimeUnit.MILLISECONDS)
+        .join();
+    return monitors;
   }
 
-  private ClusterState pollProcesses(List<ProcessConfig> processes) {
-    var responses = processes.stream().map(this::scrapeProcess).toList();
-    var newState = new ClusterState(clusterName);
-    Map<String, Scrape> newScrapesById = new HashMap<>();
-    for (int index = 0; index < processes.size(); index++) {
-      ProcessConfig process = processes.get(index);
-      Optional<Scrape> response = responses.get(index).join();
-      response.ifPresent(scrape -> newScrapesById.put(process.id(), scrape));
-      newState.addProcess(process, response.orElse(null), scrapesById.get(process.id()));
-    }
-    scrapesById = newScrapesById;
-    return newState;
+  /** Returns the number of polls between two scrapes of one process. */
+  int getCycleLength() {
+    return Math.max(1, Math.ceilDiv(monitors.size(), MAX_SCRAPES_PER_POLL));
   }
 
-  private CompletableFuture<Optional<Scrape>> scrapeProcess(ProcessConfig process) {
-    CompletableFuture<HotKeyReport[]> hotKeys =
-        process instanceof ReplicaConfig
-            ? client.getJson(
-                process.adminAddress(), CacheRoutes.HOT_KEYS_PATH, HotKeyReport[].class)
-            : CompletableFuture.completedFuture(new HotKeyReport[0]);
-    return client
-        .getText(process.adminAddress(), "/metrics")
-        .thenCombine(
-            hotKeys,
-            (text, keys) ->
-                new Scrape(System.nanoTime(), MetricSeries.parseSamples(text), List.of(keys)))
-        .orTimeout(SCRAPE_TIMEOUT_S, TimeUnit.SECONDS)
-        .handle((scrape, _) -> Optional.ofNullable(scrape));
+  /** Returns why the membership may be out of date, or null. */
+  @Nullable String getListingFailure() {
+    return listingFailure;
+  }
+
+  private void updateMembership() {
+    Map<ProcessConfig, ProcessMonitor> known = new HashMap<>();
+    monitors.forEach(monitor -> known.put(monitor.process, monitor));
+    try {
+      monitors =
+          processSource.listProcesses().stream()
+              .map(process -> known.computeIfAbsent(process, ProcessMonitor::new))
+              .toList();
+      listingFailure = null;
+    } catch (IOException | RuntimeException e) {
+      listingFailure = e.toString();
+    }
   }
 }

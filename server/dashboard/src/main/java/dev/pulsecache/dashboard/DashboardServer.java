@@ -21,20 +21,25 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * Serves the page at {@code /} and its data at {@code /state}. It shows store keys and has no
- * authentication, so it listens only on loopback, and refuses other origins and host names.
+ * Serves the page at {@code /} and its data at {@code /state}, and polls the cluster until it is
+ * closed. It shows store keys and has no authentication, so it listens only on loopback, and
+ * refuses other origins and host names.
  */
 public final class DashboardServer implements AutoCloseable {
-  /** Supplies the current membership before each poll. It may block. */
+  /** Supplies the current membership before each cycle of polls. It may block. */
   public interface ProcessSource {
     List<ProcessConfig> listProcesses() throws IOException;
   }
 
+  private static final Logger logger = LoggerFactory.getLogger(DashboardServer.class);
   private static final HttpLimits LIMITS =
       new HttpLimits(1 << 10, 1 << 20, 64, Duration.ofSeconds(75));
   private static final ResponseHead JSON_HEAD = ResponseHead.of(200, "application/json");
@@ -49,15 +54,19 @@ public final class DashboardServer implements AutoCloseable {
 
   private final byte[] page = assemblePage();
   private final IoLoop loop = new EpollLoop("pulse-dashboard");
-  private final ExecutorService pollerExecutor = Executors.newSingleThreadExecutor();
-  private final ClusterPoller poller;
+  private final ScheduledExecutorService pollerExecutor =
+      Executors.newSingleThreadScheduledExecutor();
+
+  /** Confined to {@link #pollerExecutor}. */
+  private final ClusterHistory history;
+
   private final HttpServer server;
 
   /** Binds {@code port}, or a free port if it is 0. The caller closes {@code client}. */
   public DashboardServer(
       String clusterName, ProcessSource processSource, AdminClient client, int port)
       throws IOException {
-    poller = new ClusterPoller(clusterName, processSource, client);
+    history = new ClusterHistory(clusterName, new ClusterPoller(processSource, client));
     var address = Address.ofLoopback(port).toSocketAddress();
     try {
       server = new HttpServer(loop, ChannelFactory.LOOPBACK, address, LIMITS, this::handleExchange);
@@ -65,9 +74,12 @@ public final class DashboardServer implements AutoCloseable {
       loop.close();
       throw e;
     }
+    var _ =
+        pollerExecutor.scheduleAtFixedRate(
+            this::pollCluster, 0, ClusterHistory.POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
   }
 
-  String getUrl() {
+  public String getUrl() {
     return "http://" + Address.ofLoopback(server.getAddress().getPort()) + "/";
   }
 
@@ -92,19 +104,29 @@ public final class DashboardServer implements AutoCloseable {
     if (!exchange.isSafe()) {
       throw new ProblemException(405, "The dashboard accepts GET").withHeader("Allow", "GET");
     }
-    String path = RequestTarget.parse(exchange.getRequest().uri()).path();
+    RequestTarget target = RequestTarget.parse(exchange.getRequest().uri());
+    String path = target.path();
+    String service = target.parameters().getOrDefault("service", List.of("")).getFirst();
     switch (path) {
       case "/" -> exchange.sendResponse(PAGE_HEAD, page);
-      case "/state" -> pollerExecutor.execute(() -> sendState(exchange));
+      case "/state" -> pollerExecutor.execute(() -> sendState(exchange, service));
       default -> throw new ProblemException(404, "No dashboard route " + path);
     }
   }
 
-  private void sendState(HttpExchange exchange) {
+  private void pollCluster() {
     try {
-      byte[] body = JsonMapper.shared().writeValueAsBytes(poller.getState());
+      history.pollCluster();
+    } catch (RuntimeException e) {
+      logger.error("Polling the cluster failed", e);
+    }
+  }
+
+  private void sendState(HttpExchange exchange, String service) {
+    try {
+      byte[] body = JsonMapper.shared().writeValueAsBytes(history.getState(service));
       loop.runUnlessStopped(() -> exchange.sendResponse(JSON_HEAD, body));
-    } catch (IOException | RuntimeException e) {
+    } catch (RuntimeException e) {
       loop.runUnlessStopped(() -> exchange.sendProblem(new ProblemException(503, e.toString())));
     }
   }
@@ -113,7 +135,15 @@ public final class DashboardServer implements AutoCloseable {
     return readResource("index.html")
         .replace("{nonce}", NONCE)
         .replace("/* style */", readResource("style.css"))
-        .replace("/* script */", readResource("layout.js") + readResource("page.js"))
+        .replace(
+            "/* script */",
+            readResource("dom.js")
+                + readResource("format.js")
+                + readResource("layout.js")
+                + readResource("graph.js")
+                + readResource("charts.js")
+                + readResource("tables.js")
+                + readResource("page.js"))
         .getBytes(UTF_8);
   }
 

@@ -1,57 +1,26 @@
 package dev.pulsecache.dashboard;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.pulsecache.http.CacheRoutes.HotKeyReport;
 import dev.pulsecache.runtime.Meters;
-import java.io.File;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Arrays;
-import java.util.Optional;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
-import org.openqa.selenium.StaleElementReferenceException;
-import org.openqa.selenium.chrome.ChromeDriver;
-import org.openqa.selenium.chrome.ChromeDriverService;
-import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.WebElement;
 import org.openqa.selenium.interactions.Actions;
 
-/** Drives the page in headless Chromium. */
-class DashboardPageTest {
-  @AutoClose("quit")
-  private static ChromeDriver browser;
-
+/** Checks the page's layout and input handling, over meters that the tests define. */
+class DashboardPageTest extends BrowserTestBase {
   @AutoClose private final StubCluster cluster = new StubCluster();
 
   DashboardPageTest() throws IOException {}
-
-  @BeforeAll
-  static void startBrowser() {
-    var options = new ChromeOptions().setBinary(findProgram("chromium"));
-    options.addArguments(
-        "--headless",
-        "--disable-gpu",
-        "--disable-quic",
-        "--no-first-run",
-        "--disable-background-networking",
-        "--disable-component-update",
-        "--disable-sync",
-        "--disable-dev-shm-usage",
-        "--window-size=1500,1100");
-    if (System.getProperty("user.name").equals("root")) {
-      options.addArguments("--no-sandbox"); // Chromium's sandbox does not start as root.
-    }
-    var service =
-        new ChromeDriverService.Builder().usingDriverExecutable(findProgram("chromedriver"));
-    browser = new ChromeDriver(service.build(), options);
-  }
 
   @Test
   void drawsLayersWithoutOverlapAndHighlightsSelection() throws IOException {
@@ -73,7 +42,7 @@ class DashboardPageTest {
                 """))
         .isEqualTo(45L);
 
-    waitUntil(() -> browser.findElement(By.cssSelector("[data-name=s2]")).click());
+    waitUntil(() -> browser.findElement(By.cssSelector(".node[data-name=s2]")).click());
     waitUntil(() -> assertThat(browser.findElements(By.className("highlighted"))).hasSize(3));
     waitUntil(
         () ->
@@ -83,6 +52,54 @@ class DashboardPageTest {
 
     new Actions(browser).sendKeys(Keys.ESCAPE).perform();
     assertThat(browser.findElements(By.className("highlighted"))).isEmpty();
+
+    browser.executeScript("document.querySelector('.node[data-name=s3]').focus()");
+    Object scrollOffset = browser.executeScript("return scrollY");
+    new Actions(browser).sendKeys(Keys.SPACE).perform();
+    assertThat(browser.findElements(By.cssSelector("[data-name=s3][aria-pressed=true]")))
+        .hasSize(1);
+    assertThat(browser.executeScript("return scrollY")).isEqualTo(scrollOffset);
+
+    browser.executeCdpCommand(
+        "Emulation.setDeviceMetricsOverride",
+        Map.of("width", 390, "height", 800, "deviceScaleFactor", 1, "mobile", false));
+    assertThat(
+            browser.executeScript(
+                """
+                return [document.documentElement, ...document.querySelectorAll('.scroll')]
+                  .every(element => element.scrollWidth <= element.clientWidth);
+                """))
+        .isEqualTo(true);
+    browser.executeCdpCommand("Emulation.clearDeviceMetricsOverride", Map.of());
+  }
+
+  @Test
+  void keepsAClickAndATextSelectionAcrossUpdates() throws IOException {
+    Meters gateway = cluster.addService("gateway");
+    addCalls(gateway, "prices.get_price");
+    // A rate that differs in every poll.
+    var scrapeCount = new AtomicLong();
+    gateway.addCounter(
+        "call.misses",
+        () -> 100L << scrapeCount.incrementAndGet(),
+        "endpoint",
+        "prices.get_price",
+        "status",
+        "ok");
+    cluster.addService("prices");
+    browser.get(cluster.getUrl());
+    waitUntil(() -> assertThat(getText("edges")).contains("gateway → prices"));
+
+    browser.executeScript(
+        "getSelection().selectAllChildren(document.querySelector('#edges tbody'))");
+    Object selectedText = browser.executeScript("return getSelection().toString()");
+    String endpoints = getText("endpoints");
+    waitUntil(() -> assertThat(getText("endpoints")).isNotEqualTo(endpoints));
+    assertThat(browser.executeScript("return getSelection().toString()")).isEqualTo(selectedText);
+
+    WebElement node = browser.findElement(By.cssSelector(".node[data-name=prices]"));
+    new Actions(browser).clickAndHold(node).pause(Duration.ofMillis(2500)).release().perform();
+    assertThat(node.getDomAttribute("aria-pressed")).isEqualTo("true");
   }
 
   @Test
@@ -99,14 +116,13 @@ class DashboardPageTest {
   void showsMemoryAndFailures() throws IOException {
     Meters prices = cluster.addService("prices");
     prices.addGauge("audit.failed", () -> 1, "endpoint", "prices.get_price");
-    prices.addGauge("downstream.links", () -> 5);
-    prices.addGauge("late.links", () -> 2);
     prices.addGauge("result.bytes", () -> 16 << 20);
     prices.addGauge("result.budget.bytes", () -> 64 << 20);
     addCalls(cluster.addService("gateway"), "prices.get_price");
+    cluster.addService("cart").addGauge("late.links", () -> 2);
     browser.get(cluster.getUrl());
 
-    waitUntil(() -> assertThat(getText("totals")).contains("2 of 5", "16 MiB", "of 64 MiB"));
+    waitUntil(() -> assertThat(getText("totals")).contains("16 MiB"));
     waitUntil(() -> assertThat(getText("services")).contains("25%"));
     waitUntil(() -> assertThat(getText("edges")).contains("gateway → prices"));
 
@@ -115,38 +131,17 @@ class DashboardPageTest {
     waitUntil(
         () ->
             assertThat(getText("alerts"))
-                .contains("Unreachable: gateway-0", "prices.get_price", "overdue: prices"));
+                .containsPattern("Unreachable since \\S+ gateway-0")
+                .contains("prices.get_price", "cart"));
+    // A late lease is the fault of a callee.
+    assertThat(browser.findElements(By.className("failed")))
+        .map(node -> node.getDomAttribute("data-name"))
+        .containsExactly("gateway", "prices");
     assertThat(getText("edges")).contains("gateway → prices");
   }
 
   private static void addCalls(Meters meters, String endpoint) {
     LongSupplier hitCount = System::currentTimeMillis;
     meters.addCounter("call.hits", hitCount, "endpoint", endpoint);
-  }
-
-  private static String getText(String id) {
-    return browser.findElement(By.id(id)).getText();
-  }
-
-  private static void waitUntil(Runnable assertion) {
-    await()
-        .atMost(Duration.ofMinutes(1))
-        .ignoreException(StaleElementReferenceException.class)
-        .untilAsserted(assertion::run);
-  }
-
-  /** Skips the tests if the program is not in {@code PATH}, except in CI. */
-  private static File findProgram(String name) {
-    Optional<File> program =
-        Arrays.stream(System.getenv("PATH").split(File.pathSeparator, -1))
-            .map(directory -> new File(directory, name))
-            .filter(File::canExecute)
-            .findFirst();
-    String message = "Browser tests need " + name + " in PATH (apt-get install chromium-driver)";
-    if (program.isEmpty()) {
-      System.err.println(message);
-      assumeTrue("true".equals(System.getenv("CI")), message);
-    }
-    return program.orElseThrow(() -> new AssertionError(message));
   }
 }

@@ -2,21 +2,20 @@ package dev.pulsecache.dashboard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class ScrapeTest {
-  private static final MetricSeries HITS =
-      new MetricSeries("call_hits_total", Map.of("endpoint", "a.GET /{id}"));
+  private static final Figure HITS = new Figure("a.GET /{id}", "call_hits_total", true);
 
   @Test
   void computesRateAcrossCounterReset() {
-    assertThat(createScrape(0, "1.0E3").getValueOrRate(HITS, null)).isZero();
-    assertThat(createScrape(2, "1100.0").getValueOrRate(HITS, createScrape(0, "1.0E3")))
-        .isEqualTo(50);
-    assertThat(createScrape(4, "10.0").getValueOrRate(HITS, createScrape(2, "1100.0")))
-        .isEqualTo(5);
+    assertThat(createScrape(2, "1100.0").computeRates(createScrape(0, "1.0E3")))
+        .isEqualTo(Map.of(HITS, 50.0));
+    assertThat(createScrape(4, "10.0").computeRates(createScrape(2, "1100.0")))
+        .isEqualTo(Map.of(HITS, 5.0));
   }
 
   private static Scrape createScrape(long timeS, String value) {
@@ -24,6 +23,6 @@ class ScrapeTest {
         "# TYPE pulse_call_hits_total counter\npulse_call_hits_total{endpoint=\"a.GET /{id}\"} "
             + value
             + "\n";
-    return new Scrape(timeS * 1_000_000_000, MetricSeries.parseSamples(text), List.of());
+    return new Scrape(timeS * 1_000_000_000, Scrape.parseSamples(text, new HashMap<>()), List.of());
   }
 }

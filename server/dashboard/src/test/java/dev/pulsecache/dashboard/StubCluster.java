@@ -23,9 +23,9 @@ import java.util.function.Function;
 
 /** A dashboard over real admin servers whose meters the test defines. */
 final class StubCluster implements AutoCloseable {
-  private final List<ProcessConfig> processes = new CopyOnWriteArrayList<>();
+  final List<ProcessConfig> processes = new CopyOnWriteArrayList<>();
   private final Map<String, AdminServer> serversById = new HashMap<>();
-  private final AdminClient client =
+  final AdminClient client =
       new AdminClient(
           ClusterFile.parse("{application: {class: Unused}, services: {gateway: {entry: true}}}")
               .getConfig(),
@@ -45,8 +45,9 @@ final class StubCluster implements AutoCloseable {
 
   void addReplica(CacheRoutes.HotKeyReport hotKey) throws IOException {
     addProcess(
-        address -> new ReplicaConfig("store-0", 0, address, address, address, Path.of("")),
-        List.of(hotKey));
+            address -> new ReplicaConfig("store-0", 0, address, address, address, Path.of("")),
+            List.of(hotKey))
+        .addGauge("store.leader", () -> 1);
   }
 
   void stopProcess(String id) {

@@ -1,0 +1,168 @@
+package dev.pulsecache.dashboard;
+
+import dev.pulsecache.config.CacheModes;
+import dev.pulsecache.http.CacheRoutes.HotKeyReport;
+import dev.pulsecache.protocol.UnsavedReason;
+import dev.pulsecache.runtime.NodeDiagnostics;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** The recent polls of a cluster, from which the page's documents are made. Not thread-safe. */
+final class ClusterHistory {
+  static final Duration POLL_INTERVAL = Duration.ofSeconds(2);
+
+  private static final long RETENTION_MS = Duration.ofMinutes(15).toMillis();
+
+  /** The figures of the tables are means over this many polls. */
+  private static final int WINDOW_POLL_COUNT = 5;
+
+  /** The name under which the cluster's own series is kept. */
+  private static final String CLUSTER = "";
+
+  /** One poll in the charts. */
+  record Point(
+      long timeMs,
+      double rate,
+      double errorRate,
+      @Nullable Double hitShare,
+      @Nullable Double savedShare,
+      @Nullable Double readP50Ms,
+      @Nullable Double readP99Ms,
+      @Nullable Double writeP99Ms) {}
+
+  /**
+   * The JSON document that the page renders. {@code summary} and {@code history} are those of the
+   * selected service, if there is one.
+   *
+   * @param summary null until every reachable process has been scraped twice
+   */
+  record State(
+      String clusterName,
+      long timeMs,
+      long scrapeIntervalS,
+      ClusterView.@Nullable Summary summary,
+      List<Point> history,
+      Map<String, Double> totals,
+      List<IncidentLog.Incident> incidents,
+      List<ClusterView.Service> services,
+      List<ClusterView.Edge> edges,
+      List<ClusterView.Endpoint> endpoints,
+      List<HotKeyReport> hotKeys,
+      Map<String, String> reasonDescriptions) {}
+
+  private final String clusterName;
+  private final ClusterPoller poller;
+  private final IncidentLog incidents = new IncidentLog();
+  private final Deque<ClusterFigures> window = new ArrayDeque<>();
+  private final Map<String, Deque<Point>> pointsByService = new HashMap<>();
+
+  /** Edges are kept when their traffic ends, so that the layout stays the same. */
+  private final Map<String, Set<String>> calleesByCaller = new TreeMap<>();
+
+  private final Set<String> calledServices = new HashSet<>();
+  private ClusterView view = new ClusterView(new ClusterFigures(), new ClusterFigures(), List.of());
+  private long timeMs;
+
+  ClusterHistory(String clusterName, ClusterPoller poller) {
+    this.clusterName = clusterName;
+    this.poller = poller;
+  }
+
+  void pollCluster() {
+    timeMs = System.currentTimeMillis();
+    List<ProcessMonitor> monitors = poller.pollProcesses();
+    ClusterFigures figures = ClusterFigures.sumProcesses(monitors);
+    incidents.recordPoll(
+        monitors, figures, poller.getListingFailure(), timeMs, timeMs - RETENTION_MS);
+    monitors.forEach(this::addEdges);
+    // Partial sums would look like a fall in traffic.
+    if (window.isEmpty() && !monitors.stream().allMatch(ClusterHistory::isMeasured)) {
+      view = new ClusterView(new ClusterFigures(), figures, monitors);
+      return;
+    }
+    var latest = new ClusterView(figures, figures, monitors);
+    addPoint(CLUSTER, latest.summarizeCluster(calledServices));
+    latest.getServiceNames().forEach(name -> addPoint(name, latest.summarizeService(name)));
+    window.addLast(figures);
+    if (window.size() > WINDOW_POLL_COUNT) {
+      window.removeFirst();
+    }
+    view = new ClusterView(ClusterFigures.computeMean(window), figures, monitors);
+  }
+
+  /** Returns the document for the whole cluster if {@code service} is empty. */
+  State getState(String service) {
+    ClusterView.Summary summary =
+        service.equals(CLUSTER)
+            ? view.summarizeCluster(calledServices)
+            : view.summarizeService(service);
+    Map<String, String> reasonDescriptions = new HashMap<>();
+    for (UnsavedReason reason : UnsavedReason.values()) {
+      reasonDescriptions.put(
+          reason.name().toLowerCase(Locale.ROOT), NodeDiagnostics.describeReason(reason));
+    }
+    return new State(
+        clusterName,
+        timeMs,
+        poller.getCycleLength() * POLL_INTERVAL.toSeconds(),
+        window.isEmpty() ? null : summary,
+        List.copyOf(pointsByService.getOrDefault(service, new ArrayDeque<>())),
+        view.sumProcessFigures().toMap(),
+        incidents.listIncidents(),
+        view.listServices(),
+        view.listEdges(calleesByCaller),
+        view.listEndpoints(),
+        view.listHotKeys(),
+        reasonDescriptions);
+  }
+
+  private static boolean isMeasured(ProcessMonitor monitor) {
+    ProcessMonitor.Reading reading = monitor.getReading();
+    return reading.isUnreachable() || reading.rates() != null;
+  }
+
+  /** Uses totals and not rates, so that an edge with no traffic since the start is known too. */
+  private void addEdges(ProcessMonitor monitor) {
+    Scrape scrape = monitor.getReading().scrape();
+    if (scrape == null) {
+      return;
+    }
+    for (Figure figure : scrape.samples().keySet()) {
+      if (figure.name().startsWith("call_") && !figure.endpoint().isEmpty()) {
+        String callee = CacheModes.getService(figure.endpoint());
+        if (!callee.equals(monitor.getService())) {
+          calleesByCaller.computeIfAbsent(monitor.getService(), _ -> new TreeSet<>()).add(callee);
+          calledServices.add(callee);
+        }
+      }
+    }
+  }
+
+  private void addPoint(String service, ClusterView.Summary summary) {
+    Deque<Point> points = pointsByService.computeIfAbsent(service, _ -> new ArrayDeque<>());
+    Traffic traffic = summary.traffic();
+    points.addLast(
+        new Point(
+            timeMs,
+            traffic.rate(),
+            traffic.errorRate(),
+            traffic.hitShare(),
+            summary.savedShare(),
+            traffic.readP50Ms(),
+            traffic.readP99Ms(),
+            traffic.writeP99Ms()));
+    while (points.getFirst().timeMs < timeMs - RETENTION_MS) {
+      points.removeFirst();
+    }
+  }
+}

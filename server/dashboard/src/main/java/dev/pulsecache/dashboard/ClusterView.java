@@ -1,0 +1,189 @@
+package dev.pulsecache.dashboard;
+
+import dev.pulsecache.config.CacheModes;
+import dev.pulsecache.config.InstanceConfig;
+import dev.pulsecache.http.CacheRoutes;
+import dev.pulsecache.http.CacheRoutes.HotKeyReport;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** Derives what the page shows from the figures of one period. Rates are per second. */
+final class ClusterView {
+  /**
+   * The headline figures of the cluster or of one service.
+   *
+   * @param savedRunRate handler runs that hits have saved, at every level beneath them
+   * @param savedShare of the handler runs that there would be without the cache
+   */
+  record Summary(Traffic traffic, double savedRunRate, @Nullable Double savedShare) {}
+
+  record Service(
+      String name,
+      int processCount,
+      Traffic traffic,
+      double revokedResultRate,
+      double evictionRate,
+      double maxResultBudgetShare,
+      double maxDependencyBudgetShare) {}
+
+  record Edge(String caller, String callee, Traffic traffic) {}
+
+  /** {@code missRates} is by reason, and {@code stored} for the misses that were then saved. */
+  record Endpoint(
+      String name,
+      String service,
+      Set<String> modes,
+      Traffic traffic,
+      Map<String, Double> missRates) {}
+
+  private final ClusterFigures figures;
+  private final ClusterFigures latestFigures;
+  private final Map<String, List<ProcessMonitor>> monitorsByService = new TreeMap<>();
+
+  /** Modes come from {@code latestFigures}, and rates from {@code figures}. */
+  ClusterView(ClusterFigures figures, ClusterFigures latestFigures, List<ProcessMonitor> monitors) {
+    this.figures = figures;
+    this.latestFigures = latestFigures;
+    for (ProcessMonitor monitor : monitors) {
+      monitorsByService.computeIfAbsent(monitor.getService(), _ -> new ArrayList<>()).add(monitor);
+    }
+  }
+
+  Set<String> getServiceNames() {
+    return monitorsByService.keySet();
+  }
+
+  /** The cluster's traffic is that of its entry services, and of those that nothing calls. */
+  Summary summarizeCluster(Set<String> calledServices) {
+    Map<String, Figures> entryEndpoints = new TreeMap<>();
+    monitorsByService.forEach(
+        (name, monitors) -> {
+          if (monitors.getFirst().process instanceof InstanceConfig instance
+              && (instance.httpAddress() != null || !calledServices.contains(name))) {
+            entryEndpoints.putAll(figures.getEndpoints(name));
+          }
+        });
+    return createSummary(Traffic.ofRequests(entryEndpoints, figures::isWrite), figures.byEndpoint);
+  }
+
+  Summary summarizeService(String name) {
+    return createSummary(getTraffic(name), figures.getEndpoints(name));
+  }
+
+  Figures sumProcessFigures() {
+    return ClusterFigures.sumAll(figures.byService.values());
+  }
+
+  List<Service> listServices() {
+    List<Service> services = new ArrayList<>();
+    monitorsByService.forEach(
+        (name, monitors) -> {
+          Figures sums = figures.byService.getOrDefault(name, new Figures());
+          services.add(
+              new Service(
+                  name,
+                  monitors.size(),
+                  getTraffic(name),
+                  sums.get("revoked_results_total"),
+                  sums.get("evictions_total"),
+                  getMaxBudgetShare(monitors, "result"),
+                  getMaxBudgetShare(monitors, "dependency")));
+        });
+    return services;
+  }
+
+  /** Returns an edge for each of {@code calleesByCaller}, also if it has no traffic now. */
+  List<Edge> listEdges(Map<String, Set<String>> calleesByCaller) {
+    List<Edge> edges = new ArrayList<>();
+    calleesByCaller.forEach(
+        (caller, callees) -> {
+          Map<String, Figures> calls = figures.byCaller.getOrDefault(caller, Map.of());
+          for (String callee : callees) {
+            if (getServiceNames().containsAll(List.of(caller, callee))) {
+              edges.add(
+                  new Edge(
+                      caller,
+                      callee,
+                      Traffic.ofCalls(
+                          ClusterFigures.selectEndpoints(calls, callee), figures::isWrite)));
+            }
+          }
+        });
+    return edges;
+  }
+
+  List<Endpoint> listEndpoints() {
+    List<Endpoint> endpoints = new ArrayList<>();
+    figures.byEndpoint.forEach(
+        (name, values) -> {
+          Figures latest = latestFigures.byEndpoint.getOrDefault(name, new Figures());
+          Set<String> modes = new TreeSet<>(latest.getByQualifier("endpoint_mode").keySet());
+          // An endpoint has no mode if no instance reports it: the store, or an unreachable
+          // service.
+          String side = modes.isEmpty() ? "call" : "request";
+          Map<String, Figures> selection = Map.of(name, values);
+          endpoints.add(
+              new Endpoint(
+                  name,
+                  CacheModes.getService(name),
+                  figures.isWrite(name) ? Set.of("write") : modes,
+                  modes.isEmpty()
+                      ? Traffic.ofCalls(selection, figures::isWrite)
+                      : Traffic.ofRequests(selection, figures::isWrite),
+                  figures.isWrite(name) ? Map.of() : getMissRates(values, side)));
+        });
+    return endpoints;
+  }
+
+  List<HotKeyReport> listHotKeys() {
+    return monitorsByService.getOrDefault(Figure.STORE, List.of()).stream()
+        .map(monitor -> monitor.getReading().scrape())
+        .filter(Objects::nonNull)
+        .flatMap(scrape -> scrape.hotKeys().stream())
+        .sorted(Comparator.comparingDouble(HotKeyReport::writeRate).reversed())
+        .limit(CacheRoutes.MAX_HOT_KEY_COUNT)
+        .toList();
+  }
+
+  private Traffic getTraffic(String service) {
+    return service.equals(Figure.STORE)
+        ? Traffic.ofCalls(figures.getEndpoints(service), figures::isWrite)
+        : Traffic.ofRequests(figures.getEndpoints(service), figures::isWrite);
+  }
+
+  private static Summary createSummary(Traffic traffic, Map<String, Figures> endpoints) {
+    Figures sums = ClusterFigures.sumAll(endpoints.values());
+    double savedRate = sums.get("request_saved_runs_total") + sums.get("call_saved_runs_total");
+    double uncachedRate = savedRate + sums.get("handler_runs_total");
+    return new Summary(traffic, savedRate, uncachedRate > 0 ? savedRate / uncachedRate : null);
+  }
+
+  private static Map<String, Double> getMissRates(Figures values, String side) {
+    Map<String, Double> rates = values.getByQualifier(side + "_unsaved_total");
+    double missRate = values.sumQualifiers(side + "_misses_total");
+    double storedRate = missRate - values.sumQualifiers(side + "_unsaved_total");
+    // A scrape reads the two counters at slightly different times.
+    if (storedRate > missRate / 100) {
+      rates.put("stored", storedRate);
+    }
+    return rates;
+  }
+
+  private static double getMaxBudgetShare(List<ProcessMonitor> monitors, String budget) {
+    return monitors.stream()
+        .map(ProcessMonitor::getReading)
+        .mapToDouble(
+            reading ->
+                reading.getGauge(budget + "_bytes")
+                    / Math.max(1, reading.getGauge(budget + "_budget_bytes")))
+        .max()
+        .orElse(0);
+  }
+}

@@ -1,0 +1,140 @@
+package dev.pulsecache.dashboard;
+
+import dev.pulsecache.config.CacheModes;
+import dev.pulsecache.config.ReplicaConfig;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** What is failing or has failed recently, and since when. Not thread-safe. */
+final class IncidentLog {
+  /** A condition that returns within this time continues its incident. */
+  private static final long MAX_GAP_MS = 7000;
+
+  private static final int MAX_ENDED_COUNT = 200;
+
+  /** In the order in which the page lists them: causes before their effects. */
+  enum Kind {
+    MEMBERSHIP_UNKNOWN,
+    NO_QUORUM,
+    NO_LEADER,
+    UNREACHABLE,
+    NOT_READY,
+    AUDIT_FAILED,
+    REQUESTS_FAILING,
+    LEASE_OVERDUE
+  }
+
+  /** {@code service} is the one that has the fault, or empty if that is unknown. */
+  record Condition(Kind kind, String service, String subject) {}
+
+  record Incident(Condition condition, long firstSeenMs, long lastSeenMs, boolean isActive) {}
+
+  private final Map<Condition, Incident> activeIncidents = new HashMap<>();
+  private final List<Incident> endedIncidents = new ArrayList<>();
+  private long nowMs;
+
+  /** Records one poll, and drops the incidents that ended before {@code oldestMs}. */
+  void recordPoll(
+      List<ProcessMonitor> monitors,
+      ClusterFigures figures,
+      @Nullable String listingFailure,
+      long timeMs,
+      long oldestMs) {
+    nowMs = timeMs;
+    if (listingFailure != null) {
+      recordCondition(Kind.MEMBERSHIP_UNKNOWN, "", listingFailure);
+    }
+    checkProcesses(monitors);
+    checkShards(monitors);
+    checkEndpoints(figures);
+    for (Incident incident : List.copyOf(activeIncidents.values())) {
+      if (nowMs - incident.lastSeenMs > MAX_GAP_MS) {
+        activeIncidents.remove(incident.condition);
+        endedIncidents.addFirst(
+            new Incident(incident.condition, incident.firstSeenMs, incident.lastSeenMs, false));
+      }
+    }
+    while (endedIncidents.size() > MAX_ENDED_COUNT
+        || (!endedIncidents.isEmpty() && endedIncidents.getLast().lastSeenMs < oldestMs)) {
+      endedIncidents.removeLast();
+    }
+  }
+
+  /** Returns the active incidents by kind and age, then the ended ones from the most recent. */
+  List<Incident> listIncidents() {
+    List<Incident> incidents = new ArrayList<>(activeIncidents.values());
+    incidents.sort(
+        Comparator.comparing((Incident incident) -> incident.condition.kind)
+            .thenComparingLong(Incident::firstSeenMs)
+            .thenComparing(incident -> incident.condition.subject));
+    incidents.addAll(endedIncidents);
+    return incidents;
+  }
+
+  private void checkProcesses(List<ProcessMonitor> monitors) {
+    for (ProcessMonitor monitor : monitors) {
+      ProcessMonitor.Reading reading = monitor.getReading();
+      if (reading.isUnreachable()) {
+        recordCondition(Kind.UNREACHABLE, monitor.getService(), monitor.process.id());
+      } else if (reading.getGauge("not_ready") > 0) {
+        recordCondition(Kind.NOT_READY, monitor.getService(), monitor.process.id());
+      }
+      // The fault is that of a callee or of the network, and not of this service.
+      if (reading.getGauge("late_links") > 0) {
+        recordCondition(Kind.LEASE_OVERDUE, "", monitor.getService());
+      }
+    }
+  }
+
+  private void checkShards(List<ProcessMonitor> monitors) {
+    Map<Integer, List<ProcessMonitor.Reading>> readingsByShard = new TreeMap<>();
+    for (ProcessMonitor monitor : monitors) {
+      if (monitor.process instanceof ReplicaConfig replica) {
+        readingsByShard
+            .computeIfAbsent(replica.shardIndex(), _ -> new ArrayList<>())
+            .add(monitor.getReading());
+      }
+    }
+    readingsByShard.forEach(
+        (shard, readings) -> {
+          if (2 * readings.stream().filter(ProcessMonitor.Reading::isUnreachable).count()
+              >= readings.size()) {
+            recordCondition(Kind.NO_QUORUM, Figure.STORE, "shard " + shard);
+          } else if (readings.stream()
+              .allMatch(
+                  reading ->
+                      reading.getGauge("store_leader") == 0
+                          && (reading.isUnreachable() || reading.scrape() != null))) {
+            recordCondition(Kind.NO_LEADER, Figure.STORE, "shard " + shard);
+          }
+        });
+  }
+
+  private void checkEndpoints(ClusterFigures figures) {
+    figures.byEndpoint.forEach(
+        (endpoint, values) -> {
+          if (values.get("audit_failed") > 0) {
+            recordCondition(Kind.AUDIT_FAILED, CacheModes.getService(endpoint), endpoint);
+          }
+          // Only its callers count the failures of an endpoint that does not answer.
+          Map<String, Figures> selection = Map.of(endpoint, values);
+          if (Traffic.ofRequests(selection, figures::isWrite).errorRate() > 0
+              || Traffic.ofCalls(selection, figures::isWrite).errorRate() > 0) {
+            recordCondition(Kind.REQUESTS_FAILING, "", endpoint);
+          }
+        });
+  }
+
+  private void recordCondition(Kind kind, String service, String subject) {
+    var condition = new Condition(kind, service, subject);
+    Incident earlier = activeIncidents.get(condition);
+    activeIncidents.put(
+        condition,
+        new Incident(condition, earlier == null ? nowMs : earlier.firstSeenMs, nowMs, true));
+  }
+}

@@ -1,0 +1,123 @@
+// Renders the alerts, the headline figures and the tables.
+
+const MAX_ALERT_SUBJECT_COUNT = 5;
+const MAX_CAUSE_COUNT = 3;
+const INCIDENT_TITLES = {
+  MEMBERSHIP_UNKNOWN: 'Cannot list the processes',
+  NO_QUORUM: 'No quorum',
+  NO_LEADER: 'No leader',
+  UNREACHABLE: 'Unreachable',
+  NOT_READY: 'Not ready',
+  AUDIT_FAILED: 'Audit failed, caching stopped',
+  REQUESTS_FAILING: 'Requests failing',
+  LEASE_OVERDUE: 'Waiting for a lease from a callee',
+};
+const STORED_LABEL = 'new, invalidated or evicted';
+
+const createAlert = (className, title, text) => createHtml('li', {class: className}, createHtml('b', {}, title), ` ${text}`);
+
+function formatSubjects(subjects) {
+  const omittedCount = subjects.length - MAX_ALERT_SUBJECT_COUNT;
+  return subjects.slice(0, MAX_ALERT_SUBJECT_COUNT).map(formatName).join(', ') + (omittedCount > 0 ? ` and ${omittedCount} more` : '');
+}
+
+function renderAlerts({incidents, endpoints}) {
+  const activeIncidents = incidents.filter(incident => incident.isActive);
+  const alerts = [...Map.groupBy(activeIncidents, incident => incident.condition.kind)].map(([kind, group]) =>
+    createAlert(kind === 'LEASE_OVERDUE' ? 'low' : 'error', `${INCIDENT_TITLES[kind]} since ${formatTime(group[0].firstSeenMs)}:`,
+      formatSubjects(group.map(incident => incident.condition.subject))));
+  for (const [mode, title] of [['off', 'Caching is off:'], ['shadow', 'Shadow mode:']]) {
+    const names = endpoints.filter(endpoint => endpoint.modes.includes(mode)).map(endpoint => endpoint.name);
+    if (names.length > 0) alerts.push(createAlert('low', title, formatSubjects(names)));
+  }
+  renderChildren('alerts', alerts);
+}
+
+function listHeadlines({summary, totals}) {
+  const {traffic, savedRunRate, savedShare} = summary ?? {traffic: {}};
+  const getTotal = name => summary ? totals[name] ?? 0 : null;
+  const formatMemory = name => summary ? formatBytes(totals[name]) : '–';
+  return [
+    ['Requests', formatRate(traffic.rate), `${formatShare(traffic.hitShare)} of reads hit`],
+    ['Errors', formatRate(traffic.errorRate), `${formatShare(traffic.errorRate / traffic.rate)} of requests`, traffic.errorRate > 0],
+    ['Read p99', formatLatency(traffic.readP99Ms), `write p99 ${formatLatency(traffic.writeP99Ms)}`],
+    ['Calls saved', formatRate(savedRunRate), `${formatShare(savedShare)} of calls at all levels`],
+    ['Cluster writes', formatRate(getTotal('store_writes_total')),
+      `mean barrier ${formatNumber(1000 * totals.store_barrier_seconds_sum / totals.store_barrier_seconds_count)} ms`],
+    ['Cluster memory', formatMemory('result_bytes'), `and ${formatMemory('dependency_bytes')} of dependencies`],
+  ];
+}
+
+function renderHeadlines(state) {
+  renderChildren('totals', listHeadlines(state).map(([title, value, detail, isError]) => createHtml('section', {},
+    createHtml('h2', {}, title), createHtml('strong', {class: isError ? 'error' : ''}, value), createHtml('small', {}, detail))));
+}
+
+/** `columns` are pairs of a heading and a function from an item to the content of its cell. */
+function renderTable(id, items, columns) {
+  const rows = items.map(item =>
+    createHtml('tr', {}, ...columns.map(([heading, getCell]) => createHtml('td', {'data-label': heading}, getCell(item)))));
+  renderChildren(id, [
+    createHtml('thead', {}, createHtml('tr', {}, ...columns.map(([heading]) => createHtml('th', {}, heading)))),
+    createHtml('tbody', {}, ...rows.length > 0 ? rows : [createHtml('tr', {}, createHtml('td', {class: 'none', colspan: columns.length}, 'None'))]),
+  ]);
+}
+
+const createServiceButton = (service, label) => createHtml('button', {'data-name': service}, formatName(label));
+const createMeter = share => createHtml('span', {}, formatShare(share), createHtml('meter', {value: share, high: 0.9}));
+
+const TRAFFIC_COLUMNS = [
+  ['Calls/s', ({traffic}) => formatNumber(traffic.rate)],
+  ['Hit rate', ({traffic}) => createHtml('b', {class: getHitClass(traffic)}, formatShare(traffic.hitShare))],
+  ['Errors/s', ({traffic}) => createHtml('span', {class: traffic.errorRate > 0 ? 'error' : 'none'}, formatNumber(traffic.errorRate))],
+];
+
+function createCauses({traffic, missRates}, reasonDescriptions) {
+  const createCause = (className, label, rate, title) => createHtml('span', {class: className, title}, `${label} ${formatRate(rate)}`);
+  const listLargest = rates => sortDescending(Object.entries(rates), ([, rate]) => rate).slice(0, MAX_CAUSE_COUNT);
+  return createHtml('span', {class: 'causes'},
+    ...listLargest(traffic.errorRates).map(([status, rate]) => createCause('error', status, rate, '')),
+    ...listLargest(missRates).filter(([reason]) => reason !== 'error' || traffic.errorRate === 0).map(([reason, rate]) =>
+      reason === 'stored' ? createCause('', STORED_LABEL, rate, 'The result was then saved')
+        : createCause('low', reason, rate, `Not saved: ${reasonDescriptions[reason] ?? reason}`)));
+}
+
+const sumValues = rates => Object.values(rates).reduce((sum, rate) => sum + rate, 0);
+
+/** Failing endpoints come first, then those with the most misses. */
+function compareEndpoints(a, b) {
+  return b.traffic.errorRate - a.traffic.errorRate || sumValues(b.missRates) - sumValues(a.missRates) || b.traffic.rate - a.traffic.rate;
+}
+
+function renderTables(state, selectedName) {
+  const isSelected = name => !selectedName || name === selectedName;
+  const listMeasured = items => state.summary ? items : [];
+  renderTable('endpoints', state.endpoints.filter(endpoint => isSelected(endpoint.service)).toSorted(compareEndpoints), [
+    ['Endpoint', ({service, name}) => createServiceButton(service, name)],
+    ['Mode', ({modes}) => createHtml('span', {class: modes.some(mode => mode === 'off' || mode === 'shadow') ? 'low' : ''}, modes.join(', ') || '–')],
+    ...TRAFFIC_COLUMNS,
+    ['p99', ({traffic}) => formatLatency(traffic.readP99Ms ?? traffic.writeP99Ms)],
+    ['Why it fails or misses', endpoint => createCauses(endpoint, state.reasonDescriptions)],
+  ]);
+  const edges = listMeasured(state.edges).filter(edge => !selectedName || isEdgeOf(edge, selectedName));
+  renderTable('edges', sortDescending(edges, edge => edge.traffic.rate), [['Caller → callee', formatEdge], ...TRAFFIC_COLUMNS]);
+  renderTable('hot-keys', state.hotKeys, [
+    ['Key', hotKey => hotKey.key],
+    ['Writes/s', hotKey => formatNumber(hotKey.writeRate)],
+    ['Fan-out', hotKey => formatNumber(hotKey.fanOut)],
+  ]);
+  const services = listMeasured(state.services).filter(service => isSelected(service.name));
+  renderTable('services', sortDescending(services, service => Math.max(service.maxResultBudgetShare, service.maxDependencyBudgetShare)), [
+    ['Service', ({name}) => createServiceButton(name, name)],
+    ['Processes', service => service.processCount],
+    ['Revoked/s', service => formatNumber(service.revokedResultRate)],
+    ['Evicted/s', service => formatNumber(service.evictionRate)],
+    ['Results', service => createMeter(service.maxResultBudgetShare)],
+    ['Dependencies', service => createMeter(service.maxDependencyBudgetShare)],
+  ]);
+  renderTable('incidents', state.incidents, [
+    ['Incident', ({condition}) => `${INCIDENT_TITLES[condition.kind]}: ${formatName(condition.subject)}`],
+    ['From', incident => formatTime(incident.firstSeenMs)],
+    ['Until', incident => incident.isActive ? createHtml('b', {class: 'error'}, 'now') : formatTime(incident.lastSeenMs)],
+  ]);
+}

@@ -1,0 +1,208 @@
+package dev.pulsecache.dashboard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import dev.pulsecache.api.Application;
+import dev.pulsecache.api.ReadEndpoint;
+import dev.pulsecache.api.Registry;
+import dev.pulsecache.api.Table;
+import dev.pulsecache.api.WriteEndpoint;
+import dev.pulsecache.config.CacheMode;
+import dev.pulsecache.config.ClusterFile;
+import dev.pulsecache.config.InstanceConfig;
+import dev.pulsecache.http.CacheRoutes;
+import dev.pulsecache.launcher.local.LaunchOptions;
+import dev.pulsecache.launcher.local.LocalCluster;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.openqa.selenium.By;
+import org.openqa.selenium.WebElement;
+
+/** Compares the page's figures with known traffic on a cluster of real processes. */
+public class LiveClusterTest extends BrowserTestBase {
+  private static final int CART_COUNT = 100;
+  private static final int BURST_WRITE_COUNT = 200;
+
+  /** A cart runs three handlers without the cache, and every cart holds the price "milk". */
+  public static final class Shop implements Application {
+    record Cart(int user) {}
+
+    record Price(String product, int cents) {}
+
+    @Override
+    public void register(Registry registry) {
+      var prices = Table.of("prices", Integer.class);
+      var getPrice = ReadEndpoint.of("pricing.get_price", String.class, Integer.class);
+      var getTotal = ReadEndpoint.of("cart.get_total", Cart.class, Integer.class);
+      registry.addRead(
+          getPrice, (context, product) -> context.getStore().get(prices.getKey(product)).orElse(0));
+      registry.addRead(getTotal, (context, _) -> context.call(getPrice, "milk"));
+      registry.addRead(
+          ReadEndpoint.of("gateway.get_cart", Cart.class, Integer.class),
+          (context, cart) -> context.call(getTotal, cart));
+      registry.addWrite(
+          WriteEndpoint.of("gateway.set_price", Price.class, Integer.class),
+          (context, price) -> {
+            context.getStore().put(prices.getKey(price.product()), price.cents());
+            return price.cents();
+          });
+    }
+  }
+
+  private final AtomicInteger lastCents = new AtomicInteger();
+
+  @AutoClose private final HttpClient client = HttpClient.newHttpClient();
+
+  @AutoClose private LocalCluster cluster;
+
+  @Test
+  void showsTheFiguresOfKnownTraffic() throws Exception {
+    String file =
+        """
+        application: {class: "%s"}
+        audit_sample_rate: 0
+        request_timeout: 2s
+        services: {gateway: {entry: true}, cart: {}, pricing: {}}
+        store: {shards: 1}
+        """
+            .formatted(Shop.class.getName());
+    cluster = LocalCluster.startOwned(null, ClusterFile.parse(file), LaunchOptions.DEFAULT);
+    waitUntil(() -> assertThat(setPrice("bread").join().statusCode()).isEqualTo(200));
+    waitUntilCartsHit();
+    try (var dashboard =
+        new DashboardServer(
+            "shop", cluster.getConfig()::getProcesses, cluster.getAdminClient(), 0)) {
+      browser.get(dashboard.getUrl());
+      checkSavedCalls();
+      checkHotKeys();
+      checkSwitchedOffEndpoint();
+      checkStoreOutage();
+    }
+  }
+
+  private void checkSavedCalls() {
+    waitUntil(
+        () -> {
+          readCarts();
+          assertThat(getCells("endpoints", "gateway.get_cart")).contains("on", "100%", "hit");
+          List<String> headlines = getText("totals").lines().toList();
+          assertThat(headlines).contains("100% of calls at all levels");
+          assertThat(parseRate(headlines.get(headlines.indexOf("Calls saved") + 1)))
+              .isCloseTo(
+                  3 * parseRate(headlines.get(headlines.indexOf("Requests") + 1)),
+                  withinPercentage(3));
+        });
+  }
+
+  private void checkHotKeys() {
+    waitUntilCartsHit();
+    setPrice("milk").join();
+    waitUntil(
+        () ->
+            assertThat(getCells("hot-keys", "milk").get(2))
+                .isEqualTo(String.valueOf(1 + 2 * CART_COUNT)));
+
+    // The leader commits these in a few batches. The window is 10 to 11 s long.
+    var writes = IntStream.range(0, BURST_WRITE_COUNT).mapToObj(_ -> setPrice("eggs")).toList();
+    long writeCount = writes.stream().filter(write -> write.join().statusCode() == 200).count();
+    waitUntil(
+        () ->
+            assertThat(parseRate(getCells("hot-keys", "eggs").get(1)))
+                .isCloseTo(writeCount / 10.5, withinPercentage(6)));
+  }
+
+  private void checkSwitchedOffEndpoint() {
+    cluster
+        .getAdminClient()
+        .postJson(
+            cluster.getConfig().getProcess("cart-0").adminAddress(),
+            CacheRoutes.MODES_PATH,
+            new CacheRoutes.ModeChange("cart.get_total", CacheMode.OFF),
+            CacheRoutes.EndpointStates.class)
+        .join();
+    waitUntil(
+        () -> {
+          readCarts();
+          assertThat(getText("alerts")).contains("Caching is off: cart.get_total");
+          assertThat(getCells("endpoints", "cart.get_total")).contains("off");
+          assertThat(getCells("endpoints", "gateway.get_cart").getLast()).contains("disabled");
+          // Of each cart's three runs, only that of pricing is saved.
+          assertThat(getText("charts"))
+              .contains("hit rate 0%")
+              .containsPattern("calls saved 3[2-4]%");
+        });
+  }
+
+  private void checkStoreOutage() throws Exception {
+    cluster.killProcess("store-0-0");
+    cluster.killProcess("store-0-1");
+    waitUntil(
+        () -> {
+          setPrice("milk").join();
+          assertThat(getText("alerts"))
+              .containsPattern("No quorum since \\d\\d:\\d\\d:\\d\\d: shard 0")
+              .containsPattern("Requests failing since .*gateway.set_price");
+          assertThat(getCells("endpoints", "gateway.set_price").getLast())
+              .containsPattern("50[34] ");
+        });
+    assertThat(browser.findElements(By.className("failed")))
+        .map(node -> node.getDomAttribute("data-name"))
+        .containsExactly("$store");
+  }
+
+  private void waitUntilCartsHit() {
+    waitUntil(() -> assertThat(readCarts()).containsOnly("pulse; hit"));
+  }
+
+  /** Returns the cache status of each cart. */
+  private List<String> readCarts() {
+    return IntStream.range(0, CART_COUNT)
+        .mapToObj(user -> sendRequest("GET", "get_cart?user=" + user).join())
+        .map(response -> response.headers().firstValue("Cache-Status").orElse(""))
+        .toList();
+  }
+
+  private CompletableFuture<HttpResponse<Void>> setPrice(String product) {
+    return sendRequest(
+        "POST", "set_price?product=" + product + "&cents=" + lastCents.incrementAndGet());
+  }
+
+  private CompletableFuture<HttpResponse<Void>> sendRequest(String method, String target) {
+    var gateway = (InstanceConfig) cluster.getConfig().getProcess("gateway-0");
+    return client.sendAsync(
+        HttpRequest.newBuilder(URI.create("http://" + gateway.httpAddress() + "/gateway/" + target))
+            .version(HttpClient.Version.HTTP_1_1)
+            .method(method, HttpRequest.BodyPublishers.noBody())
+            .build(),
+        HttpResponse.BodyHandlers.discarding());
+  }
+
+  /** Returns the cells of the row whose first cell contains {@code label}, read in one step. */
+  private static List<String> getCells(String tableId, String label) {
+    WebElement table = browser.findElement(By.id(tableId));
+    var cells =
+        (List<?>)
+            browser.executeScript(
+                """
+                const row = [...arguments[0].rows].find(row => row.cells[0].textContent.includes(arguments[1]));
+                return [...row.cells].map(cell => cell.textContent);
+                """,
+                table,
+                label);
+    return cells.stream().map(String::valueOf).toList();
+  }
+
+  private static double parseRate(String text) {
+    assertThat(text).matches("[0-9.]+K?(/s)?");
+    return Double.parseDouble(text.replace("/s", "").replace("K", "E3"));
+  }
+}
