@@ -1,4 +1,5 @@
-# Overlay: pulse multihost place pullwick-peak.yaml pullwick-full-size.yaml --scale 1 ...
+# Overlay: pulse bench pullwick-peak.yaml pullwick-full-size.yaml
+# For full size, pass both files and --scale 1 to pulse multihost place.
 name: pullwick-full-size
 description: >
   The storefront's mix and data with a slower ramp and 120 s at peak. Then, still at peak and 30 s apart, the most popular
