@@ -23,6 +23,9 @@ before) and 541 to 766 ms after SIGSTOP (4 runs, about 3,200 before).
 I expected the first change to settle the crash, and it gained nothing that a client could see. The logs showed a leader after 120
 to 200 ms; the rest was the client's doubling backoff across three replicas.
 
+The shorter timeout deposed no leader in 60 s with 64 clients and 24 busy loops on the cluster's 3 cores (102,799 requests, no error), nor
+while 10 million rows were loaded. `RandomFaultTest` passed 120 rounds of seed 2 and 200 of seed 5.
+
 ## Decisions
 
 - **A closed connection starts a probe, not an election.** The kernel accepts a connection for a live process however busy it is,

@@ -1,5 +1,7 @@
 package dev.pulsecache.launcher;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.pulsecache.config.Address;
 import dev.pulsecache.config.ReplicaConfig;
 import dev.pulsecache.config.ShardConfig;
@@ -109,7 +111,15 @@ public final class BackupRoutes {
     }
 
     CompletableFuture<Response> sendRequest(Action action, long viewId, byte[] afterKey) {
-      return client.postJson(address, PATH, new Request(action, viewId, afterKey), Response.class);
+      return client
+          .postJson(address, PATH, new Request(action, viewId, afterKey), Response.class)
+          .exceptionallyCompose(
+              failure ->
+                  CompletableFuture.failedFuture(
+                      new IOException(
+                          "the request to the replica at %s failed: %s"
+                              .formatted(address, requireNonNullElse(failure.getCause(), failure)),
+                          failure)));
     }
   }
 }
