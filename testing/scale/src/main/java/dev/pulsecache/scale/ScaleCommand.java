@@ -2,6 +2,7 @@ package dev.pulsecache.scale;
 
 import dev.pulsecache.bench.WorkloadOptions;
 import dev.pulsecache.bench.cluster.WorkloadDeployment;
+import dev.pulsecache.bench.multihost.LoadEstimator;
 import dev.pulsecache.bench.process.CacheMode;
 import dev.pulsecache.checker.CheckReport;
 import dev.pulsecache.checker.HistoryChecker;
@@ -247,7 +248,13 @@ public final class ScaleCommand implements Callable<Integer> {
                 CostModel.DEFAULT.withLatencyNs(Math.round(roundTripMs * 1e6 / 2)),
                 threadCount);
         var history = isCheckOff ? null : new HistoryWriter(historyFile)) {
-      var cluster = new SimulatedCluster(simulation, workload, counts, usedHostCount);
+      var cluster =
+          new SimulatedCluster(
+              simulation,
+              workload,
+              counts,
+              LoadEstimator.estimateLoad(scaled.file(), !isCacheOff),
+              usedHostCount);
       return new ScaleRun(scaled, cluster, history, System.out::println)
           .runWorkload(seed, hasAffinity, Duration.ofSeconds(idleS));
     }

@@ -50,9 +50,15 @@ final class SimulatedCluster {
   private int nextAddedPort = FIRST_ADDED_PORT;
 
   /**
-   * Places the processes that {@code counts} asks for on {@code hostCount} hosts and starts them.
+   * Places the processes that {@code counts} asks for on {@code hostCount} hosts, by their {@code
+   * loads}, and starts them.
    */
-  SimulatedCluster(Simulation simulation, Workload workload, ClusterFile counts, int hostCount) {
+  SimulatedCluster(
+      Simulation simulation,
+      Workload workload,
+      ClusterFile counts,
+      Map<String, Double> loads,
+      int hostCount) {
     this.simulation = simulation;
     this.workload = workload;
     this.schema = new WorkloadSchema(workload);
@@ -62,7 +68,7 @@ final class SimulatedCluster {
             .toList();
     file =
         counts.withProcesses(
-            new Placement(FIRST_PORT, Map.of())
+            new Placement(FIRST_PORT, loads)
                 .placeProcesses(counts.getConfig(), hosts, hosts, Path.of("/unused")));
     getConfig().getProcesses().forEach(this::startNode);
     simulation.repeatAction(this::probeGateways, PROBE_INTERVAL_NS);
