@@ -66,6 +66,13 @@ that no witness shows, k of them have m^k candidate values for m in-doubt puts, 
 The two changes were not measured separately. The first only removes candidates, so it also finds violations that were missed. The second
 runs last and tries a subset of the values that the exhaustive search would, so it accepts nothing that a larger budget would reject.
 
+## 100 million replies
+
+A check of 47 million replies had exhausted a 32 GiB machine, so packing the row timelines into arrays looked necessary. It was not. That check ran
+under ZGC, which the load generator needs and which has no compressed references. Under G1, with no change to the data structures, 100,084,966
+generated replies (5.9 million with a choice of versions) kept about 8.5 GiB live and took 5,893 CPU-seconds on three shared cores, with no full collection.
+`bin/pulse` now chooses the collector by command. The generated history has no outage, so a real one with faults has more choices and takes longer.
+
 ## Several generators
 
 Widening every request by the clock uncertainty is sound, but on a 2 ms network it would hide the sharpest probe, a follow-up
