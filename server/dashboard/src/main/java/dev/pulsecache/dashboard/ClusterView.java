@@ -153,7 +153,8 @@ final class ClusterView {
   }
 
   private Traffic getTraffic(String service) {
-    return service.equals(Figure.STORE)
+    // Only callers count the requests to the store, and to a service that does not answer.
+    return service.equals(Figure.STORE) || !latestFigures.byService.containsKey(service)
         ? Traffic.ofCalls(figures.getEndpoints(service), figures::isWrite)
         : Traffic.ofRequests(figures.getEndpoints(service), figures::isWrite);
   }
