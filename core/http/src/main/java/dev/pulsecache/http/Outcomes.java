@@ -8,6 +8,7 @@ import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.runtime.ServiceNode;
+import dev.pulsecache.runtime.call.TraceSpan;
 import dev.pulsecache.runtime.handler.HostedEndpoint;
 import java.util.Locale;
 import java.util.function.BiConsumer;
@@ -26,16 +27,25 @@ public final class Outcomes {
       CallKey key,
       @Nullable String traceContext,
       BiConsumer<Outcome, String> responder) {
+    TraceSpan span = TraceSpan.startRequest(endpoint.getName(), traceContext);
     Outcome hit = endpoint.isWrite() ? null : node.findHit(endpoint, key);
     if (hit != null) {
+      if (span != null) {
+        span.endWithHit();
+      }
       responder.accept(hit, "pulse; hit");
     } else {
       node.invoke(
           endpoint,
           key,
           node.getConfig().requestTimeout().toNanos(),
-          traceContext,
-          outcome -> responder.accept(outcome, describeForward(outcome, endpoint.isWrite())));
+          span == null ? traceContext : span.getTraceContext(),
+          outcome -> {
+            if (span != null) {
+              span.endWithOutcome(outcome, endpoint.isWrite());
+            }
+            responder.accept(outcome, describeForward(outcome, endpoint.isWrite()));
+          });
     }
   }
 

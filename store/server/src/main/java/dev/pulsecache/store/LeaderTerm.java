@@ -132,7 +132,7 @@ final class LeaderTerm {
       return;
     }
     long deadlineNs = context.clock().getMonotonicNs() + request.timeoutNs();
-    pipeline.submitWrite(new PendingWrite(write, deadlineNs, responder));
+    pipeline.submitWrite(new PendingWrite(write, deadlineNs, request.traceContext(), responder));
   }
 
   /** Runs once per loop iteration, so writes that arrive together share a batch and an entry. */

@@ -3,6 +3,7 @@ package dev.pulsecache.store;
 import dev.pulsecache.runtime.store.WriteRequest;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One attempt of a write, from its arrival at the leader until its reply. */
 final class PendingWrite {
@@ -12,9 +13,15 @@ final class PendingWrite {
   final List<RowKey> keys;
   final long sizeBytes;
   final long deadlineNs;
+  final @Nullable String traceContext;
   final Consumer<WriteReply> responder;
 
-  PendingWrite(WriteRequest request, long deadlineNs, Consumer<WriteReply> responder) {
+  PendingWrite(
+      WriteRequest request,
+      long deadlineNs,
+      @Nullable String traceContext,
+      Consumer<WriteReply> responder) {
+    this.traceContext = traceContext;
     this.request = request;
     this.keys =
         request.operations().stream()

@@ -4,6 +4,7 @@ import dev.pulsecache.protocol.OriginManager;
 import dev.pulsecache.protocol.OriginRead;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.protocol.WriteBarrier;
+import dev.pulsecache.runtime.call.TraceSpan;
 import dev.pulsecache.runtime.store.KeyValue;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -60,6 +61,7 @@ final class WritePipeline {
     final long startNs;
     final List<PendingWrite> writes = new ArrayList<>(1);
     final List<WriteReply> replies = new ArrayList<>(1);
+    final List<TraceSpan> barrierSpans = new ArrayList<>(0);
     List<KeyValue> changedRows = List.of();
     List<Command> commands = List.of();
     @Nullable WriteBarrier barrier;
@@ -67,6 +69,11 @@ final class WritePipeline {
     WriteBatch(WriteQueues.LockSet locks, long startNs) {
       this.locks = locks;
       this.startNs = startNs;
+    }
+
+    void endBarrierSpans(boolean wasPassed) {
+      barrierSpans.forEach(span -> span.endBarrier(wasPassed));
+      barrierSpans.clear();
     }
   }
 
@@ -124,9 +131,16 @@ final class WritePipeline {
   }
 
   private void beginBarrier(WriteBatch batch) {
+    for (PendingWrite write : batch.writes) {
+      TraceSpan span = TraceSpan.startBarrier(write.traceContext);
+      if (span != null) {
+        batch.barrierSpans.add(span);
+      }
+    }
     Runnable onReady =
         () -> {
           context.metrics().recordBarrier(context.clock().getMonotonicNs() - batch.startNs);
+          batch.endBarrierSpans(true);
           readyBatches.add(batch);
         };
     List<byte[]> keys = new ArrayList<>(batch.changedRows.size());
@@ -217,6 +231,7 @@ final class WritePipeline {
   void refuseUnproposedWrites(WriteReply refusal) {
     queues.getQueuedWrites().forEach(write -> write.responder.accept(refusal));
     for (WriteBatch batch : unproposedBatches) {
+      batch.endBarrierSpans(false);
       batch.writes.forEach(write -> write.responder.accept(refusal));
     }
   }

@@ -72,6 +72,6 @@ final class WriteQueuesTest {
                 key -> new WriteOperation.Put(new KeyValue(new byte[] {(byte) key}, null)))
             .toList();
     var id = new WriteId(new SessionId(new UUID(0, 0), 0), writeCount++, 0);
-    return new PendingWrite(new WriteRequest(id, operations), 0, _ -> {});
+    return new PendingWrite(new WriteRequest(id, operations), 0, null, _ -> {});
   }
 }

@@ -39,6 +39,9 @@ final class Call<R> implements CallFuture<R>, Runnable, DeadlineList.Operation {
   /** If not null, it replaces that of the policy. Set before the call is submitted. */
   @Nullable String traceContext;
 
+  /** Null unless the call is traced. Set before the call is submitted. */
+  @Nullable TraceSpan span;
+
   private final ResponseDecoder<R> decoder;
 
   Call(
@@ -103,6 +106,9 @@ final class Call<R> implements CallFuture<R>, Runnable, DeadlineList.Operation {
       }
       if (!hasOwnExchange) {
         callee.counters.recordReuse(newOutcome);
+      }
+      if (span != null) {
+        span.endWithOutcome(newOutcome, kind == RequestKind.WRITE);
       }
       scope.completeCall(this, newOutcome);
     }

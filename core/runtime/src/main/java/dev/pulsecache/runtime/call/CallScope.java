@@ -138,6 +138,16 @@ public final class CallScope {
       chargeOrThrow(callee, hit.body().length);
     }
     callee.counters.recordHit(hit);
+    TraceSpan span = startSpan(callee);
+    if (span != null) {
+      span.endWithHit();
+    }
+  }
+
+  @GuardedBy("this")
+  private @Nullable TraceSpan startSpan(Callee callee) {
+    return TraceSpan.startCall(
+        callee.name, callTraceContext == null ? policy.traceContext() : callTraceContext);
   }
 
   @GuardedBy("this")
@@ -200,7 +210,8 @@ public final class CallScope {
     synchronized (this) {
       checkOpen();
       chargeOrThrow(call.callee, (long) ResponseBudget.CALL_OVERHEAD_BYTES + requestBytes);
-      call.traceContext = callTraceContext;
+      call.span = startSpan(call.callee);
+      call.traceContext = call.span == null ? callTraceContext : call.span.getTraceContext();
       calls.add(call);
     }
     caller.loop.execute(call);

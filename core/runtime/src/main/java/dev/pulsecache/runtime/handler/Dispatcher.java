@@ -25,6 +25,7 @@ import dev.pulsecache.runtime.call.ExecutionMode;
 import dev.pulsecache.runtime.call.ExecutionMode.CacheUse;
 import dev.pulsecache.runtime.call.Failures;
 import dev.pulsecache.runtime.call.ReadInterceptor;
+import dev.pulsecache.runtime.call.TraceSpan;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -160,12 +161,16 @@ public final class Dispatcher {
       link.sendResponse(frame, Failures.create(Status.INVALID_REQUEST, message));
       return;
     }
+    TraceSpan span = TraceSpan.startRequest(endpoint.getName(), frame.traceContext());
     Outcome hit = mayUseCache(frame) ? findResult(endpoint, frame.key()) : null;
     if (hit != null) {
       endpoint.counters.recordHit(hit);
+      if (span != null) {
+        span.endWithHit();
+      }
       link.sendResponse(frame, hit);
     } else {
-      submit(new PeerRequest(endpoint, frame, clock.getMonotonicNs(), link));
+      submit(new PeerRequest(endpoint, frame, clock.getMonotonicNs(), link, span));
     }
   }
 
@@ -209,7 +214,11 @@ public final class Dispatcher {
         endpoint.isWrite()
             ? new ExecutionMode.ReadWrite(cacheUse)
             : new ExecutionMode.ReadOnly(cacheUse);
-    var policy = new CallPolicy(mode, deadlineNs, frame.traceContext(), request::reportCongestion);
+    String traceContext =
+        request instanceof PeerRequest peer && peer.span != null
+            ? peer.span.getTraceContext()
+            : frame.traceContext();
+    var policy = new CallPolicy(mode, deadlineNs, traceContext, request::reportCongestion);
     CachedResponse expected =
         cacheUse == CacheUse.BYPASS || cacheUse == CacheUse.SHADOW
             ? manager.peekResult(frame.key())

@@ -15,6 +15,7 @@ import dev.pulsecache.runtime.call.CallScope;
 import dev.pulsecache.runtime.call.DeadlineList;
 import dev.pulsecache.runtime.call.Failures;
 import dev.pulsecache.runtime.call.LimitExceededException;
+import dev.pulsecache.runtime.call.TraceSpan;
 import dev.pulsecache.runtime.scheduler.HandlerThread;
 import dev.pulsecache.transport.IoLoop;
 import dev.pulsecache.transport.WireLimits;
@@ -125,7 +126,7 @@ final class HandlerRun implements Runnable, DeadlineList.Operation {
 
   @Override
   public void run() {
-    try {
+    try (var _ = TraceSpan.makeCurrent(scope.getTraceContext())) {
       invokeHandler(endpoint.registration);
     } catch (Throwable e) {
       recordException(e);
