@@ -39,3 +39,29 @@ threads used 4.3 of 21 cores and made 39,000 context switches a second. A sample
 endpoint's mean, and the budget is 5 ms. That cap needs about 60 slices to recognize a handler that has become slow, which a unit
 test exposed, so a 20 ms wall-clock limit was added back. This change landed with [congestion notices](overload.md) and was not
 measured alone.
+
+## A slice that does not end
+
+One request that computed for 4 s held the event loop. Its caller saw no pong, repeated the read elsewhere, and every instance froze.
+
+| Option | Outcome |
+|---|---|
+| Never run slices on the loop | Not built: the first table shows 50% more CPU. |
+| Netty's `ManualIoEventLoop` with a new owner | Its owner can be set only once. |
+| The loop as a virtual thread that changes carriers | Not built: Netty's thread-local buffer caches would take their slow path. |
+| **The thread that Netty starts becomes a watchdog, and starts a thread for the iterations** | Chosen. `inEventLoop` compares with a volatile owner. |
+
+Slices had to move out of Netty's task queue, because a preempted thread must return without passing through Netty's frames. The
+loop and the watchdog race with one compare-and-set for the end of a slice.
+
+The first poll interval was 25 ms. A wake-up costs about 45 µs on these virtual machines even when it does nothing, so 47 watchdogs used
+0.07 of 5 cores. It is now 50 ms, and a watchdog sleeps while its loop runs no slices. With the 25 ms interval, on a shared machine, a
+4 s request and an endless one beside 13,200 others per second on the same endpoint delayed the slowest of those by 41 ms (p99 1.7 ms),
+and each ran once.
+
+The JDK's carrier pool had the same fault one step later: one endless slice per core stops it, for every endpoint. Each endpoint now
+has its own queue over shared threads, and the kernel divides the cores. Lowering an endless thread's priority was rejected, because
+every safepoint would wait for it. So was interrupting overdue handlers: an interrupt closes a `FileChannel` that others share.
+
+The limit of 50,000 handlers was per instance, so one endpoint could take all of it. An endpoint may now take as many slots as remain
+free, the dynamic threshold of shared switch buffers, which needs no share per endpoint.

@@ -44,3 +44,23 @@ as added, and the next `epoll_ctl` fails. `NonEmptyMaskIoHandler` keeps the mask
 
 Two minutes of Jazzer per target found nothing: 5.3 million inputs for the handshake and frames, 5.1 million for request targets,
 319,000 for whole request streams, 1.1 million for cluster files, 157,000 for workload files and 202,000 for expressions.
+
+## Accepting behind a busy loop
+
+Netty accepted one connection per iteration, so 200 new ones waited seconds beside 4,000 busy ones. Raising `maxMessagesPerRead`
+changed nothing (4.1 s): on epoll, the accept loop reports the new descriptor as the number of bytes read, and the heuristic for "more
+data" then ends the batch. With that heuristic off, the slowest of the 200 had its answer in 0.35 s, on a shared machine.
+
+## Several loops
+
+In a profile of one gateway at 6,000 storefront requests/s, a request cost 105 µs. Writing the HTTP response took 24%, and reading
+and parsing about 11%. Refusals cost nearly as much as hits, so 4,000 clients that retried at once kept the loop late and got 95% refusals.
+
+| Option | Outcome |
+|---|---|
+| A manager per loop, each with a share of the keys | Not built: it multiplies links and leases, which are the cost at full size. |
+| A fixed set of HTTP loops | Not built: a miss would pay two more wake-ups in each of hundreds of lightly loaded gateways. |
+| **Connections move to further loops while the loops in use are busy** | Chosen. The measure is the thread's CPU time, so waiting for a core adds no loop. |
+
+Connections are persistent, so assigning only new ones would not help. An idle connection is deregistered from one loop and
+registered with another.

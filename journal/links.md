@@ -50,3 +50,29 @@ certificate errors all read "General OpenSslEngine problem", so links log the ro
 
 Host name verification was dropped for a cluster name in the certificate. Instances found through DNS are known only by IP
 address, and host names say nothing about clients, so any certificate of a company-wide authority could have joined.
+
+## Unix sockets on loopback
+
+`send` was 12.5% of all CPU time on the storefront, most of it TCP and IP processing. A process with a loopback address now also listens
+on an abstract Unix socket, and a caller tries that first. Cores used by `pullwick-peak` on a quiet machine, one run each, in the last
+5 s of each step, with huge pages:
+
+| Requests/s | 24,000 | 34,000 | 44,000 |
+|---|--:|--:|--:|
+| TCP (`730156b`) | 15.0 | 17.2 | 19.3 |
+| Unix sockets (`45e8c32`) | 13.4 | 16.8 | 18.6 |
+
+Three more pairs with other JVM options gave -6% to +3%, so the gain is about 3%, and within the noise of any one pair. It does nothing for
+links between machines. io_uring was not tried: it batches the entries into the kernel, which were under 1% of the profile, and not the work there.
+
+## Large responses
+
+One bulk read of 100 rows of 1.9 MB exhausted a gateway's heap, and 300 readers overflowed the shared link's send queue. A rendezvous
+(offer the size, wait for credit) would waste no bytes, but costs every large response a round trip and two frame types. Instead the
+grantor holds large responses while the socket is backlogged, and the holder counts what running handlers have received and refuses
+the largest consumers first. The store holds the read and not its answer: a kept result stays valid across a write, so a held body
+could have been granted after it had changed.
+
+The first version still ran out of memory under a 64 MiB cap, because workers produced responses faster than the loop counted them.
+A handler's output now counts from when it is encoded. On a shared machine, 300 readers of such rows then got 230 responses/s with no
+closed link, and one closed-loop reader of small rows waited 29 ms on average, behind the kernel's socket buffers.

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Compares HTTP cache hits on one core: the Pulse gateway, nginx proxy_cache and Varnish. Both
+# Compares HTTP cache hits on the cores SERVER_CPU: the Pulse gateway, nginx proxy_cache and Varnish. Both
 # proxies fill their caches from the gateway, so all three serve the same responses.
 # Needs wrk, nginx, varnishd, curl and jq. The variables below may be set in the environment.
 set -euo pipefail
@@ -26,7 +26,7 @@ END
 start_nginx() {
   cat >nginx.conf <<END
 pid nginx.pid;
-worker_processes 1;
+worker_processes $(taskset -c "$SERVER_CPU" nproc);
 worker_rlimit_nofile 16000;
 events { worker_connections 4096; }
 http {
@@ -37,7 +37,7 @@ http {
   proxy_cache_path cache keys_zone=items:16m use_temp_path=off;
   $(printf '%s_temp_path temp; ' client_body proxy fastcgi uwsgi scgi)
   server {
-    listen 127.0.0.1:$NGINX_PORT;
+    listen 127.0.0.1:$NGINX_PORT reuseport;
     location / {
       proxy_pass ${urls[pulse]};
       proxy_cache items;
@@ -64,7 +64,7 @@ END
 
 # Loads server $1 for $2 seconds and prints the number of responses, all of which must succeed.
 count_responses() {
-  taskset -c "$CLIENT_CPUS" wrk -t4 -c"$CONNECTION_COUNT" -d"$2" \
+  taskset -c "$CLIENT_CPUS" wrk -t"$(taskset -c "$CLIENT_CPUS" nproc)" -c"$CONNECTION_COUNT" -d"$2" \
     -s "$source_directory/requests.lua" "${urls[$1]}" |
     awk '/Non-2xx|Socket errors/ { print > "/dev/stderr"; exit 1 } /requests in/ { print $1 }'
 }

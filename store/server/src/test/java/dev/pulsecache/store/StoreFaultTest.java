@@ -88,15 +88,15 @@ final class StoreFaultTest {
     cluster = TestApplication.startCluster(directory, 1, TestApplication.LONG_LEASE);
     List<CompletableFuture<?>> bulkReads = new ArrayList<>();
 
-    // Each read takes the leader 250 ms, and a new one arrives five times as often.
+    // Each read takes the leader 500 ms, and a new one arrives every 200 ms.
     Awaitility.await()
         .atMost(TIMEOUT)
-        .pollInterval(Duration.ofMillis(50))
+        .pollInterval(Duration.ofMillis(200))
         .until(
             () -> {
-              long firstIndex = 50L * bulkReads.size();
+              long firstIndex = 100L * bulkReads.size();
               var keys =
-                  LongStream.range(firstIndex, firstIndex + 50)
+                  LongStream.range(firstIndex, firstIndex + 100)
                       .mapToObj(index -> SLOW_ROWS.getKey(index))
                       .toList();
               bulkReads.add(

@@ -59,7 +59,7 @@ public final class Admission {
   @Nullable Outcome checkRequest(IncomingRequest request) {
     QueueDelayMonitor queueDelay = request.endpoint.queueDelay;
     if (queueDelay.isQueueing()) {
-      request.reportCongestion(sourceId);
+      request.reportLocalCongestion(sourceId);
       if (queueDelay.isOverloaded()
           && request.endpoint.runningHandlerCount >= MIN_SHEDDING_HANDLER_COUNT
           && queueDelay.isSheddable(request.frame)) {

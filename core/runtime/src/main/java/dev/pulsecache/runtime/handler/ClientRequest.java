@@ -10,11 +10,13 @@ final class ClientRequest extends IncomingRequest {
   boolean isAdmitted;
 
   long admittedNs;
+  long intervalNumber;
 
   /** Whether the limit has recorded it as delayed or as timely. */
   boolean isSampled;
 
   boolean hasMetQueue;
+  boolean hasMetLocalQueue;
   int congestionSourceId;
 
   private final EntryAdmission admission;
@@ -37,6 +39,12 @@ final class ClientRequest extends IncomingRequest {
     if (isAdmitted) {
       admission.finishRequest(this, outcome);
     }
+  }
+
+  @Override
+  void reportLocalCongestion(int sourceId) {
+    hasMetLocalQueue = true;
+    super.reportLocalCongestion(sourceId);
   }
 
   @Override

@@ -15,18 +15,33 @@ import java.util.function.Consumer;
 /**
  * Admits the requests of local clients, before any work is spent on them. Event loop only.
  *
- * <p>A request above its endpoint's {@link ConcurrencyLimit} waits in a short queue, so a burst or
- * a fixed number of clients gets no refusal. Once that queue overflows, the excess is refused at
- * once, and admitted requests do not wait. An endpoint whose share of admitted requests falls far
- * below the instance's is admitted regardless, so none is starved.
+ * <p>A burst or a failover ends by itself, so overload is at first taken to be transient: many
+ * requests may run whatever their endpoint's {@link ConcurrencyLimit}, and the rest wait. Once that
+ * queue overflows or times out, the overload is sustained: the limits apply in full, the excess is
+ * refused at once, and admitted requests do not wait. An endpoint whose share of admitted requests
+ * falls far below the instance's is admitted regardless, so none is starved.
  */
 final class EntryAdmission {
   /** Fewer requests than this overload nothing, however slow the machine is. */
   private static final int MIN_REQUEST_COUNT = 32;
 
-  private static final int MAX_WAITING_COUNT = 256;
-  private static final long MAX_WAIT_NS = 1_000_000_000;
-  private static final double MIN_RELATIVE_SHARE = 0.65;
+  /** The same while overload may be transient. */
+  private static final int MIN_TRANSIENT_REQUEST_COUNT = 1024;
+
+  /** And for each endpoint, because slow requests of another may take all of those. */
+  private static final int MIN_TRANSIENT_SLOT_COUNT = 128;
+
+  private static final int MAX_WAITING_COUNT = 8192;
+
+  /** A request waits for at most this share of its timeout, and at most {@link #MAX_WAIT_NS}. */
+  private static final double MAX_WAIT_SHARE = 0.6;
+
+  private static final long MAX_WAIT_NS = 3_000_000_000L;
+
+  /** Sustained overload ends this long after the last request above a limit. */
+  private static final long RECOVERY_PERIOD_NS = 1_000_000_000;
+
+  private static final double MIN_RELATIVE_SHARE = 0.6;
 
   /** The weight that the shares keep from one interval to the next. */
   private static final double SHARE_DECAY = 0.9;
@@ -36,6 +51,7 @@ final class EntryAdmission {
   private final Map<HostedEndpoint, EndpointState> states = new LinkedHashMap<>();
   private int requestCount;
   private int waitingCount;
+  private boolean isStartingWaitingRequests;
   private long intervalEndNs = Long.MIN_VALUE;
 
   /** Until this time, requests are refused instead of queued. */
@@ -60,23 +76,31 @@ final class EntryAdmission {
   void admitRequest(ClientRequest request) {
     EndpointState state = states.computeIfAbsent(request.endpoint, _ -> new EndpointState());
     state.offeredCount++;
-    if (hasCapacity(request.endpoint) && state.waitingRequests.isEmpty()) {
+    if (hasCapacity(request.endpoint, request.arrivalNs) && state.waitingRequests.isEmpty()) {
       startRequest(request, request.arrivalNs);
     } else if (request.arrivalNs >= refusalEndNs) {
       state.waitingRequests.add(request);
       if (++waitingCount > MAX_WAITING_COUNT) {
         refuseWaitingRequests(request.arrivalNs);
       }
-    } else if (state.offeredCount - state.refusedCount - 1
-        < MIN_RELATIVE_SHARE * overallShare * state.offeredCount) {
-      startRequest(request, request.arrivalNs);
     } else {
-      refuseRequest(state, request, request.arrivalNs);
+      refusalEndNs = request.arrivalNs + RECOVERY_PERIOD_NS;
+      double admittedCount = state.offeredCount - state.refusedCount - 1;
+      if (admittedCount < MIN_RELATIVE_SHARE * overallShare * state.offeredCount) {
+        startRequest(request, request.arrivalNs);
+      } else {
+        state.refusedCount++;
+        request.complete(Failures.SHED);
+      }
     }
   }
 
-  private boolean hasCapacity(HostedEndpoint endpoint) {
-    return requestCount < MIN_REQUEST_COUNT || endpoint.entryLimit.hasCapacity();
+  private boolean hasCapacity(HostedEndpoint endpoint, long nowNs) {
+    return endpoint.entryLimit.hasCapacity()
+        || (nowNs < refusalEndNs
+            ? requestCount < MIN_REQUEST_COUNT
+            : requestCount < MIN_TRANSIENT_REQUEST_COUNT
+                || endpoint.entryLimit.getSlotCount() < MIN_TRANSIENT_SLOT_COUNT);
   }
 
   private void startRequest(ClientRequest request, long nowNs) {
@@ -85,17 +109,13 @@ final class EntryAdmission {
     starter.accept(request);
   }
 
-  private void refuseRequest(EndpointState state, ClientRequest request, long nowNs) {
-    refusalEndNs = nowNs + MAX_WAIT_NS;
-    state.refusedCount++;
-    request.complete(Failures.SHED);
-  }
-
+  /** These refusals do not count in the shares, which would then admit everything for a while. */
   void refuseWaitingRequests(long nowNs) {
+    refusalEndNs = nowNs + RECOVERY_PERIOD_NS;
     for (EndpointState state : List.copyOf(states.values())) {
       while (!state.waitingRequests.isEmpty()) {
         waitingCount--;
-        refuseRequest(state, state.waitingRequests.remove(), nowNs);
+        state.waitingRequests.remove().complete(Failures.SHED);
       }
     }
   }
@@ -104,17 +124,20 @@ final class EntryAdmission {
     long nowNs = clock.getMonotonicNs();
     requestCount--;
     request.endpoint.entryLimit.removeRequest(request, outcome, nowNs);
-    if (waitingCount > 0) {
+    // A request that is refused as it starts would otherwise recurse through the whole queue.
+    if (waitingCount > 0 && !isStartingWaitingRequests) {
       startWaitingRequests(request.endpoint, nowNs);
     }
   }
 
   private void startWaitingRequests(HostedEndpoint endpoint, long nowNs) {
     Queue<ClientRequest> requests = requireNonNull(states.get(endpoint)).waitingRequests;
-    while (!requests.isEmpty() && hasCapacity(endpoint)) {
+    isStartingWaitingRequests = true;
+    while (!requests.isEmpty() && hasCapacity(endpoint, nowNs)) {
       waitingCount--;
       startRequest(requests.remove(), nowNs);
     }
+    isStartingWaitingRequests = false;
   }
 
   void tick(long nowNs) {
@@ -133,14 +156,17 @@ final class EntryAdmission {
   private static boolean hasOverdueRequest(EndpointState state, long nowNs) {
     ClientRequest oldest = state.waitingRequests.peek();
     return oldest != null
-        && nowNs >= Math.min(oldest.arrivalNs + MAX_WAIT_NS, oldest.getDeadlineNs());
+        && nowNs - oldest.arrivalNs
+            >= Math.min(MAX_WAIT_NS, (long) (MAX_WAIT_SHARE * (double) oldest.frame.timeoutNs()));
   }
 
   private void finishInterval(long nowNs) {
+    // Latency that remains at the lowest concurrency is not caused by this instance.
+    boolean isLoaded = requestCount > MIN_REQUEST_COUNT * 5 / 4;
     double offeredCount = 0;
     double refusedCount = 0;
     for (Map.Entry<HostedEndpoint, EndpointState> pair : states.entrySet()) {
-      pair.getKey().entryLimit.finishInterval(nowNs);
+      pair.getKey().entryLimit.finishInterval(nowNs, isLoaded);
       EndpointState state = pair.getValue();
       long hitCount = pair.getKey().counters.getHitCount();
       state.offeredCount =

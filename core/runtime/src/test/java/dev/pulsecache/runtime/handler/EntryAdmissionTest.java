@@ -1,0 +1,194 @@
+package dev.pulsecache.runtime.handler;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pulsecache.api.ReadEndpoint;
+import dev.pulsecache.config.CacheMode;
+import dev.pulsecache.protocol.CallKey;
+import dev.pulsecache.protocol.Clock;
+import dev.pulsecache.protocol.Frame;
+import dev.pulsecache.protocol.Manager;
+import dev.pulsecache.protocol.Outcome;
+import dev.pulsecache.protocol.RequestKind;
+import dev.pulsecache.protocol.Status;
+import dev.pulsecache.protocol.UnsavedReason;
+import dev.pulsecache.transport.SystemClock;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+
+/** Offers each endpoint a steady rate in simulated time, against scripted downstream behavior. */
+class EntryAdmissionTest {
+  private static final long MILLISECOND_NS = 1_000_000;
+  private static final int NO_QUEUE = -1;
+  private static final int REQUESTS_PER_MILLISECOND = 4;
+
+  private record Behavior(long latencyMs, int sourceId) {}
+
+  private record Completion(ClientRequest request, long dueNs) {}
+
+  private final HostedEndpoint first = createEndpoint("front.first");
+  private final HostedEndpoint second = createEndpoint("front.second");
+  private final List<Completion> completions = new ArrayList<>();
+  private final Map<HostedEndpoint, Integer> refusalCounts = new HashMap<>();
+  private Function<ClientRequest, Behavior> downstream = _ -> new Behavior(2, NO_QUEUE);
+  private long nowNs;
+  private int startCount;
+  private final EntryAdmission admission =
+      new EntryAdmission(
+          new Clock() {
+            @Override
+            public long getMonotonicNs() {
+              return nowNs;
+            }
+
+            @Override
+            public long getEpochMs() {
+              return 0;
+            }
+          },
+          this::startRequest);
+
+  @Test
+  void ignoresLatencyWithoutQueueing() {
+    offerLoad(1000);
+    downstream = _ -> new Behavior(400, NO_QUEUE);
+
+    offerLoad(3000);
+
+    assertThat(refusalCounts).isEmpty();
+  }
+
+  @Test
+  void ignoresOneCongestedHostThatHalfOfTheRequestsNeed() {
+    downstream = _ -> startCount % 2 == 0 ? new Behavior(300, 7) : new Behavior(2, NO_QUEUE);
+
+    offerLoad(3000);
+
+    assertThat(refusalCounts).isEmpty();
+  }
+
+  @Test
+  void refusesNothingDuringAStallOfOneSecond() {
+    offerLoad(1000);
+    downstream = _ -> new Behavior(2002 - nowNs / MILLISECOND_NS, 7);
+    offerLoad(1000);
+    downstream = _ -> new Behavior(2, NO_QUEUE);
+
+    offerLoad(4000);
+
+    assertThat(refusalCounts).isEmpty();
+    assertThat(startCount).isEqualTo(6000 * 2 * REQUESTS_PER_MILLISECOND);
+  }
+
+  @Test
+  void ignoresQueuesWhileAnEndpointIsAsSlowAsUsual() {
+    downstream = _ -> new Behavior(startCount % 3 == 0 ? 600 : 2, NO_QUEUE);
+    offerLoad(8000);
+    downstream = _ -> new Behavior(startCount % 3 == 0 ? 600 : 2, startCount % 10);
+
+    offerLoad(5000);
+
+    assertThat(startCount).isEqualTo(13_000 * 2 * REQUESTS_PER_MILLISECOND);
+  }
+
+  @Test
+  void keepsLatencyAndThroughputAtTwiceTheCapacityAndThenRecovers() {
+    downstream =
+        _ -> {
+          int latencyMs = 2 + completions.size() / REQUESTS_PER_MILLISECOND;
+          return new Behavior(latencyMs, latencyMs > 5 ? startCount % 10 : NO_QUEUE);
+        };
+    offerLoad(5000);
+    startCount = 0;
+
+    offerLoad(2000);
+
+    assertThat(completions.size() / REQUESTS_PER_MILLISECOND).as("latency in ms").isLessThan(60);
+    assertThat(startCount).isGreaterThan(2000 * REQUESTS_PER_MILLISECOND * 8 / 10);
+    downstream = _ -> new Behavior(2, NO_QUEUE);
+    offerLoad(1500);
+    refusalCounts.clear();
+    offerLoad(500);
+    assertThat(refusalCounts).isEmpty();
+  }
+
+  @Test
+  void givesACongestedEndpointHalfOfTheOverallShareAndSparesTheOther() {
+    downstream =
+        request ->
+            request.endpoint.equals(first)
+                ? new Behavior(100 + completions.size(), startCount % 10)
+                : new Behavior(2, NO_QUEUE);
+    offerLoad(5000);
+    refusalCounts.clear();
+
+    offerLoad(1000);
+
+    assertThat(refusalCounts).containsOnlyKeys(first);
+    double share = 1 - refusalCounts.getOrDefault(first, 0) / (1000.0 * REQUESTS_PER_MILLISECOND);
+    assertThat(share).isGreaterThan(0.5 * (share + 1) / 2);
+  }
+
+  private void offerLoad(int durationMs) {
+    for (int step = 0; step < durationMs; step++) {
+      nowNs += MILLISECOND_NS;
+      List<Completion> due = completions.stream().filter(next -> next.dueNs <= nowNs).toList();
+      completions.removeIf(next -> next.dueNs <= nowNs);
+      due.forEach(
+          next ->
+              next.request.complete(
+                  new Outcome.Unsaved(Status.OK, new byte[0], UnsavedReason.DISABLED)));
+      for (int index = 0; index < REQUESTS_PER_MILLISECOND; index++) {
+        offerRequest(first);
+      }
+      for (int index = 0; index < REQUESTS_PER_MILLISECOND; index++) {
+        offerRequest(second);
+      }
+      if (nowNs % Manager.TICK_INTERVAL_NS == 0) {
+        admission.tick(nowNs);
+      }
+    }
+  }
+
+  private void offerRequest(HostedEndpoint endpoint) {
+    var frame =
+        new Frame.Request(
+            0,
+            RequestKind.READ,
+            new CallKey(endpoint.getName(), new byte[0]),
+            5000 * MILLISECOND_NS,
+            null);
+    admission.admitRequest(
+        new ClientRequest(
+            endpoint,
+            frame,
+            nowNs,
+            admission,
+            outcome -> {
+              if (outcome.status() != Status.OK) {
+                refusalCounts.merge(endpoint, 1, Integer::sum);
+              }
+            }));
+  }
+
+  private void startRequest(ClientRequest request) {
+    startCount++;
+    Behavior behavior = downstream.apply(request);
+    if (behavior.sourceId != NO_QUEUE) {
+      request.reportCongestion(behavior.sourceId);
+    }
+    completions.add(new Completion(request, nowNs + behavior.latencyMs * MILLISECOND_NS));
+  }
+
+  private static HostedEndpoint createEndpoint(String name) {
+    return new HostedEndpoint(
+        new Registration<>(ReadEndpoint.of(name, Integer.class, Integer.class), (_, key) -> key),
+        CacheMode.ON,
+        new QueueDelayMonitor(0, 0),
+        SystemClock.INSTANCE);
+  }
+}
