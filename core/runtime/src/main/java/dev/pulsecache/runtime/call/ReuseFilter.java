@@ -4,7 +4,8 @@ import dev.pulsecache.protocol.CachedResponse;
 import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.ReuseObserver;
-import java.util.concurrent.atomic.AtomicInteger;
+import dev.pulsecache.protocol.UnsavedReason;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,10 +42,10 @@ public final class ReuseFilter implements ReuseObserver {
   private static final int FIRST_HIT_CREDIT = 2;
 
   private static final int INITIAL_CREDIT = 32;
-  private static final int MAX_CREDIT = WINDOW_MISS_COUNT;
+  private static final int MAX_CREDIT = 1 << 17;
 
-  /** One write or failure that removes many responses at once says little about the next ones. */
-  private static final int MAX_DEBIT_PER_MISS = 2;
+  /** One write or failure may remove many responses, so a batch takes only part of the credit. */
+  private static final int MAX_LOSS_DIVISOR = 8;
 
   /** After this many nondeterministic outcomes in a row, asking for a save only costs a lease. */
   private static final int MAX_UNSHAREABLE_STREAK_LENGTH = 32;
@@ -53,7 +54,7 @@ public final class ReuseFilter implements ReuseObserver {
   private static final int MAX_BACKOFF_WINDOW_COUNT = 256;
 
   private final CallCounters counters;
-  private final AtomicInteger firstHitCount = new AtomicInteger();
+  private final AtomicLong firstHitCount = new AtomicLong();
   private int unusedCount;
   private int credit = INITIAL_CREDIT;
   private boolean isWasteReported;
@@ -125,6 +126,9 @@ public final class ReuseFilter implements ReuseObserver {
         isUnshareable ? Math.min(unshareableStreakLength + 1, MAX_UNSHAREABLE_STREAK_LENGTH) : 0;
     if (history == null && outcome instanceof CachedResponse saved) {
       saved.observeReuse(this);
+    } else if (outcome instanceof Outcome.Unsaved unsaved
+        && unsaved.reason() == UnsavedReason.OUT_OF_BUDGET) {
+      unusedCount++; // What lies beneath the full budget was tracked in vain.
     }
   }
 
@@ -147,8 +151,11 @@ public final class ReuseFilter implements ReuseObserver {
   }
 
   private void updateCredit() {
-    long gain = (long) FIRST_HIT_CREDIT * firstHitCount.getAndSet(0);
-    credit = (int) Math.min(MAX_CREDIT, credit + gain - Math.min(unusedCount, MAX_DEBIT_PER_MISS));
+    if (unusedCount == 0) {
+      return;
+    }
+    long balance = FIRST_HIT_CREDIT * firstHitCount.getAndSet(0) - unusedCount;
+    credit = (int) Math.clamp(credit + balance, credit - credit / MAX_LOSS_DIVISOR - 2, MAX_CREDIT);
     unusedCount = 0;
     if (credit < 0) {
       isWasteReported = true;
@@ -156,7 +163,7 @@ public final class ReuseFilter implements ReuseObserver {
       remainingBackoffWindowCount = backoffWindowCount;
       backoffWindowCount = Math.min(2 * backoffWindowCount, MAX_BACKOFF_WINDOW_COUNT);
       becomeSelective();
-    } else if (credit == MAX_CREDIT) {
+    } else if (credit >= WINDOW_MISS_COUNT) {
       backoffWindowCount = MIN_BACKOFF_WINDOW_COUNT;
       minReuseCount = MIN_WINDOW_REUSE_COUNT;
     }
@@ -174,6 +181,7 @@ public final class ReuseFilter implements ReuseObserver {
       history = null;
       credit = INITIAL_CREDIT;
       firstHitCount.set(0);
+      unusedCount = 0;
     }
     remainingBackoffWindowCount = Math.max(0, remainingBackoffWindowCount - 1);
     windowStartHitCount += hitCount;

@@ -72,6 +72,26 @@ class ReuseFilterTest {
   }
 
   @Test
+  void findsWasteThatArrivesInBatches() {
+    int admittedCount = 0;
+    for (int batch = 0; batch < 100; batch++) {
+      for (int index = 0; index < 400; index++) {
+        admittedCount += admitKey(nextKey++) ? 1 : 0;
+      }
+      for (int index = 0; index < 400; index++) {
+        if (index % 20 == 0) {
+          counters.recordHit(null);
+          filter.recordFirstHit();
+        } else {
+          filter.recordUnusedRemoval();
+        }
+      }
+    }
+
+    assertThat(admittedCount).isLessThan(20 * 400);
+  }
+
+  @Test
   void oneMassInvalidationChangesNothing() {
     countAdmitted(1000);
 
