@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class KeyReclaimer {
   private static final int MAX_BATCH_KEY_COUNT = 512;
   private static final int MAX_BATCH_BYTES = 256 << 10;
-  private static final int MAX_PENDING_BATCH_COUNT = 4;
+  private static final int MAX_PENDING_BATCH_COUNT = 32;
 
   private final Holder holder;
   private final HolderLink link;

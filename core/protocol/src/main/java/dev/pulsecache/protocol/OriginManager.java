@@ -185,7 +185,10 @@ public final class OriginManager extends Manager {
     runStep(
         () ->
             registry.runWhenRegistered(
-                link, () -> work.addSlice(() -> answerReclaim(link, frame, isKeyRead))));
+                link,
+                () ->
+                    work.addAction(
+                        frame.calls().size() / 2, () -> answerReclaim(link, frame, isKeyRead))));
   }
 
   private void answerReclaim(GrantorLink link, Frame.Reclaim frame, Predicate<CallKey> isKeyRead) {

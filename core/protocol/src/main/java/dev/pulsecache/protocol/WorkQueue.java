@@ -29,8 +29,11 @@ final class WorkQueue {
     tasks.add(new NumberedTask(nextSequence++, task));
   }
 
-  /** Adds an action that takes a slice of its own. Such actions run in order. */
-  void addSlice(Runnable action) {
+  /**
+   * Adds an action that cannot be split, and counts as {@code stepCount} steps. Such actions run in
+   * order.
+   */
+  void addAction(int stepCount, Runnable action) {
     add(
         new Task() {
           private boolean hasRun;
@@ -42,7 +45,7 @@ final class WorkQueue {
             }
             hasRun = true;
             action.run();
-            return stepLimit;
+            return Math.min(stepCount, stepLimit);
           }
         });
   }
