@@ -25,6 +25,24 @@ keys within it. The history is a bounded map from key hash to last change, which
 A deploy of the replicas can change an initial value without any write. The first version would have preserved the old one for good.
 A term now logs a hash of the application, and another hash ends the history.
 
+## What the simulation missed
+
+The simulation charges nothing for the manager's work, and showed no error. On a quiet 32-core machine at 16,000 requests/s (`5d8aef6`), the
+crash still failed 6.8% of the next 10 s and the pause 9.1%, while the instance crash and the deploy met every objective. A new leader's JVM
+has never run the leader's code, and it reclaimed one batch of 512 keys per loop iteration, between 5 ms slices of reads.
+
+`leader-failover.yaml` isolates this: 400,000 cached rows on one shard. One run each, on a busy shared machine:
+
+| Change | Leader's time per key | Crash: slowest write, results revoked | Pause: the same | Errors |
+|---|--:|--:|--:|--:|
+| One batch per iteration | not measured | 2.6 s, 45,000 | 2.1 s, 34,000 | 13.4% |
+| 16 batches per iteration, 32 in flight | 2.1 µs | 1.25 s, 1,400 | 2.2 s, 108,000 | 1.5% |
+| Grants at once, their results later | 1.2 µs | 0.95 s, 1,400 | 1.6 s, 41,000 | 0 |
+
+The estimate had been 0.5 µs. The last row is the hash option above with its two drawbacks removed: the exact key is kept until a barrier or the
+background task creates the result. After a pause, reclaiming was 85% complete when R9's margin ended it, so that margin is now smaller while a
+leader is answering.
+
 ## Ending the successor's wait
 
 The first idea was to log each client incarnation, and to have it promise to reject earlier terms. That needs term comparisons at every

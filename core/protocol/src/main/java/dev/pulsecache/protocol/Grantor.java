@@ -112,16 +112,31 @@ final class Grantor implements ResponseTable.Owner {
     results.add(result, BYTE_COUNT, edgeCount * EdgeTable.RECORD_BYTES);
   }
 
-  /** Returns the id of a new grant of {@code result} on {@code link}. */
-  long addGrant(int result, GrantorLink link) {
+  /** Returns a new grant on {@code link}, for {@link #attachGrant}. */
+  int allocateGrant(GrantorLink link) {
     int grant = grants.allocate();
     grants.transitionTo(grant, GrantState.VALID);
     grants.set(grant, GrantTable.LINK, link.id);
-    grants.set(grant, GrantTable.RESULT, result);
-    grantsByResult.addFirst(result, grant);
+    grants.set(grant, GrantTable.RESULT, NONE);
     link.grantCount++;
     manager.budget.dependencyBytes += GrantTable.RECORD_BYTES;
-    return grants.getId(grant);
+    return grant;
+  }
+
+  void attachGrant(int grant, int result) {
+    grants.set(grant, GrantTable.RESULT, result);
+    grantsByResult.addFirst(result, grant);
+    if (isRevoking(result)) {
+      invalidateGrant(grant, results.get(result, HEIGHT));
+    }
+  }
+
+  private void invalidateGrant(int grant, int height) {
+    GrantorLink link = getLink(grant);
+    grants.markInvalidated(
+        grant, Math.max(lastTickNs + MIN_TIMEOUT_NS, link.sentLimits.getNs(height)));
+    link.enqueueInvalidation(grants.getId(grant));
+    invalidatedGrantCount++;
   }
 
   /** Returns a grant of {@code result} on {@code link}, or {@code NONE}. */
@@ -164,11 +179,7 @@ final class Grantor implements ResponseTable.Owner {
     for (int grant = grantsByResult.getFirst(result);
         grant != NONE;
         grant = grantsByResult.getNext(grant)) {
-      GrantorLink link = getLink(grant);
-      grants.markInvalidated(
-          grant, Math.max(lastTickNs + MIN_TIMEOUT_NS, link.sentLimits.getNs(height)));
-      link.enqueueInvalidation(grants.getId(grant));
-      invalidatedGrantCount++;
+      invalidateGrant(grant, height);
     }
   }
 
@@ -187,7 +198,10 @@ final class Grantor implements ResponseTable.Owner {
     for (int index = 0; index < ack.grantIds().length; index++) {
       int grant = grants.find(ack.grantIds()[index], link.id);
       if (grant != NONE) {
-        results.add(grants.get(grant, GrantTable.RESULT), FAN_OUT, ack.resultCounts()[index]);
+        int result = grants.get(grant, GrantTable.RESULT);
+        if (result != NONE) {
+          results.add(result, FAN_OUT, ack.resultCounts()[index]);
+        }
         removeGrant(grant, link);
       }
     }
@@ -214,11 +228,13 @@ final class Grantor implements ResponseTable.Owner {
     if (grants.getState(grant) == GrantState.PROBED) {
       awaitedResults.countAnswer(result);
     }
-    grantsByResult.remove(result, grant);
+    if (result != NONE) {
+      grantsByResult.remove(result, grant);
+    }
     grants.free(grant);
     link.grantCount--;
     manager.budget.dependencyBytes -= GrantTable.RECORD_BYTES;
-    if (!grantsByResult.isEmpty(result)) {
+    if (result == NONE || !grantsByResult.isEmpty(result)) {
       return;
     }
     if (isRevoking(result)) {

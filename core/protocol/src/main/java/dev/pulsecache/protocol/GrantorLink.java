@@ -68,12 +68,19 @@ public final class GrantorLink extends ProtocolLink {
     send(new Frame.UnsavedResponse(request.requestId(), outcome.status(), outcome.body(), reason));
   }
 
-  long addGrant(CachedResponse result) {
-    if (!sentLimits.hasHeight(result.height)) {
-      sentLimits.addHeight(result.height);
+  private long addGrant(CachedResponse result) {
+    int grant = allocateGrant(result.height);
+    manager.grantor.attachGrant(grant, result.slot);
+    return manager.grantor.grants.getId(grant);
+  }
+
+  /** Returns a grant that has no result yet. The lease of its height precedes it on the link. */
+  int allocateGrant(int height) {
+    if (!sentLimits.hasHeight(height)) {
+      sentLimits.addHeight(height);
       sendLease(manager.clock.getMonotonicNs());
     }
-    return manager.grantor.addGrant(result.slot, this);
+    return manager.grantor.allocateGrant(this);
   }
 
   /** R15: returns the id of this link's grant of {@code guard}, and sends it if it is new. */

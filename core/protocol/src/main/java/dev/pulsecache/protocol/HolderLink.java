@@ -338,7 +338,8 @@ public final class HolderLink extends ProtocolLink {
       manager.linkTimeoutCount++;
       group.searchLeader();
       startRecovery();
-    } else if (state == State.RECOVERING && lease.hasRecoveryTimedOut(nowNs)) {
+    } else if (state == State.RECOVERING
+        && lease.hasRecoveryTimedOut(nowNs, migration != null && migration.isReclaiming())) {
       releaseEntries();
     }
     if (isClosed || migration != null) {

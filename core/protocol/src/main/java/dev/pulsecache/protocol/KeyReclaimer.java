@@ -43,6 +43,10 @@ final class KeyReclaimer {
     return isDone || link.entriesByGrantId.isEmpty();
   }
 
+  boolean hasPendingBatches() {
+    return pendingBatchCount > 0 && !requireNonNull(successor).isClosed;
+  }
+
   void advance() {
     if (isDone || !link.isClosed) {
       return;

@@ -44,6 +44,10 @@ final class Migration {
     return !isStopped && clearCount == manager.getClearCount();
   }
 
+  boolean isReclaiming() {
+    return reclaimer != null && reclaimer.hasPendingBatches();
+  }
+
   boolean isStopped() {
     return isStopped;
   }

@@ -22,6 +22,8 @@ public final class OriginManager extends Manager {
 
   final BlockedKeys blockedKeys = new BlockedKeys();
 
+  final ReclaimedGrants reclaimedGrants;
+
   private final OriginLog log;
   private final LinkRegistry registry;
 
@@ -44,6 +46,7 @@ public final class OriginManager extends Manager {
     super(clock, settings, limits);
     this.log = log;
     this.registry = new LinkRegistry(this, log);
+    this.reclaimedGrants = new ReclaimedGrants(this, registry, this::findOrAddReclaimedResult);
     registry.commitRecord(this::startServing);
   }
 
@@ -164,7 +167,7 @@ public final class OriginManager extends Manager {
       // A new result would displace this one from the index, where a barrier must find it.
       return new Outcome.Unsaved(status, body, UnsavedReason.INVALIDATED);
     } else if (tryReserve(Grantor.getResultBytes(key, 0), 0)) {
-      result = grantor.addResult(key, Status.OK, NO_BYTES, 0, null, Guards.NONE, 0, 0);
+      result = addResult(key);
       KeyRange range = KeyRange.fromResultKey(key);
       if (range != null) {
         scannedRanges.addRange(range);
@@ -188,7 +191,7 @@ public final class OriginManager extends Manager {
                 link,
                 () ->
                     work.addAction(
-                        frame.calls().size() / 2, () -> answerReclaim(link, frame, isKeyRead))));
+                        frame.calls().size() / 4, () -> answerReclaim(link, frame, isKeyRead))));
   }
 
   private void answerReclaim(GrantorLink link, Frame.Reclaim frame, Predicate<CallKey> isKeyRead) {
@@ -207,13 +210,22 @@ public final class OriginManager extends Manager {
   }
 
   private long reclaimKey(GrantorLink link, StorePosition position, byte[] key) {
-    return log.getState().isUnchangedSince(position, key)
-            && blockedKeys.find(key).isEmpty()
-            && findOrAddResult(new CallKey(KEY, key), Status.OK, NO_BYTES)
-                instanceof CachedResponse result
-            && budget.hasDependencyCapacity(GrantTable.RECORD_BYTES)
-        ? link.addGrant(result)
+    return log.getState().isUnchangedSince(position, key) && blockedKeys.find(key).isEmpty()
+        ? reclaimedGrants.addGrant(link, key)
         : Frame.Reclaimed.REFUSED;
+  }
+
+  /** Returns the slot of the result that a reclaimed grant joins. Its memory has been reserved. */
+  private int findOrAddReclaimedResult(byte[] key) {
+    var resultKey = new CallKey(KEY, key);
+    CachedResponse result = grantor.results.find(resultKey);
+    return result != null && (result.isValid() || grantor.isRevoking(result.slot))
+        ? result.slot
+        : addResult(resultKey).slot;
+  }
+
+  private CachedResponse addResult(CallKey key) {
+    return grantor.addResult(key, Status.OK, NO_BYTES, 0, null, Guards.NONE, 0, 0);
   }
 
   /**
@@ -246,6 +258,7 @@ public final class OriginManager extends Manager {
     barrier.addPrecondition(); // The predecessor's leases (R10).
     for (int index = 0; index < keys.size(); index++) {
       byte[] key = keys.get(index);
+      reclaimedGrants.attachGrants(key);
       resolveFor(barrier, key, new CallKey(KEY, key), nextValues.apply(index));
       for (KeyRange range : scannedRanges.findRanges(key)) {
         resolveFor(barrier, key, range.toResultKey(), null);

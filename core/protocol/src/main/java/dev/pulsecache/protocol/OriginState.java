@@ -1,7 +1,7 @@
 package dev.pulsecache.protocol;
 
-import com.dynatrace.hash4j.hashing.Hasher64;
-import com.dynatrace.hash4j.hashing.Hashing;
+import static dev.pulsecache.protocol.CallKey.HASHER;
+
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -18,7 +18,6 @@ import java.util.Arrays;
 public final class OriginState {
   private static final int MAX_CHANGED_KEY_COUNT = 1 << 16;
   private static final int MAX_TERM_COUNT = 16;
-  private static final Hasher64 HASHER = Hashing.komihash5_0();
 
   private final LongLinkedOpenHashSet linkIds = new LongLinkedOpenHashSet();
 

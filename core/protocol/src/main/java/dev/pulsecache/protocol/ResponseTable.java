@@ -36,7 +36,11 @@ final class ResponseTable<S extends Enum<S> & RecordState<S>> extends StampedTab
   }
 
   static int getRecordBytes(CallKey key) {
-    return OVERHEAD_BYTES + key.getArgument().length;
+    return getRecordBytes(key.getArgument());
+  }
+
+  static int getRecordBytes(byte[] argument) {
+    return OVERHEAD_BYTES + argument.length;
   }
 
   @Override

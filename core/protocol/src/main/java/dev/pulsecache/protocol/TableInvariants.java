@@ -26,6 +26,9 @@ public final class TableInvariants {
     if (manager instanceof CacheManager cacheManager) {
       invariants.checkEntries(cacheManager.holder);
     }
+    if (manager instanceof OriginManager origin) {
+      invariants.dependencyBytes += origin.reclaimedGrants.getReservedBytes();
+    }
     invariants.checkBudget();
   }
 
@@ -57,6 +60,13 @@ public final class TableInvariants {
             "a grant is invalidated exactly if its result is revoking",
             grant);
         grantCounts.addTo(grantor.getLink(grant).id, 1);
+        grantCount++;
+      }
+    }
+    for (int grant = 0; grant < grantor.grants.getSlotLimit(); grant++) {
+      if (grantor.grants.getState(grant) == GrantState.VALID
+          && grantor.grants.get(grant, GrantTable.RESULT) == NONE) {
+        grantCounts.addTo(grantor.getLink(grant).id, 1); // It was reclaimed, and awaits its result.
         grantCount++;
       }
     }

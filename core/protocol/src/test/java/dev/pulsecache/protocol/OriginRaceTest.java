@@ -13,6 +13,7 @@ class OriginRaceTest {
   private static final CallKey KEY = TestChain.createKey("row");
   private static final List<byte[]> STORE_KEYS = List.of(KEY.getArgument());
 
+  private static final CallKey SCAN = TestChain.createKey("scan");
   private static final long[] OLD_LINK_IDS = {7, 8};
 
   private final ManualClock clock = new ManualClock();
@@ -161,6 +162,41 @@ class OriginRaceTest {
     assertThat(reclaimRow(afterWrite)).isNotNegative();
     assertThat(reclaimRow(beforeWrite)).isEqualTo(Frame.Reclaimed.REFUSED);
     assertThat(reclaimRow(new StorePosition(99, 5))).isEqualTo(Frame.Reclaimed.REFUSED);
+  }
+
+  @Test
+  void barrierWaitsForAReclaimedGrantThatHasNoResultYet() {
+    startServing(0);
+    reclaimRow(new StorePosition(99, 0)); // Registers the link.
+    reclaimRowWithoutResult();
+    assertThat(beginWrite(null)).isFalse();
+  }
+
+  @Test
+  void reclaimedGrantJoinsARevocation() {
+    startServing(0);
+    readRow();
+    origin.beginWrite(STORE_KEYS, () -> {}).release();
+    long grantId = reclaimRowWithoutResult();
+    runUntilIdle();
+    assertThat(toHolder.frames.getLast())
+        .isInstanceOfSatisfying(
+            Frame.Invalidate.class, frame -> assertThat(frame.grantIds()).containsExactly(grantId));
+  }
+
+  private long reclaimRowWithoutResult() {
+    // With four calls, the reclaim uses up a slice of one step.
+    origin.reclaim(
+        holder,
+        new Frame.Reclaim(log.state.getPosition(), List.of(KEY, SCAN, SCAN, SCAN)),
+        KEY::equals);
+    origin.runPendingWork(1);
+    return toHolder.frames.reversed().stream()
+        .filter(Frame.Reclaimed.class::isInstance)
+        .map(Frame.Reclaimed.class::cast)
+        .findFirst()
+        .orElseThrow()
+        .grantIds()[0];
   }
 
   @Test
