@@ -68,6 +68,10 @@ There is no position for a service, so its calls are sent again and compared (R1
 - **Pacing.** Every caller resends at once, to instances that have just taken over the failed one's requests, and none knows how many
   others there are. A fixed window is right for 2 callers or for 400, so the window follows latency.
 
+An independent review of the code found two stale results that 100,000 seeds had not. An idle link that ended its lease detached its guards without the
+fence of a revocation, so a result saved meanwhile lost its edge. And a position beyond the end of its term, which a holder can present after
+all replicas were started from older copies, hid later writes. Both have tests and mutants.
+
 ## Figures
 
 `bin/simulate scale`, `pullwick-peak.yaml` at 16,000 requests/s with a round trip of 0.2 ms, commit `c6c7ef0`. Each row is the worst second.

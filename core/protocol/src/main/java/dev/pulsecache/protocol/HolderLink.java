@@ -315,17 +315,19 @@ public final class HolderLink extends ProtocolLink {
   void releaseEntries() {
     stopMigration();
     long[] grantIds = entriesByGrantId.keySet().toLongArray();
+    if (!lease.acceptsDependents()) {
+      // No fence keeps such a link from gaining dependents meanwhile, so its guards revoke theirs.
+      scheduleRevocation(grantIds, RevocationTask.Mode.RELEASE);
+      return;
+    }
+    lease.transitionTo(State.REVOKING);
     scheduleRevocation(grantIds, RevocationTask.Mode.RELEASE_RESPONSES);
     manager.work.runAfterEarlierTasks(
-        () -> cache.guardReleases.add(new GuardRelease(holder, this, grantIds)));
-    if (lease.acceptsDependents()) {
-      lease.transitionTo(State.REVOKING);
-      manager.work.runAfterEarlierTasks(
-          () -> {
-            lease.transitionTo(State.LATE);
-            manager.requestLeaseRenewal();
-          });
-    }
+        () -> {
+          cache.guardReleases.add(new GuardRelease(holder, this, grantIds));
+          lease.transitionTo(State.LATE);
+          manager.requestLeaseRenewal();
+        });
   }
 
   void scheduleRevocation(long[] grantIds, RevocationTask.Mode mode) {

@@ -44,7 +44,7 @@ final class KeyReclaimer {
   }
 
   boolean hasPendingBatches() {
-    return pendingBatchCount > 0 && !requireNonNull(successor).isClosed;
+    return pendingBatchCount > 0 && successor != null && !successor.isClosed;
   }
 
   void advance() {

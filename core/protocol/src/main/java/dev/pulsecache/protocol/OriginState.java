@@ -3,6 +3,7 @@ package dev.pulsecache.protocol;
 import static dev.pulsecache.protocol.CallKey.HASHER;
 
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
@@ -19,13 +20,23 @@ public final class OriginState {
   private static final int MAX_CHANGED_KEY_COUNT = 1 << 16;
   private static final int MAX_TERM_COUNT = 16;
 
+  /** The sequence numbers at which a term began, and of its last change. */
+  private static final class Term {
+    final long startSequence;
+    long endSequence;
+
+    Term(long startSequence, long endSequence) {
+      this.startSequence = startSequence;
+      this.endSequence = endSequence;
+    }
+  }
+
   private final LongLinkedOpenHashSet linkIds = new LongLinkedOpenHashSet();
 
   /** The sequence number of each key's last change, oldest first. A collision only refuses more. */
   private final Long2LongLinkedOpenHashMap sequencesByKeyHash = new Long2LongLinkedOpenHashMap();
 
-  private final Long2LongLinkedOpenHashMap startSequencesByTermId =
-      new Long2LongLinkedOpenHashMap();
+  private final Long2ObjectLinkedOpenHashMap<Term> termsById = new Long2ObjectLinkedOpenHashMap<>();
 
   /** The number of changes that this replica has seen. */
   private long sequence;
@@ -34,18 +45,21 @@ public final class OriginState {
   private long historyStart;
 
   private long termId;
+  private Term term = new Term(0, 0);
   private long valueVersion;
   private long successorWaitNs;
 
   public void applyRecord(OriginRecord record) {
     if (record.valueVersion() != valueVersion) {
       valueVersion = record.valueVersion();
-      startSequencesByTermId.clear();
+      termsById.clear();
     }
     termId = record.position().termId();
-    startSequencesByTermId.putIfAbsent(termId, sequence - record.position().changeCount());
-    if (startSequencesByTermId.size() > MAX_TERM_COUNT) {
-      startSequencesByTermId.removeFirstLong();
+    term =
+        termsById.computeIfAbsent(
+            termId, _ -> new Term(sequence - record.position().changeCount(), sequence));
+    if (termsById.size() > MAX_TERM_COUNT) {
+      termsById.removeFirst();
     }
     successorWaitNs = record.successorWaitNs();
     linkIds.addAll(LongList.of(record.addedLinkIds()));
@@ -55,6 +69,7 @@ public final class OriginState {
   /** Call it for every key of every write barrier whose write is applied. */
   public void recordChange(byte[] key) {
     sequencesByKeyHash.putAndMoveToLast(HASHER.hashBytesToLong(key), ++sequence);
+    term.endSequence = sequence;
     if (sequencesByKeyHash.size() > MAX_CHANGED_KEY_COUNT) {
       historyStart = sequencesByKeyHash.removeFirstLong();
     }
@@ -67,12 +82,17 @@ public final class OriginState {
   }
 
   StorePosition getPosition() {
-    return new StorePosition(termId, sequence - startSequencesByTermId.get(termId));
+    return new StorePosition(termId, sequence - term.startSequence);
   }
 
   boolean isUnchangedSince(StorePosition position, byte[] key) {
-    long knownSequence = startSequencesByTermId.get(position.termId()) + position.changeCount();
-    return startSequencesByTermId.containsKey(position.termId())
+    Term knownTerm = termsById.get(position.termId());
+    if (knownTerm == null) {
+      return false;
+    }
+    long knownSequence = knownTerm.startSequence + position.changeCount();
+    // A position after the end of its term shows that the replicas were started from older copies.
+    return knownSequence <= knownTerm.endSequence
         && knownSequence >= historyStart
         && sequencesByKeyHash.get(HASHER.hashBytesToLong(key)) <= knownSequence;
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** Leases that nothing uses end, and come back on the next use (R19). */
@@ -70,5 +71,36 @@ class IdleLeaseTest {
         .map(Manager::getStats)
         .mapToLong(stats -> stats.leaseFrameCount() + stats.clockFrameCount())
         .sum();
+  }
+
+  @Test
+  void guardThatGainsADependentWhileAnIdleLeaseEndsIsNotDetached() {
+    var clock = new ManualClock();
+    var manager = new CacheManager(clock, LeaseSettings.DEFAULT, TestChain.LARGE, 0);
+    var callee = new ScriptedLink(manager);
+    callee.receiveLease(2000, 2000);
+    long guardId = 1;
+    callee.link.receive(new Frame.Guard(guardId, 1));
+    LongStream.range(2, 100).forEach(id -> callee.installEntry("unused" + id, id, 1, ""));
+    while (callee.link.lease.getState() == HolderLease.State.CURRENT) {
+      while (manager.runPendingWork()) {}
+      clock.nowNs += 100_000_000;
+      callee.receiveInvalidation(1000);
+      callee.receiveLease(2000, 2000); // It waits for the invalidation.
+      manager.tick();
+    }
+    callee.link.prepareRead();
+    while (callee.link.lease.getState() != HolderLease.State.CURRENT) {
+      manager.runPendingWork(1);
+    }
+    ReadSet readSet = manager.newReadSet();
+    readSet.add(callee.installEntry("price", 100, 1, "120", guardId));
+    assertThat(manager.save(createKey("page"), Status.OK, new byte[1], readSet))
+        .isInstanceOf(CachedResponse.class);
+    while (manager.runPendingWork()) {}
+
+    callee.receiveInvalidation(guardId);
+    while (manager.runPendingWork()) {}
+    assertThat(manager.findResult(createKey("page"))).isNull();
   }
 }

@@ -279,4 +279,15 @@ class OriginRaceTest {
 
     assertThat(isSecondWriteReady).isFalse();
   }
+
+  @Test
+  void positionBeyondTheEndOfItsTermCountsAsChanged() {
+    // The holder saw 5 changes of term 1. The replicas restarted from a copy made after 1 change.
+    var state = new OriginState();
+    state.applyRecord(new OriginRecord(new StorePosition(1, 0), 0, 0, new long[0], new long[0]));
+    state.recordChange(new byte[] {2});
+    state.applyRecord(new OriginRecord(new StorePosition(2, 0), 0, 0, new long[0], new long[0]));
+    state.recordChange(KEY.getArgument()); // Even a write of term 2 is hidden.
+    assertThat(state.isUnchangedSince(new StorePosition(1, 5), KEY.getArgument())).isFalse();
+  }
 }
