@@ -102,6 +102,9 @@ final class MethodCall {
     Object result = run.callRecorded(invocation::proceed);
     if (lookup.cause != null) {
       run.abort(lookup.cause);
+    } else if (!MethodValidator.isRenderedAtOnce(result)) {
+      run.abort(MissCause.NOT_RENDERED);
+      return result;
     } else if (isRendered) {
       thread.unrenderedRun = run;
       return result;
@@ -130,7 +133,11 @@ final class MethodCall {
       response.setHeader(HttpHeaders.CACHE_CONTROL, "public");
     }
     try {
-      return invocation.proceed();
+      Object result = invocation.proceed();
+      if (!MethodValidator.isRenderedAtOnce(result)) {
+        scope.markUncacheable(MissCause.NOT_RENDERED); // Another thread would produce the body.
+      }
+      return result;
     } catch (Throwable e) {
       scope.markUncacheable(MissCause.EXCEPTION);
       throw e;

@@ -12,8 +12,11 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Future;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.springframework.core.ReactiveAdapterRegistry;
 import org.springframework.core.io.InputStreamSource;
 import org.springframework.http.HttpEntity;
+import org.springframework.http.ResponseEntity;
 import org.springframework.ui.Model;
 import org.springframework.ui.ModelMap;
 import org.springframework.util.ClassUtils;
@@ -21,6 +24,7 @@ import org.springframework.web.context.request.WebRequest;
 import org.springframework.web.context.request.async.DeferredResult;
 import org.springframework.web.context.request.async.WebAsyncTask;
 import org.springframework.web.servlet.ModelAndView;
+import org.springframework.web.servlet.View;
 import org.springframework.web.servlet.mvc.method.annotation.ResponseBodyEmitter;
 import org.springframework.web.servlet.mvc.method.annotation.StreamingResponseBody;
 
@@ -66,9 +70,23 @@ final class MethodValidator {
       }
     }
     Class<?> bodyType = ResultCodec.getBodyType(method).toClass();
-    if (UNSUPPORTED_RESULT_TYPES.stream().anyMatch(type -> type.isAssignableFrom(bodyType))) {
+    if (isUnsupportedResultType(bodyType)) {
       throw createException(method, "a result of type " + bodyType.getName() + " cannot be cached");
     }
+  }
+
+  /** Returns whether a converter renders {@code result} at once. Its declared type may not say. */
+  static boolean isRenderedAtOnce(@Nullable Object result) {
+    Object body = result instanceof ResponseEntity<?> entity ? entity.getBody() : result;
+    return body == null
+        || !(isUnsupportedResultType(body.getClass())
+            || body instanceof View
+            || body instanceof Model
+            || ReactiveAdapterRegistry.getSharedInstance().getAdapter(body.getClass()) != null);
+  }
+
+  private static boolean isUnsupportedResultType(Class<?> bodyType) {
+    return UNSUPPORTED_RESULT_TYPES.stream().anyMatch(type -> type.isAssignableFrom(bodyType));
   }
 
   private static IllegalStateException createException(Method method, String problem) {

@@ -42,7 +42,13 @@ record ResultHandler(HandlerMethodReturnValueHandler delegate)
     } else if (thread != null && thread.unrenderedRun != null) {
       MethodRun run = thread.unrenderedRun;
       thread.unrenderedRun = null;
-      run.renderResult(recording -> delegate.handleReturnValue(value, type, container, recording));
+      run.renderResult(
+          recording -> {
+            delegate.handleReturnValue(value, type, container, recording);
+            if (!container.isRequestHandled()) {
+              run.scope.markUncacheable(MissCause.NOT_RENDERED); // A view renders it later.
+            }
+          });
     } else {
       delegate.handleReturnValue(value, type, container, request);
     }

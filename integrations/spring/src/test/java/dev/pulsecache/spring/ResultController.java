@@ -1,5 +1,7 @@
 package dev.pulsecache.spring;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import jakarta.validation.constraints.Max;
 import java.math.BigDecimal;
 import java.sql.Timestamp;
@@ -23,7 +25,11 @@ import org.springframework.web.bind.annotation.ResponseStatus;
 import org.springframework.web.bind.annotation.RestController;
 import org.springframework.web.bind.annotation.RestControllerAdvice;
 import org.springframework.web.server.ResponseStatusException;
+import org.springframework.web.servlet.ModelAndView;
+import org.springframework.web.servlet.View;
 import org.springframework.web.servlet.mvc.method.annotation.ResponseBodyAdvice;
+import org.springframework.web.servlet.mvc.method.annotation.StreamingResponseBody;
+import reactor.core.publisher.Mono;
 
 /** Takes and returns values that a round trip through JSON would change. */
 @Validated
@@ -79,6 +85,17 @@ class ResultController {
   int runSlowly() throws InterruptedException {
     Thread.sleep(200);
     return runCount.incrementAndGet();
+  }
+
+  @PulseCacheable
+  @GetMapping("/deferred")
+  Object getDeferredResult(@RequestParam String kind) {
+    View view = (_, _, response) -> response.getWriter().write("body");
+    return switch (kind) {
+      case "view" -> new ModelAndView(view);
+      case "stream" -> (StreamingResponseBody) output -> output.write("body".getBytes(UTF_8));
+      default -> Mono.just("body");
+    };
   }
 
   @GetMapping("/unannotated")

@@ -51,6 +51,12 @@ class ResultTest {
     assertThat(sendGet(back, "/conflict").getStatusCode().value()).isEqualTo(409);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"view", "stream", "mono"})
+  void passesOnResultThatIsRenderedLater(String kind) {
+    assertThat(readUncached("not_rendered", back, "/deferred?kind=" + kind)).isEqualTo("body");
+  }
+
   @Test
   void answersConditionalRequests() {
     String target = "/response?status=200&name=ETag&value=%22v1%22";
