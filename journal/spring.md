@@ -1,5 +1,8 @@
 # Where the Spring starter caches
 
+This is the first design. Its cache point, its keys and its detection of outside calls were replaced; see
+[spring-inputs.md](spring-inputs.md).
+
 A hit must not skip a filter, a handler must see only its key, and the audit must be able to run a handler with no client
 request. Only the chosen designs were built; the others were rejected by argument, not by measurement.
 
