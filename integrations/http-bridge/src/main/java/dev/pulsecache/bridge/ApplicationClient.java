@@ -31,6 +31,9 @@ public final class ApplicationClient {
 
   private static final long TIMER_INTERVAL_NS = 100_000_000;
 
+  /** A process that is exiting still accepts connections until it has closed its last socket. */
+  private static final long LAST_ATTEMPT_DELAY_NS = 50_000_000;
+
   /** RFC 9110, section 9.3.7: a request that concerns no resource. */
   private static final HttpMessage PING =
       HttpMessage.CODEC.decode(
@@ -50,6 +53,7 @@ public final class ApplicationClient {
     private final String method;
     private String headerLines = "";
     private long startNs;
+    private int attemptCount;
     private @Nullable Attempt attempt;
 
     Exchange(HttpMessage request) {
@@ -58,6 +62,7 @@ public final class ApplicationClient {
     }
   }
 
+  private final IoLoop loop;
   private final ConnectionPool pool;
   private final long timeoutNs;
   private final IoLoop.Timer timer;
@@ -71,6 +76,7 @@ public final class ApplicationClient {
   private boolean isClosed;
 
   public ApplicationClient(IoLoop loop, InetSocketAddress address, Duration timeout) {
+    this.loop = loop;
     this.pool =
         new ConnectionPool(
             loop,
@@ -124,7 +130,11 @@ public final class ApplicationClient {
   }
 
   private void startAttempt(Exchange exchange) {
-    var attempt = new Attempt(exchange, exchange.attempt != null);
+    if (exchange.response.isDone()) {
+      return;
+    }
+    var attempt = new Attempt(exchange);
+    exchange.attemptCount++;
     exchange.attempt = attempt;
     exchange.wasSent = false;
     if (isClosed) {
@@ -151,11 +161,9 @@ public final class ApplicationClient {
 
   private final class Attempt extends ClientRequest {
     private final Exchange exchange;
-    private final boolean isRetry;
 
-    Attempt(Exchange exchange, boolean isRetry) {
+    Attempt(Exchange exchange) {
       this.exchange = exchange;
-      this.isRetry = isRetry;
     }
 
     @Override
@@ -189,17 +197,22 @@ public final class ApplicationClient {
     }
 
     /**
-     * A read is repeated once. That succeeds if the connection was the cause, and is refused if the
-     * application has ended.
+     * A read is repeated twice. That succeeds if the connection was the cause, and is refused if
+     * the application has ended.
      */
     @Override
     protected void handleFailure(Throwable cause) {
       boolean mayRetrySucceed = wasConnectionReused() || !(cause instanceof ProtocolException);
-      if (!isRetry && wasSent() && Messages.isRead(exchange.method) && mayRetrySucceed) {
+      if (exchange.attemptCount > 2
+          || !wasSent()
+          || !Messages.isRead(exchange.method)
+          || !mayRetrySucceed) {
+        failExchange(exchange, cause);
+      } else if (exchange.attemptCount == 1) {
         pool.closeIdleConnections();
         startAttempt(exchange);
       } else {
-        failExchange(exchange, cause);
+        loop.schedule(() -> startAttempt(exchange), LAST_ATTEMPT_DELAY_NS);
       }
     }
   }

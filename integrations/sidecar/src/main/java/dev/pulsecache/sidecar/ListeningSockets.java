@@ -39,17 +39,21 @@ final class ListeningSockets implements AutoCloseable {
   private final FileDescriptor socket = openNetlinkSocket();
   private final ByteBuffer buffer =
       ByteBuffer.allocateDirect(32 * 1024).order(ByteOrder.nativeOrder());
+  private byte family = AF_INET;
 
   ListeningSockets(InetSocketAddress address) throws IOException {
     this.address = address;
   }
 
-  /** Returns the cookies of the listening sockets. The kernel never reuses a cookie. */
+  /**
+   * Returns the cookies of the listening sockets of one address family, which stays the same while
+   * it has any. The kernel never reuses a cookie.
+   */
   Set<Long> listCookies() throws IOException {
-    Set<Long> cookies = new HashSet<>();
-    for (byte family : new byte[] {AF_INET, AF_INET6}) {
-      sendRequest(family);
-      while (readMessages(cookies)) {}
+    Set<Long> cookies = queryFamily();
+    if (cookies.isEmpty()) {
+      family = family == AF_INET ? AF_INET6 : AF_INET;
+      return queryFamily();
     }
     return cookies;
   }
@@ -59,7 +63,14 @@ final class ListeningSockets implements AutoCloseable {
     socket.close();
   }
 
-  private void sendRequest(byte family) throws IOException {
+  private Set<Long> queryFamily() throws IOException {
+    sendRequest();
+    Set<Long> cookies = new HashSet<>();
+    while (readMessages(cookies)) {}
+    return cookies;
+  }
+
+  private void sendRequest() throws IOException {
     buffer.clear().put(0, new byte[REQUEST_BYTES]);
     buffer.putInt(REQUEST_BYTES).putShort(SOCK_DIAG_BY_FAMILY).putShort(NLM_F_REQUEST_DUMP);
     buffer.position(PAYLOAD_OFFSET).put(family).put(IPPROTO_TCP).putShort((short) 0);

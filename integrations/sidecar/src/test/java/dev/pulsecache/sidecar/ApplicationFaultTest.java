@@ -74,6 +74,27 @@ class ApplicationFaultTest extends SidecarTestBase {
     }
   }
 
+  @Test
+  void readFailsOverIfAnExitingApplicationAcceptsItsRetry() throws Exception {
+    List<InstanceConfig> instances =
+        List.of(TestSidecar.createInstance(0), TestSidecar.createInstance(1));
+    var socket = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+    try (socket;
+        var exiting =
+            new TestSidecar(
+                store, Map.of("application_port", socket.getLocalPort()), 0, instances);
+        var healthy = new TestSidecar(store, Map.of(), 1, instances)) {
+      addCountingRoute(healthy, "healthy");
+      var read = new FutureTask<>(() -> exiting.sendInbound("GET /unlisted"));
+      Thread.startVirtualThread(read);
+      socket.accept().close();
+      try (var _ = socket.accept()) {
+        socket.close();
+      }
+      assertThat(read.get().body()).isEqualTo("healthy");
+    }
+  }
+
   static Stream<Arguments> listFaultyResponses() {
     return Stream.of(
         Arguments.of("not HTTP\r\n\r\n", 502),

@@ -84,7 +84,9 @@ final class ClusterHistory {
     ClusterFigures figures = ClusterFigures.sumProcesses(monitors);
     incidents.recordPoll(
         monitors, figures, poller.getListingFailure(), timeMs, timeMs - RETENTION_MS);
-    monitors.forEach(this::addEdges);
+    monitors.forEach(this::addEarlierEdges);
+    figures.byCaller.forEach(
+        (caller, calls) -> calls.keySet().forEach(endpoint -> addEdge(caller, endpoint)));
     // Partial sums would look like a fall in traffic.
     if (window.isEmpty() && !monitors.stream().allMatch(ClusterHistory::isMeasured)) {
       view = new ClusterView(new ClusterFigures(), figures, monitors);
@@ -131,20 +133,24 @@ final class ClusterHistory {
     return reading.isUnreachable() || reading.rates() != null;
   }
 
-  /** Uses totals and not rates, so that an edge with no traffic since the start is known too. */
-  private void addEdges(ProcessMonitor monitor) {
-    Scrape scrape = monitor.getReading().scrape();
-    if (scrape == null) {
-      return;
-    }
-    for (Figure figure : scrape.samples().keySet()) {
-      if (figure.name().startsWith("call_") && !figure.endpoint().isEmpty()) {
-        String callee = CacheModes.getService(figure.endpoint());
-        if (!callee.equals(monitor.getService())) {
-          calleesByCaller.computeIfAbsent(monitor.getService(), _ -> new TreeSet<>()).add(callee);
-          calledServices.add(callee);
+  /** Only a first scrape shows the edges that have had no traffic since. */
+  private void addEarlierEdges(ProcessMonitor monitor) {
+    ProcessMonitor.Reading reading = monitor.getReading();
+    Scrape scrape = reading.scrape();
+    if (scrape != null && reading.rates() == null) {
+      for (Figure figure : scrape.samples().keySet()) {
+        if (figure.name().startsWith("call_") && !figure.endpoint().isEmpty()) {
+          addEdge(monitor.getService(), figure.endpoint());
         }
       }
+    }
+  }
+
+  private void addEdge(String caller, String endpoint) {
+    String callee = CacheModes.getService(endpoint);
+    if (!callee.equals(caller)) {
+      calleesByCaller.computeIfAbsent(caller, _ -> new TreeSet<>()).add(callee);
+      calledServices.add(callee);
     }
   }
 
