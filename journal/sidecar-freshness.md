@@ -48,3 +48,17 @@ a paused application has already received are not retried, because a request tha
 
 One faulty route broke the others because bytes after a response stayed in the decoder, and became the start of the next response on
 that connection. Such a connection is now closed.
+
+## What real processes showed
+
+With two Node.js applications behind sidecars, the first read after each of 30 restarts had the new output, and a paused application
+was unready after 1.6 s. Three things needed another change:
+
+- **One read in about 2,000 failed across a `SIGKILL`.** Its only retry had connected just before the exiting process closed its
+  listener. With a second retry after 50 ms, none of 27,216 reads failed across 41 kills.
+- **The monitor used 2.1% of a core.** Querying only the address family that has the listener made that 1.6%. It is still the sidecar's
+  largest known idle cost; an exact lookup between rarer dumps would be the next step.
+- **A write to a `constant` path took 344 to 2,856 µs, against 161 to 284 µs for a miss** (`benchmarks/scripts/sidecar/run.sh`, three
+  cores, 200 B), because each scanned the cache for its target. The scan now runs only if the target's hash bucket was read since.
+  Writes then took 256 to 289 µs, misses 278 to 295 µs, and two nginx hops 315 to 405 µs. The first round's 1 MiB miss took 8 to 10 ms in both
+  runs, against 1.4 to 2.1 ms later; the warm-up was cut to 4 s, and the cause was not isolated.

@@ -40,6 +40,7 @@ final class RouteHandlers implements MeterBinder {
   private final ApplicationMonitor monitor;
   private final PathPatterns cacheablePaths;
   private final PathPatterns constantPaths;
+  private final ConstantTargets constantTargets;
   private final Map<UncachedReason, AtomicLong> uncachedCounts =
       new EnumMap<>(UncachedReason.class);
 
@@ -51,6 +52,7 @@ final class RouteHandlers implements MeterBinder {
       SidecarConfig settings) {
     this.serviceName = serviceName;
     this.node = node;
+    this.constantTargets = new ConstantTargets(node);
     this.monitor = monitor;
     this.application = application;
     this.cacheablePaths = new PathPatterns(settings.cacheablePaths());
@@ -73,6 +75,9 @@ final class RouteHandlers implements MeterBinder {
       markUncached(handlerContext, request, UncachedReason.ROUTE);
       return application.forwardRequest(context, request, _ -> {});
     }
+    if (isConstant) {
+      constantTargets.recordRead(request.getTarget());
+    }
     Instant requestTime = Instant.now();
     return application.forwardRequest(
         context,
@@ -91,11 +96,7 @@ final class RouteHandlers implements MeterBinder {
     HttpMessage response = application.handleWrite(context, request);
     String target = request.getTarget();
     if (constantPaths.matchesTarget(target) && response.getStatusCode() < 400) {
-      node.clearCache(
-              key ->
-                  node.findEndpoint(key.getEndpoint()) != null
-                      && HttpMessage.CODEC.decode(key.getArgument()).getTarget().equals(target))
-          .join();
+      constantTargets.dropResponses(target);
     }
     return response;
   }
