@@ -53,6 +53,10 @@ up to an eighth of the credit.
 | With the credit | 76.1 | 0.2 | 5.7 |
 | `off` | 83.9 | 0 | 6.0 |
 
+On real processes the goal, no more CPU than `off`, is missed. On two cores of a heavily loaded machine, so roughly: 736 and 688 µs per request against
+656 and 637 in alternating runs, and 749 against 685 side by side. A second side-by-side pair was overloaded and gave 1,060 against 848. The excess
+has not been profiled. One known part: the rows' filter sees distant repeats, tries saving everything every 35 s, and so still saves about 6% of them.
+
 On `pullwick-peak.yaml` at small sizes it changes calls by under 1%, and frames from 6.74 to 6.57 (scale 0.01) and from 7.99 to 7.65 (scale 0.1).
 
 Not covered: a selective endpoint always saves a very frequent key, even if every copy is invalidated unused. Methods that run on a framework's

@@ -50,6 +50,13 @@ and frames rose from 13.8 to 15.9: an evicted key revokes a chain of five or mor
 The remaining leases are those of about 105,000 links between services and to the store, all with dependents, at two renewals a second.
 A longer interval, or one renewal per pair of hosts, would reach 0.5.
 
+With a hashing load balancer, the final code takes 3.00 calls and 8.11 frames, 1.09 of them for leases.
+
+## Faults
+
+At full size and rate (key share 0.05), one leader crashed, and 3 s later another leader and an `auth` instance paused for 8 s. Of the 2.4 million
+requests from the crash until the traffic ended 6 s later, 28 failed, and the read p99 was 399 ms in the worst second. All 4.7 million replies of the run passed the checker.
+
 ## 10,000 instances
 
 The same data and rate on 10,300 processes and 1,000 hosts (key share 0.05): 4.05 calls and 11.9 frames per request, 2.35 of them for the leases
