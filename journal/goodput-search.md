@@ -1,4 +1,4 @@
-# A goodput search that repeats
+# The goodput search
 
 ## Problem
 
@@ -30,6 +30,26 @@ The details came from a simulated cluster whose short probes fail one time in fi
 
 The wrong guess was that chance failures would only add noise near the threshold. They also halve the step far below it, and the warm-up ended
 before the climb did.
+
+## On real machines: 10% not reached
+
+Commit 00aa44a, `--warmup 60`, two searches in a row on each of four 8-core virtual machines, whose hosts have other tenants. The last search was cut off on three of them.
+
+| Workload | Goodput, first / second | Difference | Error limit, first / second | Whole command |
+|---|--:|--:|--:|--:|
+| `hotel-reservation` | 17,909 / 17,562 | 2% | 24,391 / unfinished | 495 s |
+| `hotel-reservation` | 12,750 / at least 14,735 | at least 16% | 20,677 / unfinished | 525 s |
+| `social-feed` | 9,292 / 7,994 | 16% | 15,873 / unfinished | 611 s |
+| `social-feed` | 8,086 / 8,920 | 10% | 17,076 / 16,949 | 390 and 440 s |
+
+The old search was not run on these machines, and the storefront on 24 quiet cores was not searched at all. The probes show two causes:
+
+- The staircase swung widely, once from 10,500 down to 2,300 requests/s. An overshoot makes the next probes fail too, which doubles the step down. The estimate was
+  then poor, and seven 30 s probes were needed. After the warm-up and two reversals, the step is now at most 10%. In a model with that after-effect, the
+  5th percentile of the results rose from 67% to 70% of the median, and fell to 50% with a cap of 5%. **This cap has not run on real machines.**
+- The p99 is nearly flat in the load. The lowest result came from a write p99 of 51.2 ms against 50, on a machine that had passed short probes a quarter higher.
+  No search can place such a threshold exactly; the next thing to try is to repeat a 30 s probe that fails narrowly, which costs time. The error limit is a sharp
+  threshold and is probably the better figure for small gains.
 
 ## Naming the limit
 

@@ -85,7 +85,7 @@ public final class GoodputSearch {
       }
       timeS = probe.figures().endS();
     }
-    staircase.forgetReversals();
+    staircase.endWarmup();
     return staircase;
   }
 

@@ -16,12 +16,16 @@ final class Staircase {
 
   private static final double MAX_STEP_DOWN = 1;
 
+  /** Once the threshold is bracketed, larger steps only swing around it. */
+  private static final double MAX_SETTLED_STEP = 0.1;
+
   /** The factors at which the direction changed. */
   private final List<Double> reversals = new ArrayList<>();
 
   private double factor;
   private double step;
   private boolean isRising = true;
+  private boolean isWarm;
   private int runLength;
 
   Staircase(double initialFactor, double initialStep) {
@@ -52,7 +56,9 @@ final class Staircase {
             .orElse(Math.log(factor)));
   }
 
-  void forgetReversals() {
+  /** Discards the reversals so far, because the threshold was still rising. */
+  void endWarmup() {
+    isWarm = true;
     reversals.clear();
   }
 
@@ -63,9 +69,12 @@ final class Staircase {
       runLength = 0;
       step /= 2;
     }
+    double maxStep = isRising ? MAX_STEP_UP : MAX_STEP_DOWN;
     step =
         Math.clamp(
-            ++runLength >= 3 ? step * 2 : step, MIN_STEP, isRising ? MAX_STEP_UP : MAX_STEP_DOWN);
+            ++runLength >= 3 ? step * 2 : step,
+            MIN_STEP,
+            isWarm && reversals.size() >= 2 ? MAX_SETTLED_STEP : maxStep);
     factor = isRising ? factor * (1 + step) : factor / (1 + step);
   }
 }
