@@ -64,3 +64,7 @@ and parsing about 11%. Refusals cost nearly as much as hits, so 4,000 clients th
 
 Connections are persistent, so assigning only new ones would not help. An idle connection is deregistered from one loop and
 registered with another.
+
+With `two-gateways.yaml` on a quiet machine, two runs each served 40,000 requests/s without errors, where one loop had saturated at 24,000.
+A gateway's main loop used 0.85 of a core and two HTTP loops 0.95 together. Read p99 was 14 to 22 ms at 32,000 and 24 to 66 ms at 40,000.
+The main loop is the next limit, because handlers still run there.

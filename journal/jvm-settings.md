@@ -108,3 +108,24 @@ These are single, consecutive runs, so only the direction is credible.
 Transparent huge pages saved 9% of application CPU in run 1 and nothing in run 2, for about 25 MiB more per process. Netty's
 `epollWaitThreshold=0`, its use of `Unsafe` and its pooled allocator each saved 5 to 6%, which is the noise of run 2.
 Compact object headers and the two compiler threads were set from the start and not measured alone.
+
+## Huge pages, and the collectors again
+
+`pullwick-peak` on 24 cores of a quiet machine, stepped to 24,000, 34,000 and 44,000 requests/s within 110 s, so the compilers were still
+busy. Each cell is the read p99 in ms over the last 5 s of a step, for two runs (`730156b`, `45e8c32`). The host delayed the virtual
+cores most in the first row, by 158 and 209 s in all against 10 to 107 s, which overstates the gain of the second.
+
+| Options | 24,000 | 34,000 | 44,000 | Cores at 24,000 | Pause median / maximum, ms |
+|---|---|---|---|---|---|
+| G1 | 26, 18 | 39, 65 | 106, 59 | 17.0, 16.8 | 9.5 / 61 |
+| **G1, huge pages, `epollWaitThreshold=0`** | 7.8, 7.1 | 10, 9.7 | 371, 21 | 15.0, 13.4 | 7.5 / 51 |
+| ZGC | 47, 13 | 116, 19 | 112, 332 | 18.6, 18.0 | 0.04 / 18 |
+| Generational Shenandoah, huge pages | 277, 274 | 434, 524 | 537, 537 | 19.1, 18.5 | 0.3 / 31 |
+
+The two options of the second row were not measured apart. So pauses are not what sets the p99: removing them made it worse, because the
+concurrent collectors take cores. No run used more than 20.3 of the 24 cores, even while it refused a third of its requests, and on
+a shared machine the loops waited for a core about as long as they ran while a quarter of the cores were idle. Run-queue delay is the
+next suspect; a short scheduler slice for the loops (`sched_setattr`) is untried.
+
+Letting the young generation shrink to 8 MiB with a 5 ms goal shortened the median pause from 6.7 to 6.2 ms behind two gateways, raised the
+total by a third, and did not change the p99. It was not kept. A gateway promotes 3 KB per request, mostly bodies.

@@ -42,3 +42,24 @@ would lengthen every queue under real overload.
 
 Throughput holds, but latency does not: admitted reads took 200 to 550 ms at the median at twice the capacity. The 20 ms threshold
 applies per hop, in both directions. A lower one refuses requests during warm-up and on noisy machines.
+
+## Second design
+
+The first one throttled for latency (a gateway whose packets were delayed by 200 ms), refused one bulk read on an idle cluster, and
+admitted 200 requests per endpoint into a cold one. Priorities that every hop honours, as in DAGOR, were considered and not built:
+they control a rate, which reacts more slowly than a concurrency limit when capacity falls tenfold.
+
+| Step | What was seen |
+|---|---|
+| A request counts only if it met a queue *and* is slow. The top source of reports is ignored. A link is congested only while its round trip grows. Calls of a request older than the congestion are never shed. | A cold cluster on 8 cores read 100,000 keys in 1.4 s. A later build failed no request with one of two gateways delayed by 200 ms. |
+| Baseline: the mean latency of unreported requests. Threshold 10%. (`2e7bd30`) | Too lax: under CPU contention unreported requests are slow too, so the baseline followed the queue. Read p99 was 120 to 800 ms with few refusals, on a loaded machine. |
+| The same commit, with a waiting queue of 256 | Too strict elsewhere: on a quiet machine `diamond-race` refused 15% of its reads with 6.6 of 24 cores busy, and `hot-item-burst` 43% of its burst. |
+| A baseline that rises over 6 s, weighted by latency. Old unreported requests free their slots. Overload is transient until 8,192 wait, or one has waited 3 s. (`2e9eec8`) | Neither workload refused anything, on a quiet machine. But at 80,000 requests/s the storefront refused nothing for 15 s, at a read p50 of 2 to 4 s. The likely cause: the generator's 50,000 connections kept five queues just below their bound. |
+| Unanswered requests count by their age only while nothing is answered | Before this, on three busy cores, a shard without a majority made gateways refuse 63% of all requests: those that waited for it had also met a queue. |
+| The queue must become *empty* within 3 s, as in CoDel | The present design. |
+
+Refusing the whole queue at first counted against the endpoint's share. The rule against starvation then admitted everything for a
+second, which ended the sustained state. `EntryAdmissionTest` found that.
+
+The price of refusing no burst is that sustained overload starts with about 3 s of high latency. The present design replaces the
+figures under "Open".

@@ -43,12 +43,14 @@ final class ConcurrencyLimit {
   /** Requests admitted before this time say nothing about the present limit. */
   private long lastDecreaseNs = Long.MIN_VALUE;
 
+  private long lastAnswerNs = Long.MIN_VALUE;
+
   // The requests in progress.
   private final int[] recentCountsByInterval = new int[RECENT_INTERVAL_COUNT];
   private int recentRequestCount;
   private int queuedRequestCount;
 
-  /** Those that have met a queue and are not sampled yet. They become delayed by age. */
+  /** Those that have met a queue and are not sampled yet. */
   private final List<ClientRequest> watchedRequests = new ArrayList<>();
 
   // The current interval.
@@ -95,11 +97,14 @@ final class ConcurrencyLimit {
     }
     queuedRequestCount -= request.hasMetQueue ? 1 : 0;
     long latencyNs = nowNs - request.admittedNs;
-    // A call that was shed is fast, but it has met the longest queue.
-    recordSample(request, outcome.status() == Status.OVERLOADED || baseline.isSlow(latencyNs));
     if (Failures.isAnswer(outcome.status())) {
+      recordSample(request, baseline.isSlow(latencyNs));
       baseline.recordLatency(latencyNs);
+      lastAnswerNs = nowNs;
+    } else if (outcome.status() == Status.OVERLOADED) {
+      recordSample(request, true); // A call that was shed is fast, but has met the longest queue.
     }
+    request.isSampled = true;
   }
 
   private void recordSample(ClientRequest request, boolean isSlow) {
@@ -122,8 +127,10 @@ final class ConcurrencyLimit {
    * @param isLoaded whether the instance's own load may be the cause of present latencies
    */
   void finishInterval(long nowNs, boolean isLoaded) {
+    // While other requests are answered, one that stalls probably awaits a failed dependency.
+    boolean isEndpointStalled = nowNs > lastAnswerNs + PROBE_INTERVAL_COUNT * INTERVAL_NS;
     for (ClientRequest request : watchedRequests) {
-      if (baseline.isSlow(nowNs - request.admittedNs)) {
+      if (isEndpointStalled && baseline.isSlow(nowNs - request.admittedNs)) {
         recordSample(request, true);
       }
     }

@@ -17,9 +17,10 @@ import java.util.function.Consumer;
  *
  * <p>A burst or a failover ends by itself, so overload is at first taken to be transient: many
  * requests may run whatever their endpoint's {@link ConcurrencyLimit}, and the rest wait. Once that
- * queue overflows or times out, the overload is sustained: the limits apply in full, the excess is
- * refused at once, and admitted requests do not wait. An endpoint whose share of admitted requests
- * falls far below the instance's is admitted regardless, so none is starved.
+ * queue overflows or has not been empty for some seconds, the overload is sustained: the limits
+ * apply in full, the excess is refused at once, and admitted requests do not wait. An endpoint
+ * whose share of admitted requests falls far below the instance's is admitted regardless, so none
+ * is starved.
  */
 final class EntryAdmission {
   /** Fewer requests than this overload nothing, however slow the machine is. */
@@ -33,7 +34,7 @@ final class EntryAdmission {
 
   private static final int MAX_WAITING_COUNT = 8192;
 
-  /** A request waits for at most this share of its timeout, and at most {@link #MAX_WAIT_NS}. */
+  /** The queue must empty within this share of a request's timeout, and {@link #MAX_WAIT_NS}. */
   private static final double MAX_WAIT_SHARE = 0.6;
 
   private static final long MAX_WAIT_NS = 3_000_000_000L;
@@ -51,6 +52,10 @@ final class EntryAdmission {
   private final Map<HostedEndpoint, EndpointState> states = new LinkedHashMap<>();
   private int requestCount;
   private int waitingCount;
+
+  /** When the queue, which is not empty, must be empty again. */
+  private long queueDeadlineNs;
+
   private boolean isStartingWaitingRequests;
   private long intervalEndNs = Long.MIN_VALUE;
 
@@ -79,6 +84,11 @@ final class EntryAdmission {
     if (hasCapacity(request.endpoint, request.arrivalNs) && state.waitingRequests.isEmpty()) {
       startRequest(request, request.arrivalNs);
     } else if (request.arrivalNs >= refusalEndNs) {
+      long maxWaitNs =
+          Math.min(MAX_WAIT_NS, (long) (MAX_WAIT_SHARE * (double) request.frame.timeoutNs()));
+      queueDeadlineNs =
+          Math.min(
+              waitingCount == 0 ? Long.MAX_VALUE : queueDeadlineNs, request.arrivalNs + maxWaitNs);
       state.waitingRequests.add(request);
       if (++waitingCount > MAX_WAITING_COUNT) {
         refuseWaitingRequests(request.arrivalNs);
@@ -147,17 +157,10 @@ final class EntryAdmission {
     }
     if (waitingCount > 0) {
       List.copyOf(states.keySet()).forEach(endpoint -> startWaitingRequests(endpoint, nowNs));
-      if (states.values().stream().anyMatch(state -> hasOverdueRequest(state, nowNs))) {
+      if (waitingCount > 0 && nowNs >= queueDeadlineNs) {
         refuseWaitingRequests(nowNs);
       }
     }
-  }
-
-  private static boolean hasOverdueRequest(EndpointState state, long nowNs) {
-    ClientRequest oldest = state.waitingRequests.peek();
-    return oldest != null
-        && nowNs - oldest.arrivalNs
-            >= Math.min(MAX_WAIT_NS, (long) (MAX_WAIT_SHARE * (double) oldest.frame.timeoutNs()));
   }
 
   private void finishInterval(long nowNs) {

@@ -96,6 +96,28 @@ class EntryAdmissionTest {
   }
 
   @Test
+  void refusesOnceAQueueThatNeverOverflowsHasLastedSeconds() {
+    offerLoad(1000);
+    // The capacity is 95% of the offered rate.
+    downstream = _ -> new Behavior(2 + completions.size() * 10L / 76, startCount % 10);
+
+    offerLoad(10_000);
+
+    assertThat(refusalCounts).isNotEmpty();
+  }
+
+  @Test
+  void ignoresRequestsThatAwaitAFailedDependencyOnABusyMachine() {
+    offerLoad(1000);
+    downstream = _ -> new Behavior(startCount % 4 == 0 ? 60_000 : 3, startCount % 10);
+
+    offerLoad(5000);
+
+    assertThat(refusalCounts).isEmpty();
+    assertThat(startCount).isEqualTo(6000 * 2 * REQUESTS_PER_MILLISECOND);
+  }
+
+  @Test
   void keepsLatencyAndThroughputAtTwiceTheCapacityAndThenRecovers() {
     downstream =
         _ -> {
