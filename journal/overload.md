@@ -61,5 +61,9 @@ they control a rate, which reacts more slowly than a concurrency limit when capa
 Refusing the whole queue at first counted against the endpoint's share. The rule against starvation then admitted everything for a
 second, which ended the sustained state. `EntryAdmissionTest` found that.
 
-The price of refusing no burst is that sustained overload starts with about 3 s of high latency. The present design replaces the
-figures under "Open".
+The price of refusing no burst is that sustained overload starts with about 3 s of high latency. 
+The goal of a read p99 of 100 ms at twice the goodput is **not shown**. The only run of the last step was on 7 cores of a machine with a
+load average of 50 to 76, with one generator core that could not hold its rate. Offered up to 24,000 requests/s, the cluster delivered 11,000 to
+16,000, but its read p50 alternated between 40 ms and 1.2 s, which suggests that it kept returning to the transient state. Sustained
+overload therefore now lasts 5 s instead of 1 s; that change is not measured. The same run had no errors from 45 s after a cold start
+under rising load, against 30 s for `2e7bd30`. On a quiet machine `2e9eec8` needed 25 to 30 s, while the compilers ran.

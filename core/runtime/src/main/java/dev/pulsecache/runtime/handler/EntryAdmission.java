@@ -40,7 +40,7 @@ final class EntryAdmission {
   private static final long MAX_WAIT_NS = 3_000_000_000L;
 
   /** Sustained overload ends this long after the last request above a limit. */
-  private static final long RECOVERY_PERIOD_NS = 1_000_000_000;
+  private static final long RECOVERY_PERIOD_NS = 5_000_000_000L;
 
   private static final double MIN_RELATIVE_SHARE = 0.6;
 
