@@ -101,6 +101,11 @@ final class DatabaseMonitor implements AutoCloseable {
 
   void forgetSession() {
     acceptedSession = null;
+  }
+
+  /** Makes the next read compare the store's record with the database again. */
+  void forgetRegistration() {
+    forgetSession();
     registry.forgetRegistration();
   }
 

@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -18,6 +19,10 @@ final class QueryAnalyzer {
   private static final long MAX_CACHED_CHARACTER_COUNT = 8 << 20;
   private static final int PLAN_OVERHEAD_CHARACTER_COUNT = 512;
   private static final String ALIAS = "pulse_analysis";
+
+  /** Errors that the same template would cause again, such as that for a nested {@code INSERT}. */
+  private static final Set<String> TEMPLATE_ERROR_STATES =
+      Set.of("0A000", "42601", "42803", "42P18");
 
   /**
    * Makes each text unique, because the server prints no tree for a statement that it has cached.
@@ -45,22 +50,9 @@ final class QueryAnalyzer {
   /** The session must have shown {@code key.fingerprint} just before. */
   ReadPlan analyzeQuery(InternalQueries queries, QueryText query, PlanKey key)
       throws SQLException, UncacheableException {
-    // With LIMIT 0, nothing is executed.
-    String sql =
-        queries.addSessionCheck("SELECT pulse.begin_analysis()", key.fingerprint)
-            + ";SELECT FROM (%s) AS %s LIMIT 0 /* %d */"
-                .formatted(query.template(), ALIAS, analysisCount.incrementAndGet());
-    String tree =
-        queries.collectMessages(sql, query.parameters()).stream()
-            .filter(detail -> detail.contains(ALIAS))
-            .findFirst()
-            .orElseThrow(
-                () ->
-                    new UncacheableException(
-                        UncacheableReason.UNTRACKED_SESSION, "the server sent no query tree"));
     ReadPlan plan;
     try {
-      plan = createPlan(queries, TreeNode.parseList(tree).getFirst(), key);
+      plan = createPlan(queries, fetchTree(queries, query, key.fingerprint), key);
     } catch (UncacheableException e) {
       if (e.reason == UncacheableReason.UNTRACKED_SESSION) {
         throw e; // Not a property of the query.
@@ -74,6 +66,31 @@ final class QueryAnalyzer {
     }
     plans.put(key, plan);
     return plan;
+  }
+
+  private static TreeNode fetchTree(InternalQueries queries, QueryText query, long fingerprint)
+      throws SQLException, UncacheableException {
+    // With LIMIT 0, nothing is executed.
+    String sql =
+        queries.addSessionCheck("SELECT pulse.begin_analysis()", fingerprint)
+            + ";SELECT FROM (%s) AS %s LIMIT 0 /* %d */"
+                .formatted(query.template(), ALIAS, analysisCount.incrementAndGet());
+    try {
+      for (String detail : queries.collectMessages(sql, query.parameters())) {
+        if (detail.contains(ALIAS)) {
+          return TreeNode.parseList(detail).getFirst();
+        }
+      }
+    } catch (SQLException e) {
+      if (!TEMPLATE_ERROR_STATES.contains(String.valueOf(e.getSQLState()))) {
+        throw e;
+      }
+      throw new UncacheableException(
+          UncacheableReason.UNTRACKED_STATEMENT,
+          "the server does not accept it as a subquery: SQLSTATE " + e.getSQLState());
+    }
+    throw new UncacheableException(
+        UncacheableReason.UNTRACKED_SESSION, "the server sent no query tree");
   }
 
   private static ReadPlan createPlan(InternalQueries queries, TreeNode tree, PlanKey key)

@@ -70,7 +70,7 @@ final class QueryTracker {
       throw new UncacheableException(
           UncacheableReason.STORE_UNAVAILABLE, String.valueOf(e.getMessage()));
     } catch (SQLException e) {
-      monitor.forgetSession();
+      monitor.forgetSession(); // The plan that failed may be that of an earlier schema.
       throw new UncacheableException(
           UncacheableReason.UNTRACKED_STATEMENT,
           "deriving the dependencies failed with SQLSTATE "
@@ -99,7 +99,7 @@ final class QueryTracker {
         continue;
       }
       if (!new SourceRecord(session.clusterId(), session.serverId()).equals(sourceRecord)) {
-        monitor.forgetSession();
+        monitor.forgetRegistration();
         break;
       }
       monitor.renewLease(startNs);

@@ -1,5 +1,7 @@
 package dev.pulsecache.postgres;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -58,7 +60,7 @@ final class SqlLexer {
 
   SqlLexer(String sql) {
     this.sql = sql;
-    this.matcher = Pattern.compile("").matcher(sql);
+    this.matcher = requireNonNull(PATTERNS.get(Kind.WORD)).matcher(sql);
   }
 
   static List<Token> listTokens(String sql) {

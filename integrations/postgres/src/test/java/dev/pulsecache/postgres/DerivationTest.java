@@ -78,6 +78,7 @@ final class DerivationTest extends TrackerTestBase {
           """
           SELECT count(*) FROM prices WHERE id = 1 OR cents > 500                            | 1 | 2
           SELECT count(*) FROM prices WHERE NOT id = 1                                       | 1 | 2
+          SELECT count(*) FROM prices WHERE id = ALL ('{}')                                  | 2 | 3
           SELECT count(*) FROM prices WHERE id <> ALL (ARRAY[1])                             | 1 | 2
           SELECT count(*) FROM prices WHERE (id = 1) IS NOT NULL                             | 2 | 3
           SELECT count(*) FROM prices c LEFT JOIN brands ON c.id = 1 AND brands.id = 21      | 2 | 3
@@ -134,6 +135,21 @@ final class DerivationTest extends TrackerTestBase {
     Query throughView =
         new Query("SELECT name FROM offers WHERE id = 11").withSetup("SET ROLE shopper");
     assertFresh(throughView, "z", "UPDATE brands SET name = 'y' WHERE id = 21", "y");
+  }
+
+  @Test
+  void noticesChangeOfRoleMembership() throws SQLException {
+    commitSql(
+        """
+        CREATE ROLE staff; CREATE ROLE clerk IN ROLE staff;
+        GRANT USAGE ON SCHEMA public TO clerk; GRANT SELECT ON prices TO clerk;
+        ALTER TABLE prices ENABLE ROW LEVEL SECURITY;
+        CREATE POLICY visible ON prices TO staff USING (true)
+        """);
+    Query query = createPriceQuery(1).withSetup("SET ROLE clerk");
+    assertThat(cacheQuery(query)).isEqualTo("100");
+    executeSql(connection, "REVOKE staff FROM clerk");
+    waitUntil(() -> runQuery(query).equals("none"));
   }
 
   @Test

@@ -156,6 +156,7 @@ final class QueryGenerator {
               + "("
               + addParameter("longs:" + choices.pickId() + " " + choices.pickId())
               + ")";
+      case 6 -> column + choices.pick(" = ANY ", " = ALL ") + "(" + addParameter("other:{}") + ")";
       case 2 -> alias + ".tag = " + addParameter("string:" + choices.pick(ChangeGenerator.TAGS));
       case 3, 4 -> alias + ".odd = " + addParameter(choices.pick(choices.oddType.parameters()));
       case 5 -> generateId() + " = " + column;

@@ -16,6 +16,8 @@ import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.store.StoreCluster;
 import java.io.IOException;
+import java.lang.reflect.Method;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -23,6 +25,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -80,7 +83,11 @@ abstract class TrackerTestBase {
     tracker = new PostgresTracker(createDataSource(server.getUrl()));
     cluster =
         new StoreCluster(
-            directory, 1, Map.of("app", 2), Map.of(), TrackerTestBase::registerHandlers);
+            directory,
+            1,
+            Map.of("app", 2),
+            Map.of("audit_sample_rate", 0),
+            TrackerTestBase::registerHandlers);
   }
 
   static PGSimpleDataSource createDataSource(String url) {
@@ -192,6 +199,20 @@ abstract class TrackerTestBase {
             .getStoreClient()
             .createDetachedStore(StoreCluster.TIMEOUT.toNanos());
     return store.scan(Block.INDEX.getKey(sourceId)).stream().map(Row::value).toList();
+  }
+
+  /**
+   * Returns a connection that sends each call where {@code router} says, or ignores it for null.
+   */
+  static Connection createConnection(Function<Method, Connection> router) {
+    return (Connection)
+        Proxy.newProxyInstance(
+            TrackerTestBase.class.getClassLoader(),
+            new Class<?>[] {Connection.class},
+            (_, method, arguments) -> {
+              Connection target = router.apply(method);
+              return target == null ? null : JdbcProxy.invokeMethod(target, method, arguments);
+            });
   }
 
   static void commitSql(String sql) {
