@@ -28,7 +28,7 @@ final class ChangeGenerator {
             CREATE SCHEMA tenant;
             CREATE TYPE mood AS ENUM ('sad', 'glad');
             CREATE COLLATION ignore_case (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
-            CREATE TABLE a (id int PRIMARY KEY, ref bigint, tag varchar(5), odd %s, val int);
+            CREATE TABLE a (id int PRIMARY KEY, ref bigint, tag %s, odd %s, val int);
             CREATE INDEX ON a (ref); CREATE INDEX ON a (tag); CREATE INDEX ON a (odd);
             CREATE TABLE b (LIKE a INCLUDING ALL);
             CREATE TABLE untracked (LIKE a INCLUDING ALL);
@@ -37,7 +37,8 @@ final class ChangeGenerator {
             CREATE TABLE c_high PARTITION OF c FOR VALUES FROM (5) TO (99);
             ALTER TABLE b ENABLE ROW LEVEL SECURITY;
             """
-                .formatted(choices.oddType.sql()));
+                .formatted(
+                    choices.pick("varchar(5)", "text COLLATE ignore_case"), choices.oddType.sql()));
     sql.append(generatePolicy()).append(generateFunction()).append(generateViews());
     for (int index = 0; index < 8 * TABLES.size(); index++) {
       sql.append(generateUpsert(TABLES.get(index % TABLES.size())));

@@ -1,0 +1,69 @@
+# Deriving the dependencies of SQL
+
+**Problem.** A query's dependencies were declared by hand and believed. An eager JPA association, a view or a policy adds a table
+that the declaration omits, and the first user who followed the recipe got stale hits. The rule now is that what is not shown to be
+tracked is not cached. Options without figures were reasoned about, not built. Timings are from a shared machine with a load average
+of 20 to 50 on 32 cores, so they are rough.
+
+## Who parses the query
+
+| Option | Why not |
+|---|---|
+| JSqlParser, and `pg_locks` for the tables | A second parser has to agree with the server about every name, cast and overload. Views and policies need their text parsed too. Operators, casts and `t.f` notation call functions without naming them. A transaction that holds a lock already hides that the statement needs it. |
+| `EXPLAIN VERBOSE` | It omits the expressions of `LIMIT` and `VALUES`, and prunes partitions for the values at hand. Conditions come back as text, in a place that depends on the plan. |
+| A temporary view or `BEGIN ATOMIC` function, and its stored tree | It writes, so it fails in the read-only transactions that Spring uses. A second connection can deadlock a pool. |
+| **`debug_print_rewritten`** | Chosen. |
+
+The server prints the tree after analysis and rewriting: views expanded, policies applied for this role, every function, operator,
+cast and collation as an OID. Any role may ask for it, in a read-only transaction too. The format is internal, so the walker has a list of
+node types and refuses the rest; the same code passed all its tests on 15 and 18 at the first attempt. The price is that the server
+also logs the tree, unless the role may set `log_min_messages`. To keep that rare, compared constants become parameters, so statements
+that differ only in them share one analysis. That also spared decoding the raw bytes of constants.
+
+Wrong guess: every compared constant can become a parameter. `SELECT id = 1 ... GROUP BY id = 1` then fails, because `$1` is not `$2`.
+Only filter clauses are rewritten now.
+
+A function in SQL or PL/pgSQL is never cached, even if `IMMUTABLE`: people declare that falsely to index a lookup.
+
+## Values
+
+The old code turned a Java value into text, and the server cast that to the column's type. The query may do something else: a
+`timestamptz` parameter against a `timestamp` column converts the *column*. Now the application's own setter call is repeated on the key
+query, inside the casts that the tree shows. A condition narrows only if its operator is the equality of the column's hash family under
+the column's collation. Everything else depends on the whole table.
+
+## Joins
+
+The values of a joined column are in the database. One candidate was to run the query, take grants for what it needed, run it again and
+compare. Reading level by level needs no second run: the driving rows are granted before their foreign keys are read, so any later change
+of those keys invalidates the result anyway. A join on the column by which the driver was selected reuses its values without a query.
+
+The same argument orders DDL. The old code computed keys and then took grants, and a table swap between the two gave stale rows. Now a
+schema key is granted first, and the keys come with a fingerprint of the schema version, role and `search_path`.
+
+## Which server ran the query
+
+A separate check proves nothing behind a pooler that routes each statement. Wrapping both in a transaction fails with poolers that
+balance inside transactions. So the query runs as `SELECT * FROM (query) WHERE (SELECT pulse.verify_session(...))`, which sends a message
+if the session is not the expected one. It costs about 0.1 ms of server time (pgbench). The fingerprint in that text has a second use:
+PostgreSQL does not parse a prepared statement again when a new table hides the one that it reads, but a new text is parsed.
+
+## DDL
+
+Making all DDL pass the barrier is simplest, but would refuse `CREATE TABLE` from psql and make `CREATE INDEX CONCURRENTLY` impossible.
+Comparing a digest of the catalog around each command is exact, but costs every temporary table a scan. The event trigger instead treats a
+command as a change unless a rule exempts it. One schema key serves all tables, since migrations are rare. `DETACH PARTITION
+CONCURRENTLY` commits before any event trigger could pass a barrier, so it is refused.
+
+## Cost of a miss
+
+@COST@
+
+Not built: with the check inside the query, the session check before it could be skipped, and keys of integer columns could be computed
+in Java. That would save one of a read's two round trips to the database, but the first read after any DDL would not be cached. Also not
+built: keys per column, so that a whole-table read survives updates of columns that it does not use. They would make every row trigger
+compare every column.
+
+## The differential test
+
+@DIFF@
