@@ -51,11 +51,15 @@ Commits a second, eight threads of one process, three rounds each, on three core
 
 | Step | Tracked | Untracked |
 |---|--:|--:|
+| 1cdd00b | 166 to 209 | 1,151 to 1,261 |
 | Shared blocks of 100 ms; three round trips between the update and the commit | 322 to 427 | not comparable (auto-commit) |
 | The confirmation travels with `COMMIT`, and `get_changes` joins three one-row sources | 75 to 84 | 1,242 to 1,347 |
 | The same without that join | 472 to 533 | 1,298 to 1,409 |
 | A joining transaction reads only its keys, by a built-in function; blocks of 200 ms | 610 to 708 | 1,351 to 1,413 |
-@HOT@
+| The same under a load average of 46 | 475 to 500 | 781 to 1,143 |
+
+The target was half of untracked. The rounds of the final code gave 43% to 61%, most of them about 45%, so it is not reliably met here. Renewing the
+block takes 3% of the time.
 
 The join was a mistake worth knowing: the tables have no statistics, the estimate of their product turned on JIT compilation, and each
 call took 8 ms. What remains under the lock is one round trip and 0.19 ms of server CPU (0.085 ms in the trigger). Sending `COMMIT`

@@ -57,7 +57,18 @@ CONCURRENTLY` commits before any event trigger could pass a barrier, so it is re
 
 ## Cost of a miss
 
-@COST@
+`PostgresBenchmark`: median of sequential calls, range of three rounds, with PostgreSQL 15 and three store replicas on three cores. The
+machine's load changed between runs, so each has its own untracked figures. The old code got the only safe declaration for a join: the
+driving rows, and the whole joined table.
+
+| Miss, in ms | 1cdd00b | Untracked | Derived, load 37 | Untracked | Derived, load 46 | Untracked |
+|---|--:|--:|--:|--:|--:|--:|
+| Read by key | 0.96 to 1.19 | 0.21 to 0.27 | 1.02 to 1.27 | 0.29 to 0.35 | 1.58 to 2.29 | 0.39 to 0.47 |
+| Join on a foreign key | 1.13 to 1.50 | 0.29 to 0.30 | 1.73 to 2.01 | 0.32 to 0.35 | 2.35 to 4.09 | 0.41 to 0.59 |
+| The same for 100 keys | 1.66 to 2.83 | 0.69 to 0.87 | 4.51 to 5.55 | 0.65 to 0.88 | 5.48 to 7.13 | 0.79 to 0.98 |
+
+A read by key costs about what it did: four times an untracked one. A join costs one more round trip to the database and to the store, and
+100 more grants for the list. In return, beside five unrelated writes a second, the join and the list went from 20% hits to 99.8% or more.
 
 Not built: with the check inside the query, the session check before it could be skipped, and keys of integer columns could be computed
 in Java. That would save one of a read's two round trips to the database, but the first read after any DDL would not be cached. Also not

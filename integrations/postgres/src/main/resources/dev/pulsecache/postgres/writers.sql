@@ -62,24 +62,24 @@ BEGIN
 END $$;
 
 -- A receipt is "CLUSTER_ID:DIGEST".
-CREATE OR REPLACE FUNCTION pulse.confirm_barrier(receipt text) RETURNS text LANGUAGE plpgsql AS $$
-BEGIN
-  IF (SELECT cluster_id IS NULL FROM pulse.binding) AND receipt ~ '^-?[0-9]+:' THEN
-    PERFORM pulse.bind_cluster(split_part(receipt, ':', 1)::bigint, 0);
-  END IF;
-  RETURN set_config('pulse.receipt', receipt, true);
-END $$;
+CREATE OR REPLACE FUNCTION pulse.confirm_barrier(receipt text) RETURNS text LANGUAGE sql
+RETURN set_config('pulse.receipt', receipt, true);
 
 CREATE OR REPLACE FUNCTION pulse.check_commit() RETURNS trigger LANGUAGE plpgsql AS $$
 DECLARE
+  receipt text[] := string_to_array(current_setting('pulse.receipt', true), ':');
+  is_confirmed boolean := NEW.guard_id = current_setting('pulse.guard_id', true)
+    AND receipt[2] = encode(sha256(convert_to(pulse.format_changes(), 'UTF8')), 'hex');
   binding pulse.binding;
 BEGIN
   -- Attaching truncates this table. So it waits for this transaction, or an older snapshot is empty.
   SELECT * INTO binding FROM pulse.binding;
+  IF is_confirmed AND binding.cluster_id IS NULL THEN
+    PERFORM pulse.bind_cluster(receipt[1]::bigint, 0);
+    SELECT * INTO binding FROM pulse.binding;
+  END IF;
   IF binding.is_enforced IS NOT FALSE
-      AND (NEW.guard_id = current_setting('pulse.guard_id', true)
-           AND current_setting('pulse.receipt', true) = binding.cluster_id::text || ':'
-               || encode(sha256(convert_to(pulse.format_changes(), 'UTF8')), 'hex')) IS NOT TRUE THEN
+      AND (is_confirmed AND receipt[1] = binding.cluster_id::text) IS NOT TRUE THEN
     RAISE EXCEPTION 'this transaction changed a table that Pulse Cache tracks, or the schema, but did not pass the write barrier of the cluster to which the database is attached'
       USING ERRCODE = 'object_not_in_prerequisite_state',
         HINT = 'Run the SQL with "pulse postgres exec", or commit through PostgresTracker, the '
