@@ -77,4 +77,11 @@ compare every column.
 
 ## The differential test
 
-@DIFF@
+A seed is 90 queries, each compared after 60 changes: 5,400 answers, of which 45% to 59% were hits directly after the change. Seeds 0
+and 1 on PostgreSQL 15 and seeds 100 to 106 on 18 found no difference. Two weakened database functions are detected in every build.
+`check-mutants` weakens eleven rules of the Java code. Three went undetected at first, and each showed a gap in the tests:
+
+- `= ALL` read as `= ANY` is a safe superset, except for an empty array, which the generator lacked.
+- The migration to a case-insensitive collation was too rare. Half of the schemas now start with it.
+- Reading joined values before the driver's grants is wrong only if a commit falls *after* a statement of the tracker.
+  `InterleavingTest` committed only before each.

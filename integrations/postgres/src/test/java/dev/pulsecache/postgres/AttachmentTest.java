@@ -81,7 +81,10 @@ final class AttachmentTest extends TrackerTestBase {
   void readsGoUncachedAndCommitsFailFastWithoutQuorum() {
     cacheQuery(createPriceQuery(1));
     commitSql("UPDATE prices SET cents = 7 WHERE id = 2");
-    List<String> replicaIds = List.of("store-0-0", "store-0-1");
+    // A surviving leader would rightly give grants until its own lease ends.
+    String leaderId = cluster.awaitLeaderId(0);
+    List<String> replicaIds =
+        List.of(leaderId, leaderId.equals("store-0-0") ? "store-0-1" : "store-0-0");
     replicaIds.forEach(cluster::stopProcess);
 
     // Both would otherwise wait for the request's deadline, which is that of the test.

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.zaxxer.hikari.HikariDataSource;
 import dev.pulsecache.protocol.UnsavedReason;
+import java.lang.reflect.Method;
+import java.lang.reflect.Proxy;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
@@ -16,6 +18,7 @@ import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import javax.sql.DataSource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -232,6 +235,20 @@ final class ConnectionTest extends TrackerTestBase {
       url.set(standby.getUrl());
       waitUntil(() -> cluster.call(READER, SCRIPT, script).equals("100"));
     }
+  }
+
+  /**
+   * Returns a connection that sends each call where {@code router} says, or ignores it for null.
+   */
+  private static Connection createConnection(Function<Method, Connection> router) {
+    return (Connection)
+        Proxy.newProxyInstance(
+            ConnectionTest.class.getClassLoader(),
+            new Class<?>[] {Connection.class},
+            (_, method, arguments) -> {
+              Connection target = router.apply(method);
+              return target == null ? null : JdbcProxy.invokeMethod(target, method, arguments);
+            });
   }
 
   private static DataSource createPool(SqlAction<Connection> factory) {

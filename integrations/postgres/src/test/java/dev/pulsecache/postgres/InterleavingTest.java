@@ -3,14 +3,17 @@ package dev.pulsecache.postgres;
 import static dev.pulsecache.store.StoreCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Commits a change between each two statements with which the tracker runs a query. */
+/** Commits a change before and after each statement with which the tracker runs a query. */
 final class InterleavingTest extends TrackerTestBase {
   private static final String VIEW_SQL =
       "CREATE OR REPLACE VIEW offers AS SELECT p.id, cents FROM products p JOIN prices c ON c.id = price_id";
@@ -34,33 +37,48 @@ final class InterleavingTest extends TrackerTestBase {
         SELECT pulse.track_table('spare'), pulse.track_table('products');
         """
             + VIEW_SQL);
-    var remainingStatementCount = new AtomicInteger();
-    Connection interleaved =
-        createConnection(
-            method -> {
-              if (method.getName().endsWith("Statement")
-                  && remainingStatementCount.getAndDecrement() == 0) {
-                commitSql(change);
-                waitUntil(() -> listBlocks().isEmpty());
-              }
-              return connection;
-            });
+    var remainingStepCount = new AtomicInteger();
+    Runnable step =
+        () -> {
+          if (remainingStepCount.getAndDecrement() == 0) {
+            commitSql(change);
+            waitUntil(() -> listBlocks().isEmpty());
+          }
+        };
+    Connection interleaved = observeStatements(Connection.class, connection, step);
     int script = addScript(context -> readOffer(tracker.wrapConnection(interleaved, context)));
-    int statementIndex = 0;
-    for (boolean hasInterleaved = true; hasInterleaved; statementIndex++) {
-      remainingStatementCount.set(-1);
+    int stepIndex = 0;
+    for (boolean hasInterleaved = true; hasInterleaved; stepIndex++) {
+      remainingStepCount.set(-1);
       cluster.callUntilCached(READER, SCRIPT, script);
       cluster.getInstance(READER).clearCache(_ -> true).join();
-      remainingStatementCount.set(statementIndex);
+      remainingStepCount.set(stepIndex);
       cluster.call(READER, SCRIPT, script);
-      hasInterleaved = remainingStatementCount.getAndSet(-1) < 0;
+      hasInterleaved = remainingStepCount.getAndSet(-1) < 0;
 
       commitSql("UPDATE prices SET cents = cents + 1 WHERE id = (SELECT price_id FROM products)");
       assertThat(cluster.call(READER, SCRIPT, script))
-          .as("statement %d", statementIndex)
+          .as("step %d", stepIndex)
           .isEqualTo(readOffer(connection));
     }
-    assertThat(statementIndex).isGreaterThan(3);
+    assertThat(stepIndex).isGreaterThan(3);
+  }
+
+  /** Runs {@code step} when a statement has been prepared, and when one has been closed. */
+  private static <T> T observeStatements(Class<T> type, T target, Runnable step) {
+    InvocationHandler handler =
+        (_, method, arguments) -> {
+          Object result = JdbcProxy.invokeMethod(target, method, arguments);
+          if (result instanceof PreparedStatement || method.getName().equals("close")) {
+            step.run();
+          }
+          return result instanceof PreparedStatement statement
+              ? observeStatements(PreparedStatement.class, statement, step)
+              : result;
+        };
+    return type.cast(
+        Proxy.newProxyInstance(
+            InterleavingTest.class.getClassLoader(), new Class<?>[] {type}, handler));
   }
 
   private static String readOffer(Connection session) throws SQLException {

@@ -16,8 +16,6 @@ import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.store.StoreCluster;
 import java.io.IOException;
-import java.lang.reflect.Method;
-import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -25,7 +23,6 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Function;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -199,20 +196,6 @@ abstract class TrackerTestBase {
             .getStoreClient()
             .createDetachedStore(StoreCluster.TIMEOUT.toNanos());
     return store.scan(Block.INDEX.getKey(sourceId)).stream().map(Row::value).toList();
-  }
-
-  /**
-   * Returns a connection that sends each call where {@code router} says, or ignores it for null.
-   */
-  static Connection createConnection(Function<Method, Connection> router) {
-    return (Connection)
-        Proxy.newProxyInstance(
-            TrackerTestBase.class.getClassLoader(),
-            new Class<?>[] {Connection.class},
-            (_, method, arguments) -> {
-              Connection target = router.apply(method);
-              return target == null ? null : JdbcProxy.invokeMethod(target, method, arguments);
-            });
   }
 
   static void commitSql(String sql) {
