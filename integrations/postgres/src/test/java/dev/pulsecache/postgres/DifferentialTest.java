@@ -89,7 +89,8 @@ final class DifferentialTest extends TrackerTestBase {
     commitSql(changes.generateSchema() + ";" + weakening);
     for (String settings : ChangeGenerator.SESSION_SETTINGS) {
       sessions.add(server.openConnection());
-      executeSql(sessions.getLast(), settings);
+      // Without statistics, the estimates of some generated joins would turn on JIT compilation.
+      executeSql(sessions.getLast(), "SET jit = off;" + settings);
     }
     List<Case> cases = Stream.generate(() -> generateCase(choices)).limit(QUERY_COUNT).toList();
     String change = "";
