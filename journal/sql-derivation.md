@@ -85,3 +85,6 @@ and 1 on PostgreSQL 15 and seeds 100 to 106 on 18 found no difference. Two weake
 - The migration to a case-insensitive collation was too rare. Half of the schemas now start with it.
 - Reading joined values before the driver's grants is wrong only if a commit falls *after* a statement of the tracker.
   `InterleavingTest` committed only before each.
+
+All eleven are detected now. With a later generator, seed 0 took about a second per step on PostgreSQL 15, until its sessions set
+`jit = off`. Its tables have no statistics. Whether the generated queries or the tracker's own were being compiled was not examined.

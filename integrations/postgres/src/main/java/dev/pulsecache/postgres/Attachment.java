@@ -22,6 +22,9 @@ public final class Attachment {
   /** Covers the interval of the lease check, and clocks that run at different rates. */
   private static final Duration SLACK = Duration.ofSeconds(2);
 
+  /** Longer than a request's timeout, because a new process first loads classes and opens links. */
+  private static final Duration STORE_TIMEOUT = Duration.ofSeconds(30);
+
   private Attachment() {}
 
   /**
@@ -70,7 +73,7 @@ public final class Attachment {
                 queryLong(connection, "SELECT source_id FROM pulse.installation"),
                 queryLong(connection, "SELECT pulse.get_server_id()"),
                 0,
-                store.getMonotonicNs() + node.getConfig().requestTimeout().toNanos());
+                store.getMonotonicNs() + STORE_TIMEOUT.toNanos());
     Connections.queryText(connection, "SELECT pulse.bind_cluster(?, 0)", clusterId);
     if (Connections.queryBoolean(
         connection, "(SELECT cluster_id = ? FROM pulse.installation)", clusterId)) {
