@@ -42,14 +42,19 @@ Commit 00aa44a, `--warmup 60`, two searches in a row on each of four 8-core virt
 | `social-feed` | 9,292 / 7,994 | 16% | 15,873 / unfinished | 611 s |
 | `social-feed` | 8,086 / 8,920 | 10% | 17,076 / 16,949 | 390 and 440 s |
 
-The old search was not run on these machines, and the storefront on 24 quiet cores was not searched at all. The probes show two causes:
+The old search was not run on these machines. The probes show two causes:
 
 - The staircase swung widely, once from 10,500 down to 2,300 requests/s. An overshoot makes the next probes fail too, which doubles the step down. The estimate was
   then poor, and seven 30 s probes were needed. After the warm-up and two reversals, the step is now at most 10%. In a model with that after-effect, the
-  5th percentile of the results rose from 67% to 70% of the median, and fell to 50% with a cap of 5%. **This cap has not run on real machines.**
+  5th percentile of the results rose from 67% to 70% of the median, and fell to 50% with a cap of 5%. Its effect on repeatability was not measured.
 - The p99 is nearly flat in the load. The lowest result came from a write p99 of 51.2 ms against 50, on a machine that had passed short probes a quarter higher.
   No search can place such a threshold exactly; the next thing to try is to repeat a 30 s probe that fails narrowly, which costs time. The error limit is a sharp
   threshold and is probably the better figure for small gains.
+
+One search of the storefront on 24 quiet cores (4efdafd, with that cap) was stopped after 620 s, before its check. Its 30 s probes passed at 58,000 requests/s
+and failed at 61,000 by second 420; capacity was still rising after the staircase. The search for the error limit then overshot to 183,000, because a queue
+takes more than 4 s to become timeouts, and its first 30 s probe, at 146,000, had a read p50 of 5 s. **So six searches do not fit in an hour yet.** A short probe of that
+phase should fail on a growing queue too.
 
 ## Naming the limit
 
