@@ -190,11 +190,17 @@ public final class LocalCluster implements AutoCloseable {
   public List<ProcessStatus> getStatus() throws IOException, InterruptedException {
     Map<String, ProcessConfig> processes = new LinkedHashMap<>();
     config.getProcesses().forEach(process -> processes.put(process.id(), process));
-    Set<String> listedIds = Set.copyOf(processes.keySet());
+    Map<String, ProcessConfig> listed = Map.copyOf(processes);
     state.listRunningProcesses().forEach(process -> processes.put(process.id(), process));
     return ConcurrentTasks.runAll(
         List.copyOf(processes.values()),
-        process -> getStatus(process, !listedIds.contains(process.id())));
+        process -> getStatus(process, !hasSameAddresses(process, listed.get(process.id()))));
+  }
+
+  private static boolean hasSameAddresses(ProcessConfig running, @Nullable ProcessConfig listed) {
+    return listed != null
+        && running.linkAddress().equals(listed.linkAddress())
+        && running.adminAddress().equals(listed.adminAddress());
   }
 
   private ProcessStatus getStatus(ProcessConfig process, boolean isRemoved)
@@ -231,6 +237,7 @@ public final class LocalCluster implements AutoCloseable {
               DataLocations locations = DataLocations.load(state);
               config = ClusterFile.read(state.getClusterFile()).getConfig();
               List<ProcessConfig> selected = selection.get();
+              checkRunningAddresses(selected);
               locations.recordRunningReplicas();
               notices.addAll(new DataCheck(state, locations, null).checkStart(config, selected));
               return selected;
@@ -241,6 +248,19 @@ public final class LocalCluster implements AutoCloseable {
           DataLocations.load(state).recordRunningReplicas();
           return processes;
         });
+  }
+
+  /** A process keeps the addresses at which it started, so it never becomes ready at new ones. */
+  private void checkRunningAddresses(List<ProcessConfig> selected) throws IOException {
+    for (ProcessConfig running : state.listRunningProcesses()) {
+      for (ProcessConfig listed : selected) {
+        if (listed.id().equals(running.id()) && !hasSameAddresses(running, listed)) {
+          throw new LaunchException(
+              "%1$s still runs at its previous addresses (link %2$s, admin %3$s); stop it with pulse stop %1$s"
+                  .formatted(running.id(), running.linkAddress(), running.adminAddress()));
+        }
+      }
+    }
   }
 
   /** Drains one process (SIGTERM) and waits until it has exited. */

@@ -86,6 +86,26 @@ public class LocalClusterTest {
   }
 
   @Test
+  void refusesToStartProcessThatStillRunsAtPreviousAddress() throws Exception {
+    try (LocalCluster owner = startCluster(directory, 0)) {
+      Path file = directory.resolve("cluster.yaml");
+      String previousAddress = owner.getConfig().getProcess("worker-0").linkAddress().toString();
+      Files.writeString(file, Files.readString(file).replace(previousAddress, "127.0.0.1:1"));
+
+      try (LocalCluster cluster = LocalCluster.open(directory)) {
+        assertThat(cluster.getStatus())
+            .filteredOn(ProcessStatus::removed)
+            .extracting(status -> status.process().id())
+            .containsExactly("worker-0");
+        assertThatThrownBy(() -> cluster.startProcess("worker-0"))
+            .isInstanceOf(LaunchException.class)
+            .hasMessageContainingAll(previousAddress, "pulse stop worker-0");
+        cluster.startProcess("gateway-0");
+      }
+    }
+  }
+
+  @Test
   void reportsPausedProcessAndRemovesTemporaryCluster() throws Exception {
     LocalCluster cluster = startCluster(null, 0);
     ProcessStatus paused;
