@@ -8,6 +8,7 @@
  * are unbounded. SLOTS bounds the simultaneous grants per link and results per node. FAULTS bounds
  * the total number of connection resets and crashes; any node may crash, and it then restarts.
  * -DLEASED starts with every lease outlasting T, so that only new connections can be behind.
+ * No entry migrates and no link is retired here: migration.pml checks R15 to R18.
  *
  * Abstractions:
  *
@@ -102,15 +103,15 @@ typedef Grant {
   unsigned entryValue : 2
 };
 typedef Link {
-  unsigned sentLimit : 1;    /* at the grantor */
+  unsigned sentLimit : 1;      /* at the grantor */
   unsigned deadline : 1;       /* at the holder */
-  unsigned limitsLimit : 1   /* the link is in R5's minimum, and its deadline is 0 */
+  unsigned holdsBackLimit : 1  /* the link is in R5's minimum, and its deadline is 0 */
 };
 
 Result results[RESULT_COUNT];
 Grant grants[GRANT_COUNT];
 Link links[LINK_COUNT];
-bit limits[NODE_COUNT];
+bit leaseLimits[NODE_COUNT];
 /* Type, grant id and value. The frames after a CLOSE belong to the next connection. */
 chan frames[LINK_COUNT] = [3 * SLOTS + 3] of { mtype, byte, byte };
 unsigned keyValue : 2;
@@ -245,7 +246,7 @@ inline checkInvariants() {
   }
   for (r : 1 .. RESULT_COUNT - 1) {
     isPending = isPending || results[r].needsRerun || results[r].hasClosedGrant;
-    isFresh = (results[r].state != VALID || !limits[getNode(r)]
+    isFresh = (results[r].state != VALID || !leaseLimits[getNode(r)]
         || results[r].value == getFreshValue(getNode(r)));
     assert(isFresh)
   }
@@ -264,7 +265,7 @@ inline sendLease(link) {
 
 inline handleLease(link) {
   links[link].deadline = 1;
-  links[link].limitsLimit = false
+  links[link].holdsBackLimit = false
 }
 
 /* Ends each step: propagates answers from the gateway to the origin, then checks the new state. */
@@ -309,13 +310,18 @@ inline finishStep() {
   skip
 }
 
-inline closeAtHolder(link) {
+/* R9: revokes what depends on the link, and only then leaves it out of R5's minimum. */
+inline releaseEntries(link) {
   for (g : link * SLOTS .. link * SLOTS + SLOTS - 1) {
     revokeDependents(g);
     setEntry(g, (grants[g].entryState == FREE -> FREE : REVOKING), 0)
   }
-  links[link].deadline = 0;
-  links[link].limitsLimit = false
+  links[link].holdsBackLimit = false
+}
+
+inline closeAtHolder(link) {
+  releaseEntries(link);
+  links[link].deadline = 0
 }
 
 /* R7: a closed connection is not an acknowledgement. */
@@ -374,18 +380,17 @@ end:
   :: d_step { frames[link] ?? [LEASE, _, _] -> handleLease(link); finishStep() }
 #endif
   :: d_step { /* R5: the origin, or the grantor of a new connection, sends a lease. */
-      limits[getGrantor(link)] && !links[link].sentLimit;
+      leaseLimits[getGrantor(link)] && !links[link].sentLimit;
       sendLease(link);
       finishStep()
     }
   :: d_step { /* R9: the link is late. With a deadline of 1, this is equivalent to evictions. */
-      links[link].limitsLimit;
-#ifndef WEAKEN_R9_REVOKE
-      for (g : link * SLOTS .. link * SLOTS + SLOTS - 1) {
-        revokeDependents(g)
-      }
+      links[link].holdsBackLimit;
+#ifdef WEAKEN_R9_REVOKE
+      links[link].holdsBackLimit = false;
+#else
+      releaseEntries(link);
 #endif
-      links[link].limitsLimit = false;
       finishStep()
     }
   :: d_step { /* The connection is reset. The holder learns of it later. */
@@ -413,13 +418,13 @@ proctype NodeProcess(byte node) {
 end:
   do
   :: d_step { /* R5: the limit passes T. */
-      (node != GATEWAY && !limits[node]
+      (node != GATEWAY && !leaseLimits[node]
 #ifndef WEAKEN_R5_NESTING
-          && (node == ORIGIN || !links[node - 1].limitsLimit)
-          && (node != JOIN || !links[3].limitsLimit)
+          && (node == ORIGIN || !links[node - 1].holdsBackLimit)
+          && (node != JOIN || !links[3].holdsBackLimit)
 #endif
       );
-      limits[node] = 1;
+      leaseLimits[node] = 1;
       if
       :: node != ORIGIN && !isClosing(node + 1) -> sendLease(node + 1)
       :: else
@@ -452,9 +457,9 @@ end:
         fi
       }
 #ifndef WEAKEN_R10_WAIT
-      isFenced = isFenced || (node == ORIGIN && limits[ORIGIN]);
+      isFenced = isFenced || (node == ORIGIN && leaseLimits[ORIGIN]);
 #endif
-      limits[node] = 0;
+      leaseLimits[node] = 0;
       finishStep()
     }
   od
@@ -499,7 +504,7 @@ end:
 #ifdef WEAKEN_R6
 #define passesR6(link) true
 #else
-#define passesR6(link) (links[link].deadline >= limits[getHolder(link)])
+#define passesR6(link) (links[link].deadline >= leaseLimits[getHolder(link)])
 #endif
 #define canConsume(grant) (passesR1(grant) && passesR6(getLink(grant)))
 
@@ -509,8 +514,8 @@ end:
   do
   :: d_step { /* R1 and R6. A link becomes current at the latest possible step. */
       results[index].state == FREE && canConsume(first) && canConsume(second);
-      links[getLink(first)].limitsLimit = !links[getLink(first)].deadline;
-      links[getLink(second)].limitsLimit = !links[getLink(second)].deadline;
+      links[getLink(first)].holdsBackLimit = !links[getLink(first)].deadline;
+      links[getLink(second)].holdsBackLimit = !links[getLink(second)].deadline;
       results[index].state = VALID;
       results[index].edges = (1 << first) | (1 << second);
       results[index].value = (first == second -> runHandler(grants[first].entryValue)
@@ -610,7 +615,7 @@ init {
   atomic {
 #ifdef LEASED
     for (i : 0 .. LINK_COUNT - 1) {
-      limits[getGrantor(i)] = 1;
+      leaseLimits[getGrantor(i)] = 1;
       links[i].sentLimit = 1;
       links[i].deadline = 1
     }

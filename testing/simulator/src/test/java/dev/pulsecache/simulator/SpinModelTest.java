@@ -14,10 +14,11 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Checks {@code src/test/spin/protocol.pml}, whose header describes the macros used here. */
+/** Checks the models in {@code src/test/spin}, whose headers describe the macros used here. */
 @Execution(CONCURRENT)
 class SpinModelTest {
-  private static final Path MODEL = Path.of("src/test/spin/protocol.pml");
+  private static final Path PROTOCOL_MODEL = Path.of("src/test/spin/protocol.pml");
+  private static final Path MIGRATION_MODEL = Path.of("src/test/spin/migration.pml");
 
   @TempDir Path workingDirectory;
 
@@ -44,14 +45,8 @@ class SpinModelTest {
         "-DEARLY_CUTOFF -DVALUE_COUNT=3 -DLEASED -DFAULTS=0",
         "-DEARLY_CUTOFF -DVALUE_COUNT=4 -DCHAIN -DLEASED"
       })
-  void modelHasNoCounterexample(String macros) throws Exception {
-    String report = checkModel(macros, "-O1", "-w24 -m1000000");
-
-    System.out.println(
-        macros + report.lines().filter(line -> line.contains("states, stored")).toList());
-    assertThat(report)
-        .contains("errors: 0")
-        .doesNotContain("Search not completed", "max search depth too small");
+  void protocolModelHasNoCounterexample(String macros) throws Exception {
+    assertHasNoCounterexample(PROTOCOL_MODEL, macros);
   }
 
   @ParameterizedTest
@@ -64,8 +59,8 @@ class SpinModelTest {
         "-DEARLY_CUTOFF -DVALUE_COUNT=4 -DCHAIN -DFAULTS=0",
         "-DEARLY_CUTOFF -DVALUE_COUNT=3 -DCHAIN"
       })
-  void largeModelHasNoCounterexample(String macros) throws Exception {
-    modelHasNoCounterexample(macros);
+  void largeProtocolModelHasNoCounterexample(String macros) throws Exception {
+    assertHasNoCounterexample(PROTOCOL_MODEL, macros);
   }
 
   @ParameterizedTest
@@ -87,7 +82,7 @@ class SpinModelTest {
         "R3_ALREADY_REVOKING"
       })
   void weakenedRuleServesStaleValue(String clause) throws Exception {
-    assertServesStaleValue("-DCHAIN -DWEAKEN_" + clause);
+    assertServesStaleValue(PROTOCOL_MODEL, "-DCHAIN -DWEAKEN_" + clause);
   }
 
   @ParameterizedTest
@@ -103,17 +98,94 @@ class SpinModelTest {
       })
   void weakenedEarlyCutoffServesStaleValue(String clause) throws Exception {
     assertServesStaleValue(
+        PROTOCOL_MODEL,
         "-DEARLY_CUTOFF -DVALUE_COUNT=4 -DCHAIN -DLEASED -DFAULTS=0 -DWEAKEN_" + clause);
   }
 
-  private void assertServesStaleValue(String macros) throws Exception {
-    assertThat(checkModel("-DFRESHNESS_ONLY " + macros, "-O0", "-w20 -m100000"))
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "-DGUARDS",
+        "-DGUARDS -DHOT_RESPONSES -DLEASED",
+        "-DGUARDS -DHOT_GUARDS -DLEASED",
+        "-DEARLY_CUTOFF -DVALUE_COUNT=3",
+        "-DGUARDS -DEARLY_CUTOFF -DVALUE_COUNT=3 -DLEASED",
+        "-DSTORE",
+        "-DSTORE -DEARLY_CUTOFF -DVALUE_COUNT=3 -DLEASED"
+      })
+  void migrationModelHasNoCounterexample(String macros) throws Exception {
+    assertHasNoCounterexample(MIGRATION_MODEL, macros);
+  }
+
+  @ParameterizedTest
+  @EnabledIfSystemProperty(named = "spin.large", matches = "true", disabledReason = "takes minutes")
+  @ValueSource(
+      strings = {
+        "-DLINK_COUNT=3",
+        "-DGUARDS -DHOT_RESPONSES -DHOT_GUARDS",
+        "-DGUARDS -DUNRELATED_GUARDS -DHOT_RESPONSES -DHOT_GUARDS",
+        "-DGUARDS -DEARLY_CUTOFF -DVALUE_COUNT=3",
+        "-DGUARDS -DHOT_GUARDS -DEARLY_CUTOFF -DVALUE_COUNT=3 -DLEASED",
+        "-DGUARDS -DHOT_RESPONSES -DEARLY_CUTOFF -DVALUE_COUNT=3 -DLEASED",
+        "-DSTORE -DHOT_RESPONSES",
+        "-DSTORE -DLINK_COUNT=3 -DLEASED",
+        "-DSTORE -DHOT_RESPONSES -DEARLY_CUTOFF -DVALUE_COUNT=4 -DLEASED"
+      })
+  void largeMigrationModelHasNoCounterexample(String macros) throws Exception {
+    assertHasNoCounterexample(MIGRATION_MODEL, macros);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "-DWEAKEN_R9_HOLD_BACK",
+        "-DWEAKEN_R9_REVOKE",
+        "-DWEAKEN_R10_REGISTER -DSTORE",
+        "-DWEAKEN_R10_REMOVE_OPEN -DSTORE",
+        "-DWEAKEN_R10_REMOVE_WITH_GRANTS -DSTORE",
+        "-DWEAKEN_R10_INHERIT_LINKS -DSTORE",
+        "-DWEAKEN_R10_INHERIT_WAIT -DSTORE",
+        "-DWEAKEN_R15_REMOVED_GUARD -DGUARDS -DLEASED",
+        "-DWEAKEN_R15_CONSUME_GUARD -DGUARDS -DLEASED",
+        "-DWEAKEN_R15_PROBE_GUARD -DHOT_RESPONSES -DLEASED -DEARLY_CUTOFF -DVALUE_COUNT=3",
+        "-DWEAKEN_R16_BYTES",
+        "-DWEAKEN_R16_LEASE",
+        "-DWEAKEN_R16_MINIMUM",
+        "-DWEAKEN_R16_VALIDITY -DGUARDS -DLEASED",
+        "-DWEAKEN_R16_NEW_GUARDS -DGUARDS -DLEASED",
+        "-DWEAKEN_R16_RETAIN_GUARD -DGUARDS -DHOT_GUARDS -DLEASED",
+        "-DWEAKEN_R17_UNCHANGED -DSTORE",
+        "-DWEAKEN_R17_BLOCKED -DSTORE",
+        "-DWEAKEN_R17_DEADLINE -DSTORE",
+        "-DWEAKEN_R17_MINIMUM -DSTORE",
+        "-DWEAKEN_R17_APPLIED_LEASE -DSTORE",
+        "-DWEAKEN_R17_PROBED -DSTORE -DLEASED -DEARLY_CUTOFF -DVALUE_COUNT=4",
+        "-DWEAKEN_R18_CLOSED -DSTORE -DLEASED",
+        "-DWEAKEN_R18_ENTRIES",
+        "-DWEAKEN_R18_DEPENDENTS_FREED"
+      })
+  void weakenedMigrationServesStaleValue(String macros) throws Exception {
+    assertServesStaleValue(MIGRATION_MODEL, macros);
+  }
+
+  private void assertHasNoCounterexample(Path model, String macros) throws Exception {
+    String report = checkModel(model, macros, "-O1", "-w24 -m2000000");
+
+    System.out.println(
+        macros + report.lines().filter(line -> line.contains("states, stored")).toList());
+    assertThat(report)
+        .contains("errors: 0")
+        .doesNotContain("Search not completed", "max search depth too small");
+  }
+
+  private void assertServesStaleValue(Path model, String macros) throws Exception {
+    assertThat(checkModel(model, "-DFRESHNESS_ONLY " + macros, "-O0", "-w20 -m100000"))
         .contains("assertion violated isFresh");
   }
 
-  private String checkModel(String macros, String optimization, String searchOptions)
+  private String checkModel(Path model, String macros, String optimization, String searchOptions)
       throws IOException, InterruptedException {
-    Files.copy(MODEL, workingDirectory.resolve("model.pml"));
+    Files.copy(model, workingDirectory.resolve("model.pml"));
     runCommand(workingDirectory, "spin " + macros + " -a model.pml");
     // Every step touches global state, so partial order reduction gains nothing.
     runCommand(
