@@ -9,7 +9,7 @@ from cluster import CLUSTER_NAME, create_certificates
 
 TLS_ALERT_RECORD = b"\x15"
 NAMES = b"".join(bytes([len(name)]) + name.encode() for name in (CLUSTER_NAME, "promise-check-client"))
-LINK_HANDSHAKE = b"PULS" + struct.pack(">HH", 1, len(NAMES)) + NAMES
+LINK_HANDSHAKE = b"PULS" + struct.pack(">BBH", 1, 255, len(NAMES)) + NAMES  # Offers every wire version.
 # Per port type: a request, and the prefix of the response that an authenticated client gets.
 EXCHANGES = {
     "link": (LINK_HANDSHAKE, b"PULS"),

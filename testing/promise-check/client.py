@@ -46,6 +46,15 @@ def create_tls_context(tls_directory, certificate_directory):
     return context
 
 
+async def read_body(reader, headers):
+    if "content-length" in headers:
+        return await reader.readexactly(int(headers["content-length"]))
+    body = b""
+    while chunk := (await reader.readexactly(int(await reader.readuntil(b"\r\n"), 16) + 2))[:-2]:
+        body += chunk
+    return body
+
+
 class Client:
     """Sends each request once, to one gateway."""
 
@@ -74,12 +83,12 @@ class Client:
                              f"Host: {self.url.netloc}\r\nContent-Length: 0\r\n\r\n".encode())
                 status_line, *lines = (await reader.readuntil(b"\r\n\r\n")).decode().lower().strip().split("\r\n")
                 headers = dict(line.split(": ", 1) for line in lines)
-                body = json.loads(await reader.readexactly(int(headers["content-length"])))
+                body = json.loads(await read_body(reader, headers))
             status, is_hit = int(status_line.split()[1]), headers.get("cache-status") == "pulse; hit"
             if status == 200:
                 values = tuple(body["values"]) if isinstance(body, dict) else (body,)
             else:
-                detail = body["detail"]
+                detail = body.get("detail", str(body))
             if headers.get("connection") != "close":
                 self.idle_connections.append((reader, writer))
                 writer = None
@@ -91,7 +100,7 @@ class Client:
                          start_s, time.monotonic(), start_epoch_s, status, values, is_hit, detail)
 
 
-def generate_load(gateway, tls_directory, worker_index, worker_count, stop_file):
+def generate_load(gateway, tls_directory, streams, worker_index, worker_count, stop_file):
     """Sends 1/worker_count of each stream until stop_file exists, and returns the operations."""
     client = Client(gateway, tls_directory)
     write_ids = itertools.count(worker_index, worker_count)
@@ -118,7 +127,7 @@ def generate_load(gateway, tls_directory, worker_index, worker_count, stop_file)
 
     async def run_streams():
         async with asyncio.TaskGroup() as tasks:
-            generators = [tasks.create_task(run_stream(stream, tasks)) for stream in STREAMS]
+            generators = [tasks.create_task(run_stream(stream, tasks)) for stream in streams]
             while not stop_file.exists():
                 await asyncio.sleep(0.1)
             for generator in generators:

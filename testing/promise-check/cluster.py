@@ -1,14 +1,17 @@
-"""Runs CounterApplication with the `pulse` command, and injects faults into its processes."""
+"""Runs a cluster with the `pulse` command, and injects faults into its processes."""
 
 import concurrent.futures
+import contextlib
 import http.client
 import json
 import os
 import pathlib
+import random
 import re
 import select
 import shutil
 import signal
+import socket
 import subprocess
 import time
 from urllib.parse import urlsplit
@@ -20,9 +23,54 @@ ROOT_DIRECTORY = TOOL_DIRECTORY.parent.parent
 CLUSTER_NAME = "promise-check"
 
 
-def run_command(*arguments):
+def run_command(*arguments, **options):
     return subprocess.run([str(argument) for argument in arguments], check=True, text=True,
-                          stdout=subprocess.PIPE).stdout.strip()
+                          stdout=subprocess.PIPE, **options).stdout.strip()
+
+
+def wait_until(get_result, description, timeout_s=60):
+    """Returns the first true result of get_result."""
+    deadline_s = time.monotonic() + timeout_s
+    while time.monotonic() < deadline_s:
+        if result := get_result():
+            return result
+        time.sleep(0.1)
+    raise TimeoutError(f"expected within {timeout_s} s: {description}")
+
+
+def find_free_ports(count):
+    """Returns the first of count consecutive free ports, which are below the ephemeral range."""
+    while True:
+        first_port = random.randrange(10000, 30000)
+        with contextlib.suppress(OSError):
+            for port in range(first_port, first_port + count):
+                socket.create_server(("127.0.0.1", port)).close()
+            return first_port
+
+
+def find_java_program(name):
+    return f"{run_command(ROOT_DIRECTORY / 'bin/find-jdk')}/bin/{name}"
+
+
+def find_library_classpath():
+    is_checkout = (ROOT_DIRECTORY / "pom.xml").exists()
+    return f"{run_command(ROOT_DIRECTORY / 'bin/build-cli') if is_checkout else ROOT_DIRECTORY / 'lib'}/*"
+
+
+def compile_sources(directory, classpath, *sources):
+    run_command(find_java_program("javac"), "-proc:none", "-parameters", "-cp", classpath,
+                "-d", directory / "classes", *sources)
+
+
+@contextlib.contextmanager
+def pause_processes(processes):
+    for process in processes:
+        os.kill(process["pid"], signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        for process in processes:
+            os.kill(process["pid"], signal.SIGCONT)
 
 
 def create_certificates(output_directory):
@@ -30,23 +78,12 @@ def create_certificates(output_directory):
 
 
 class Cluster:
-    def __init__(self, directory, uses_tls, audit_sample_rate, dependency_budget):
+    def __init__(self, directory, config, uses_tls=False):
         self.directory = directory
         self.state_directory = directory / "state"
         self.tls_directory = directory / "tls" if uses_tls else None
-        is_checkout = (ROOT_DIRECTORY / "pom.xml").exists()
-        library_directory = run_command(ROOT_DIRECTORY / "bin/build-cli") if is_checkout else ROOT_DIRECTORY / "lib"
-        run_command(run_command(ROOT_DIRECTORY / "bin/find-jdk") + "/bin/javac", "-proc:none", "-cp",
-                    f"{library_directory}/*", "-d", directory / "classes", TOOL_DIRECTORY / "CounterApplication.java")
-        config = {
-            "name": CLUSTER_NAME,
-            "application": {"class": "CounterApplication", "classpath": ["classes"]},
-            "services": {name: {"instances": 2, "entry": name == "gateway"}
-                         for name in ("gateway", "left", "right", "counters")},
-            "store": {"shards": 2},
-            "audit_sample_rate": audit_sample_rate,
-            "memory": {"dependencies": dependency_budget},
-        }
+        self.start_arguments = ()
+        config = config | {"name": CLUSTER_NAME}
         if uses_tls:
             create_certificates(self.tls_directory)
             config["security"] = {"tls": {"certificate": "tls/certificate.pem", "private_key": "tls/private-key.pem",
@@ -54,8 +91,9 @@ class Cluster:
         (directory / "cluster.yaml").write_text(json.dumps(config))
 
     def __enter__(self):
-        self.run_pulse("up", "--config", self.directory / "cluster.yaml")
-        self.processes = json.loads(self.run_pulse("status", "--json"))["instances"]
+        self.run_pulse("up", "--config", self.directory / "cluster.yaml", *self.start_arguments)
+        self.processes = [process for process in json.loads(self.run_pulse("status", "--json"))["instances"]
+                          if process.get("pid")]
         self.tls_context = self.tls_directory and create_tls_context(self.tls_directory, self.tls_directory)
         return self
 
@@ -67,10 +105,10 @@ class Cluster:
     def run_pulse(self, *arguments):
         return run_command(ROOT_DIRECTORY / "bin/pulse", *arguments, "--state-dir", self.state_directory)
 
-    def list_processes(self, **fields):
-        """Returns the running processes whose status has the given fields."""
+    def list_processes(self, candidates=None, **fields):
+        """Returns the running processes, of candidates or of all, whose status has the given fields."""
         with concurrent.futures.ThreadPoolExecutor(len(self.processes)) as executor:
-            return [process for process in executor.map(self.fetch_status, self.processes)
+            return [process for process in executor.map(self.fetch_status, candidates or self.processes)
                     if process and fields.items() <= process.items()]
 
     def fetch_status(self, process):
@@ -86,13 +124,8 @@ class Cluster:
         finally:
             connection.close()
 
-    def find_process(self, **fields):
-        deadline_s = time.monotonic() + 60
-        while time.monotonic() < deadline_s:
-            if processes := self.list_processes(ready=True, **fields):
-                return processes[0]
-            time.sleep(0.1)
-        raise TimeoutError(f"no ready process has {fields} after 60 s")
+    def find_process(self, candidates=None, **fields):
+        return wait_until(lambda: self.list_processes(candidates, ready=True, **fields), f"a ready process has {fields}")[0]
 
     def enable_unsafe_mode(self, mode):
         """Restarts the cluster with the benchmark's main class, which alone has the unsafe modes."""
@@ -131,10 +164,25 @@ class Cluster:
         self.run_pulse("up")
 
     def pause_process(self, duration_s=3.5, **fields):
-        pid = self.find_process(**fields)["pid"]
-        os.kill(pid, signal.SIGSTOP)
-        time.sleep(duration_s)
-        os.kill(pid, signal.SIGCONT)
+        with pause_processes([self.find_process(**fields)]):
+            time.sleep(duration_s)
+
+    def fail_over_twice(self):
+        """Pauses shard 0's leader until it has a successor, then resumes it and kills the successor."""
+        leader = self.find_process(shard=0, leader=True)
+        followers = self.list_processes(shard=0, leader=False)
+        with pause_processes([leader]):
+            successor = self.find_process(followers, leader=True)
+            time.sleep(random.uniform(0, 1))  # Before, during or after the holders reclaim their grants.
+        self.kill_processes([successor])
+        self.run_pulse("up")
+
+    def lose_quorum(self):
+        """Leaves shard 0's leader without followers for 8 s, plus the time that they need to start."""
+        self.find_process(shard=0, leader=True)
+        self.kill_processes(self.list_processes(shard=0, leader=False))
+        time.sleep(8)
+        self.run_pulse("up")
 
     def drain_process(self, **fields):
         process_id = self.find_process(**fields)["id"]

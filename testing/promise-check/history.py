@@ -42,7 +42,7 @@ class CounterBounds:
         self.write_starts_s = sorted(write.start_s for write in writes if may_have_applied(write))
         acknowledgements_s = sorted(write.end_s for write in writes if write.status == 200)
         minimums = sorted([*zip(acknowledgements_s, itertools.count(1))]
-                          + [(operation.end_s, max(low for low, _ in get_ranges(operation)))
+                          + [(operation.end_s, max((low for low, _ in get_ranges(operation)), default=0))
                              for operation in observations if operation.endpoint != "get_sum_bucket"])
         self.times_s = [time_s for time_s, _ in minimums]
         self.minimums = list(itertools.accumulate((value for _, value in minimums), max, initial=0))
@@ -78,12 +78,8 @@ def check_freshness(operations):
             previous_low = max(previous_low, low)
 
 
-def check_writes(operations, final_reads):
-    for read in final_reads:
-        if read.status != 200:
-            yield "final_read_failed", str(read)
-    apply_counts = {read.id: read.values[0] for read in final_reads
-                    if read.endpoint == "get_apply_count" and read.status == 200}
+def check_apply_counts(operations, apply_counts):
+    """apply_counts maps a write's id to the number of times that it applied."""
     for write in operations:
         if write.is_write and write.id in apply_counts:
             apply_count = apply_counts[write.id]
@@ -93,6 +89,15 @@ def check_writes(operations, final_reads):
                 yield "lost_write", str(write)
             elif apply_count == 1 and not may_have_applied(write):
                 yield "refused_write_applied", str(write)
+
+
+def check_writes(operations, final_reads):
+    for read in final_reads:
+        if read.status != 200:
+            yield "final_read_failed", str(read)
+    apply_counts = {read.id: read.values[0] for read in final_reads
+                    if read.endpoint == "get_apply_count" and read.status == 200}
+    yield from check_apply_counts(operations, apply_counts)
     for read in final_reads:
         if read.endpoint == "get_row" and read.key % 2 == 1 and read.status == 200:
             total = sum(apply_counts.get(other.id, 0) for other in final_reads
@@ -135,11 +140,15 @@ def check_availability(operations, phases):
                 yield "no_progress", f"'{phase.name}' lacks a successful read or write"
 
 
-def check_history(operations, final_reads, phases):
-    """Returns the descriptions of violations by kind. operations must be sorted by start_s."""
+def group_violations(*sources):
+    """Returns the descriptions by kind. Each source yields (kind, description)."""
     violations = collections.defaultdict(list)
-    for kind, description in itertools.chain(
-            check_freshness(operations + final_reads), check_writes(operations, final_reads),
-            check_responses(operations), check_availability(operations, phases)):
+    for kind, description in itertools.chain(*sources):
         violations[kind].append(description)
     return violations
+
+
+def check_history(operations, final_reads, phases):
+    """Yields (kind, description) for each violation. operations must be sorted by start_s."""
+    return itertools.chain(check_freshness(operations + final_reads), check_writes(operations, final_reads),
+                           check_responses(operations), check_availability(operations, phases))

@@ -1,0 +1,126 @@
+"""The faults and migrations of the PostgreSQL check. Each records the writes that it makes."""
+
+import asyncio
+import concurrent.futures
+import itertools
+import subprocess
+import time
+from functools import partial
+
+from client import Client
+from cluster import pause_processes, wait_until
+from history import Operation
+from postgres.integrations import SidecarCluster, SpringCluster
+from postgres.workload import ALL_KEYS, IDLE_KEYS, VIEW_KEY, WRITES
+
+INCREMENT_ALL = "UPDATE accounts SET base = base + 1"
+# Rewrites the table without firing a row trigger.
+REWRITE_TABLE = """SELECT set_config('promise_check.totals', pg_get_viewdef('totals'), true); DROP VIEW totals;
+    ALTER TABLE accounts ALTER base TYPE bigint USING base + 1;
+    DO $$ BEGIN EXECUTE 'CREATE VIEW totals AS ' || current_setting('promise_check.totals'); END $$;
+    ALTER VIEW totals OWNER TO application"""
+
+
+class Faults:
+    def __init__(self, cluster, database):
+        self.cluster, self.database, self.operations = cluster, database, []
+        self.delayed_write_ids, self.adjustments = itertools.count(-1, -1), itertools.count(1)
+
+    def list_steps(self):
+        """Returns (name, action) for each fault."""
+        cluster, database = self.cluster, self.database
+        crash_writer, pause_writer = (partial(fault, "gateway-1") for fault in (self.crash_application, self.pause_application))
+        steps = [
+            ("pause reader", partial(self.pause_application, "counters-0")),
+            ("pause gateway", partial(self.pause_application, "gateway-0")),
+            ("crash reader", partial(self.crash_application, "counters-0")),
+            ("commit: pause writer", partial(self.interrupt_commit, partial(pause_writer, duration_s=12))),
+            ("commit: crash writer", partial(self.interrupt_commit, crash_writer)),
+            ("commit: two failovers", partial(self.interrupt_commit, cluster.fail_over_twice)),
+            ("commit: crash store", partial(self.interrupt_commit, cluster.crash_store)),
+            ("pause leader", partial(cluster.pause_process, leader=True)),
+            ("crash leader", partial(cluster.crash_process, leader=True)),
+            ("two failovers", cluster.fail_over_twice),
+            ("lose quorum", cluster.lose_quorum),
+            ("restart PostgreSQL", partial(database.restart_server, "fast")),
+            ("crash PostgreSQL", partial(database.restart_server, "immediate")),
+            ("migrate rows", partial(self.run_migration, INCREMENT_ALL, ALL_KEYS)),
+            ("migrate table", partial(self.run_migration, REWRITE_TABLE, ALL_KEYS)),
+            ("migrate view", self.replace_view),
+            ("write with psql", self.write_without_barrier),
+            ("detach and attach", self.write_while_detached),
+        ]
+        if isinstance(cluster, SidecarCluster):
+            steps += [("pause sidecar", partial(cluster.pause_process, id="counters-0")),
+                      ("commit: crash sidecar",
+                       partial(self.interrupt_commit, partial(cluster.crash_process, id="gateway-1")))]
+        if isinstance(cluster, SpringCluster):
+            steps += [("migrate with Flyway",
+                       partial(self.record_write, partial(cluster.run_flyway_migration, REWRITE_TABLE), ALL_KEYS))]
+        return steps
+
+    def record_operation(self, is_write, key, start_s, end_s, values):
+        self.operations.append(Operation("database", is_write, "sql", key, None, start_s, end_s, 0, 200, values, False, ""))
+
+    def record_write(self, action, keys):
+        """Runs action, which adds 1 to the counters in keys."""
+        start_s = time.monotonic()
+        action()
+        end_s = time.monotonic()
+        for key in keys:
+            self.record_operation(True, key, start_s, end_s, ())
+
+    def record_totals(self):
+        """Reads the database, so that a commit that was never acknowledged bounds later reads too."""
+        start_s = time.monotonic()
+        rows = self.database.run_sql("SELECT id, total FROM totals")
+        end_s = time.monotonic()
+        for key, total in rows:
+            self.record_operation(False, key, start_s, end_s, (total,))
+
+    def pause_application(self, instance_id, duration_s=3.5):
+        with pause_processes([self.cluster.find_application(instance_id)]):
+            time.sleep(duration_s)
+
+    def crash_application(self, instance_id):
+        self.cluster.kill_processes([self.cluster.find_application(instance_id)])
+        self.cluster.start_stopped_processes()
+
+    def interrupt_commit(self, fault):
+        """Injects fault while one write of each kind, at gateway-1, is between barrier and commit."""
+        client = Client(self.cluster.list_gateways()[1], None)
+
+        async def send_writes():
+            self.operations += await asyncio.gather(*(
+                client.send_request("POST", endpoint, key, next(self.delayed_write_ids))
+                for endpoint, key in zip(WRITES, IDLE_KEYS)))
+
+        with concurrent.futures.ThreadPoolExecutor() as executor:
+            writes = executor.submit(asyncio.run, send_writes())
+            wait_until(lambda: self.database.count_delayed_commits() == len(WRITES), "the writes are in COMMIT", 10)
+            injection = executor.submit(fault)
+            wait_until(lambda: self.database.count_delayed_commits() == 0, "the delayed commits have ended")
+            self.record_totals()
+            writes.result()
+            injection.result()
+
+    def run_migration(self, sql, keys):
+        self.record_write(partial(self.database.run_pulse, "exec", "--state-dir", self.cluster.state_directory, sql), keys)
+
+    def replace_view(self):
+        self.run_migration(f"CREATE OR REPLACE VIEW adjustments AS SELECT {VIEW_KEY} AS account_id, "
+                           f"{next(self.adjustments)} AS amount", [VIEW_KEY])
+
+    def write_without_barrier(self):
+        try:
+            self.database.run_sql(INCREMENT_ALL + f" WHERE id = {VIEW_KEY}", stderr=subprocess.PIPE)
+        except subprocess.CalledProcessError as error:
+            if "did not pass the write barrier" not in error.stderr:
+                raise
+        else:
+            raise AssertionError("the database accepted a write that skipped the write barrier")
+
+    def write_while_detached(self):
+        self.database.run_pulse("detach")
+        self.record_write(partial(self.database.run_sql, INCREMENT_ALL), ALL_KEYS)
+        self.database.run_pulse("attach", "--state-dir", self.cluster.state_directory)
