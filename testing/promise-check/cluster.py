@@ -177,6 +177,14 @@ class Cluster:
         self.kill_processes([successor])
         self.run_pulse("up")
 
+    def fail_over_during_pause(self, holders):
+        """Kills shard 0's leader while holders are paused, so they reclaim keys that changed meanwhile."""
+        leader = self.find_process(shard=0, leader=True)
+        with pause_processes(holders):
+            self.kill_processes([leader])
+            time.sleep(4.5)
+        self.run_pulse("up")
+
     def lose_quorum(self):
         """Leaves shard 0's leader without followers for 8 s, plus the time that they need to start."""
         self.find_process(shard=0, leader=True)

@@ -37,6 +37,8 @@ def list_steps(cluster):
         ("crash counters-1", True, partial(cluster.crash_process, id="counters-1")),
         ("crash leader", True, partial(cluster.crash_process, **leader)),
         ("two failovers", True, cluster.fail_over_twice),
+        ("failover during pause", True, lambda: cluster.fail_over_during_pause(
+            [cluster.find_process(id=name) for name in ("gateway-0", "counters-0")])),
         ("lose quorum", True, cluster.lose_quorum),
         ("crash all replicas", True, cluster.crash_store),
         ("empty leader disk", True, partial(cluster.replace_leader_disk, restores_copy=False)),

@@ -67,6 +67,7 @@ def check_detection(cluster, database, operations):
     control = Faults(cluster, database)
     wait_for_hits(control)
     control.record_write(partial(database.bypass_tracking, INCREMENT_ALL), ALL_KEYS)
+    control.record_totals()
     reads = send_reads(cluster, JOIN_READS, IDLE_KEYS)
     descriptions = {description.partition(": ")[2] for kind, description in
                     check_freshness(operations + control.operations + reads) if kind == "stale_read"}

@@ -41,6 +41,8 @@ class Faults:
             ("pause leader", partial(cluster.pause_process, leader=True)),
             ("crash leader", partial(cluster.crash_process, leader=True)),
             ("two failovers", cluster.fail_over_twice),
+            ("failover during pause", lambda: cluster.fail_over_during_pause(
+                [cluster.find_cache(name) for name in ("gateway-0", "counters-0")])),
             ("lose quorum", cluster.lose_quorum),
             ("restart PostgreSQL", partial(database.restart_server, "fast")),
             ("crash PostgreSQL", partial(database.restart_server, "immediate")),

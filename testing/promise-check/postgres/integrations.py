@@ -42,6 +42,8 @@ class JavaCluster(Cluster):
         """Returns the process that holds the instance's database connections."""
         return self.find_process(id=instance_id)
 
+    find_cache = find_application
+
     def start_stopped_processes(self):
         self.run_pulse("up")
 
@@ -88,7 +90,7 @@ class SidecarCluster(ExternalCluster):
             instance_id: ["-cp", f"classes:{find_library_classpath()}", "SidecarApplication", database.url,
                           *map(str, ports[instance_id])] for instance_id in INSTANCE_IDS})
 
-    list_gateways = JavaCluster.list_gateways
+    list_gateways, find_cache = JavaCluster.list_gateways, JavaCluster.find_cache
 
     def is_ready(self, instance_id):
         return self.list_processes(id=instance_id, ready=True)
@@ -132,6 +134,8 @@ class SpringCluster(ExternalCluster):
 
     def list_gateways(self):
         return [{"id": instance_id, "http_url": self.get_url(instance_id)} for instance_id in INSTANCE_IDS[:2]]
+
+    find_cache = ExternalCluster.find_application
 
     def get_url(self, instance_id):
         return f"http://127.0.0.1:{self.http_ports[instance_id]}"
