@@ -53,6 +53,9 @@ public final class ClusterFileWatcher {
     } catch (InvalidInputException e) {
       logger.error("Keeping the previous configuration: {}", e.getMessage());
       return false;
+    } catch (OutOfMemoryError e) {
+      loadedVersion = ""; // The next poll loads this version again.
+      throw e;
     }
   }
 

@@ -7,6 +7,7 @@ import dev.pulsecache.runtime.NodeOptions;
 import dev.pulsecache.transport.ChannelCustomizer;
 import dev.pulsecache.transport.ChannelFactory;
 import dev.pulsecache.transport.EpollLoop;
+import dev.pulsecache.transport.GuardedTask;
 import dev.pulsecache.transport.IoLoop;
 import dev.pulsecache.transport.TlsCredentials;
 import io.micrometer.core.instrument.Gauge;
@@ -18,15 +19,14 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.ConcurrentLinkedDeque;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * What surrounds the node of any process, launched or embedded: the main event loop, the sockets'
@@ -34,17 +34,15 @@ import org.slf4j.LoggerFactory;
  * Its own meters are those of the certificates. Thread-safe.
  */
 public final class ProcessHost implements MeterBinder, AutoCloseable {
-  private static final Logger logger = LoggerFactory.getLogger(ProcessHost.class);
   private static final Duration CERTIFICATE_POLL_INTERVAL = Duration.ofSeconds(1);
 
   private final ChannelFactory channelFactory;
   private final IoLoop loop;
   private final PrometheusMeterRegistry meterRegistry =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-  private final ScheduledExecutorService poller =
-      Executors.newSingleThreadScheduledExecutor(
-          Thread.ofPlatform().name("pulse-reload").daemon().factory());
+  private final List<Thread> pollThreads = new CopyOnWriteArrayList<>();
   private final Deque<Runnable> closeActions = new ConcurrentLinkedDeque<>();
+  private volatile boolean isClosed;
 
   /** Throws {@link dev.pulsecache.config.InvalidInputException} if a TLS file is unusable. */
   public ProcessHost(ClusterConfig config, ChannelCustomizer customizer) {
@@ -81,10 +79,16 @@ public final class ProcessHost implements MeterBinder, AutoCloseable {
 
   /** Passes each valid change of the cluster file to {@code listener}, on a background thread. */
   public void watchClusterFile(ClusterFileWatcher watcher, Consumer<ClusterConfig> listener) {
+    var needsRetry = new AtomicBoolean();
     schedulePoll(
         () -> {
-          if (watcher.pollChange()) {
-            listener.accept(watcher.getConfig());
+          if (needsRetry.getAndSet(false) || watcher.pollChange()) {
+            try {
+              listener.accept(watcher.getConfig());
+            } catch (OutOfMemoryError e) {
+              needsRetry.set(true);
+              throw e;
+            }
           }
         },
         ClusterFileWatcher.POLL_INTERVAL);
@@ -110,7 +114,15 @@ public final class ProcessHost implements MeterBinder, AutoCloseable {
   /** Idempotent. */
   @Override
   public void close() {
-    poller.close();
+    isClosed = true;
+    for (Thread thread : pollThreads) {
+      LockSupport.unpark(thread);
+      try {
+        thread.join();
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+      }
+    }
     for (Runnable action = closeActions.poll(); action != null; action = closeActions.poll()) {
       action.run();
     }
@@ -125,17 +137,16 @@ public final class ProcessHost implements MeterBinder, AutoCloseable {
         .register(registry);
   }
 
+  /** An executor's thread allocates between tasks, and can be lost while the heap is full. */
   private void schedulePoll(Runnable poll, Duration interval) {
-    Runnable task =
+    long intervalNs = interval.toNanos();
+    Runnable pollLoop =
         () -> {
-          try {
-            poll.run();
-          } catch (RuntimeException e) {
-            logger.error("A reload failed", e); // Thrown, it would cancel every later poll.
+          while (!isClosed) {
+            GuardedTask.runTask(poll);
+            LockSupport.parkNanos(intervalNs);
           }
         };
-    var _ =
-        poller.scheduleWithFixedDelay(
-            task, interval.toNanos(), interval.toNanos(), TimeUnit.NANOSECONDS);
+    pollThreads.add(Thread.ofPlatform().name("pulse-reload").daemon().start(pollLoop));
   }
 }

@@ -111,9 +111,12 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
 
   private void handleManagerFailure(Throwable cause) {
     isReady.set(false);
-    loop.execute(this::close);
-    logger.error("The cache manager has failed; this instance stops serving", cause);
-    termination.completeExceptionally(cause);
+    try {
+      loop.execute(this::close);
+      logger.error("The cache manager has failed; this instance stops serving", cause);
+    } finally {
+      termination.completeExceptionally(cause); // Both calls above can run out of memory.
+    }
   }
 
   /** Returns a future that fails if the node stops itself; the process should then exit. */

@@ -8,8 +8,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * An {@link IoLoop} on epoll and one daemon thread at a time. An iteration runs tasks and timers
@@ -17,8 +15,6 @@ import org.slf4j.LoggerFactory;
  * awake.
  */
 public final class EpollLoop implements IoLoop {
-  private static final Logger logger = LoggerFactory.getLogger(EpollLoop.class);
-
   private static final long SHUTDOWN_TIMEOUT_S = 5;
 
   private final List<Runnable> iterationHooks = new CopyOnWriteArrayList<>();
@@ -27,7 +23,7 @@ public final class EpollLoop implements IoLoop {
   private final NettyLoop nettyLoop;
 
   public EpollLoop(String threadName) {
-    nettyLoop = new NettyLoop(threadName, this::finishIteration, EpollLoop::runTask);
+    nettyLoop = new NettyLoop(threadName, this::finishIteration, GuardedTask::runTask);
   }
 
   @Override
@@ -51,7 +47,8 @@ public final class EpollLoop implements IoLoop {
 
   @Override
   public Timer schedule(Runnable task, long delayNs) {
-    Future<?> future = nettyLoop.schedule(() -> runTask(task), delayNs, TimeUnit.NANOSECONDS);
+    Future<?> future =
+        nettyLoop.schedule(() -> GuardedTask.runTask(task), delayNs, TimeUnit.NANOSECONDS);
     return () -> future.cancel(false);
   }
 
@@ -59,7 +56,7 @@ public final class EpollLoop implements IoLoop {
   public Timer scheduleWithFixedDelay(Runnable task, long delayNs) {
     Future<?> future =
         nettyLoop.scheduleWithFixedDelay(
-            () -> runTask(task), delayNs, delayNs, TimeUnit.NANOSECONDS);
+            () -> GuardedTask.runTask(task), delayNs, delayNs, TimeUnit.NANOSECONDS);
     return () -> future.cancel(false);
   }
 
@@ -100,17 +97,10 @@ public final class EpollLoop implements IoLoop {
   }
 
   private void finishIteration() {
-    iterationHooks.forEach(EpollLoop::runTask);
+    iterationHooks.forEach(GuardedTask::runTask);
     while (!beforeFlushTasks.isEmpty() || !flushTasks.isEmpty()) {
-      runTask(beforeFlushTasks.isEmpty() ? flushTasks.remove() : beforeFlushTasks.remove());
-    }
-  }
-
-  private static void runTask(Runnable task) {
-    try {
-      task.run();
-    } catch (Throwable e) {
-      logger.error("Event loop task failed", e);
+      GuardedTask.runTask(
+          beforeFlushTasks.isEmpty() ? flushTasks.remove() : beforeFlushTasks.remove());
     }
   }
 }

@@ -31,6 +31,31 @@ class IoLoopTest {
   }
 
   @Test
+  void periodicTimerSurvivesAnErrorThatCannotBeLogged() {
+    var runCount = new AtomicInteger();
+    var repeated = new CompletableFuture<Void>();
+    var _ =
+        loop.scheduleWithFixedDelay(
+            () -> {
+              if (runCount.incrementAndGet() == 1) {
+                throw new UnloggableError();
+              }
+              repeated.complete(null);
+            },
+            1_000_000);
+    assertThat(repeated).succeedsWithin(Duration.ofSeconds(30));
+  }
+
+  private static final class UnloggableError extends OutOfMemoryError {
+    private static final long serialVersionUID = 1;
+
+    @Override
+    public String getMessage() {
+      throw new OutOfMemoryError("injected");
+    }
+  }
+
+  @Test
   void systemClockAdvancesWithNanoTimeOnAndOffTheLoop() throws Exception {
     long referenceStartNs = System.nanoTime();
     long startNs = loop.submit(SystemClock.INSTANCE::getMonotonicNs).join();

@@ -8,6 +8,7 @@ import dev.pulsecache.config.ServiceConfig;
 import dev.pulsecache.runtime.call.Caller;
 import dev.pulsecache.runtime.call.Peer;
 import dev.pulsecache.runtime.call.Router;
+import dev.pulsecache.transport.GuardedTask;
 import dev.pulsecache.transport.IoLoop;
 import java.io.IOException;
 import java.time.Duration;
@@ -74,7 +75,7 @@ public final class Membership implements AutoCloseable {
               Thread.ofPlatform()
                   .name("pulse-dns-" + service)
                   .daemon()
-                  .start(() -> pollDns(service, router)));
+                  .start(() -> pollDnsUntilClosed(service, router)));
       return;
     }
     List<InstanceConfig> instances = serviceConfig == null ? List.of() : serviceConfig.instances();
@@ -84,6 +85,15 @@ public final class Membership implements AutoCloseable {
             .toList(),
         config.routingSubsetSize());
     router.firstLookup.complete(null);
+  }
+
+  private void pollDnsUntilClosed(String service, ServiceRouter router) {
+    Runnable pollLoop = () -> pollDns(service, router);
+    long intervalNs = DNS_INTERVAL.toNanos();
+    while (!isClosed) {
+      GuardedTask.runTask(pollLoop);
+      LockSupport.parkNanos(intervalNs);
+    }
   }
 
   /** A failed lookup keeps the previous addresses, so a DNS outage does not stop traffic. */
