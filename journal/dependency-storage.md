@@ -55,3 +55,19 @@ Reclamation first ran a fixed 256 steps per loop iteration. In `dependency-overf
 of 200 edges, so the busier the loop, the further cleanup fell behind. After 115 s the bookkeeping stood at exactly its 128 MiB,
 handler runs per request rose from 1.12 to 1.40, and 1.1% of the scan was refused. Each slice now gets one more step per 16 bytes
 requested since the last one.
+
+## Open: eviction under pressure
+
+On 45 machines, the run collapsed at 116,000 requests/s. Revocations tripled one second before the first error, and some managers were at their budgets; the
+busiest hosts were also at their packet limit, so the cause is not certain. In the simulation (`--scale 0.01 --rate-factor 3`, budgets of 64 and 24 MiB instead
+of 256 and 128), pressure more than doubles the work. A grantor cannot see the hits above it, and each eviction revokes a chain. Three cheap rules did not help:
+
+| Rule | Handler runs per request at second 30 (the first overflow) | At second 78 |
+|---|--:|--:|
+| Today's (ample budgets: about 2.3 at second 78) | 5.5 | 5.0 |
+| Every early response skips probation, not only an origin's | 4.7 | 4.8 |
+| Also, a result with two or more grants is not evicted | 4.7 | 5.0 |
+| Instead, 15 of 16 victims with a grant are spared | 4.8 | 6.5 |
+
+The first only delays the overflow, and would pin half of the budget under a scan, so none was kept. The missing signal is use at the holders. They could report it in
+`RELEASE` batches, or a full grantor could ask its holders to release their coldest entries instead of choosing for them.

@@ -63,3 +63,10 @@ When a holder evicts a guard, responses that name it go unsaved on that link unt
 Guards should make this case cost the same, but it took 459 and 688 ms on six nearly saturated cores. Those runs also peaked at a
 million revoked results a second, so something revoked dependents one by one. A link that went late under CPU starvation would do
 that (R9), but the cause was not traced.
+
+## Traced: it is not the fan-out
+
+In the simulation the write with 600,000 dependents revokes about 8,000 results, so the guards work. On a quiet 32-core machine (`5d8aef6`, one run) it took 137 ms,
+with 17,900 results revoked in that second and a longest collector pause of 20 ms. Busy cores rose from 2 to 15 in the same second, as every read began to miss. It was also
+each process's first invalidation, and the first write of `dependency-overflow.yaml` shows the same cost of cold code: 75, 47, 35 and 28 ms, then about 15.
+Exercising the invalidation path at start-up is the next thing to try.

@@ -59,3 +59,50 @@ violation (1,631,953 replies). Its errors were mostly timeouts instead of refusa
 
 A third run, after store reads were time-sliced, repeated a pause, both partitions and the power loss of all store machines: 674,688
 replies, all checked, no violation.
+
+## Runs of the first release
+
+These stood in `docs/performance.md` until results survived failures.
+
+
+`pullwick-peak.yaml` through [`pulse multihost`](../docs/multihost.md), one run per size, on shared AMD EPYC virtual machines whose speeds
+differ by up to a factor of 2. Traffic passes through user-space tunnels on the machines' own cores: an idle round trip takes 2 to
+3 ms, and 23,000 packets/s each way cost a machine about 1.5 cores. Generators had their own machines. **No run had a violation,
+and none met the latency targets** of read p99 100 ms and write p99 250 ms together. **400,000 requests/s was not reached.**
+
+| Machines | Cores | Processes | Offered/s | Achieved/s | Per core | Errors | Read p50 / p99 | Write p99 | Calls saved | Replies checked |
+|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 25 | 200 | 304 | 40,000 | 40,000 | 200 | 0 | 19 / 151 ms | 180 ms | 96.6% | all 4,292,767 |
+| 100 | 800 | 1,185 | 103,000 | 103,000 | 129 | 0.097% | 38 / 358 ms | 414 ms | 95.7% | all 25,859,912 |
+| | | | 172,000 | 136,000 | 170 | 21% | 128 / 1,524 ms | 2,392 ms | 95.5% | |
+| 316 | 1,830 | 2,800 | 240,000 | 164,000 | 90 | 32% | 191 / 1,638 ms | 1,802 ms | | all but 36 of 33,360,163 |
+| | | | 400,000 | 213,000 | 117 | 47% | 272 / 3,342 ms | 2,933 ms | | |
+
+- The scales are 0.1, 0.43 and 1. The two larger runs used a copy of the file with a slower ramp, a plateau at 60% and two added price changes, and used
+  `lease: {duration: 4s, interval: 1s, link_timeout: 2s, clock_interval: 4s}`. The largest also used `--shards 100` and ZGC.
+- In the largest run the network failed between three machines, one of them a store host, and many of the others. About a quarter
+  or more of the requests failed at every rate. The three were destroyed from second 130 on, and a fourth at the peak. The rows show
+  a cluster under a fault, not its capacity.
+- On 100 machines a price change of the most popular product took 0.88 s at 103,000 requests/s and 3.4 s at 172,000. A power loss on
+  one machine at 103,000 requests/s left errors at 0.03% of the surrounding 30 s and delayed writes by up to 4.0 s.
+- Lease and clock frames were 5.5% of all frames on 25 machines, and 18% in the largest run, which ended with 484,000 links.
+- Checking took 164 s for 25.9 million replies and 394 s for 33.4 million, on 8 cores.
+
+### Faults on 12 machines
+
+The default scale at 4,000 requests/s, on nine 3-core service machines and three 4-core store machines of the same kind. Faults lasted
+8 s unless stated. All 1,519,472 replies were checked, with no violation. Most failures were refusals while the caches refilled.
+
+| Second | Fault | Failed requests | Errors end within |
+|--:|---|--:|--:|
+| 116 | Two-way partition of a store machine | 25,282 | 20 s |
+| 141 | A store machine receives nothing from the other two | 6,984 | 10 s |
+| 166 | A service machine receives nothing from the other servers | 5,397 | 20 s |
+| 191 | A service machine is paused | 17,117 | 15 s |
+| 216 | A store machine is paused | 10,222 | 15 s |
+| 241 | 5% packet loss on a service machine | 0 | |
+| 256 | A store machine's disk is limited to 20 operations/s | 0 | |
+| 271 | Wall clocks of a store, a service and a generator machine step by 30 s | 0 | |
+| 286 | Power loss on a store machine; restart after 3 s | 1 | |
+| 311 | Power loss on all store machines; restart after 3 s | 48,950 | 25 s |
+| 346 | The machine that leads all shards is destroyed; an empty one replaces it after 73 s | 4,846 | 10 s |

@@ -129,7 +129,12 @@ public final class CachedResponse implements Outcome {
         && (expiry == null || clock.getEpochMs() + MAX_WALL_CLOCK_SKEW_MS < expiry.epochMs());
   }
 
-  /** R8: reads the deadline, then the validity, then the clock. */
+  /**
+   * R8: reads the deadline, then the validity, then the clock. The manager invalidates before it
+   * applies a later lease, so a deadline that was read first is never one that an invalidated
+   * response must not use. In the other order, a thread that paused between the reads could pair an
+   * old validity with a new lease.
+   */
   private boolean isValidUnderLease(Clock clock) {
     AtomicLongArray deadlinesNs = this.deadlinesNs;
     long deadlineNs = deadlinesNs.get(height);
