@@ -43,6 +43,7 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
   private final BackupViews backupViews;
   private final ElectionWait electionWait;
   private final ShardCountCheck shardCountCheck;
+  private final StallDetector stallDetector;
   private final IoLoop.Timer tickTimer;
   private final CompletableFuture<@Nullable Void> drained = new CompletableFuture<>();
   private volatile boolean isStopping;
@@ -79,6 +80,7 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
     this.relays =
         new Relays(
             transport, replica, local.id(), config.store().shards().get(shardIndex).replicas());
+    this.stallDetector = new StallDetector(options.clock());
     this.tickTimer =
         loop.scheduleWithFixedDelay(() -> replica.runOrStop(this::tick), Manager.TICK_INTERVAL_NS);
     Runnable iterationHook = this::finishIteration;
@@ -136,6 +138,7 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
   }
 
   private void tick() {
+    stallDetector.recordTick();
     replica.tick();
     relays.tick();
   }
@@ -188,9 +191,9 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
     loop.execute(() -> relays.updateMembers(config.store().shards().get(shardIndex).replicas()));
   }
 
-  /** Returns whether the replica has caught up, knows a leader and is not stopping. */
+  /** Returns whether the replica has caught up, knows a leader and is not stopping or stalled. */
   public boolean isReady() {
-    return !isStopping && log.isReady();
+    return !isStopping && !stallDetector.isStalled() && log.isReady();
   }
 
   public boolean isLeader() {

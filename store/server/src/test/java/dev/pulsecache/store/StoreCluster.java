@@ -181,6 +181,10 @@ public final class StoreCluster implements AutoCloseable {
     loops.remove(id).close();
   }
 
+  IoLoop getLoop(String id) {
+    return loops.get(id);
+  }
+
   public NetworkFaults getNetwork() {
     return network;
   }

@@ -84,6 +84,24 @@ final class StoreFaultTest {
   }
 
   @Test
+  void replicaIsNotReadyWhileItsEventLoopIsStalled() {
+    cluster = TestApplication.startCluster(directory, 1, Map.of());
+    String leaderId = cluster.awaitLeaderId(0);
+    StoreNode leader = cluster.getReplica(leaderId);
+    waitUntil(leader::isReady);
+    var released = new CompletableFuture<Void>();
+
+    cluster.getLoop(leaderId).execute(released::join);
+    try {
+      waitUntil(() -> !leader.isReady());
+    } finally {
+      released.complete(null);
+    }
+
+    waitUntil(leader::isReady);
+  }
+
+  @Test
   void shedsAReadBacklogAndKeepsServing() {
     cluster = TestApplication.startCluster(directory, 1, TestApplication.LONG_LEASE);
     List<CompletableFuture<?>> bulkReads = new ArrayList<>();
