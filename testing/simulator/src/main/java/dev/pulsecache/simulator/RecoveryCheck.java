@@ -20,8 +20,11 @@ import java.util.function.ToIntFunction;
 
 /** Heals a cluster, and then checks liveness and the absence of leaks. */
 final class RecoveryCheck {
-  /** One lease for the grants of dead holders, and one for a handover or drain that awaits them. */
-  private static final long RECOVERY_TIME_NS = 4 * SECOND_NS;
+  /**
+   * One lease for the grants of dead holders, which a handover awaits, one for the successor's wait
+   * for their links (R18), and a margin for drift and the election.
+   */
+  private static final long RECOVERY_TIME_NS = 5 * SECOND_NS;
 
   /** Below every lease, so an operation that waits for one fails the check. */
   private static final long OPERATION_TIMEOUT_NS = 90 * MILLISECOND_NS;
