@@ -265,6 +265,9 @@ final class HttpConnection {
       if (isLast) {
         reader.discardInput();
       }
+      if (server.isDraining()) {
+        server.extendDrain();
+      }
       releaseWrittenResponse();
       writingExchange = exchange;
       writer.startResponse(exchange.getRequest(), response, server.getDateHeader(), isLast);

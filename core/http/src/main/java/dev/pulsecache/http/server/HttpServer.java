@@ -10,6 +10,7 @@ import io.netty.channel.Channel;
 import io.netty.handler.codec.DateFormatter;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
 import java.util.List;
@@ -28,6 +29,7 @@ import org.slf4j.LoggerFactory;
 public final class HttpServer implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(HttpServer.class);
   private static final long DRAINING_KEEP_ALIVE_MS = 500;
+  private static final long MAX_DRAIN_EXTENSION_MS = 4000;
 
   private final IoLoop loop;
   private final HttpLimits limits;
@@ -45,6 +47,10 @@ public final class HttpServer implements AutoCloseable {
   private volatile LoopPolicy loopPolicy = LoopPolicy.MAIN_LOOP_ONLY;
   private volatile byte[] dateHeader = formatDateHeader();
   private volatile boolean draining;
+  private volatile long drainStartNs;
+
+  /** The time from the start of the drain to its latest response. */
+  private volatile long drainExtensionMs;
 
   /** How many of {@link #additionalGroups} are in use. Written on the main loop. */
   private volatile int additionalLoopCount;
@@ -144,7 +150,14 @@ public final class HttpServer implements AutoCloseable {
   }
 
   long getKeepAliveTimeoutMs() {
-    return draining ? DRAINING_KEEP_ALIVE_MS : limits.idleTimeout().toMillis();
+    return draining ? DRAINING_KEEP_ALIVE_MS + drainExtensionMs : limits.idleTimeout().toMillis();
+  }
+
+  /** Keeps idle connections open while a client still takes one from its pool for each request. */
+  void extendDrain() {
+    drainExtensionMs =
+        Math.min(
+            Duration.ofNanos(System.nanoTime() - drainStartNs).toMillis(), MAX_DRAIN_EXTENSION_MS);
   }
 
   void reserveBodyBytes(int byteCount) {
@@ -202,6 +215,7 @@ public final class HttpServer implements AutoCloseable {
       return;
     }
     ChannelFactory.stopListening(serverChannel);
+    drainStartNs = System.nanoTime();
     draining = true;
     // Clients are about to reuse their idle connections, because each response now ends one.
     mainGroup.resetIdleTimes();

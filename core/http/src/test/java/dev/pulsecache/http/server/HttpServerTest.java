@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -235,6 +236,23 @@ class HttpServerTest {
     assertThat(client.isAtEndOfStream()).isTrue();
     assertThat(Duration.ofNanos(System.nanoTime() - startNs))
         .isGreaterThanOrEqualTo(Duration.ofMillis(500));
+  }
+
+  @Test
+  void drainKeepsAPoolOpenWhileItsClientUsesOneConnectionAfterAnother() throws Exception {
+    List<RawHttpClient> pool = new ArrayList<>();
+    for (int index = 0; index < 8; index++) {
+      pool.add(new RawHttpClient(server.getAddress()));
+    }
+    var _ = server.drain();
+
+    for (RawHttpClient pooledClient : pool) {
+      try (pooledClient) {
+        pooledClient.sendText(formatRequest("GET /pooled"));
+        assertThat(pooledClient.readResponse().body()).isEqualTo("/pooled");
+      }
+      Thread.sleep(150);
+    }
   }
 
   private HttpServer startServer(Duration idleTimeout) throws IOException {
