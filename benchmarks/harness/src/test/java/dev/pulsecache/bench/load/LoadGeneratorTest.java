@@ -3,6 +3,7 @@ package dev.pulsecache.bench.load;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import dev.pulsecache.checker.history.HistoryWriter;
 import dev.pulsecache.config.Address;
@@ -36,7 +37,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 class LoadGeneratorTest {
   private static final int ARRIVAL_COUNT = 20;
 
-  private final List<HttpServer> gateways = new ArrayList<>();
+  private final List<HttpServer> servers = new ArrayList<>();
 
   /** The port that received each request, by the arrival's sequence number. */
   private final Map<String, List<Integer>> portsByArrival = new ConcurrentHashMap<>();
@@ -46,8 +47,8 @@ class LoadGeneratorTest {
   @TempDir Path directory;
 
   @AfterEach
-  void stopGateways() {
-    gateways.forEach(gateway -> gateway.stop(0));
+  void stopServers() {
+    servers.forEach(server -> server.stop(0));
   }
 
   @Test
@@ -135,20 +136,25 @@ class LoadGeneratorTest {
   }
 
   private InstanceConfig startGateway() throws IOException {
+    Address httpAddress = startServer(this::answerRequest);
+    Address adminAddress =
+        startServer(
+            exchange -> {
+              try (exchange) {
+                exchange.sendResponseHeaders(200, -1);
+              }
+            });
+    return new InstanceConfig(
+        "web-" + servers.size(), "web", PortAllocator.allocateAddress(), adminAddress, httpAddress);
+  }
+
+  private Address startServer(HttpHandler handler) throws IOException {
     HttpServer server =
         HttpServer.create(
-            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-            0,
-            "/",
-            this::answerRequest);
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", handler);
     server.start();
-    gateways.add(server);
-    return new InstanceConfig(
-        "web-" + gateways.size(),
-        "web",
-        PortAllocator.allocateAddress(),
-        PortAllocator.allocateAddress(),
-        Address.ofLoopback(server.getAddress().getPort()));
+    servers.add(server);
+    return Address.ofLoopback(server.getAddress().getPort());
   }
 
   private void answerRequest(HttpExchange exchange) throws IOException {
