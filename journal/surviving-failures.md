@@ -86,6 +86,60 @@ all replicas were started from older copies, hid later writes. Both have tests a
 
 A drain moves entries whose dependents will never be read again, because a holder cannot see the hits above it.
 
+### On real processes
+
+The simulation was too kind: it has no compiler. With `failover-at-peak.yaml` at 16,000 requests/s on 32 quiet cores (one run each), `5d8aef6` met 9 of 16
+objectives and failed 6.8% and 9.1% of the requests after a leader's crash and pause. `946e42d` met 14 and failed none; the log between the two commits has the
+changes. What remains is the first second of the new leader, whose JVM has only ever run the follower's code.
+
+Of a million simulator seeds at `946e42d`, one (918400) exceeded the liveness bound. A handover waited a lease for cut-off holders, and its successor
+waited another for links that were not retired, which the 4 s allowed for recovery did not cover. The allowance is now 5 s. A leader that has
+waited out a link could retire it before it hands over.
+
+### Open
+
+- After a forced recovery from one old disk, an entry granted after its last lease can hold a lost write and still be reclaimed by a holder that was paused
+  throughout (reasoned, not tested). The operator is told to restart such instances. Ending the key history in a forced recovery would remove the step.
+- A slow holder still delays writes for up to a lease. A grantor could ping it on a control link, and stop granting to it before a write has to wait.
+
+### The first release, for comparison
+
+`bin/pulse bench benchmarks/workloads/pullwick-peak.yaml benchmarks/workloads/pullwick-faults.yaml --server-cores 18`, one run at 4,000 requests/s,
+with another benchmark on 12 of the other cores. All 1,494,182 replies were checked, with no violation.
+
+| Fault | Failed requests |
+|---|--:|
+| Crash, partition and 800 ms delay of an inner instance; rolling restart of two services | 0 |
+| Pause of a gateway | 802 timeouts |
+| Crash of a store leader | about 10,100 refusals, nearly all within 5 s |
+| Every cache dropped | about 12,900 refusals, within 10 s |
+
+It met 14 of 16 objectives. Errors during the first five faults were 2.1% against a limit of 0.5%, and read p99 after the leader's
+crash was 52 ms against 50. A new leader knows no grants, so everything derived from its shard is computed again.
+
+`bin/pulse bench benchmarks/workloads/fault-campaign.yaml --shards 2`, on 17 processes, with these options:
+
+| Options | Commit | Faults injected | Replies checked | Errors | Violations |
+|---|---|--:|--:|--:|--:|
+| `--random-faults 220 --duration 880` | `23b2967` | 220 | 11,523,682 | 0.65% | 0 |
+| `--random-faults 400 --duration 600 --fault-seed 2 --rate-factor 0.4` | just before `45125d7` | 400 | 2,810,198 | 10.3% | 0 |
+| `--random-faults 220 --duration 880 --fault-seed 3` | `bf8f55f` | 220 | 11,575,778 | 0.23% | 0 |
+| `--random-faults 120 --duration 500 --fault-seed 904` | `5edc26e` | 120 | 6,493,666 | 0.02% | 0 |
+| `--random-faults 120 --duration 500 --fault-seed 905` | `5edc26e` | 120 | 6,486,743 | 0.11% | 0 |
+| `--random-faults 80 --duration 380 --fault-seed 77` | `6f0cf77` | 80 | 4,861,116 | 0.43% | 0 |
+
+One fault at a time on the same workload, at 4,000 requests/s with one shard and no client retries:
+
+| Fault | Failed requests | Slowest read | Slowest write |
+|---|--:|--:|--:|
+| Crash of an inner instance | 0 | 0.10 s | 1.73 s |
+| Partition of an inner instance | 0 | 0.50 s | 2.07 s |
+| 800 ms delay of an inner instance | 0 | 0.46 s | 1.81 s |
+| Pause of one of three gateways | 1,377 (sent to it before its health check failed) | 0.37 s | 2.08 s |
+| Crash of the store leader | 0 | 0.76 s | 2.23 s |
+| Partition of the store leader | 0 | 1.14 s | 3.39 s |
+| All caches dropped | 0 | 0.16 s | 0.17 s |
+
 ## Not built: leases from a coordinator
 
 If every process held one lease from a membership service, as in FaRM, links would need none, and a failure would be announced
