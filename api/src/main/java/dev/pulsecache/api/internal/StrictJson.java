@@ -36,6 +36,7 @@ import tools.jackson.databind.introspect.JacksonAnnotationIntrospector;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.module.SimpleModule;
 import tools.jackson.databind.type.LogicalType;
+import tools.jackson.databind.util.StdDateFormat;
 
 /**
  * The Jackson configuration for input from clients and operators. It refuses whatever Jackson would
@@ -50,6 +51,8 @@ final class StrictJson {
           .withCoercionConfig(
               LogicalType.Boolean,
               config -> config.setCoercion(CoercionInputShape.Integer, CoercionAction.Fail))
+          // By default, a java.util.Date of February 30 becomes March 2.
+          .defaultDateFormat(new StdDateFormat().withLenient(false))
           .annotationIntrospector(new RequiredParameters())
           .addModule(
               new SimpleModule("pulse-strict-json").setDeserializerModifier(new StrictScalars()))

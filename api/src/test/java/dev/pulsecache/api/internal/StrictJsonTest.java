@@ -16,6 +16,8 @@ import java.time.Month;
 import java.time.Year;
 import java.time.YearMonth;
 import java.util.Arrays;
+import java.util.Calendar;
+import java.util.Date;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -43,6 +45,8 @@ class StrictJsonTest {
       @Nullable DayOfWeek day,
       Optional<Instant> time,
       @Nullable LocalDate date,
+      @Nullable Date created,
+      @Nullable Calendar due,
       @Nullable LocalDateTime start,
       @Nullable Duration timeout,
       @Nullable Boolean flag,
@@ -72,6 +76,14 @@ class StrictJsonTest {
     public boolean isEmpty() {
       return names.isEmpty();
     }
+  }
+
+  @Test
+  void acceptsAValidDate() {
+    byte[] body = "{\"created\":\"2027-02-28T10:00:00.000Z\"}".getBytes(UTF_8);
+
+    assertThat(Codec.json(Request.class).decodeRequestBody(body).created())
+        .isEqualTo(Instant.parse("2027-02-28T10:00:00Z"));
   }
 
   @ParameterizedTest
@@ -106,6 +118,8 @@ class StrictJsonTest {
           {"date":"2027-01-08T23:00:00Z"}           | field 'date'
           {"date":"2027-02-30"}                     | field 'date'
           {"start":"2027-01-08T23:00:00Z"}          | field 'start'
+          {"created":"2027-02-30"}                  | field 'created'
+          {"due":"2027-02-30T10:00:00Z"}            | field 'due'
           {"timeout":5}                             | field 'timeout'
           {"flag":2}                                | field 'flag'
           {"level":200}                             | field 'level'
