@@ -5,7 +5,7 @@ A model-made check, by a model that had written none of the product, its simulat
 ## Method
 
 The benchmark's checker shares the workload language, and its authors' assumptions, with the services that it checks.
-[`tools/promise-check`](../tools/promise-check) has its own application, client and analysis. A general linearizability search
+[`testing/promise-check`](../testing/promise-check) has its own application, client and analysis. A general linearizability search
 was not built: with counters that only increase, each response has bounds that two binary searches find, and a threshold over
 a counter is still checkable. The price is that deletes and values that return to an earlier state are not exercised.
 
@@ -59,3 +59,71 @@ reads one key twice, because two edges exclude a re-run. A re-run that branches 
 | The simulator's two excluded parameter combinations | The exclusion also removed their safety coverage. With both restored and mixed leases forced, 30,000 seeds gave 12 liveness failures and no stale read. |
 
 The check also passed on `6f0cf77`, the last change to product code: 1,288,867 requests with TLS and every hit eligible for audit.
+
+## Second round: failover rules, admission control and the integrations
+
+Again by a model that had written none of the code. All timings are rough: the runs had 3 to 9 cores of a shared 32-core
+AMD EPYC virtual machine with a load average of 19 to 79. The database was PostgreSQL 15; version 18 was not checked.
+
+### Method
+
+`run_postgres.py` reuses the client and the bounds. Its three applications were written from the user docs. Design choices:
+
+- **A counter is a sum over three tables,** and each write changes it through one table only. One row per counter would
+  pass with the join's dependencies missing.
+- **A deferred trigger sleeps inside `COMMIT`.** That holds a writer after its barrier with no hook in the product, in all three
+  integrations, and the commit then succeeds after its writer has died. A writer that stops before it sends `COMMIT` is hit only by chance.
+- **The check reads the database after each fault,** so an unacknowledged commit bounds later reads too.
+- **Some keys are written only by faults,** and each fault waits until they all hit. On a hot key the next write masks a lost invalidation.
+- **Every run ends with a write that disables the triggers in the catalog,** and fails unless that is reported as stale.
+
+### Can it fail?
+
+| Defect | Result |
+|---|---|
+| `--mode ttl` | 6,906 stale reads in 39,949 requests |
+| The write that bypasses tracking | 64 of 64 reads stale, in each integration |
+| Joined rows get no grants (sidecar) | 504 stale reads |
+| `pulse.has_ended` is always true, so a block is deleted before the commit | 781 stale reads and two audit alarms |
+| A new leader grants a reclaimed key that has changed (R17) | **Passed** at first; then 110 stale reads with PostgreSQL, and 2 with the store |
+
+Wrong guess: that two failovers in a row would exercise R17's comparison. They did not expose the defect. It shows when a holder is
+paused across the failover and the writes that follow, so both scripts now have that fault. The control first found only 32 of 64 reads:
+on keys with an unacknowledged commit, the count of acknowledgements lags the value. It now reads the database after its write.
+
+### Runs
+
+No run on unchanged product code showed a stale read, a lost or doubled write, an applied refusal or an audit alarm.
+
+| Commit | Check | Cores | Requests | Hits | Faults | Result |
+|---|---|--:|--:|--:|--:|---|
+| `2e9eec8` | Java API | 3 | 1,817,601 | | 14 | **Failed**: findings 1 and 2, and a cold gateway's 503 and 504 |
+| `38cef31` | Spring and sidecar, at once | 3 | 625,221 | 312,782 | 3 and 18 | **Failed**: overload, and finding 3 |
+| `96a2544` | Spring, at 0.4 of the load | 3 | 129,908 | 75,090 | 19 | Passed |
+| `997301b` | Java API | 8 | 1,435,921 | 592,231 | 16 | **Failed**: finding 2 |
+| `997301b` | `PostgresTracker`, Spring, sidecar | 6, 6, 8 | 735,518 | 456,346 | 18, 19, 20 | Passed |
+| `acdafdd` | Java API | 8 | 1,412,223 | 633,538 | 17 | Passed, with finding 2 still unfixed |
+| `08d1200` | `PostgresTracker` | 8 | 237,706 | 154,659 | 19 | Passed |
+| `08d1200` | Spring | 8 | 280,227 | 178,940 | 20 | Passed |
+| `08d1200` | Sidecar | 7 | 270,311 | 166,734 | 21 | Passed |
+| `c64ee21` | Java API | 8 | 1,519,669 | 673,536 | 17 | Passed |
+
+In the last three PostgreSQL runs, joins on idle keys had 100% hits, rounded, under 30 unrelated writes a second. In the overloaded
+Spring run, writers queued on the hot rows, exhausted the pool, and the open-loop client's 8,000 connections filled a 512 MiB heap.
+The applications now get 1 GiB; the load is unchanged. A phase's slowest request can belong to the next fault, if it was in flight at its start.
+
+### Findings
+
+| # | Finding | Outcome |
+|--:|---|---|
+| 1 | Admission took a shard without a majority for overload. The gateways refused 63% of all requests, for the healthy shard too, and still 9% ten seconds after the election. | Fixed by `96a2544`; not seen since |
+| 2 | A draining gateway lost 111 and 25 requests. In the second case it closed all idle connections 500 ms after its port, while the client was still taking one per request from a large pool. | Fixed by `4d40698`. It was intermittent, so one pass proves little. |
+| 3 | `pulse postgres attach` found no leader of a healthy store, from a cold JVM on starved cores. | It now waits 30 s. `exec` can still log "The store answers again" for a healthy store. |
+| 4 | `postgresql.md` says that without the store, reads wait at most 1 s and then go uncached. They took up to 3.5 s, and up to 328 per outage failed. Where the cause was recorded, it was the pool's timeout: waiting requests hold their connections. | **Open**; the docs now state it |
+| 5 | Soon after each Spring process starts, it logs that a native JPA query "did network I/O other than a tracked query or call", although the method runs only that query. Later runs are cached. | **Open**, not diagnosed; it costs misses and misleads |
+| 6 | Without a store, a Spring commit throws `PessimisticLockingFailureException`, which applications commonly retry as a lock conflict. `spring.md` does not name it. | **Open** |
+| 7 | When all instances start cold under full load, requests fail for several seconds. The check permits that only in its warm-up. | **Open** |
+
+All three applications worked as first written. The docs lacked three things: where a Java application creates its pool, given that store
+replicas load it too; that `runQuery` and `runTransaction` throw `SQLException`, which a client sees as 500; and an example of the sidecar's
+`get_changes`, barrier and `confirm_barrier` sequence, which is one table cell.
