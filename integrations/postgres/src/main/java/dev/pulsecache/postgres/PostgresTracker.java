@@ -10,7 +10,6 @@ import dev.pulsecache.runtime.call.CallScope;
 import dev.pulsecache.runtime.call.ExternalReads;
 import dev.pulsecache.runtime.handler.HandlerContext;
 import dev.pulsecache.runtime.store.StoreClient;
-import java.lang.reflect.Proxy;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -70,12 +69,6 @@ public final class PostgresTracker implements AutoCloseable {
     }
   }
 
-  /** Like {@link #runQuery(ReadContext, SqlFunction)}. The declaration is ignored. */
-  public <T> T runQuery(ReadContext context, List<Dependency> dependencies, SqlFunction<T> query)
-      throws SQLException {
-    return runQuery(context, query);
-  }
-
   /** Returns a view of {@code connection} whose queries and commits belong to one handler run. */
   public Connection wrapConnection(Connection connection, ReadContext context) {
     if (ExternalReads.allowsWrites(getScope(context))) {
@@ -94,22 +87,6 @@ public final class PostgresTracker implements AutoCloseable {
   public Connection wrapConnection(Connection connection, ServiceNode node, SqlScope scope) {
     return JdbcProxy.createProxy(
         Connection.class, new TrackedConnection(this, connection, scope, createCommits(node)));
-  }
-
-  /**
-   * Does nothing if {@link #wrapConnection} returned {@code connection}. The statements of any
-   * other connection cannot be seen, so the result is not cached.
-   */
-  public void declareDependencies(
-      ReadContext context, Connection connection, List<Dependency> dependencies)
-      throws SQLException {
-    if (!Proxy.isProxyClass(connection.getClass())
-        || !(Proxy.getInvocationHandler(connection) instanceof TrackedConnection)) {
-      markUncacheable(
-          context,
-          UncacheableReason.UNTRACKED_STATEMENT,
-          "the connection is not from PostgresTracker.wrapConnection");
-    }
   }
 
   /**

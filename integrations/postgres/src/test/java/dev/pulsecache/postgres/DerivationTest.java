@@ -244,26 +244,6 @@ final class DerivationTest extends TrackerTestBase {
   }
 
   @Test
-  void wrongDeclarationCannotCauseStaleHit() {
-    List<Dependency> wrong =
-        List.of(Dependency.onRows("prices", "id", 2), Dependency.onTable("absent"));
-    String sql = "SELECT name FROM offers WHERE id = 11";
-    int script =
-        addScript(context -> tracker.runQuery(context, wrong, session -> executeSql(session, sql)));
-    assertThat(cluster.callUntilCached(READER, SCRIPT, script)).isEqualTo("acme");
-    commitSql("UPDATE brands SET name = 'z'");
-    assertThat(cluster.call(READER, SCRIPT, script)).isEqualTo("z");
-
-    int unseen =
-        addScript(
-            context -> {
-              tracker.declareDependencies(context, connection, wrong);
-              return executeSql(connection, sql);
-            });
-    assertUncacheable(SCRIPT, unseen, UnsavedReason.UNTRACKED_STATEMENT);
-  }
-
-  @Test
   void derivesDependenciesOfAnotherProcess() {
     int script =
         addScript(
