@@ -14,6 +14,10 @@ import org.jspecify.annotations.Nullable;
  * @param cacheablePaths path patterns in which {@code *} is one segment and {@code **} any suffix
  * @param constantPaths path patterns whose responses are cached even with no tracked input
  * @param ignoredHeaders request headers that neither the key nor the application gets
+ * @param allowMissingContext whether an outbound request without {@code Pulse-Context} is forwarded
+ *     instead of refused, so that an application works before it propagates the header. It is off
+ *     by default because each such request makes every request in progress uncacheable. Turn it on
+ *     while migrating an application. See journal/sidecar.md.
  * @param partitionPartCounts by store table, the number of key parts that select the shard
  */
 public record SidecarConfig(

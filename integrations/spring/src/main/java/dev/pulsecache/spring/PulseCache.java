@@ -1,11 +1,7 @@
 package dev.pulsecache.spring;
 
-import dev.pulsecache.postgres.Dependency;
 import java.time.Instant;
-import java.util.List;
 import java.util.concurrent.Executor;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Declares the inputs of the {@link PulseCacheable} method that the current thread is running.
@@ -14,29 +10,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PulseCache {
   private PulseCache() {}
-
-  /**
-   * Runs {@code query}.
-   *
-   * @deprecated Dependencies are derived from each statement, so {@code dependency} is ignored.
-   */
-  @Deprecated
-  @SuppressWarnings("InlineMeSuggester")
-  public static <T extends @Nullable Object> T runQuery(Dependency dependency, Supplier<T> query) {
-    return query.get();
-  }
-
-  /**
-   * Runs {@code query}.
-   *
-   * @deprecated Dependencies are derived from each statement, so {@code dependencies} is ignored.
-   */
-  @Deprecated
-  @SuppressWarnings("InlineMeSuggester")
-  public static <T extends @Nullable Object> T runQuery(
-      List<Dependency> dependencies, Supplier<T> query) {
-    return query.get();
-  }
 
   /** Prevents caching of the current result and of everything derived from it. */
   public static void markUncacheable() {

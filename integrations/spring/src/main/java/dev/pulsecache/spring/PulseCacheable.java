@@ -22,9 +22,12 @@ import java.lang.annotation.Target;
 public @interface PulseCacheable {
   /**
    * Whether other services of the cluster may cache the HTTP response, and results derived from it.
-   * Their hits do not reach this service, so set it only if the filters' decision for a given
-   * request never changes. It has no effect on a request with a cookie or with a user's
-   * credentials. A calling service's own credentials are a part of the key.
+   * It has no effect on a request with a cookie or with a user's credentials. A calling service's
+   * own credentials are a part of the key.
+   *
+   * <p>It gains hits along a whole chain of services: without it, no caller's result is cached. It
+   * is off by default because those hits skip this service's filters. Turn it on if their decision
+   * for a given request never changes. See journal/spring.md, "Hits at callers".
    */
   boolean cacheAtCallers() default false;
 }

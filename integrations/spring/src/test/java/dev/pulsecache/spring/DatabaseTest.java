@@ -40,7 +40,6 @@ class DatabaseTest {
   @ValueSource(
       strings = {
         "/price",
-        "/price/wrong-declaration",
         "/price/wrapping-data-source",
         "/price/boot-executor",
         "/price/wrapped-executor",

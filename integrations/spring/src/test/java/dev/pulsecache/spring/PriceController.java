@@ -1,6 +1,5 @@
 package dev.pulsecache.spring;
 
-import dev.pulsecache.postgres.Dependency;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
@@ -67,11 +66,8 @@ class PriceController {
 
   @PulseCacheable
   @GetMapping("/price/{mode}")
-  @SuppressWarnings("deprecation") // Programs still call runQuery.
   String getPrice(@PathVariable String mode) throws SQLException {
     return switch (mode) {
-      case "wrong-declaration" ->
-          PulseCache.runQuery(Dependency.onRows("prices", "id", 2), this::queryPrice);
       case "common-pool" -> CompletableFuture.supplyAsync(this::queryPrice).join();
       case "boot-executor" -> executor.submitCompletable(this::queryPrice).join();
       case "wrapped-executor" ->
