@@ -33,6 +33,13 @@ public sealed interface Frame {
 
   /** Grantor to holder: the answer to a {@link Request}. */
   sealed interface Response extends Frame {
+    long UNKNOWN_SERVICE_TIME = -1;
+
+    /** Returns how long the grantor had the request, or {@link #UNKNOWN_SERVICE_TIME}. */
+    long serviceTimeNs();
+
+    Response withServiceTime(long newServiceTimeNs);
+
     long requestId();
 
     Status status();
@@ -41,8 +48,18 @@ public sealed interface Frame {
   }
 
   /** A response that must not be cached. */
-  record UnsavedResponse(long requestId, Status status, byte[] body, UnsavedReason reason)
-      implements Response {}
+  record UnsavedResponse(
+      long requestId, Status status, byte[] body, UnsavedReason reason, long serviceTimeNs)
+      implements Response {
+    public UnsavedResponse(long requestId, Status status, byte[] body, UnsavedReason reason) {
+      this(requestId, status, body, reason, UNKNOWN_SERVICE_TIME);
+    }
+
+    @Override
+    public Response withServiceTime(long newServiceTimeNs) {
+      return new UnsavedResponse(requestId, status, body, reason, newServiceTimeNs);
+    }
+  }
 
   /**
    * A response that is also the save message (R1).
@@ -60,8 +77,36 @@ public sealed interface Frame {
       int height,
       @Nullable Expiry expiry,
       long[] guardIds,
-      int runCount)
-      implements Response {}
+      int runCount,
+      long serviceTimeNs)
+      implements Response {
+    public SavedResponse(
+        long requestId,
+        Status status,
+        byte[] body,
+        long grantId,
+        int height,
+        @Nullable Expiry expiry,
+        long[] guardIds,
+        int runCount) {
+      this(
+          requestId,
+          status,
+          body,
+          grantId,
+          height,
+          expiry,
+          guardIds,
+          runCount,
+          UNKNOWN_SERVICE_TIME);
+    }
+
+    @Override
+    public Response withServiceTime(long newServiceTimeNs) {
+      return new SavedResponse(
+          requestId, status, body, grantId, height, expiry, guardIds, runCount, newServiceTimeNs);
+    }
+  }
 
   /** Grantor to holder: a grant without content, on which later saved responses rely (R15). */
   record Guard(long grantId, int height) implements Frame {}

@@ -5,6 +5,13 @@ package dev.pulsecache.protocol;
  * the manager: a close is reported in a later event.
  */
 public interface FrameSink {
+  int LATEST_WIRE_VERSION = 3;
+
+  /** Returns the version that the link uses. A grantor knows it from the start. */
+  default int getWireVersion() {
+    return LATEST_WIRE_VERSION;
+  }
+
   /** Enqueues {@code frame} in order. A full queue closes the link; a closed link discards it. */
   void send(Frame frame);
 

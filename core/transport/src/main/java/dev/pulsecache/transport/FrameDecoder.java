@@ -122,7 +122,11 @@ final class FrameDecoder {
     byte[] body = readPayload(input);
     if (type == FrameHeader.UNSAVED_RESPONSE) {
       return new Frame.UnsavedResponse(
-          requestId, status, body, readEnum(input, "unsaved reason", UNSAVED_REASONS));
+          requestId,
+          status,
+          body,
+          readEnum(input, "unsaved reason", UNSAVED_REASONS),
+          readServiceTime(input));
     }
     long grantId = GrantIdCodec.readGrantId(input, 0);
     int height = readBoundedVarint(input, "height", MAX_HEIGHT);
@@ -135,7 +139,12 @@ final class FrameDecoder {
         height,
         expiry,
         GrantIdCodec.readGrantIds(input),
-        readBoundedVarint(input, "run count", Integer.MAX_VALUE));
+        readBoundedVarint(input, "run count", Integer.MAX_VALUE),
+        readServiceTime(input));
+  }
+
+  private static long readServiceTime(ByteBuf input) {
+    return input.isReadable() ? readVarint(input) : Frame.Response.UNKNOWN_SERVICE_TIME;
   }
 
   private static Frame readAck(ByteBuf input) {

@@ -8,6 +8,7 @@ import static dev.pulsecache.transport.WirePrimitives.writeVarint;
 import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Expiry;
 import dev.pulsecache.protocol.Frame;
+import dev.pulsecache.protocol.FrameSink;
 import dev.pulsecache.protocol.StorePosition;
 import io.netty.buffer.ByteBuf;
 import java.util.HashMap;
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("EnumOrdinal") // Ordinals are wire codes; FrameCodecTest pins them.
 final class FrameEncoder {
   private final Map<String, Integer> endpointNumbers = new HashMap<>();
+
+  /** Only a grantor's frames differ between versions, so a holder may encode before it is set. */
+  int wireVersion = FrameSink.LATEST_WIRE_VERSION;
 
   /** Appends {@code frame}. After an exception, neither the encoder nor the output is usable. */
   void encode(Frame frame, ByteBuf output) {
@@ -93,14 +97,15 @@ final class FrameEncoder {
     }
   }
 
-  private static void writeUnsavedResponse(ByteBuf output, Frame.UnsavedResponse response) {
+  private void writeUnsavedResponse(ByteBuf output, Frame.UnsavedResponse response) {
     int headerIndex = startFrame(output);
     writeResponseFields(output, response);
     writeVarint(output, response.reason().ordinal());
+    writeServiceTime(output, response);
     finishFrame(output, headerIndex, FrameHeader.UNSAVED_RESPONSE);
   }
 
-  private static void writeSavedResponse(ByteBuf output, Frame.SavedResponse response) {
+  private void writeSavedResponse(ByteBuf output, Frame.SavedResponse response) {
     int headerIndex = startFrame(output);
     writeResponseFields(output, response);
     GrantIdCodec.writeGrantId(output, response.grantId(), 0);
@@ -112,7 +117,14 @@ final class FrameEncoder {
     }
     GrantIdCodec.writeGrantIds(output, response.guardIds(), 0, response.guardIds().length);
     writeVarint(output, response.runCount());
+    writeServiceTime(output, response);
     finishFrame(output, headerIndex, FrameHeader.SAVED_RESPONSE);
+  }
+
+  private void writeServiceTime(ByteBuf output, Frame.Response response) {
+    if (wireVersion >= 3 && response.serviceTimeNs() != Frame.Response.UNKNOWN_SERVICE_TIME) {
+      writeVarint(output, response.serviceTimeNs());
+    }
   }
 
   private static void writeResponseFields(ByteBuf output, Frame.Response response) {

@@ -1,21 +1,30 @@
 package dev.pulsecache.transport;
 
+import dev.pulsecache.protocol.FrameSink;
 import io.netty.buffer.ByteBuf;
 import org.jspecify.annotations.Nullable;
 
-/** The first message in each direction of a link: the identity of its sender. */
-record Handshake(String clusterName, String instanceId) {
+/**
+ * The first message in each direction of a link: the identity of its sender.
+ *
+ * @param wireVersion the highest version that both the sender and this process support
+ */
+record Handshake(String clusterName, String instanceId, int wireVersion) {
   /** "PULS" in ASCII. */
   private static final int MAGIC = 0x50554C53;
 
   // A link uses the highest wire version that both sides support.
   private static final int MIN_VERSION = 2;
-  private static final int MAX_VERSION = 2;
+  private static final int MAX_VERSION = FrameSink.LATEST_WIRE_VERSION;
 
   private static final int HEADER_BYTES = 8;
 
+  Handshake(String clusterName, String instanceId) {
+    this(clusterName, instanceId, MAX_VERSION);
+  }
+
   void encode(ByteBuf output) {
-    output.writeInt(MAGIC).writeByte(MIN_VERSION).writeByte(MAX_VERSION).writeShort(0);
+    output.writeInt(MAGIC).writeByte(MIN_VERSION).writeByte(wireVersion).writeShort(0);
     int startIndex = output.writerIndex();
     WirePrimitives.writeString(output, clusterName);
     WirePrimitives.writeString(output, instanceId);
@@ -49,7 +58,7 @@ record Handshake(String clusterName, String instanceId) {
     }
     ByteBuf fields = input.skipBytes(HEADER_BYTES).readSlice(length);
     try {
-      return new Handshake(readName(fields), readName(fields));
+      return new Handshake(readName(fields), readName(fields), Math.min(maxVersion, MAX_VERSION));
     } catch (IndexOutOfBoundsException _) {
       throw new WireFormatException("handshake is truncated at " + length + " bytes");
     }

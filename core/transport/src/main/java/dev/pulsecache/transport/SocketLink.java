@@ -102,6 +102,11 @@ final class SocketLink extends ByteToMessageDecoder implements Link {
   }
 
   @Override
+  public int getWireVersion() {
+    return encoder.wireVersion;
+  }
+
+  @Override
   public boolean isOpen() {
     return open;
   }
@@ -218,6 +223,7 @@ final class SocketLink extends ByteToMessageDecoder implements Link {
     }
     handshakeTimer.cancel();
     established = true;
+    encoder.wireVersion = peer.wireVersion();
     peerId = peer.instanceId();
     requireNonNull(channel).attr(ChannelFactory.PEER_ID).set(peerId);
     loop.requestFlush(flushTask);

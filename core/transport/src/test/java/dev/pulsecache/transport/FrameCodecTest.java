@@ -42,6 +42,8 @@ class FrameCodecTest {
               4, Status.OK, new byte[300], (7L << 32) | 9, 16, null, new long[0], 1),
           new Frame.SavedResponse(
               5, Status.NOT_FOUND, new byte[] {8}, 0, 0, new Expiry(1, -2), new long[] {3}, 1),
+          new Frame.UnsavedResponse(6, Status.OK, new byte[0], UnsavedReason.DISABLED, 0),
+          new Frame.SavedResponse(7, Status.OK, new byte[0], 1, 0, null, new long[0], 1, 1L << 33),
           new Frame.Guard(3, 2),
           new Frame.Invalidate(EXTREME_VALUES),
           new Frame.Ack(new long[0]),
@@ -78,6 +80,16 @@ class FrameCodecTest {
     assertThat(decoded)
         .map(Frame::getClass)
         .isEqualTo(FRAMES.stream().map(Frame::getClass).toList());
+  }
+
+  @Test
+  void omitsServiceTimeForWireVersion2() {
+    var response = new Frame.UnsavedResponse(1, Status.OK, new byte[0], UnsavedReason.DISABLED);
+    var encoder = new FrameEncoder();
+    encoder.wireVersion = 2;
+    ByteBuf output = Unpooled.buffer();
+    encoder.encode(response.withServiceTime(500), output);
+    assertThat(output).isEqualTo(Unpooled.wrappedBuffer(encodeFrames(List.of(response))));
   }
 
   @Test
@@ -142,13 +154,14 @@ class FrameCodecTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"2, 2, true", "1, 2, true", "2, 9, true", "3, 9, false", "1, 1, false"})
-  void acceptsPeerThatSharesAWireVersion(int minVersion, int maxVersion, boolean isAccepted) {
+  @CsvSource({"2, 2, 2", "1, 2, 2", "2, 9, 3", "4, 9,", "1, 1,"})
+  void acceptsPeerThatSharesAWireVersion(int minVersion, int maxVersion, Integer expectedVersion) {
     ByteBuf handshake = Unpooled.buffer();
     new Handshake("shop", "cart-0").encode(handshake);
     handshake.setByte(4, minVersion).setByte(5, maxVersion);
-    if (isAccepted) {
-      assertThat(Handshake.decode(handshake)).isEqualTo(new Handshake("shop", "cart-0"));
+    if (expectedVersion != null) {
+      assertThat(Handshake.decode(handshake))
+          .isEqualTo(new Handshake("shop", "cart-0", expectedVersion));
     } else {
       assertThatThrownBy(() -> Handshake.decode(handshake))
           .hasMessageContaining("wire versions %d to %d".formatted(minVersion, maxVersion));
