@@ -4,7 +4,7 @@ import static dev.pulsecache.protocol.CachedResponse.NO_BYTES;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -39,7 +39,7 @@ public final class CacheManager extends Manager {
   boolean isDraining;
 
   private final long incarnationId;
-  private final Map<String, LinkGroup> groupsByName = new HashMap<>();
+  private final Map<String, LinkGroup> groupsByName = new LinkedHashMap<>();
   private final AtomicInteger clearCount = new AtomicInteger();
   private final RenewalWaiters renewalWaiters = new RenewalWaiters(this);
   private final IdleTimer idleTimer = new IdleTimer(this);
@@ -145,7 +145,7 @@ public final class CacheManager extends Manager {
   }
 
   @Override
-  void onLeaseRequested(long nowNs) {
+  void onLeaseRequested() {
     resumeLeases();
   }
 
@@ -342,21 +342,11 @@ public final class CacheManager extends Manager {
   @Override
   void scanHolderLinks(long nowNs) {
     suspendLeasesIfIdle(nowNs);
-    holder.links.values().removeIf(link -> retireIfUnused(link, nowNs));
-    groupsByName.values().removeIf(group -> !group.removeExpiredIds(nowNs));
+    holder.links.values().removeIf(link -> link.tryRemove(nowNs));
+    groupsByName.values().removeIf(group -> !group.tick(nowNs));
     for (HolderLink link : holder.links.values()) {
       link.tick(nowNs);
     }
-  }
-
-  private boolean retireIfUnused(HolderLink link, long nowNs) {
-    boolean isUnused = link.isClosed && link.entriesByGrantId.isEmpty();
-    if (isUnused) {
-      // An election may take as long as a lease, and the new leader then waits for another.
-      link.group.retireLink(
-          link, nowNs + 2 * Math.max(settings.leaseDurationNs(), link.lease.getDurationNs()));
-    }
-    return isUnused;
   }
 
   /** R5: the lease limit of a height is the earliest deadline of any lower height. */
@@ -380,7 +370,7 @@ public final class CacheManager extends Manager {
     for (int height = 0; height < Deadlines.HEIGHT_COUNT; height++) {
       if (leaseLimits.hasHeight(height)) {
         if (leaseLimitNs > leaseLimits.getNs(height)) {
-          renewalWaiters.recordRenewal(height, leaseLimitNs - nowNs);
+          renewalWaiters.recordRenewal(height, leaseLimitNs, nowNs);
         }
         leaseLimits.raise(height, leaseLimitNs, round == Long.MAX_VALUE ? localRound : round);
       }

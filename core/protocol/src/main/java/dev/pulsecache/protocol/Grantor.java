@@ -311,7 +311,7 @@ final class Grantor implements ResponseTable.Owner {
   private boolean removeIfUnused(GrantorLink link) {
     boolean isUnused = link.isClosed && link.grantCount == 0;
     if (isUnused) {
-      manager.onLinkRemoved(link);
+      manager.unregisterLink(link);
     }
     return isUnused;
   }

@@ -20,6 +20,9 @@ public final class GrantorLink extends ProtocolLink {
   private boolean isRetired;
   private boolean isLeased;
 
+  /** Whether the holder has stopped sending, so that it gets neither leases nor grants (R9). */
+  private boolean isSilent;
+
   /** The samples after the one that asked for the lease. */
   private long sampleCount;
 
@@ -39,7 +42,7 @@ public final class GrantorLink extends ProtocolLink {
   }
 
   boolean isLeased() {
-    return isLeased && !isClosed;
+    return isLeased && !isClosed && !isSilent;
   }
 
   /**
@@ -128,6 +131,17 @@ public final class GrantorLink extends ProtocolLink {
       case Frame.Retire retire -> manager.grantor.retireLinks(retire.linkIds());
       default -> rejectFrame(frame);
     }
+    if (isSilent) {
+      manager.registerLink(this, this::endSilence);
+    }
+  }
+
+  private void endSilence() {
+    isSilent = false;
+    if (isLeased) {
+      manager.onLeaseRequested();
+      manager.requestLeaseRenewal();
+    }
   }
 
   /** R7: a closed connection is not an acknowledgement, so the grants stay until they lapse. */
@@ -146,7 +160,7 @@ public final class GrantorLink extends ProtocolLink {
     }
     if (!isLeased) {
       isLeased = true;
-      manager.onLeaseRequested(nowNs);
+      manager.onLeaseRequested();
     }
     // The second sample corrects the first, which may have waited for a connection or an election.
     if (gainNs > manager.settings.leaseIntervalNs() / (sampleCount == 1 ? 128 : 8)) {
@@ -173,12 +187,20 @@ public final class GrantorLink extends ProtocolLink {
   }
 
   private void flushInvalidations() {
+    if (isSilent && haveLimitsPassed(manager.grantor.lastTickNs)) {
+      manager.grantor.timedOutGrantCount += pendingInvalidations.size(); // R7, without a scan.
+      manager.grantor.removeGrants(this, pendingInvalidations.toLongArray());
+    }
     sendBatch(pendingInvalidations, Frame.Invalidate::new);
   }
 
   void tick(long nowNs) {
-    if (isLeased()) {
-      closeIfSilent(nowNs, manager.settings.getSilenceTimeoutNs());
+    if (isLeased && !isClosed && getSilenceNs(nowNs) > manager.settings.getSilenceTimeoutNs()) {
+      isSilent = true;
+      if (isRegistered && haveLimitsPassed(nowNs)) {
+        manager.unregisterLink(this);
+      }
+      closeIfSilent(nowNs, manager.retentionNs);
     }
   }
 
@@ -206,6 +228,9 @@ public final class GrantorLink extends ProtocolLink {
   }
 
   private void sendLease(long nowNs) {
+    if (isSilent) {
+      return;
+    }
     flushInvalidations(); // A lease covers only what was not invalidated before it.
     int heightMask = sentLimits.heightMask | 1;
     long[] deadlinesNs = new long[Integer.bitCount(heightMask)];
@@ -237,7 +262,10 @@ public final class GrantorLink extends ProtocolLink {
    * Returns whether the link is retired, or closed with every lease limit that it sent in the past.
    */
   boolean hasLapsed(long nowNs) {
-    // No lease limit is later than the one at height 0.
-    return isRetired || (isClosed && nowNs > sentLimits.getNs(0));
+    return isRetired || (isClosed && haveLimitsPassed(nowNs));
+  }
+
+  private boolean haveLimitsPassed(long nowNs) {
+    return nowNs > sentLimits.getNs(0); // No lease limit is later than the one at height 0.
   }
 }

@@ -10,9 +10,6 @@ final class HolderLease {
   /** The part of the lease that is left for revoking, and for renewals to reach every caller. */
   private static final int REVOCATION_MARGIN_DIVISOR = 5;
 
-  /** The same while a leader is granting keys. Callers may then lapse briefly, and wait (R8). */
-  private static final int RECLAIM_MARGIN_DIVISOR = 32;
-
   enum State {
     /** No read has asked for a save, or none since the link was last idle. */
     UNLEASED,
@@ -118,6 +115,9 @@ final class HolderLease {
    * R6: returns whether a result with this lease limit may depend on an entry of {@code height}.
    */
   boolean coversLimit(int height, long leaseLimitNs) {
+    if (state == State.RECOVERING && deadlines.getNs(0) <= manager.grantor.lastTickNs) {
+      return false;
+    }
     return acceptsDependents() && deadlines.getNs(height) >= leaseLimitNs;
   }
 
@@ -140,16 +140,18 @@ final class HolderLease {
   }
 
   /** Returns whether holding back the lease limits any longer would stop unrelated hits. */
-  boolean hasRecoveryTimedOut(long nowNs, boolean isReclaiming) {
+  boolean hasRecoveryTimedOut(long nowNs) {
+    if (position != null) {
+      // Most results depend on every shard, so they lapse until its leader is back.
+      return nowNs - stateStartNs > manager.retentionNs;
+    }
     long deadlineNs = deadlines.getNs(0);
     for (int mask = deadlines.heightMask; mask != 0; mask &= mask - 1) {
       deadlineNs = Math.min(deadlineNs, deadlines.getNs(Integer.numberOfTrailingZeros(mask)));
     }
     return nowNs >= graceEndNs
         && nowNs - stateStartNs > durationNs / MIN_RECOVERY_DIVISOR
-        && deadlineNs
-            < nowNs
-                + durationNs / (isReclaiming ? RECLAIM_MARGIN_DIVISOR : REVOCATION_MARGIN_DIVISOR);
+        && deadlineNs < nowNs + durationNs / REVOCATION_MARGIN_DIVISOR;
   }
 
   boolean isOfLaterTerm(HolderLease other) {

@@ -33,6 +33,7 @@ public final class HolderLink extends ProtocolLink {
   private final IdleTimer idleTimer;
   private @Nullable Migration migration;
   private boolean isGoingAway;
+  private boolean isRetired;
 
   /** Whether the peer has sent a lease or an answer, unlike a store follower or a dead process. */
   private boolean isConfirmed;
@@ -334,14 +335,24 @@ public final class HolderLink extends ProtocolLink {
     manager.work.add(new RevocationTask(holder, this, grantIds, mode));
   }
 
+  /** R18: retires a closed link when possible. Returns whether it has also left its group. */
+  boolean tryRemove(long nowNs) {
+    if (isClosed
+        && !isRetired
+        && (entriesByGrantId.isEmpty() || nowNs >= lease.deadlines.getNs(0))) {
+      isRetired = true;
+      group.retireLink(this, nowNs);
+    }
+    return isRetired && entriesByGrantId.isEmpty() && group.links.remove(this);
+  }
+
   void tick(long nowNs) {
     State state = lease.getState();
     if (state == State.CURRENT && !lease.isOnTime(nowNs)) {
       manager.linkTimeoutCount++;
       group.searchLeader();
       startRecovery();
-    } else if (state == State.RECOVERING
-        && lease.hasRecoveryTimedOut(nowNs, migration != null && migration.isReclaiming())) {
+    } else if (state == State.RECOVERING && lease.hasRecoveryTimedOut(nowNs)) {
       releaseEntries();
     }
     if (isClosed || migration != null) {
@@ -361,7 +372,7 @@ public final class HolderLink extends ProtocolLink {
       flushReplies();
     }
     // A grantor with a longer lease renews less often.
-    closeIfSilent(nowNs, Math.max(manager.settings.leaseDurationNs(), lease.getDurationNs()));
+    closeIfSilent(nowNs, Math.max(manager.retentionNs, lease.getDurationNs()));
   }
 
   /** R19: a link on which nothing depends needs no lease. */

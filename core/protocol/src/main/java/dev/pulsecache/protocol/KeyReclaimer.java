@@ -43,10 +43,6 @@ final class KeyReclaimer {
     return isDone || link.entriesByGrantId.isEmpty();
   }
 
-  boolean hasPendingBatches() {
-    return pendingBatchCount > 0 && successor != null && !successor.isClosed;
-  }
-
   void advance() {
     if (isDone || !link.isClosed) {
       return;

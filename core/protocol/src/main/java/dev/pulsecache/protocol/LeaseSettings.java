@@ -19,7 +19,12 @@ public record LeaseSettings(
     return leaseIntervalNs + leaseIntervalNs / 5;
   }
 
-  /** Returns the time without a control frame after which a leased link is closed (R9). */
+  /** Returns for how long a silent link stays open, and the entries of a closed one stay (R9). */
+  public long getRetentionNs() {
+    return 15 * leaseDurationNs;
+  }
+
+  /** Returns the time without a control frame after which a grantor stops renewing (R9). */
   long getSilenceTimeoutNs() {
     return Math.max(clockIntervalNs, leaseDurationNs) + linkTimeoutNs;
   }

@@ -1,5 +1,7 @@
 package dev.pulsecache.protocol;
 
+import static java.util.Objects.requireNonNull;
+
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,16 +20,18 @@ final class LinkGroup {
   private final Long2LongLinkedOpenHashMap expiriesByRetiredId = new Long2LongLinkedOpenHashMap(0);
 
   private boolean isSearching;
+  private long nextSearchNs;
+  private long searchEndNs = Long.MIN_VALUE;
 
   LinkGroup(CacheManager manager, @Nullable CallKey leaderRead) {
     this.manager = manager;
     this.leaderRead = leaderRead;
   }
 
-  /** R18: tells the grantor, or the next one, that {@code link} is closed and has no entries. */
-  void retireLink(HolderLink link, long expiryNs) {
-    links.remove(link);
-    expiriesByRetiredId.put(link.publicId, expiryNs);
+  /** R18: tells the grantor, or the next one, that nothing from {@code link} is servable. */
+  void retireLink(HolderLink link, long nowNs) {
+    expiriesByRetiredId.put(
+        link.publicId, nowNs + manager.retentionNs + 2 * link.lease.getDurationNs());
     for (HolderLink other : links) {
       other.reportRetiredLinks(new long[] {link.publicId});
     }
@@ -38,16 +42,35 @@ final class LinkGroup {
   }
 
   /** Returns whether the group still has a link, or a retirement to report. */
-  boolean removeExpiredIds(long nowNs) {
+  boolean tick(long nowNs) {
     expiriesByRetiredId.values().removeIf((long expiryNs) -> nowNs > expiryNs);
+    if (nowNs < searchEndNs && nowNs >= nextSearchNs) {
+      if (links.stream().anyMatch(link -> link.lease.getState() == HolderLease.State.CURRENT)) {
+        searchEndNs = Long.MIN_VALUE;
+      } else {
+        sendLeaderRead();
+      }
+    }
     return !links.isEmpty() || !expiriesByRetiredId.isEmpty();
   }
 
-  /** Makes sure that an idle holder also obtains a lease from the shard's present leader. */
+  /**
+   * Makes sure that an idle holder also obtains a lease from the shard's present leader. The read
+   * is repeated until a link is current, or for the retention time.
+   */
   void searchLeader() {
-    if (leaderRead != null && !isSearching) {
+    if (leaderRead != null) {
+      nextSearchNs = manager.clock.getMonotonicNs();
+      searchEndNs = nextSearchNs + manager.settings.getRetentionNs();
+      sendLeaderRead();
+    }
+  }
+
+  private void sendLeaderRead() {
+    if (!isSearching) {
       isSearching = true;
-      manager.resend(leaderRead, 0, _ -> isSearching = false);
+      nextSearchNs = manager.clock.getMonotonicNs() + manager.settings.leaseIntervalNs() / 2;
+      manager.resend(requireNonNull(leaderRead), 0, _ -> isSearching = false);
     }
   }
 

@@ -70,15 +70,17 @@ final class LinkRegistry {
       if (!waitingReadsByLink.containsKey(link)) {
         waitingReadsByLink.put(link, new ArrayList<>());
         addedLinks.add(link);
+        removedLinkIds.rem(link.holderLinkId); // A record applies its removals last.
         manager.runBeforeFlush(this::commitChanges);
       }
       waitingReadsByLink.get(link).add(read);
     }
   }
 
-  /** Call it when {@code link} is closed and has no grants. */
+  /** Call it when the holder of {@code link} can no longer serve any of its grants. */
   void removeLink(GrantorLink link) {
     if (link.isRegistered || waitingReadsByLink.containsKey(link)) {
+      link.isRegistered = false;
       removedLinkIds.add(requireNonNull(link.holderLinkId).longValue());
     }
   }

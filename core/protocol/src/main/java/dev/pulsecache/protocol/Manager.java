@@ -39,6 +39,7 @@ public abstract sealed class Manager permits CacheManager, OriginManager {
   @Nullable BiConsumer<Enum<?>, Enum<?>> transitionListener;
 
   long idleTimeoutNs;
+  long retentionNs;
   long unchangedResultCount;
   long linkTimeoutCount;
   long leaseFrameCount;
@@ -60,6 +61,7 @@ public abstract sealed class Manager permits CacheManager, OriginManager {
     this.clock = clock;
     this.settings = settings;
     this.idleTimeoutNs = settings.getIdleTimeoutNs();
+    this.retentionNs = settings.getRetentionNs();
     this.budget = new MemoryBudget(limits);
     this.evictor = new Evictor(budget);
     this.grantor = new Grantor(this);
@@ -68,6 +70,11 @@ public abstract sealed class Manager permits CacheManager, OriginManager {
   /** Sets what learns, once and on the manager's thread, that the manager has failed. */
   public final void setFailureListener(Consumer<Throwable> listener) {
     failureListener = listener;
+  }
+
+  /** Replaces {@link LeaseSettings#getRetentionNs}. Simulations lower it. */
+  public final void setRetention(long durationNs) {
+    retentionNs = durationNs;
   }
 
   /** Returns whether a step has thrown. Thread-safe. */
@@ -142,7 +149,7 @@ public abstract sealed class Manager permits CacheManager, OriginManager {
   }
 
   /** Called when a holder asks for a lease on a link that had none. */
-  void onLeaseRequested(long nowNs) {}
+  void onLeaseRequested() {}
 
   /** Calls {@link #runPendingWork(int)} with a slice of a few hundred microseconds. */
   public final boolean runPendingWork() {
@@ -233,8 +240,13 @@ public abstract sealed class Manager permits CacheManager, OriginManager {
   /** Called when a holder retires a link, which may be that of an earlier term (R18). */
   void onLinkRetired(long linkId) {}
 
-  /** Called when {@code link} is closed and has no grants. */
-  void onLinkRemoved(GrantorLink link) {}
+  /** Called when the holder of {@code link} can no longer serve any of its grants (R10). */
+  void unregisterLink(GrantorLink link) {}
+
+  /** Runs {@code action} once {@code link} may be leased again (R10). */
+  void registerLink(GrantorLink link, Runnable action) {
+    action.run();
+  }
 
   /** Frees up to {@code stepLimit} edges of a dead result, and returns their number. */
   int removeEdges(int result, int stepLimit) {

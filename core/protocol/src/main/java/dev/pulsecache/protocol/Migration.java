@@ -44,10 +44,6 @@ final class Migration {
     return !isStopped && clearCount == manager.getClearCount();
   }
 
-  boolean isReclaiming() {
-    return reclaimer != null && reclaimer.hasPendingBatches();
-  }
-
   boolean isStopped() {
     return isStopped;
   }

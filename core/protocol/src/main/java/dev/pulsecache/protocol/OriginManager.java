@@ -366,8 +366,13 @@ public final class OriginManager extends Manager {
   }
 
   @Override
-  void onLinkRemoved(GrantorLink link) {
+  void unregisterLink(GrantorLink link) {
     registry.removeLink(link);
+  }
+
+  @Override
+  void registerLink(GrantorLink link, Runnable action) {
+    registry.runWhenRegistered(link, action);
   }
 
   /**

@@ -80,9 +80,13 @@ public abstract sealed class ProtocolLink permits GrantorLink, HolderLink {
     lastReceivedNs = nowNs;
   }
 
+  final long getSilenceNs(long nowNs) {
+    return nowNs - lastReceivedNs;
+  }
+
   /** R9: closes a leased link on which no control frame has arrived for {@code timeoutNs}. */
   final void closeIfSilent(long nowNs, long timeoutNs) {
-    long silenceNs = nowNs - lastReceivedNs;
+    long silenceNs = getSilenceNs(nowNs);
     if (silenceNs > timeoutNs) {
       close("no control frame for " + silenceNs / 1_000_000 + " ms");
     }

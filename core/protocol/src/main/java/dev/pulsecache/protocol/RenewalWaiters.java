@@ -1,6 +1,7 @@
 package dev.pulsecache.protocol;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
@@ -11,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * because recomputing every hit at once would add load where leases are already late.
  */
 final class RenewalWaiters {
-  private static final int MAX_WAIT_DIVISOR = 8;
+  /** The wait for a lease that had ended (R19), as a divisor of the lease duration. */
+  private static final int IDLE_WAIT_DIVISOR = 8;
 
   private record Waiter(
       CachedResponse result, long timeoutNs, Consumer<@Nullable CachedResponse> listener) {}
@@ -24,12 +26,26 @@ final class RenewalWaiters {
    */
   private final BitSet intermittentHeights = new BitSet();
 
+  /** Per height, when a renewal last lasted until the next. */
+  private final long[] lastFullRenewalsNs = new long[Deadlines.HEIGHT_COUNT];
+
   RenewalWaiters(Manager manager) {
     this.manager = manager;
+    Arrays.fill(lastFullRenewalsNs, Long.MIN_VALUE);
   }
 
-  void recordRenewal(int height, long remainingNs) {
-    intermittentHeights.set(height, remainingNs < manager.settings.getRenewalTimeoutNs());
+  void recordRenewal(int height, long leaseLimitNs, long nowNs) {
+    boolean isFull = leaseLimitNs - nowNs >= manager.settings.getRenewalTimeoutNs();
+    intermittentHeights.set(height, !isFull);
+    if (isFull) {
+      lastFullRenewalsNs[height] = nowNs;
+    }
+  }
+
+  /** Returns whether lapses at {@code height} are permanent, and not the effect of a fault. */
+  private boolean isIntermittent(int height, long nowNs) {
+    return intermittentHeights.get(height)
+        && nowNs > lastFullRenewalsNs[height] + manager.retentionNs;
   }
 
   /**
@@ -40,11 +56,14 @@ final class RenewalWaiters {
    */
   boolean tryAdd(
       CachedResponse result, long resumedNs, Consumer<@Nullable CachedResponse> listener) {
-    long lapsedNs = Math.max(manager.leaseLimits.getNs(result.height), resumedNs);
-    long timeoutNs = lapsedNs + manager.settings.leaseDurationNs() / MAX_WAIT_DIVISOR;
-    if (intermittentHeights.get(result.height)
+    long nowNs = manager.clock.getMonotonicNs();
+    long timeoutNs =
+        Math.max(
+            manager.leaseLimits.getNs(result.height) + manager.settings.linkTimeoutNs(),
+            resumedNs + manager.settings.leaseDurationNs() / IDLE_WAIT_DIVISOR);
+    if (isIntermittent(result.height, nowNs)
         || !result.isRenewable(manager.clock)
-        || manager.clock.getMonotonicNs() >= timeoutNs) {
+        || nowNs >= timeoutNs) {
       return false;
     }
     waiters.add(new Waiter(result, timeoutNs, listener));

@@ -56,6 +56,11 @@ final class TestChain {
       toGrantor.deliverControlFrames();
     }
 
+    void setPaused(boolean isPaused) {
+      toHolder.isPaused = isPaused;
+      toGrantor.isPaused = isPaused;
+    }
+
     Outcome receiveResponse(CallKey key) {
       toHolder.deliverControlFrames();
       return downstream.install(key, 0, (Frame.Response) toHolder.frames.remove());
@@ -64,8 +69,8 @@ final class TestChain {
 
   final ManualClock clock = new ManualClock();
   final Map<String, String> rows = new HashMap<>();
-  final OriginManager origin =
-      new OriginManager(clock, LeaseSettings.DEFAULT, LARGE, new ScriptedLog());
+  final ScriptedLog log = new ScriptedLog();
+  final OriginManager origin = new OriginManager(clock, LeaseSettings.DEFAULT, LARGE, log);
   final CacheManager gateway = new CacheManager(clock, LeaseSettings.DEFAULT, LARGE, 0);
   final CacheManager service;
   final Connection serviceToOrigin;
