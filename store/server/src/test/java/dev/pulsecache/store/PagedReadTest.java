@@ -5,6 +5,7 @@ import static dev.pulsecache.store.TestApplication.BLOBS;
 import static dev.pulsecache.store.TestApplication.COUNTERS;
 import static dev.pulsecache.store.TestApplication.READER;
 import static dev.pulsecache.store.TestApplication.WRITER;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -127,6 +128,26 @@ final class PagedReadTest {
     assertThatThrownBy(() -> cluster.evaluate(READER, context -> context.getStore().scanPage(scan)))
         .isInstanceOf(InvalidRequestException.class)
         .hasMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void rejectsATruncatedCursorAndOneOfAnotherPrefix() {
+    Scan<Long> first = Scan.of(COUNTERS.getKey("spread"), 5);
+    String cursor =
+        cluster.evaluate(
+            READER, context -> requireNonNull(context.getStore().scanPage(first).nextCursor()));
+    List<Scan<Long>> scans = new ArrayList<>();
+    for (int length = 1; length < cursor.length(); length++) {
+      scans.add(first.withCursor(cursor.substring(0, length)));
+    }
+    scans.add(Scan.of(COUNTERS.getKey("other"), 5).withCursor(cursor));
+    scans.add(Scan.of(ACCOUNTS.getKey("spread"), 5).withCursor(cursor));
+
+    for (Scan<Long> scan : scans) {
+      assertThatThrownBy(
+              () -> cluster.evaluate(READER, context -> context.getStore().scanPage(scan)))
+          .isInstanceOf(InvalidRequestException.class);
+    }
   }
 
   private static <V> List<Row<V>> readAllPages(Scan<V> scan) {

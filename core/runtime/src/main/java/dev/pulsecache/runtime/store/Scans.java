@@ -14,14 +14,15 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.Comparator;
 import java.util.List;
+import java.util.zip.CRC32C;
 
 /**
- * Converts a scan to the request for each shard, and their answers to a page. A cursor is the last
- * key without the prefix, so no cursor can lead outside the prefix.
+ * Converts a scan to the request for each shard, and their answers to a page. A cursor is the
+ * CRC-32C of the last key, and that key without the prefix. So no cursor leads outside the prefix,
+ * and a damaged one, or one of another prefix, is detected.
  */
 final class Scans {
-  /** Keeps a cursor non-empty, and lets its format change. */
-  private static final String CURSOR_VERSION = "1";
+  private static final String CURSOR_VERSION = "2";
 
   private Scans() {}
 
@@ -89,26 +90,37 @@ final class Scans {
   }
 
   private static String encodeCursor(byte[] prefix, byte[] lastKey) {
-    byte[] suffix = Arrays.copyOfRange(lastKey, prefix.length, lastKey.length);
-    return CURSOR_VERSION + Base64.getUrlEncoder().withoutPadding().encodeToString(suffix);
+    int suffixLength = lastKey.length - prefix.length;
+    ByteBuffer fields =
+        ByteBuffer.allocate(Integer.BYTES + suffixLength)
+            .putInt(computeChecksum(lastKey))
+            .put(lastKey, prefix.length, suffixLength);
+    return CURSOR_VERSION + Base64.getUrlEncoder().withoutPadding().encodeToString(fields.array());
   }
 
   private static byte[] decodeCursor(byte[] prefix, String cursor) {
-    if (!cursor.startsWith(CURSOR_VERSION)) {
-      throw createCursorFailure();
-    }
     try {
-      byte[] suffix = Base64.getUrlDecoder().decode(cursor.substring(CURSOR_VERSION.length()));
+      byte[] fields = Base64.getUrlDecoder().decode(cursor.substring(CURSOR_VERSION.length()));
+      byte[] suffix =
+          Arrays.copyOfRange(fields, Math.min(Integer.BYTES, fields.length), fields.length);
       byte[] key =
           ByteBuffer.allocate(prefix.length + suffix.length).put(prefix).put(suffix).array();
-      StoreLimits.checkKey(key);
+      if (key.length > StoreLimits.MAX_KEY_BYTES || !encodeCursor(prefix, key).equals(cursor)) {
+        throw createCursorFailure();
+      }
       return key;
     } catch (IllegalArgumentException e) {
       throw createCursorFailure();
     }
   }
 
+  private static int computeChecksum(byte[] key) {
+    var checksum = new CRC32C();
+    checksum.update(key);
+    return (int) checksum.getValue();
+  }
+
   private static InvalidRequestException createCursorFailure() {
-    return new InvalidRequestException("cursor is not the nextCursor of a page");
+    return new InvalidRequestException("cursor is not the nextCursor of a page with this prefix");
   }
 }
