@@ -95,7 +95,8 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
    * Opens the data directory of {@code local} and serves on its addresses. Blocks, so it must not
    * be called on {@code loop}. The caller closes the loop after the node.
    *
-   * @param registry supplies update functions and initial values
+   * @param registry supplies update functions and initial values, from the classes of the calling
+   *     thread's context class loader
    * @throws IOException also if the directory was created with another shard count
    */
   public static StoreNode start(
@@ -124,7 +125,10 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
             config,
             shard,
             registry,
-            ValueVersion.computeVersion(config.application(), registry),
+            config.application() != null && registry.hasInitialValues()
+                ? ValueVersion.computeVersion(
+                    config.application(), Thread.currentThread().getContextClassLoader())
+                : 0,
             options.clock(),
             new StoreMetrics());
     var node = new StoreNode(loop, context, local, options, logFactory);

@@ -1,44 +1,80 @@
 package dev.pulsecache.store;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.pulsecache.config.ApplicationConfig;
-import dev.pulsecache.runtime.ApplicationRegistry;
+import java.io.File;
 import java.io.IOException;
+import java.net.URI;
+import java.net.URL;
+import java.net.URLClassLoader;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.StringTokenizer;
 import java.util.TreeMap;
+import java.util.jar.Attributes;
+import java.util.jar.JarFile;
+import java.util.jar.Manifest;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
+import java.util.zip.ZipException;
 
 /**
  * Identifies the code that computes a replica's initial values. A deploy can change them without a
  * write, so a leader with another version lets no cached row be reclaimed (R17).
  */
 final class ValueVersion {
+  private final HashStream64 hash = Hashing.komihash5_0().hashStream();
+  private final Set<Path> hashedEntries = new HashSet<>();
+
   private ValueVersion() {}
 
-  static long computeVersion(@Nullable ApplicationConfig config, ApplicationRegistry registry)
-      throws IOException {
-    if (!registry.hasInitialValues()) {
-      return 0;
-    }
-    HashStream64 hash = Hashing.komihash5_0().hashStream();
-    if (config != null) {
-      hash.putString(config.className()).putString(new TreeMap<>(config.settings()).toString());
-      for (Path entry : config.classpath()) {
-        try (Stream<Path> paths =
-            entry.endsWith("*")
-                ? Files.list(entry.resolveSibling(""))
-                    .filter(file -> file.toString().endsWith(".jar"))
-                : Files.walk(entry, FileVisitOption.FOLLOW_LINKS)) {
-          for (Path file : paths.filter(Files::isRegularFile).sorted().toList()) {
-            hash.putByteArray(Files.readAllBytes(file));
-          }
-        }
+  /** Returns a hash of the settings, and of every file from which {@code loader} can load. */
+  static long computeVersion(ApplicationConfig config, ClassLoader loader) throws IOException {
+    var version = new ValueVersion();
+    version
+        .hash
+        .putString(config.className())
+        .putString(new TreeMap<>(config.settings()).toString());
+    if (loader instanceof URLClassLoader applicationLoader) {
+      for (URL url : applicationLoader.getURLs()) {
+        version.hashEntry(Path.of(URI.create(url.toString())));
       }
     }
-    return hash.getAsLong();
+    for (String entry : System.getProperty("java.class.path").split(File.pathSeparator, 0)) {
+      version.hashEntry(Path.of(entry));
+    }
+    return version.hash.getAsLong();
+  }
+
+  private void hashEntry(Path entry) throws IOException {
+    if (!Files.exists(entry) || !hashedEntries.add(entry.toRealPath())) {
+      return;
+    }
+    try (Stream<Path> paths = Files.walk(entry, FileVisitOption.FOLLOW_LINKS)) {
+      for (Path file : paths.filter(Files::isRegularFile).sorted().toList()) {
+        hash.putByteArray(Files.readAllBytes(file));
+      }
+    }
+    if (Files.isRegularFile(entry)) {
+      var references = new StringTokenizer(readManifestClassPath(entry));
+      while (references.hasMoreTokens()) {
+        hashEntry(entry.resolveSibling(URI.create(references.nextToken()).getSchemeSpecificPart()));
+      }
+    }
+  }
+
+  private static String readManifestClassPath(Path file) throws IOException {
+    try (var jar = new JarFile(file.toFile())) {
+      Manifest manifest = requireNonNullElse(jar.getManifest(), new Manifest());
+      return requireNonNullElse(
+          manifest.getMainAttributes().getValue(Attributes.Name.CLASS_PATH), "");
+    } catch (ZipException e) {
+      return ""; // A class loader also ignores a file that is no jar.
+    }
   }
 }
