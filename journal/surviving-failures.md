@@ -96,10 +96,22 @@ Of a million simulator seeds at `946e42d`, one (918400) exceeded the liveness bo
 waited another for links that were not retired, which the 4 s allowed for recovery did not cover. The allowance is now 5 s. A leader that has
 waited out a link could retire it before it hands over.
 
+### Reclaiming after lost writes
+
+A position says that nothing has changed since a lease. It does not say that the store still has a write whose value was granted after that
+lease, so a paused holder reclaimed a write that old disks lacked, and served it.
+
+| Option | Outcome |
+|---|---|
+| Distrust the history that a replica replays from its disk | A lagging follower that never restarted has the same gap, and a rolling restart would drop every result |
+| End the history when the operator deletes `incomplete` | Three old disks need no such step |
+| Send a value hash, or the position of each grant | Costs every reclaim or read, and misses a lost PostgreSQL block, whose key has no value |
+| End it whenever two members recover at once | Chosen: an entry is on two disks, so nothing is lost otherwise. The members agree on a new recovery epoch, which the leader adds to its value version. The price is that results do not survive a restart of two replicas with current disks |
+
+The value version hashed only `application.classpath`, and missed `lib/applications` and a manifest's `Class-Path`. It now follows the class loader.
+
 ### Open
 
-- After a forced recovery from one old disk, an entry granted after its last lease can hold a lost write and still be reclaimed by a holder that was paused
-  throughout (reasoned, not tested). The operator is told to restart such instances. Ending the key history in a forced recovery would remove the step.
 - A slow holder still delays writes for up to a lease. A grantor could ping it on a control link, and stop granting to it before a write has to wait.
 
 ### The first release, for comparison

@@ -87,6 +87,14 @@ public interface ReplicatedLog extends AutoCloseable {
    */
   void updateMembers(List<Member> members);
 
+  /**
+   * Returns a number that changes whenever committed entries may have been lost, which takes two
+   * members that restart together. They cannot tell whether their disks are old copies.
+   */
+  default long getRecoveryEpoch() {
+    return 0;
+  }
+
   /** Returns the id of the last known leader, which is only a hint. Thread-safe. */
   @Nullable String getLeaderId();
 

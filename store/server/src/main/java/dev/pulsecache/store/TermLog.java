@@ -30,7 +30,8 @@ final class TermLog implements OriginLog {
     // The random half tells this term from that of the same number in a restored store.
     this.termId = (term << Integer.SIZE) | Integer.toUnsignedLong(new SecureRandom().nextInt());
     this.state = state;
-    this.valueVersion = valueVersion;
+    // Lost entries, like new code, change values without a logged write (R17).
+    this.valueVersion = valueVersion + log.getRecoveryEpoch();
   }
 
   void commitCommands(List<Command> commands, Runnable onApplied) {

@@ -8,8 +8,14 @@ import static dev.pulsecache.store.TestApplication.READER;
 import static dev.pulsecache.store.TestApplication.WRITER;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -27,6 +33,40 @@ class FailoverTest {
 
   @TempDir Path directory;
   @AutoClose StoreCluster cluster;
+
+  /** The entry is granted after the reader's last lease, whose position the old disks contain. */
+  @Test
+  void holderCannotReclaimAWriteThatOldDisksLack() throws IOException {
+    cluster =
+        TestApplication.startCluster(
+            directory.resolve("data"),
+            1,
+            Map.of(
+                "lease",
+                Map.of("duration", "600s", "link_timeout", "200s", "interval", "100s"),
+                "audit_sample_rate",
+                0));
+    List<String> replicaIds = List.of("store-0-0", "store-0-1", "store-0-2");
+    cluster.call(WRITER, INCREMENT, "key");
+    cluster.callUntilCached(READER, GET, "other");
+    try (Stream<Path> files = Files.walk(directory.resolve("data"))) {
+      for (Path file : files.toList()) {
+        Files.copy(
+            file, directory.resolve("old").resolve(directory.resolve("data").relativize(file)));
+      }
+    }
+    cluster.call(WRITER, INCREMENT, "key");
+    assertThat(cluster.callUntilCached(READER, GET, "key")).isEqualTo(2);
+
+    replicaIds.forEach(cluster::stopProcess);
+    Files.move(directory.resolve("data"), directory.resolve("lost"));
+    Files.move(directory.resolve("old"), directory.resolve("data"));
+    replicaIds.forEach(cluster::startProcess);
+
+    cluster.call(READER, GET, "new");
+    cluster.call(WRITER, INCREMENT, "other"); // Waits until the reader has retired its old link.
+    assertThat(cluster.call(READER, GET, "key")).isOne();
+  }
 
   @ParameterizedTest
   @EnumSource

@@ -38,7 +38,7 @@ import org.slf4j.LoggerFactory;
 @SuppressWarnings("FutureReturnValueIgnored") // Netty reports these failures through the channel.
 public final class PeerNetwork {
   private static final Logger logger = LoggerFactory.getLogger(PeerNetwork.class);
-  private static final String PROTOCOL = "pulse-replication/2";
+  private static final String PROTOCOL = "pulse-replication/3";
   private static final int MAX_INBOUND_CONNECTION_COUNT = 64;
 
   /** Receives the events of a {@link PeerNetwork} on its event loop. */

@@ -62,12 +62,13 @@ final class MessageCodec {
         writeArray(output.writeByte(RAFT).writeLong(raft.lastLogIndex()), raft.chunk());
         encodeRaftMessage(raft.message(), output);
       }
-      case PeerMessage.StatusRequest(long round) ->
-          output.writeByte(STATUS_REQUEST).writeLong(round);
+      case PeerMessage.StatusRequest(long round, long recoveryEpoch) ->
+          output.writeByte(STATUS_REQUEST).writeLong(round).writeLong(recoveryEpoch);
       case PeerMessage.StatusResponse(long round, ReplicaStatus status) -> {
         output.writeByte(STATUS_RESPONSE).writeLong(round).writeInt(status.term());
         output.writeInt(status.lastEntry().term()).writeLong(status.lastEntry().index());
         output.writeBoolean(status.complete()).writeBoolean(status.quarantined());
+        output.writeBoolean(status.recovered()).writeLong(status.recoveryEpoch());
         writeArray(output, status.members().getBytes(UTF_8));
       }
     }
@@ -82,7 +83,7 @@ final class MessageCodec {
         yield new PeerMessage.Raft(
             lastLogIndex, chunk, decodeRaftMessage(new Endpoint(senderId), chunk, input));
       }
-      case STATUS_REQUEST -> new PeerMessage.StatusRequest(input.readLong());
+      case STATUS_REQUEST -> new PeerMessage.StatusRequest(input.readLong(), input.readLong());
       case STATUS_RESPONSE ->
           new PeerMessage.StatusResponse(
               input.readLong(),
@@ -91,6 +92,8 @@ final class MessageCodec {
                   new LogPosition(input.readInt(), input.readLong()),
                   input.readBoolean(),
                   input.readBoolean(),
+                  input.readBoolean(),
+                  input.readLong(),
                   new String(readArray(input), UTF_8)));
       default -> throw new DecoderException("unknown message type " + type);
     };

@@ -14,7 +14,7 @@ sealed interface PeerMessage {
   record Raft(long lastLogIndex, byte[] chunk, RaftMessage message) implements PeerMessage {}
 
   /** Asks for the receiver's status, in a round of {@link Recovery}. */
-  record StatusRequest(long round) implements PeerMessage {}
+  record StatusRequest(long round, long recoveryEpoch) implements PeerMessage {}
 
   record StatusResponse(long round, ReplicaStatus status) implements PeerMessage {}
 }

@@ -212,6 +212,11 @@ public final class RaftReplica implements ReplicatedLog {
   }
 
   @Override
+  public long getRecoveryEpoch() {
+    return transport.getGate().getRecoveryEpoch();
+  }
+
+  @Override
   public boolean isReady() {
     return transport.getGate().isRecovered()
         && getLeaderId() != null

@@ -1,5 +1,6 @@
 package dev.pulsecache.replication.raft;
 
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -34,6 +35,8 @@ final class Recovery {
   private long round = 1;
   private @Nullable Bound bound;
   private boolean majorityLost;
+  private long recoveryEpoch;
+  private boolean hasStartedEpoch;
 
   Recovery(List<String> peerIds) {
     this.peerIds = peerIds;
@@ -41,6 +44,18 @@ final class Recovery {
 
   long getRound() {
     return round;
+  }
+
+  /**
+   * Returns a number that rises whenever two members recover at once, as only then can committed
+   * entries be lost. Every member learns it before such a recovery ends.
+   */
+  long getRecoveryEpoch() {
+    return recoveryEpoch;
+  }
+
+  void raiseRecoveryEpoch(long epoch) {
+    recoveryEpoch = Math.max(recoveryEpoch, epoch);
   }
 
   /** Returns the peers that have not answered in the current round. */
@@ -73,13 +88,24 @@ final class Recovery {
   void finishRound(ReplicaStatus localStatus) {
     List<ReplicaStatus> statuses = new ArrayList<>(responses.values());
     statuses.add(localStatus);
-    responses.clear();
-    if (round++ == 1) {
-      return;
-    }
     boolean hadData =
         statuses.stream()
             .anyMatch(status -> status.quarantined() || status.lastEntry().index() > 0);
+    statuses.forEach(status -> raiseRecoveryEpoch(status.recoveryEpoch()));
+    if (hadData
+        && !hasStartedEpoch
+        && !responses.values().stream().allMatch(ReplicaStatus::recovered)) {
+      hasStartedEpoch = true;
+      // Random, because a restart of all members begins again at 0.
+      recoveryEpoch += new SecureRandom().nextLong(1, 1L << 40);
+    }
+    boolean isKnownToPeers =
+        responses.values().stream().allMatch(status -> status.recoveryEpoch() == recoveryEpoch);
+    responses.clear();
+    if (round++ == 1 || !isKnownToPeers) {
+      return;
+    }
+
     majorityLost =
         hadData && statuses.stream().filter(ReplicaStatus::complete).count() <= statuses.size() / 2;
     if (majorityLost) {

@@ -55,6 +55,10 @@ final class RecoveryGate {
     return recovered;
   }
 
+  long getRecoveryEpoch() {
+    return recovery.getRecoveryEpoch();
+  }
+
   /** Returns whether {@code message} may be sent or received. */
   boolean isAllowed(RaftMessage message) {
     return recovered
@@ -81,13 +85,15 @@ final class RecoveryGate {
   void requestStatuses() throws IOException {
     if (!recovered) {
       for (String peerId : recovery.getPendingPeerIds()) {
-        sender.accept(peerId, new PeerMessage.StatusRequest(recovery.getRound()));
+        sender.accept(
+            peerId, new PeerMessage.StatusRequest(recovery.getRound(), getRecoveryEpoch()));
       }
       finishRoundIfAnswered();
     }
   }
 
   void handleStatusRequest(String peerId, PeerMessage.StatusRequest request) {
+    recovery.raiseRecoveryEpoch(request.recoveryEpoch());
     sender.accept(peerId, new PeerMessage.StatusResponse(request.round(), getLocalStatus()));
   }
 
@@ -139,6 +145,8 @@ final class RecoveryGate {
         getLastEntry(),
         recovered || directory.isComplete(),
         quarantined,
+        recovered,
+        getRecoveryEpoch(),
         members.get());
   }
 

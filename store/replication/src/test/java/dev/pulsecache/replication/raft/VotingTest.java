@@ -111,10 +111,11 @@ class VotingTest {
       PeerMessage message =
           new MessageCodec(settings.groupId(), new RaftModels(settings))
               .decodeMessage(peerId, input);
-      if (message instanceof PeerMessage.StatusRequest(long round)) {
+      if (message instanceof PeerMessage.StatusRequest(long round, _)) {
         sendMessage(
             new PeerMessage.StatusResponse(
-                round, new ReplicaStatus(term, lastEntry, true, false, network.formatMembers())));
+                round,
+                new ReplicaStatus(term, lastEntry, true, false, true, 0, network.formatMembers())));
       } else if (message instanceof PeerMessage.Raft(_, _, VoteResponse response)) {
         votes.get(response.getTerm()).complete(response.isGranted());
       }
