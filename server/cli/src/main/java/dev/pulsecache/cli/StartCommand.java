@@ -2,6 +2,7 @@ package dev.pulsecache.cli;
 
 import dev.pulsecache.launcher.local.LocalCluster;
 import java.io.IOException;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -12,7 +13,11 @@ final class StartCommand extends ClusterCommand {
 
   @Override
   void execute(LocalCluster cluster) throws IOException, InterruptedException {
-    cluster.startProcess(id);
-    System.out.println(id + " is ready.");
+    List<String> stoppedPeerIds = cluster.startProcess(id);
+    System.out.println(
+        stoppedPeerIds.isEmpty()
+            ? id + " is ready."
+            : "%s is running. To make it ready, also start %s."
+                .formatted(id, String.join(" and ", stoppedPeerIds)));
   }
 }

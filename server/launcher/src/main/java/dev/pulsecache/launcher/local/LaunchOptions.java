@@ -1,5 +1,6 @@
 package dev.pulsecache.launcher.local;
 
+import dev.pulsecache.config.ProcessConfig;
 import dev.pulsecache.config.yaml.YamlNode;
 import java.util.List;
 import java.util.Map;
@@ -51,5 +52,9 @@ public record LaunchOptions(
         hosts,
         "jvm_options",
         jvmOptions);
+  }
+
+  boolean isLocal(ProcessConfig process) {
+    return hosts.isEmpty() || hosts.contains(process.linkAddress().host());
   }
 }

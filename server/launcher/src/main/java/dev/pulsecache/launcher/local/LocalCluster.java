@@ -1,5 +1,6 @@
 package dev.pulsecache.launcher.local;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.config.ClusterFile;
 import dev.pulsecache.config.InstanceConfig;
@@ -207,7 +208,7 @@ public final class LocalCluster implements AutoCloseable {
       throws InterruptedException {
     OptionalLong pid = getPid(process.id());
     Optional<ProcessReport> report =
-        isLocal(process, options) && pid.isEmpty()
+        options.isLocal(process) && pid.isEmpty()
             ? Optional.empty()
             : controller.fetchReport(process);
     return new ProcessStatus(
@@ -223,9 +224,16 @@ public final class LocalCluster implements AutoCloseable {
     startProcesses(() -> listLocalProcesses(config, options));
   }
 
-  /** Starts one process at its old addresses, unless it is running, and waits until it is ready. */
-  public void startProcess(String id) throws IOException, InterruptedException {
+  /**
+   * Starts one process at its old addresses, unless it is running, and waits until it is ready. A
+   * replica with stopped peers cannot be, and is left running.
+   *
+   * @return the ids of those peers
+   */
+  @CanIgnoreReturnValue
+  public List<String> startProcess(String id) throws IOException, InterruptedException {
     startProcesses(() -> List.of(config.getProcess(checkLocal(id))));
+    return controller.listStoppedPeerIds(config, config.getProcess(id));
   }
 
   /** Reads the cluster file again, and checks the data directories before anything starts. */
@@ -379,7 +387,7 @@ public final class LocalCluster implements AutoCloseable {
 
   private String checkLocal(String id) {
     ProcessConfig process = config.getProcess(id);
-    if (!isLocal(process, options)) {
+    if (!options.isLocal(process)) {
       throw new InvalidInputException(id + " runs on host " + process.linkAddress().host());
     }
     return id;
@@ -388,15 +396,11 @@ public final class LocalCluster implements AutoCloseable {
   private static List<ProcessConfig> listLocalProcesses(
       ClusterConfig config, LaunchOptions options) {
     List<ProcessConfig> processes =
-        config.getProcesses().stream().filter(process -> isLocal(process, options)).toList();
+        config.getProcesses().stream().filter(options::isLocal).toList();
     if (processes.isEmpty()) {
       String scope = options.hosts().isEmpty() ? "" : " on hosts " + options.hosts();
       throw new InvalidInputException("cluster " + config.name() + " lists no process" + scope);
     }
     return processes;
-  }
-
-  private static boolean isLocal(ProcessConfig process, LaunchOptions options) {
-    return options.hosts().isEmpty() || options.hosts().contains(process.linkAddress().host());
   }
 }

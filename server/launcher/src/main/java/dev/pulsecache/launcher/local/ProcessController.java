@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.config.ProcessConfig;
+import dev.pulsecache.config.ReplicaConfig;
 import dev.pulsecache.http.AdminClient;
 import dev.pulsecache.launcher.LauncherAttachment;
 import dev.pulsecache.launcher.ProcessReport;
@@ -55,8 +56,8 @@ final class ProcessController {
   }
 
   /**
-   * Starts those of {@code processes} that are not running and waits until all are ready. On
-   * failure, kills the ones that it started.
+   * Starts those of {@code processes} that are not running and waits until all are ready that can
+   * be. On failure, kills the ones that it started.
    */
   void startAll(ClusterConfig config, List<? extends ProcessConfig> processes)
       throws IOException, InterruptedException {
@@ -70,11 +71,25 @@ final class ProcessController {
           startups,
           startup ->
               waitForReport(
-                  startup, report -> report.ready() || Sidecar.isSidecar(config, startup.process)));
+                  startup,
+                  report ->
+                      report.ready()
+                          || Sidecar.isSidecar(config, startup.process)
+                          || !listStoppedPeerIds(config, startup.process).isEmpty()));
     } catch (IOException | InterruptedException | RuntimeException e) {
       killAll(startedIds);
       throw e;
     }
+  }
+
+  /** Returns the replicas of this machine that must start before {@code process} can be ready. */
+  List<String> listStoppedPeerIds(ClusterConfig config, ProcessConfig process) {
+    return process instanceof ReplicaConfig replica
+        ? config.store().shards().get(replica.shardIndex()).replicas().stream()
+            .filter(peer -> options.isLocal(peer) && state.findProcess(peer.id()).isEmpty())
+            .map(ReplicaConfig::id)
+            .toList()
+        : List.of();
   }
 
   /** Drains the processes together, and kills any that outlasts {@link #EXIT_TIMEOUT}. */

@@ -61,6 +61,23 @@ public class LocalClusterTest {
   }
 
   @Test
+  void startsTwoStoppedReplicasInTurn() throws Exception {
+    try (LocalCluster cluster =
+        LocalCluster.startOwned(
+            directory, ClusterFile.parse("store: {shards: 1}"), LaunchOptions.DEFAULT)) {
+      cluster.killProcess("store-0-1");
+      cluster.killProcess("store-0-2");
+
+      assertThat(cluster.startProcess("store-0-1")).containsExactly("store-0-2");
+      assertThat(cluster.startProcess("store-0-2")).isEmpty();
+
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> cluster.getStatus().stream().allMatch(ProcessStatus::ready));
+    }
+  }
+
+  @Test
   void controlsProcessesThatTheClusterFileNoLongerDescribes() throws Exception {
     try (LocalCluster owner = startCluster(directory, 0)) {
       Path file = directory.resolve("cluster.yaml");
