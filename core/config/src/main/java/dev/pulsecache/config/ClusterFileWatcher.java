@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,30 +34,27 @@ public final class ClusterFileWatcher {
   }
 
   /**
-   * Returns whether {@link #getConfig} changed. A version is loaded once two polls have seen it, so
-   * that an editor can finish writing. An invalid version is logged and ignored.
+   * Passes a changed configuration to {@code listener}. A version is loaded once two polls have
+   * seen it, so that an editor can finish writing. An invalid version is logged and ignored. After
+   * any other failure, the next poll loads the version again.
    */
-  public boolean pollChange() {
+  public void pollChange(Consumer<ClusterConfig> listener) {
     String previousVersion = polledVersion;
     polledVersion = readVersion(file);
     if (polledVersion.equals(loadedVersion) || !polledVersion.equals(previousVersion)) {
-      return false;
+      return;
     }
-    loadedVersion = polledVersion;
     try {
       ClusterConfig changed = ClusterFile.readResolved(file).getConfig();
       checkUnchanged("name", config.name(), changed.name());
       checkUnchanged("the shard count", config.store().shardCount(), changed.store().shardCount());
+      listener.accept(changed);
       config = changed;
       logger.info("Reloaded {}", file);
-      return true;
     } catch (InvalidInputException e) {
       logger.error("Keeping the previous configuration: {}", e.getMessage());
-      return false;
-    } catch (OutOfMemoryError e) {
-      loadedVersion = ""; // The next poll loads this version again.
-      throw e;
     }
+    loadedVersion = polledVersion;
   }
 
   private void checkUnchanged(String field, Object current, Object changed) {

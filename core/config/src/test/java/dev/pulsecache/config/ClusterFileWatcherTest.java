@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -22,12 +23,18 @@ class ClusterFileWatcherTest {
     ClusterConfig original = watcher.getConfig();
 
     Files.writeString(file, NO_STORE + invalidText);
-    assertThat(List.of(watcher.pollChange(), watcher.pollChange())).containsOnly(false);
+    assertThat(List.of(pollChange(watcher), pollChange(watcher))).containsOnly(false);
     assertThat(watcher.getConfig()).isSameAs(original);
 
     Files.writeString(file, NO_STORE + "caching: false");
-    assertThat(List.of(watcher.pollChange(), watcher.pollChange(), watcher.pollChange()))
+    assertThat(List.of(pollChange(watcher), pollChange(watcher), pollChange(watcher)))
         .containsExactly(false, true, false);
     assertThat(watcher.getConfig().cacheModes().findMode("any.get")).isEqualTo(CacheMode.OFF);
+  }
+
+  private static boolean pollChange(ClusterFileWatcher watcher) {
+    var hasChanged = new AtomicBoolean();
+    watcher.pollChange(_ -> hasChanged.set(true));
+    return hasChanged.get();
   }
 }

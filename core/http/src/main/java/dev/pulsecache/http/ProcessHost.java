@@ -22,7 +22,6 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -79,19 +78,7 @@ public final class ProcessHost implements MeterBinder, AutoCloseable {
 
   /** Passes each valid change of the cluster file to {@code listener}, on a background thread. */
   public void watchClusterFile(ClusterFileWatcher watcher, Consumer<ClusterConfig> listener) {
-    var needsRetry = new AtomicBoolean();
-    schedulePoll(
-        () -> {
-          if (needsRetry.getAndSet(false) || watcher.pollChange()) {
-            try {
-              listener.accept(watcher.getConfig());
-            } catch (OutOfMemoryError e) {
-              needsRetry.set(true);
-              throw e;
-            }
-          }
-        },
-        ClusterFileWatcher.POLL_INTERVAL);
+    schedulePoll(() -> watcher.pollChange(listener), ClusterFileWatcher.POLL_INTERVAL);
   }
 
   /** Makes {@link #close} run {@code action}, before the actions that were added earlier. */
@@ -137,16 +124,7 @@ public final class ProcessHost implements MeterBinder, AutoCloseable {
         .register(registry);
   }
 
-  /** An executor's thread allocates between tasks, and can be lost while the heap is full. */
   private void schedulePoll(Runnable poll, Duration interval) {
-    long intervalNs = interval.toNanos();
-    Runnable pollLoop =
-        () -> {
-          while (!isClosed) {
-            GuardedTask.runTask(poll);
-            LockSupport.parkNanos(intervalNs);
-          }
-        };
-    pollThreads.add(Thread.ofPlatform().name("pulse-reload").daemon().start(pollLoop));
+    pollThreads.add(GuardedTask.startPolling("pulse-reload", poll, interval, () -> isClosed));
   }
 }

@@ -89,6 +89,19 @@ class RoutingTest {
   }
 
   @Test
+  void keepsPollingDnsAfterAnOutOfMemoryError() {
+    cluster.useDns("leaf");
+    cluster.start("front-0", "leaf-0");
+    cluster.call(FRONT, 1);
+    cluster.failsNextLookup.set(true);
+    waitUntil(() -> !cluster.failsNextLookup.get());
+
+    cluster.start("leaf-1");
+
+    waitUntilRoutedTo("leaf-1");
+  }
+
+  @Test
   void discoversInstanceFromDns() {
     cluster.useDns("leaf");
     verifyNewInstanceGetsCalls();

@@ -38,6 +38,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.awaitility.Awaitility;
 
 /**
@@ -53,6 +54,7 @@ final class TestCluster implements AutoCloseable {
   private final Map<String, String> hostsById = new LinkedHashMap<>();
   private final Map<String, Instance> instances = new ConcurrentHashMap<>();
   private final Map<String, Object> fields = new HashMap<>();
+  final AtomicBoolean failsNextLookup = new AtomicBoolean();
   private final Set<String> dnsServices = new HashSet<>();
   private final Set<String> removedIds = ConcurrentHashMap.newKeySet();
   private final List<Application> applications = new ArrayList<>();
@@ -257,6 +259,9 @@ final class TestCluster implements AutoCloseable {
 
   /** Lists the running instances, as a headless service does. */
   private synchronized List<InetAddress> resolveName(String service) {
+    if (failsNextLookup.getAndSet(false)) {
+      throw new OutOfMemoryError("injected");
+    }
     return instances.keySet().stream()
         .filter(id -> getService(id).equals(service) && !removedIds.contains(id))
         .map(id -> InetAddress.ofLiteral(hostsById.get(id)))

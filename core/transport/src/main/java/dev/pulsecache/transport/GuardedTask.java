@@ -1,5 +1,8 @@
 package dev.pulsecache.transport;
 
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -8,6 +11,24 @@ public final class GuardedTask {
   private static final Logger logger = LoggerFactory.getLogger(GuardedTask.class);
 
   private GuardedTask() {}
+
+  /**
+   * Starts a daemon thread that runs {@code task} at {@code interval} until {@code isStopped}.
+   * Unpark it to end a wait. Unlike an executor's thread, it allocates nothing between runs, so it
+   * survives a full heap.
+   */
+  public static Thread startPolling(
+      String threadName, Runnable task, Duration interval, BooleanSupplier isStopped) {
+    long intervalNs = interval.toNanos();
+    Runnable pollLoop =
+        () -> {
+          while (!isStopped.getAsBoolean()) {
+            runTask(task);
+            LockSupport.parkNanos(intervalNs);
+          }
+        };
+    return Thread.ofPlatform().name(threadName).daemon().start(pollLoop);
+  }
 
   /** Runs {@code task} and logs whatever it throws. Never throws. */
   public static void runTask(Runnable task) {

@@ -72,10 +72,11 @@ public final class Membership implements AutoCloseable {
       dnsThreads.computeIfAbsent(
           service,
           _ ->
-              Thread.ofPlatform()
-                  .name("pulse-dns-" + service)
-                  .daemon()
-                  .start(() -> pollDnsUntilClosed(service, router)));
+              GuardedTask.startPolling(
+                  "pulse-dns-" + service,
+                  new DnsPoll(service, router),
+                  DNS_INTERVAL,
+                  () -> isClosed));
       return;
     }
     List<InstanceConfig> instances = serviceConfig == null ? List.of() : serviceConfig.instances();
@@ -87,20 +88,20 @@ public final class Membership implements AutoCloseable {
     router.firstLookup.complete(null);
   }
 
-  private void pollDnsUntilClosed(String service, ServiceRouter router) {
-    Runnable pollLoop = () -> pollDns(service, router);
-    long intervalNs = DNS_INTERVAL.toNanos();
-    while (!isClosed) {
-      GuardedTask.runTask(pollLoop);
-      LockSupport.parkNanos(intervalNs);
-    }
-  }
-
   /** A failed lookup keeps the previous addresses, so a DNS outage does not stop traffic. */
-  private void pollDns(String service, ServiceRouter router) {
-    boolean hasFailed = false;
-    int emptyLookupCount = 0;
-    while (!isClosed) {
+  private final class DnsPoll implements Runnable {
+    private final String service;
+    private final ServiceRouter router;
+    private boolean hasFailed;
+    private int emptyLookupCount;
+
+    DnsPoll(String service, ServiceRouter router) {
+      this.service = service;
+      this.router = router;
+    }
+
+    @Override
+    public void run() {
       DnsConfig dns = findDnsConfig(service);
       try {
         if (dns != null) {
@@ -135,7 +136,6 @@ public final class Membership implements AutoCloseable {
       } finally {
         router.firstLookup.complete(null);
       }
-      LockSupport.parkNanos(DNS_INTERVAL.toNanos());
     }
   }
 
