@@ -3,6 +3,7 @@ package dev.pulsecache.runtime;
 import dev.pulsecache.config.CacheMode;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.protocol.UnsavedReason;
+import dev.pulsecache.runtime.admission.AdmissionController;
 import dev.pulsecache.runtime.call.CallCounters;
 import dev.pulsecache.runtime.call.Callee;
 import dev.pulsecache.runtime.call.LatencyHistogram;
@@ -39,6 +40,9 @@ final class NodeMetrics {
     new ManagerMetrics(node::getStats, node.getConfig().memory(), node.transport.getStatistics())
         .bindTo(registry);
     meters.addGauge("running.handlers", node.dispatcher.getAdmission()::getRunningHandlerCount);
+    AdmissionController admission = node.dispatcher.getAdmissionController();
+    meters.addGauge("admission.limit", () -> (long) admission.getLimit());
+    meters.addGauge("admission.waiting.requests", admission::getWaitingCount);
     meters.addGauge("queue.delay.nanoseconds", node.dispatcher.getAdmission()::getStandingDelayNs);
     meters.addCounter("audit.comparisons", node.caller.getAuditor()::getComparisonCount);
     meters.addCounter("audit.mismatches", node.caller.getAuditor()::getMismatchCount);

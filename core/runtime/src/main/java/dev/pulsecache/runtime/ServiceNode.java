@@ -17,6 +17,7 @@ import dev.pulsecache.protocol.Manager;
 import dev.pulsecache.protocol.ManagerStats;
 import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.RequestKind;
+import dev.pulsecache.runtime.admission.TimedLink;
 import dev.pulsecache.runtime.call.CallPolicy;
 import dev.pulsecache.runtime.call.Caller;
 import dev.pulsecache.runtime.call.ExecutionMode;
@@ -61,7 +62,12 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
   /**
    * A random load balancer over this many instances seldom sends a request to the same one twice.
    */
-  private static final int MIN_DILUTED_ENTRY_INSTANCE_COUNT = 128;
+  private static final int MIN_SELECTIVE_ENTRY_INSTANCE_COUNT = 128;
+
+  /**
+   * An instance does not look up its own service, so admission assumes this size for a DNS name.
+   */
+  private static final int ASSUMED_DNS_INSTANCE_COUNT = 64;
 
   final Transport transport;
   final CacheManager manager;
@@ -139,8 +145,15 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
     ServiceConfig service = config.services().get(instance.service());
     if (service != null
         && service.entry()
-        && service.instances().size() >= MIN_DILUTED_ENTRY_INSTANCE_COUNT) {
+        && service.instances().size() >= MIN_SELECTIVE_ENTRY_INSTANCE_COUNT) {
       node.caller.expectRareReuse();
+    }
+    if (service != null) {
+      int instanceCount =
+          service.dns() == null
+              ? Math.max(1, service.instances().size())
+              : ASSUMED_DNS_INSTANCE_COUNT;
+      loop.execute(() -> node.dispatcher.getAdmissionController().setInstanceCount(instanceCount));
     }
     try {
       registry.getRegistrations(instance.service()).forEach(node::addEndpoint);
@@ -160,8 +173,8 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
 
   /** Makes a node from {@link #startClient} accept links, once its endpoints are added. */
   public void listen(Address linkAddress) throws IOException {
-    dispatcher.getAdmission().setLinkAddress(linkAddress);
-    transport.listen(linkAddress.toSocketAddress(), inboundLinks::acceptLink);
+    transport.listen(
+        linkAddress.toSocketAddress(), TimedLink.wrapAcceptor(clock, inboundLinks::acceptLink));
   }
 
   /** Returns an uncached context for work outside a handler, valid for one request timeout. */

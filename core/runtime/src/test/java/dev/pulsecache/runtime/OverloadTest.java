@@ -44,7 +44,7 @@ class OverloadTest {
 
     waitUntil(
         () -> {
-          for (CompletableFuture<Outcome> response : sendRequests(200)) {
+          for (CompletableFuture<Outcome> response : sendRequests(2)) {
             var _ =
                 response.thenAccept(
                     outcome -> wasShedAtEntry.compareAndSet(false, outcome.equals(Failures.SHED)));

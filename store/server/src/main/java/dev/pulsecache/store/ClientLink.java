@@ -4,6 +4,7 @@ import dev.pulsecache.protocol.Frame;
 import dev.pulsecache.protocol.GrantorLink;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.protocol.UnsavedReason;
+import dev.pulsecache.runtime.admission.CongestionSource;
 import dev.pulsecache.runtime.handler.ResponsePacer;
 import dev.pulsecache.runtime.store.Shard;
 import dev.pulsecache.transport.Link;
@@ -54,7 +55,7 @@ final class ClientLink implements LinkListener {
         attachment.protocolLink.receiveClockSample(request);
       }
       if (replica.queueDelay.isQueueing()) {
-        link.send(new Frame.Congestion(request.requestId(), replica.congestionSourceId));
+        link.send(new Frame.Congestion(request.requestId(), CongestionSource.QUEUE));
       }
       handleRequest(request);
     } else if (frame instanceof Frame.Ping) {

@@ -3,7 +3,6 @@ package dev.pulsecache.store;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.pulsecache.api.Key;
-import dev.pulsecache.config.Address;
 import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Frame;
 import dev.pulsecache.protocol.HotKey;
@@ -11,9 +10,8 @@ import dev.pulsecache.protocol.KeyRange;
 import dev.pulsecache.protocol.ManagerStats;
 import dev.pulsecache.replication.ReplicatedLog;
 import dev.pulsecache.replication.StateMachine;
-import dev.pulsecache.runtime.call.CongestionSource;
+import dev.pulsecache.runtime.admission.QueueDelayMonitor;
 import dev.pulsecache.runtime.diagnostics.AwaitedHolder;
-import dev.pulsecache.runtime.handler.QueueDelayMonitor;
 import dev.pulsecache.runtime.handler.ResponsePacer;
 import dev.pulsecache.runtime.store.Shard;
 import dev.pulsecache.transport.Link;
@@ -31,7 +29,6 @@ final class Replica implements StateMachine {
   private final StoreContext context;
   private final LeaderPreference preference;
   final QueueDelayMonitor queueDelay;
-  final int congestionSourceId;
   private final Set<ClientLink> links = new LinkedHashSet<>();
   private volatile ShardState state = new ShardState();
   private volatile @Nullable LeaderTerm leaderTerm;
@@ -40,13 +37,12 @@ final class Replica implements StateMachine {
   private @Nullable Runnable onDrained;
   private boolean isShardCountConfirmed;
 
-  Replica(StoreContext context, LeaderPreference preference, Address linkAddress) {
+  Replica(StoreContext context, LeaderPreference preference) {
     this.context = context;
     this.preference = preference;
     this.queueDelay =
         new QueueDelayMonitor(
             context.clock().getMonotonicNs(), context.config().requestTimeout().toNanos());
-    this.congestionSourceId = CongestionSource.computeId(linkAddress);
   }
 
   /** Supplies the log, which may have called this state machine while it was being opened. */

@@ -14,6 +14,7 @@ import dev.pulsecache.runtime.ApplicationRegistry;
 import dev.pulsecache.runtime.ManagerMetrics;
 import dev.pulsecache.runtime.Meters;
 import dev.pulsecache.runtime.NodeOptions;
+import dev.pulsecache.runtime.admission.TimedLink;
 import dev.pulsecache.runtime.diagnostics.AwaitedHolder;
 import dev.pulsecache.runtime.store.KeyValue;
 import dev.pulsecache.runtime.store.Shard;
@@ -63,8 +64,7 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
         new Replica(
             context,
             new LeaderPreference(
-                config.store().shards().get(shardIndex), local, options.clock().getMonotonicNs()),
-            local.linkAddress());
+                config.store().shards().get(shardIndex), local, options.clock().getMonotonicNs()));
     // The data directory records the group id, so it refuses another cluster or shard count.
     String groupId = context.shard() + " of cluster " + config.name();
     var settings =
@@ -133,7 +133,9 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
             new StoreMetrics());
     var node = new StoreNode(loop, context, local, options, logFactory);
     try {
-      node.transport.listen(local.linkAddress().toSocketAddress(), node::acceptLink);
+      node.transport.listen(
+          local.linkAddress().toSocketAddress(),
+          TimedLink.wrapAcceptor(options.clock(), node::acceptLink));
       return node;
     } catch (IOException | RuntimeException e) {
       node.close();

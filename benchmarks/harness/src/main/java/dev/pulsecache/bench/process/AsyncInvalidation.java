@@ -2,6 +2,7 @@ package dev.pulsecache.bench.process;
 
 import dev.pulsecache.protocol.Frame;
 import dev.pulsecache.protocol.RequestKind;
+import dev.pulsecache.transport.ForwardingLink;
 import dev.pulsecache.transport.IoLoop;
 import dev.pulsecache.transport.Link;
 import dev.pulsecache.transport.LinkListener;
@@ -76,12 +77,13 @@ final class AsyncInvalidation implements Transport {
     }
   }
 
-  private final class InterceptedLink implements Link {
+  private final class InterceptedLink extends ForwardingLink {
     private final Link link;
     private final Long2LongMap sequencesByRequestId = new Long2LongOpenHashMap();
     private final LinkListener replica;
 
     InterceptedLink(Link link, Function<Link, LinkListener> acceptor) {
+      super(link);
       this.link = link;
       this.replica = acceptor.apply(this);
     }
@@ -129,31 +131,6 @@ final class AsyncInvalidation implements Transport {
                   replica.onFrame(new Frame.Ack(grantIds));
                 }
               });
-    }
-
-    @Override
-    public void close(String reason) {
-      link.close(reason);
-    }
-
-    @Override
-    public String getPeerId() {
-      return link.getPeerId();
-    }
-
-    @Override
-    public boolean isOpen() {
-      return link.isOpen();
-    }
-
-    @Override
-    public boolean wasEstablished() {
-      return link.wasEstablished();
-    }
-
-    @Override
-    public boolean isWritable() {
-      return link.isWritable();
     }
   }
 }

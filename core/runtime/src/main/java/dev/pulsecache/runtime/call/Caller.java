@@ -10,6 +10,7 @@ import dev.pulsecache.protocol.Coalescer;
 import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.RequestKind;
 import dev.pulsecache.protocol.Resend;
+import dev.pulsecache.runtime.admission.TransitMonitor;
 import dev.pulsecache.runtime.call.ExecutionMode.CacheUse;
 import dev.pulsecache.transport.IoLoop;
 import dev.pulsecache.transport.Transport;
@@ -38,6 +39,7 @@ public final class Caller {
   final Auditor auditor;
   final ResponseBudget responseBudget = new ResponseBudget(Runtime.getRuntime().maxMemory() / 6);
 
+  final TransitMonitor transitMonitor = new TransitMonitor();
   final Set<Connection> connections = new LinkedHashSet<>();
 
   /** The connections with something outstanding. A tick may append to it. */

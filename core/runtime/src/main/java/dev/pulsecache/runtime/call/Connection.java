@@ -4,8 +4,11 @@ import dev.pulsecache.config.Address;
 import dev.pulsecache.protocol.Frame;
 import dev.pulsecache.protocol.HolderLink;
 import dev.pulsecache.protocol.RequestKind;
+import dev.pulsecache.runtime.admission.CongestionSource;
+import dev.pulsecache.runtime.admission.TransitMonitor;
 import dev.pulsecache.transport.Link;
 import dev.pulsecache.transport.LinkListener;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -14,33 +17,38 @@ import java.util.concurrent.TimeUnit;
 /**
  * One link to a peer and the requests outstanding on it. Event loop only.
  *
- * <p>A slow handler and a paused process look alike to a caller, so a link with an old request is
- * pinged. It is stalled from when a ping is overdue until one is answered in time. Other frames
- * prove nothing: a delayed peer still responds, and leases still cross a one-way partition.
+ * <p>A slow handler and a paused process look alike to a caller, so a link that returns no timely
+ * response is pinged. It is stalled from when a ping is overdue until one is answered in time.
+ * Other frames prove nothing: leases still cross a one-way partition. While all links are slow,
+ * pings are rarer and overdue later, because diverting calls to cold instances would add to the
+ * congestion.
  */
 final class Connection implements LinkListener {
   private static final long PING_DELAY_NS = 100_000_000;
   private static final long STALL_TIMEOUT_NS = 300_000_000;
-  private static final long CLOSE_TIMEOUT_NS = 5_000_000_000L;
+  private static final long CLOSE_TIMEOUT_NS = 30_000_000_000L;
   private static final long IDLE_TIMEOUT_NS = 60_000_000_000L;
+
+  /** Both ping times grow by this multiple of the process's mean transit time. */
+  private static final int TRANSIT_MULTIPLIER = Integer.getInteger("x.stall", 4);
 
   final Peer peer;
   final HolderLink protocolLink;
 
   private final Caller caller;
   private final Link link;
-  private final LinkCongestion congestion = new LinkCongestion();
+  private final TransitMonitor.LinkTransit transit;
+  private final int hostId;
   private final Long2ObjectOpenHashMap<Exchange> exchangesByRequestId =
       new Long2ObjectOpenHashMap<>();
+  private final Long2LongOpenHashMap sentNsByRequestId = new Long2LongOpenHashMap(4);
   private long lastRequestId;
   private long lastRequestNs;
   private boolean isActive;
 
-  /** The newest request at {@link #lastCheckNs}. If it outlasts the ping delay, a ping follows. */
-  private long watchedRequestId;
+  /** When the link last proved timely, or got a request while it had none. */
+  private long lastProgressNs;
 
-  private long lastCheckNs;
-  private boolean hasProgressSinceCheck = true;
   private boolean isPingOutstanding;
   private long pingSentNs;
   private boolean isPingOverdue;
@@ -52,6 +60,8 @@ final class Connection implements LinkListener {
     this.caller = caller;
     this.peer = peer;
     Address address = peer.getAddress();
+    this.transit = caller.transitMonitor.new LinkTransit();
+    this.hostId = CongestionSource.computeHostId(address);
     this.link =
         caller.transport.connect(
             InetSocketAddress.createUnresolved(address.host(), address.port()), peer.getId(), this);
@@ -64,9 +74,6 @@ final class Connection implements LinkListener {
   private void activate() {
     if (!isActive) {
       isActive = true;
-      lastCheckNs = caller.clock.getMonotonicNs();
-      watchedRequestId = lastRequestId;
-      hasProgressSinceCheck = true;
       caller.activeConnections.add(this);
     }
   }
@@ -78,7 +85,6 @@ final class Connection implements LinkListener {
             && (!exchangesByRequestId.isEmpty()
                 || isPingOutstanding
                 || isPingOverdue
-                || congestion.needsPing()
                 || isGoingAway
                 || isPeerRemoved);
     return !isActive;
@@ -112,11 +118,11 @@ final class Connection implements LinkListener {
     lastRequestNs = nowNs;
     activate();
     long timeoutNs = exchange.getDeadlineNs() - nowNs;
-    exchangesByRequestId.put(++lastRequestId, exchange);
-    congestion.recordRequest(lastRequestId, caller.clock);
-    if (congestion.isCongested()) {
-      exchange.policy.congestionListener().accept(CongestionSource.computeId(peer.getAddress()));
+    if (exchangesByRequestId.isEmpty()) {
+      lastProgressNs = nowNs;
     }
+    exchangesByRequestId.put(++lastRequestId, exchange);
+    sentNsByRequestId.put(lastRequestId, nowNs);
     link.send(
         new Frame.Request(
             lastRequestId,
@@ -169,27 +175,46 @@ final class Connection implements LinkListener {
   }
 
   private void handleResponse(Frame.Response response) {
-    recordProgress();
-    congestion.recordResponse(response.requestId(), caller.clock);
+    peer.recordResponse(this);
     Exchange exchange = exchangesByRequestId.remove(response.requestId());
+    long sentNs = sentNsByRequestId.remove(response.requestId());
     if (exchange == null) {
       protocolLink.discard(response);
-    } else {
-      exchange.handleResponse(this, response);
+      return;
     }
+    if (response.serviceTimeNs() != Frame.Response.UNKNOWN_SERVICE_TIME) {
+      long nowNs = caller.clock.getMonotonicNs();
+      long transitNs = Math.max(0, nowNs - sentNs - response.serviceTimeNs());
+      recordTransit(transitNs, nowNs);
+      if (transit.isDelayed(transitNs)) {
+        exchange.policy.congestionListener().accept(getCongestionSource());
+      }
+    }
+    exchange.handleResponse(this, response);
   }
 
   private void handlePong() {
-    recordProgress();
+    peer.recordResponse(this);
+    long nowNs = caller.clock.getMonotonicNs();
+    recordTransit(nowNs - pingSentNs, nowNs);
+    lastProgressNs = nowNs;
     isPingOutstanding = false;
-    long roundTripNs = caller.clock.getMonotonicNs() - pingSentNs;
-    isPingOverdue &= roundTripNs >= STALL_TIMEOUT_NS;
-    congestion.recordPing(roundTripNs);
+    isPingOverdue &= nowNs - pingSentNs >= STALL_TIMEOUT_NS;
   }
 
-  private void recordProgress() {
-    hasProgressSinceCheck = true;
-    peer.recordResponse(this);
+  private void recordTransit(long transitNs, long nowNs) {
+    if (!isPingOverdue && transitNs < extendTimeout(STALL_TIMEOUT_NS)) {
+      lastProgressNs = nowNs;
+    }
+    transit.recordTransit(transitNs, nowNs);
+  }
+
+  private long extendTimeout(long timeoutNs) {
+    return timeoutNs + TRANSIT_MULTIPLIER * caller.transitMonitor.getMeanNs();
+  }
+
+  private int getCongestionSource() {
+    return isPingOverdue ? CongestionSource.QUEUE : hostId;
   }
 
   private void handleCongestion(Frame.Congestion notice) {
@@ -214,20 +239,19 @@ final class Connection implements LinkListener {
     if (isPeerRemoved) {
       closeAfterWrites();
     }
-    if (nowNs - lastCheckNs >= PING_DELAY_NS) {
-      boolean hasOldRequest =
-          exchangesByRequestId.containsKey(watchedRequestId)
-              || (!hasProgressSinceCheck && !exchangesByRequestId.isEmpty());
-      if (!isPingOutstanding && (hasOldRequest || isPingOverdue || congestion.needsPing())) {
-        sendPing();
-      }
-      lastCheckNs = nowNs;
-      watchedRequestId = lastRequestId;
-      hasProgressSinceCheck = exchangesByRequestId.isEmpty();
+    if (!isPingOutstanding
+        && (isPingOverdue || !exchangesByRequestId.isEmpty())
+        && nowNs - lastProgressNs >= extendTimeout(PING_DELAY_NS)) {
+      sendPing();
     }
     long pingAgeNs = isPingOutstanding ? nowNs - pingSentNs : 0;
-    isPingOverdue |= pingAgeNs >= STALL_TIMEOUT_NS;
-
+    isPingOverdue |= pingAgeNs >= extendTimeout(STALL_TIMEOUT_NS);
+    if (transit.isDelayed(pingAgeNs)) {
+      int sourceId = getCongestionSource();
+      exchangesByRequestId
+          .values()
+          .forEach(exchange -> exchange.policy.congestionListener().accept(sourceId));
+    }
     if (pingAgeNs >= CLOSE_TIMEOUT_NS) {
       link.close("no response for " + TimeUnit.NANOSECONDS.toMillis(pingAgeNs) + " ms");
     } else if (isPingOverdue || protocolLink.isLate()) {

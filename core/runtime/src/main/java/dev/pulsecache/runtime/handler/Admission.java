@@ -1,10 +1,10 @@
 package dev.pulsecache.runtime.handler;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import dev.pulsecache.config.Address;
 import dev.pulsecache.protocol.Clock;
 import dev.pulsecache.protocol.Outcome;
-import dev.pulsecache.runtime.call.CongestionSource;
+import dev.pulsecache.runtime.admission.CongestionSource;
+import dev.pulsecache.runtime.admission.QueueDelayMonitor;
 import dev.pulsecache.runtime.call.Failures;
 import java.util.Collection;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -29,7 +29,6 @@ public final class Admission {
   private final Collection<HostedEndpoint> endpoints;
   private final Clock clock;
   private final AtomicBoolean wasServing = new AtomicBoolean(true);
-  private volatile int sourceId;
   private volatile long lastTickNs;
   private volatile boolean areAllEndpointsStuck;
   private long standingDelayNs;
@@ -39,11 +38,6 @@ public final class Admission {
     this.clock = clock;
     this.runningHandlers = new RunningHandlers(clock, Runtime.getRuntime().maxMemory());
     this.lastTickNs = clock.getMonotonicNs();
-  }
-
-  /** Sets the address by which congestion notices identify this instance. Thread-safe. */
-  public void setLinkAddress(Address linkAddress) {
-    sourceId = CongestionSource.computeId(linkAddress);
   }
 
   public int getRunningHandlerCount() {
@@ -59,7 +53,7 @@ public final class Admission {
   @Nullable Outcome checkRequest(IncomingRequest request) {
     QueueDelayMonitor queueDelay = request.endpoint.queueDelay;
     if (queueDelay.isQueueing()) {
-      request.reportLocalCongestion(sourceId);
+      request.reportCongestion(CongestionSource.QUEUE);
       if (queueDelay.isOverloaded()
           && request.endpoint.runningHandlerCount >= MIN_SHEDDING_HANDLER_COUNT
           && queueDelay.isSheddable(request.frame)) {

@@ -1,56 +1,52 @@
 package dev.pulsecache.runtime.handler;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.pulsecache.protocol.Frame;
 import dev.pulsecache.protocol.Outcome;
+import dev.pulsecache.runtime.admission.AdmissionController;
+import dev.pulsecache.runtime.call.Failures;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A request that enters the cluster at this instance. Event loop only. */
-final class ClientRequest extends IncomingRequest {
-  /** Whether it counts against its endpoint's {@link ConcurrencyLimit}. */
-  boolean isAdmitted;
-
-  long admittedNs;
-  long intervalNumber;
-
-  /** Whether the limit has recorded it as delayed or as timely. */
-  boolean isSampled;
-
-  boolean hasMetQueue;
-  boolean hasMetLocalQueue;
-  int congestionSourceId;
-
-  private final EntryAdmission admission;
+final class ClientRequest extends IncomingRequest implements AdmissionController.Request {
+  private final Dispatcher dispatcher;
   private final Consumer<Outcome> responder;
+  private AdmissionController.@Nullable Permit permit;
 
   ClientRequest(
       HostedEndpoint endpoint,
       Frame.Request frame,
       long arrivalNs,
-      EntryAdmission admission,
+      Dispatcher dispatcher,
       Consumer<Outcome> responder) {
     super(endpoint, frame, arrivalNs);
-    this.admission = admission;
+    this.dispatcher = dispatcher;
     this.responder = responder;
+  }
+
+  @Override
+  public void startWork(AdmissionController.Permit grantedPermit) {
+    permit = grantedPermit;
+    dispatcher.submit(this);
+  }
+
+  @Override
+  public void refuseWork() {
+    complete(Failures.SHED);
   }
 
   @Override
   void sendOutcome(Outcome outcome) {
     responder.accept(outcome);
-    if (isAdmitted) {
-      admission.finishRequest(this, outcome);
+    if (permit != null) {
+      permit.finishRequest(outcome.status());
     }
   }
 
   @Override
-  void reportLocalCongestion(int sourceId) {
-    hasMetLocalQueue = true;
-    super.reportLocalCongestion(sourceId);
-  }
-
-  @Override
   void sendCongestionNotice(int sourceId) {
-    hasMetQueue = true;
-    congestionSourceId = sourceId;
-    endpoint.entryLimit.watchRequest(this);
+    requireNonNull(permit).recordCongestion(sourceId);
   }
 }

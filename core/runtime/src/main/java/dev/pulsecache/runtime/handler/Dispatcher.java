@@ -17,6 +17,8 @@ import dev.pulsecache.protocol.RequestKind;
 import dev.pulsecache.protocol.Rerun;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.protocol.UnsavedReason;
+import dev.pulsecache.runtime.admission.AdmissionController;
+import dev.pulsecache.runtime.admission.QueueDelayMonitor;
 import dev.pulsecache.runtime.call.Auditor;
 import dev.pulsecache.runtime.call.CallPolicy;
 import dev.pulsecache.runtime.call.Caller;
@@ -53,7 +55,7 @@ public final class Dispatcher {
   private final DeadlineList deadlines = new DeadlineList();
   private final Coalescer<IncomingRequest> coalescer;
   private final Admission admission;
-  private final EntryAdmission entryAdmission;
+  private final AdmissionController admissionController;
   private final long requestTimeoutNs;
   private final CacheSwitch cacheSwitch;
   private final Auditor auditor;
@@ -68,7 +70,7 @@ public final class Dispatcher {
     this.auditor = caller.getAuditor();
     this.coalescer = new Coalescer<>(clock, new CoalescerDriver());
     this.admission = new Admission(endpoints.values(), clock);
-    this.entryAdmission = new EntryAdmission(clock, this::submit);
+    this.admissionController = new AdmissionController(clock);
     this.requestTimeoutNs = config.requestTimeout().toNanos();
     manager.setRerunExecutor(this::startRerun);
   }
@@ -107,6 +109,10 @@ public final class Dispatcher {
     return admission;
   }
 
+  public AdmissionController getAdmissionController() {
+    return admissionController;
+  }
+
   /** Returns the cached answer to a local client's read. Lock-free, on any thread. */
   public @Nullable Outcome findHit(HostedEndpoint endpoint, CallKey key) {
     ReadInterceptor.Answer answer = caller.getInterceptor().findAnswer(key);
@@ -138,8 +144,11 @@ public final class Dispatcher {
     long nowNs = clock.getMonotonicNs();
     Consumer<Consumer<Outcome>> sender =
         next ->
-            entryAdmission.admitRequest(
-                new ClientRequest(endpoint, frame, nowNs, entryAdmission, next));
+            admissionController.admitRequest(
+                new ClientRequest(endpoint, frame, nowNs, this, next),
+                endpoint.getName(),
+                nowNs,
+                frame.timeoutNs());
     if (endpoint.isWrite()) {
       sender.accept(responder);
     } else {
@@ -178,7 +187,7 @@ public final class Dispatcher {
     return frame.kind() == RequestKind.READ || frame.kind() == RequestKind.READ_UNSAVED;
   }
 
-  private void submit(IncomingRequest request) {
+  void submit(IncomingRequest request) {
     Outcome refusal = admission.checkRequest(request);
     if (refusal != null) {
       request.complete(refusal);
@@ -280,12 +289,12 @@ public final class Dispatcher {
     deadlines.expireOverdue(nowNs);
     coalescer.tick();
     admission.tick(nowNs);
-    entryAdmission.tick(nowNs);
+    admissionController.tick(nowNs);
   }
 
   /** Fails every request in progress. */
   public void close() {
-    entryAdmission.refuseWaitingRequests(clock.getMonotonicNs());
+    admissionController.close();
     deadlines.expireOverdue(Long.MAX_VALUE);
   }
 

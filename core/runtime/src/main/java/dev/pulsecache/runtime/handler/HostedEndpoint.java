@@ -6,6 +6,7 @@ import dev.pulsecache.config.CacheMode;
 import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Clock;
 import dev.pulsecache.protocol.Outcome;
+import dev.pulsecache.runtime.admission.QueueDelayMonitor;
 import dev.pulsecache.runtime.call.CallCounters;
 import dev.pulsecache.runtime.call.Failures;
 import dev.pulsecache.runtime.call.LatencyHistogram;
@@ -22,7 +23,6 @@ public final class HostedEndpoint {
   final EndpointSchedule schedule = new EndpointSchedule();
   final CallCounters counters = new CallCounters();
   final ReuseFilter reuseFilter = new ReuseFilter(counters);
-  final ConcurrencyLimit entryLimit = new ConcurrencyLimit();
 
   final QueueDelayMonitor queueDelay;
 

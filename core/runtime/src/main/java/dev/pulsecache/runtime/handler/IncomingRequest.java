@@ -52,11 +52,6 @@ sealed class IncomingRequest implements DeadlineList.Operation permits ClientReq
     return endpoint.mode == CacheMode.OFF ? UnsavedReason.DISABLED : UnsavedReason.NOT_REQUESTED;
   }
 
-  /** Reports a queue of this instance. */
-  void reportLocalCongestion(int sourceId) {
-    reportCongestion(sourceId);
-  }
-
   /** Tells the entry service, once, that this request has met a congested instance. */
   void reportCongestion(int sourceId) {
     if (!hasReportedCongestion && !isDone) {

@@ -1,18 +1,10 @@
-package dev.pulsecache.runtime.handler;
+package dev.pulsecache.runtime.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pulsecache.api.ReadEndpoint;
-import dev.pulsecache.config.CacheMode;
-import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Clock;
-import dev.pulsecache.protocol.Frame;
 import dev.pulsecache.protocol.Manager;
-import dev.pulsecache.protocol.Outcome;
-import dev.pulsecache.protocol.RequestKind;
 import dev.pulsecache.protocol.Status;
-import dev.pulsecache.protocol.UnsavedReason;
-import dev.pulsecache.transport.SystemClock;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -21,24 +13,24 @@ import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 /** Offers each endpoint a steady rate in simulated time, against scripted downstream behavior. */
-class EntryAdmissionTest {
+class AdmissionControllerTest {
   private static final long MILLISECOND_NS = 1_000_000;
   private static final int NO_QUEUE = -1;
   private static final int REQUESTS_PER_MILLISECOND = 4;
 
   private record Behavior(long latencyMs, int sourceId) {}
 
-  private record Completion(ClientRequest request, long dueNs) {}
+  private record Completion(AdmissionController.Permit permit, long dueNs) {}
 
-  private final HostedEndpoint first = createEndpoint("front.first");
-  private final HostedEndpoint second = createEndpoint("front.second");
+  private final String first = "front.first";
+  private final String second = "front.second";
   private final List<Completion> completions = new ArrayList<>();
-  private final Map<HostedEndpoint, Integer> refusalCounts = new HashMap<>();
-  private Function<ClientRequest, Behavior> downstream = _ -> new Behavior(2, NO_QUEUE);
+  private final Map<String, Integer> refusalCounts = new HashMap<>();
+  private Function<String, Behavior> downstream = _ -> new Behavior(2, NO_QUEUE);
   private long nowNs;
   private int startCount;
-  private final EntryAdmission admission =
-      new EntryAdmission(
+  private final AdmissionController admission =
+      new AdmissionController(
           new Clock() {
             @Override
             public long getMonotonicNs() {
@@ -49,8 +41,7 @@ class EntryAdmissionTest {
             public long getEpochMs() {
               return 0;
             }
-          },
-          this::startRequest);
+          });
 
   @Test
   void ignoresLatencyWithoutQueueing() {
@@ -141,8 +132,8 @@ class EntryAdmissionTest {
   @Test
   void givesACongestedEndpointHalfOfTheOverallShareAndSparesTheOther() {
     downstream =
-        request ->
-            request.endpoint.equals(first)
+        endpoint ->
+            endpoint.equals(first)
                 ? new Behavior(100 + completions.size(), startCount % 10)
                 : new Behavior(2, NO_QUEUE);
     offerLoad(5000);
@@ -160,10 +151,7 @@ class EntryAdmissionTest {
       nowNs += MILLISECOND_NS;
       List<Completion> due = completions.stream().filter(next -> next.dueNs <= nowNs).toList();
       completions.removeIf(next -> next.dueNs <= nowNs);
-      due.forEach(
-          next ->
-              next.request.complete(
-                  new Outcome.Unsaved(Status.OK, new byte[0], UnsavedReason.DISABLED)));
+      due.forEach(next -> next.permit.finishRequest(Status.OK));
       for (int index = 0; index < REQUESTS_PER_MILLISECOND; index++) {
         offerRequest(first);
       }
@@ -176,41 +164,24 @@ class EntryAdmissionTest {
     }
   }
 
-  private void offerRequest(HostedEndpoint endpoint) {
-    var frame =
-        new Frame.Request(
-            0,
-            RequestKind.READ,
-            new CallKey(endpoint.getName(), new byte[0]),
-            5000 * MILLISECOND_NS,
-            null);
-    admission.admitRequest(
-        new ClientRequest(
-            endpoint,
-            frame,
-            nowNs,
-            admission,
-            outcome -> {
-              if (outcome.status() != Status.OK) {
-                refusalCounts.merge(endpoint, 1, Integer::sum);
-              }
-            }));
-  }
+  private void offerRequest(String endpoint) {
+    var request =
+        new AdmissionController.Request() {
+          @Override
+          public void startWork(AdmissionController.Permit permit) {
+            startCount++;
+            Behavior behavior = downstream.apply(endpoint);
+            if (behavior.sourceId != NO_QUEUE) {
+              permit.recordCongestion(behavior.sourceId);
+            }
+            completions.add(new Completion(permit, nowNs + behavior.latencyMs * MILLISECOND_NS));
+          }
 
-  private void startRequest(ClientRequest request) {
-    startCount++;
-    Behavior behavior = downstream.apply(request);
-    if (behavior.sourceId != NO_QUEUE) {
-      request.reportCongestion(behavior.sourceId);
-    }
-    completions.add(new Completion(request, nowNs + behavior.latencyMs * MILLISECOND_NS));
-  }
-
-  private static HostedEndpoint createEndpoint(String name) {
-    return new HostedEndpoint(
-        new Registration<>(ReadEndpoint.of(name, Integer.class, Integer.class), (_, key) -> key),
-        CacheMode.ON,
-        new QueueDelayMonitor(0, 0),
-        SystemClock.INSTANCE);
+          @Override
+          public void refuseWork() {
+            refusalCounts.merge(endpoint, 1, Integer::sum);
+          }
+        };
+    admission.admitRequest(request, endpoint, nowNs, 5000 * MILLISECOND_NS);
   }
 }

@@ -1,4 +1,4 @@
-package dev.pulsecache.runtime.handler;
+package dev.pulsecache.runtime.admission;
 
 import dev.pulsecache.protocol.Frame;
 import dev.pulsecache.protocol.Manager;
@@ -11,10 +11,10 @@ import dev.pulsecache.protocol.Manager;
 public final class QueueDelayMonitor {
   private static final long INTERVAL_NS = 60_000_000;
   private static final int MIN_SAMPLE_COUNT = 3;
-  private static final long QUEUEING_DELAY_NS = 2_000_000;
+  private static final long QUEUEING_DELAY_NS = Long.getLong("x.standing", 5) * 1_000_000;
 
   /** A process that competes for a core is late by much, but not in every tick. */
-  private static final long QUEUEING_MEAN_DELAY_NS = 3_000_000;
+  private static final long QUEUEING_MEAN_DELAY_NS = Long.getLong("x.mean", 8) * 1_000_000;
 
   private static final int MEAN_SMOOTHING_DIVISOR = 8;
 
@@ -22,7 +22,7 @@ public final class QueueDelayMonitor {
   private static final long MAX_MEAN_SAMPLE_NS = 20_000_000;
 
   private static final long CONGESTION_DELAY_NS = 20_000_000;
-  private static final long OVERLOAD_DELAY_NS = 500_000_000;
+  private static final long OVERLOAD_DELAY_NS = Long.getLong("x.shed", 100) * 1_000_000;
 
   /** Requests that start this soon after congestion began may be its only cause. */
   private static final long GRACE_PERIOD_NS = 500_000_000;
@@ -57,7 +57,7 @@ public final class QueueDelayMonitor {
   }
 
   /** Returns whether to shed even calls from other services, for which work was already spent. */
-  boolean isOverloaded() {
+  public boolean isOverloaded() {
     return standingDelayNs > OVERLOAD_DELAY_NS;
   }
 
@@ -70,7 +70,7 @@ public final class QueueDelayMonitor {
     return lastTickNs < congestionEndNs && lastTickNs - ageNs > congestionStartNs + GRACE_PERIOD_NS;
   }
 
-  long getStandingDelayNs() {
+  public long getStandingDelayNs() {
     return standingDelayNs;
   }
 

@@ -1,0 +1,260 @@
+package dev.pulsecache.runtime.admission;
+
+import dev.pulsecache.protocol.Clock;
+import dev.pulsecache.protocol.Status;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Admits the requests of local clients, before any work is spent on them. Event loop only.
+ *
+ * <p>A request needs a slot of the {@link ConcurrencyLimit}, and waits for it in arrival order, so
+ * that all endpoints have the same share of successes. Only an endpoint that causes most of the
+ * work waits behind the others. A burst or a failover ends by itself, so waiting requests are
+ * refused only once the queue has been long for seconds. From then on the excess is refused at
+ * once.
+ */
+public final class AdmissionController {
+  /** Fewer requests than this in a whole cluster overload nothing, however slow it is. */
+  private static final double MIN_CLUSTER_LIMIT = Integer.getInteger("x.min", 16);
+
+  /** A younger request is not delayed, whatever queues it has met. */
+  private static final long MIN_DELAYED_AGE_NS = Long.getLong("x.age", 20) * 1_000_000;
+
+  /** An older request with no reported delay waits for something else, and frees its slot. */
+  private static final long SLOT_TIMEOUT_NS = Long.getLong("x.slot", 300) * 1_000_000;
+
+  /** Keeps a few requests that are stuck on a failed link from holding every slot. */
+  private static final long DELAYED_SLOT_TIMEOUT_NS = 2_000_000_000L;
+
+  /** However low the limit is, a request is admitted this long after the previous one. */
+  private static final double MAX_IDLE_NS = 1e9;
+
+  /** Overload is sustained once the wait has stayed above this for {@link #MAX_BURST_NS}. */
+  private static final long MAX_STANDING_WAIT_NS = 100_000_000;
+
+  private static final long MAX_BURST_NS = Long.getLong("x.burst", 2000) * 1_000_000;
+  private static final int MAX_WAITING_COUNT = 8192;
+
+  /** The longest wait in sustained overload. */
+  private static final long OVERLOAD_WAIT_NS = 20_000_000;
+
+  /** Sustained overload ends this long after the last refusal. */
+  private static final long RECOVERY_PERIOD_NS = 500_000_000;
+
+  /** A client's request. The controller calls exactly one of these methods. */
+  public interface Request {
+    void startWork(Permit permit);
+
+    void refuseWork();
+  }
+
+  private record WaitingRequest(
+      Request request, EndpointLoad endpoint, long arrivalNs, long maxWaitNs) {}
+
+  private final Clock clock;
+  private final ConcurrencyLimit limit = new ConcurrencyLimit();
+  private final Map<String, EndpointLoad> endpoints = new LinkedHashMap<>();
+  private final Queue<WaitingRequest> queue = new ArrayDeque<>();
+  private final Queue<WaitingRequest> lowPriorityQueue = new ArrayDeque<>();
+
+  /** Those that had a slot at the last tick, and newer ones. */
+  private final Queue<Permit> permits = new ArrayDeque<>();
+
+  private @Nullable EndpointLoad lowPriorityEndpoint;
+  private int slotCount;
+  private long lastReleaseNs;
+  private long lastSlotDurationNs;
+  private boolean isServingQueues;
+  private long intervalEndNs = Long.MIN_VALUE;
+  private long lastShortWaitNs;
+  private long overloadEndNs = Long.MIN_VALUE;
+
+  public AdmissionController(Clock clock) {
+    this.clock = clock;
+    this.lastShortWaitNs = clock.getMonotonicNs();
+    setInstanceCount(1);
+  }
+
+  /** Sets the number of instances that admit requests to this service. */
+  public void setInstanceCount(int instanceCount) {
+    limit.setMinimum(MIN_CLUSTER_LIMIT / instanceCount);
+  }
+
+  public double getLimit() {
+    return limit.getValue();
+  }
+
+  public int getWaitingCount() {
+    return queue.size() + lowPriorityQueue.size();
+  }
+
+  /** Starts or refuses {@code request}, now or within half of {@code timeoutNs}. */
+  public void admitRequest(Request request, String endpointName, long nowNs, long timeoutNs) {
+    EndpointLoad endpoint = endpoints.computeIfAbsent(endpointName, _ -> new EndpointLoad());
+    if (getWaitingCount() == 0 && hasFreeSlot(endpoint, nowNs)) {
+      request.startWork(new Permit(endpoint, nowNs));
+      return;
+    }
+    (endpoint.equals(lowPriorityEndpoint) ? lowPriorityQueue : queue)
+        .add(new WaitingRequest(request, endpoint, nowNs, timeoutNs / 2));
+    if (getWaitingCount() > MAX_WAITING_COUNT) {
+      overloadEndNs = nowNs + RECOVERY_PERIOD_NS;
+    }
+    serveQueues(nowNs);
+  }
+
+  /** A limit below 1 is the share of the time for which the only slot is in use. */
+  private boolean hasFreeSlot(EndpointLoad endpoint, long nowNs) {
+    double value = limit.getValue();
+    if (value < 1) {
+      double idleNs = Math.min(MAX_IDLE_NS, (double) lastSlotDurationNs * (1 / value - 1));
+      return slotCount == 0 && (double) (nowNs - lastReleaseNs) >= idleNs;
+    }
+    // After the limit has fallen, one endpoint's slow requests must not block the others.
+    return slotCount < value
+        || (lowPriorityEndpoint != null
+            && !endpoint.equals(lowPriorityEndpoint)
+            && slotCount - lowPriorityEndpoint.slotCount < (int) value / 2);
+  }
+
+  private void serveQueues(long nowNs) {
+    // A request that finishes as it starts would otherwise recurse through the whole queue.
+    if (!isServingQueues) {
+      isServingQueues = true;
+      try {
+        serveQueue(queue, nowNs);
+        serveQueue(lowPriorityQueue, nowNs);
+      } finally {
+        isServingQueues = false;
+      }
+    }
+  }
+
+  private void serveQueue(Queue<WaitingRequest> requests, long nowNs) {
+    for (WaitingRequest next = requests.peek(); next != null; next = requests.peek()) {
+      long waitNs = nowNs - next.arrivalNs;
+      if (waitNs > OVERLOAD_WAIT_NS && nowNs < overloadEndNs) {
+        overloadEndNs = nowNs + RECOVERY_PERIOD_NS;
+        requests.remove().request.refuseWork();
+      } else if (waitNs > next.maxWaitNs) {
+        requests.remove().request.refuseWork();
+      } else if (hasFreeSlot(next.endpoint, nowNs)) {
+        requests.remove().request.startWork(new Permit(next.endpoint, nowNs));
+      } else {
+        return;
+      }
+    }
+  }
+
+  public void tick(long nowNs) {
+    permits.removeIf(permit -> !permit.hasSlot || permit.expireSlot(nowNs));
+    if (nowNs >= intervalEndNs) {
+      intervalEndNs = nowNs + ConcurrencyLimit.INTERVAL_NS;
+      limit.finishInterval(slotCount);
+      updatePriorities();
+    }
+    if (hasShortWait(queue, nowNs) && hasShortWait(lowPriorityQueue, nowNs)) {
+      lastShortWaitNs = nowNs;
+    } else if (nowNs - lastShortWaitNs > MAX_BURST_NS) {
+      overloadEndNs = nowNs + RECOVERY_PERIOD_NS;
+    }
+    serveQueues(nowNs);
+  }
+
+  private static boolean hasShortWait(Queue<WaitingRequest> requests, long nowNs) {
+    return requests.isEmpty() || nowNs - requests.element().arrivalNs <= MAX_STANDING_WAIT_NS;
+  }
+
+  private void updatePriorities() {
+    double totalWorkNs = endpoints.values().stream().mapToDouble(EndpointLoad::getWorkNs).sum();
+    lowPriorityEndpoint = null;
+    for (EndpointLoad endpoint : endpoints.values()) {
+      if (endpoint.getWorkNs() > totalWorkNs / 2) {
+        lowPriorityEndpoint = endpoint;
+      }
+      endpoint.finishInterval();
+    }
+  }
+
+  /** Refuses the waiting requests. */
+  public void close() {
+    while (getWaitingCount() > 0) {
+      (queue.isEmpty() ? lowPriorityQueue : queue).remove().request.refuseWork();
+    }
+  }
+
+  /** An admitted request's slot, and its means of reporting what the cluster did with it. */
+  public final class Permit {
+    private final EndpointLoad endpoint;
+    private final long startNs;
+    private boolean hasSlot = true;
+    private boolean isDelayed;
+    private @Nullable Integer congestionSourceId;
+
+    private Permit(EndpointLoad endpoint, long nowNs) {
+      this.endpoint = endpoint;
+      this.startNs = nowNs;
+      endpoint.recordStart();
+      limit.recordSlotCount(++slotCount);
+      permits.add(this);
+    }
+
+    /** Records that the request has met congestion at a {@link CongestionSource}. */
+    public void recordCongestion(int sourceId) {
+      congestionSourceId = sourceId;
+      checkDelay(clock.getMonotonicNs());
+    }
+
+    private void checkDelay(long nowNs) {
+      if (congestionSourceId != null && nowNs - startNs >= MIN_DELAYED_AGE_NS) {
+        recordDelay(congestionSourceId);
+      }
+    }
+
+    private void recordDelay(int sourceId) {
+      if (!isDelayed) {
+        isDelayed = true;
+        limit.recordDelayedRequest(sourceId);
+      }
+    }
+
+    /** Call it once, when the request has its outcome. */
+    public void finishRequest(Status status) {
+      long nowNs = clock.getMonotonicNs();
+      if (status == Status.OK) {
+        endpoint.recordSuccess(nowNs - startNs);
+      } else if (status == Status.OVERLOADED) {
+        recordDelay(CongestionSource.QUEUE);
+      }
+      checkDelay(nowNs);
+      releaseSlot(nowNs, true);
+      serveQueues(nowNs);
+    }
+
+    /** Returns whether the permit has no slot afterwards. */
+    private boolean expireSlot(long nowNs) {
+      checkDelay(nowNs);
+      if (nowNs - startNs >= (isDelayed ? DELAYED_SLOT_TIMEOUT_NS : SLOT_TIMEOUT_NS)) {
+        releaseSlot(nowNs, false);
+      }
+      return !hasSlot;
+    }
+
+    private void releaseSlot(long nowNs, boolean isFinished) {
+      if (hasSlot) {
+        hasSlot = false;
+        if (!isDelayed) {
+          limit.recordTimelyRequest(slotCount + getWaitingCount(), isFinished);
+        }
+        slotCount--;
+        endpoint.slotCount--;
+        lastReleaseNs = nowNs;
+        lastSlotDurationNs = nowNs - startNs;
+      }
+    }
+  }
+}

@@ -1,0 +1,112 @@
+package dev.pulsecache.runtime.admission;
+
+/**
+ * The adaptive limit on the client requests that an instance has in progress. It may be a fraction
+ * of one request. Event loop only. See journal/overload.md.
+ *
+ * <p>It seeks the concurrency at which half of the requests are delayed by a queue, so a few slow
+ * hosts among many do not lower it. Its steps grow while they have the same direction, because a
+ * cluster's capacity changes twentyfold with the content of its caches. Without congestion it stays
+ * just above the concurrency in use, and every timely answer raises it. A stall therefore stops
+ * admission at once, before any delay has been reported.
+ */
+final class ConcurrencyLimit {
+  static final long INTERVAL_NS = 100_000_000;
+
+  private static final double IDLE_LIMIT = Integer.getInteger("x.idle", 64);
+  private static final double TARGET_DELAYED_SHARE = Integer.getInteger("x.share", 40) / 100.0;
+
+  /** The consecutive intervals after which a step doubles or halves the limit. */
+  private static final int MAX_RISE_STREAK = Integer.getInteger("x.rise", 8);
+
+  private static final int MAX_FALL_STREAK = Integer.getInteger("x.fall", 4);
+
+  /** Makes the limits of different instances converge. */
+  private static final double ADDITIVE_INCREASE = 0.1;
+
+  /** A request that outlasts its slot shows that many more slots will be needed. */
+  private static final int SLOW_REQUEST_INCREASE = 8;
+
+  /** A host is the only slow one if its delays outnumber all others by this many. */
+  private static final int MIN_SLOW_HOST_VOTE_COUNT = Integer.getInteger("x.votes", 8);
+
+  private double minLimit = 1;
+  private double limit = IDLE_LIMIT;
+
+  /** The consecutive intervals with few delays or, if negative, with many. */
+  private int streak = MAX_RISE_STREAK;
+
+  // Boyer and Moore's majority vote over the sources of recent delays.
+  private int slowHostId;
+  private int slowHostVoteCount;
+
+  // The current interval.
+  private int peakSlotCount;
+  private int timelyCount;
+  private int delayedCount;
+  private boolean hasSamples;
+
+  double getValue() {
+    return limit;
+  }
+
+  void setMinimum(double newMinLimit) {
+    minLimit = newMinLimit;
+  }
+
+  void recordSlotCount(int slotCount) {
+    peakSlotCount = Math.max(peakSlotCount, slotCount);
+  }
+
+  /**
+   * Records a request that leaves its slot without a delay.
+   *
+   * @param demandCount the requests that have a slot or wait for one
+   */
+  void recordTimelyRequest(int demandCount, boolean isFinished) {
+    hasSamples = true;
+    timelyCount++;
+    if (streak == MAX_RISE_STREAK && demandCount > limit && delayedCount < timelyCount) {
+      limit += isFinished ? 1 : SLOW_REQUEST_INCREASE;
+    }
+  }
+
+  void recordDelayedRequest(int sourceId) {
+    hasSamples = true;
+    if (slowHostVoteCount == 0) {
+      slowHostId = sourceId;
+    }
+    slowHostVoteCount =
+        Math.min(
+            slowHostVoteCount + (sourceId == slowHostId ? 1 : -1), 4 * MIN_SLOW_HOST_VOTE_COUNT);
+    boolean isOnlySlowHost =
+        sourceId != CongestionSource.QUEUE
+            && sourceId == slowHostId
+            && slowHostVoteCount >= MIN_SLOW_HOST_VOTE_COUNT;
+    delayedCount += isOnlySlowHost ? 0 : 1;
+  }
+
+  /** Adapts the limit. Call it every {@link #INTERVAL_NS}. */
+  void finishInterval(int slotCount) {
+    double maxLimit = Math.max(IDLE_LIMIT, Math.max(1.5 * peakSlotCount, 0.9 * limit));
+    if (hasSamples) {
+      double delayedShare = (double) delayedCount / Math.max(1, timelyCount + delayedCount);
+      if (delayedShare > TARGET_DELAYED_SHARE) {
+        double excess = (delayedShare - TARGET_DELAYED_SHARE) / (1 - TARGET_DELAYED_SHARE);
+        streak = excess > 0.5 ? Math.clamp(streak - 1, -MAX_FALL_STREAK, -1) : -1;
+        limit =
+            Math.min(limit, Math.max(1, peakSlotCount))
+                * Math.pow(2, excess * streak / MAX_FALL_STREAK);
+      } else {
+        double headroom = 1 - delayedShare / TARGET_DELAYED_SHARE;
+        streak = headroom > 0.5 ? Math.clamp(streak + 1, 1, MAX_RISE_STREAK) : Math.max(1, streak);
+        limit = limit * Math.pow(2, headroom * streak / MAX_RISE_STREAK) + ADDITIVE_INCREASE;
+      }
+    }
+    limit = Math.clamp(limit, minLimit, maxLimit);
+    peakSlotCount = slotCount;
+    timelyCount = 0;
+    delayedCount = 0;
+    hasSamples = false;
+  }
+}
