@@ -1,5 +1,6 @@
 package dev.pulsecache.postgres;
 
+import dev.pulsecache.protocol.UnsavedReason;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.HashMap;
@@ -147,14 +148,14 @@ final class Catalog {
 
   private static void rejectFunction(ResultSet row) throws SQLException, UncacheableException {
     throw new UncacheableException(
-        UncacheableReason.UNTRACKED_FUNCTION,
+        UnsavedReason.UNTRACKED_FUNCTION,
         "function " + row.getString(1) + " may read more than its arguments");
   }
 
   private void addType(ResultSet row) throws SQLException, UncacheableException {
     if (row.getBoolean(5)) {
       throw new UncacheableException(
-          UncacheableReason.UNTRACKED_STATEMENT,
+          UnsavedReason.UNTRACKED_STATEMENT,
           "a value of type " + row.getString(2) + " refers to an untracked object");
     }
     types.put(row.getLong(1), new Type(row.getString(2), row.getBoolean(3), row.getBoolean(4)));
@@ -168,7 +169,7 @@ final class Catalog {
 
   private void addRelation(ResultSet row) throws SQLException, UncacheableException {
     if (row.getString(2) != null) {
-      throw new UncacheableException(UncacheableReason.UNTRACKED_TABLE, row.getString(2));
+      throw new UncacheableException(UnsavedReason.UNTRACKED_TABLE, row.getString(2));
     }
     relations.put(
         row.getLong(1),

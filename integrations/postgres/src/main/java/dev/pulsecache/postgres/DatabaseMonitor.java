@@ -3,6 +3,7 @@ package dev.pulsecache.postgres;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.pulsecache.api.ServiceException;
+import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.runtime.store.StoreClient;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -122,8 +123,7 @@ final class DatabaseMonitor implements AutoCloseable {
       checkProblem(current);
       if (!confirmAttachment(current, startNs)) {
         throw new UncacheableException(
-            UncacheableReason.DATABASE_DETACHED,
-            "the database is not yet attached to this cluster");
+            UnsavedReason.DATABASE_DETACHED, "the database is not yet attached to this cluster");
       }
     }
     acceptedSession = current;
@@ -132,7 +132,7 @@ final class DatabaseMonitor implements AutoCloseable {
 
   private static void checkProblem(Session session) throws UncacheableException {
     if (session.problem() != null) {
-      throw new UncacheableException(UncacheableReason.UNTRACKED_SESSION, session.problem());
+      throw new UncacheableException(UnsavedReason.UNTRACKED_SESSION, session.problem());
     }
   }
 
@@ -167,7 +167,7 @@ final class DatabaseMonitor implements AutoCloseable {
     acceptedSession = null;
     attachmentProblem = problem;
     revokeResults();
-    return new UncacheableException(UncacheableReason.DATABASE_DETACHED, problem);
+    return new UncacheableException(UnsavedReason.DATABASE_DETACHED, problem);
   }
 
   /** Uses another connection, since the caller's may be read-only. Only one caller waits for it. */

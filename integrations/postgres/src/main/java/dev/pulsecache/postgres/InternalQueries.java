@@ -2,6 +2,7 @@ package dev.pulsecache.postgres;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pulsecache.postgres.PostgresDriver.TransactionState;
+import dev.pulsecache.protocol.UnsavedReason;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -67,7 +68,7 @@ final class InternalQueries {
       if (SESSION_CHANGED_STATE.equals(warning.getSQLState())) {
         statement.clearWarnings();
         throw new UncacheableException(
-            UncacheableReason.UNTRACKED_SESSION, String.valueOf(warning.getMessage()));
+            UnsavedReason.UNTRACKED_SESSION, String.valueOf(warning.getMessage()));
       }
     }
   }

@@ -1,6 +1,7 @@
 package dev.pulsecache.postgres;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.pulsecache.protocol.UnsavedReason;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
@@ -37,7 +38,7 @@ abstract class JdbcProxy implements InvocationHandler {
   abstract @Nullable Object handleCall(Object proxy, Method method, @Nullable Object[] arguments)
       throws SQLException;
 
-  abstract void markUncacheable(UncacheableReason reason, String detail);
+  abstract void markUncacheable(UnsavedReason reason, String detail);
 
   @Override
   @SuppressWarnings("ReferenceEquality") // Implements the equals method of the proxy.
@@ -51,14 +52,12 @@ abstract class JdbcProxy implements InvocationHandler {
       if (((Class<?>) arguments[0]).isInstance(proxy)) {
         return proxy;
       }
-      markUncacheable(
-          UncacheableReason.UNTRACKED_STATEMENT, "the application unwrapped a JDBC object");
+      markUncacheable(UnsavedReason.UNTRACKED_STATEMENT, "the application unwrapped a JDBC object");
     }
     try {
       return handleCall(proxy, method, arguments);
     } catch (SQLException e) {
-      markUncacheable(
-          UncacheableReason.SQL_ERROR, "a JDBC call failed with SQLSTATE " + e.getSQLState());
+      markUncacheable(UnsavedReason.ERROR, "a JDBC call failed with SQLSTATE " + e.getSQLState());
       throw e;
     }
   }

@@ -1,5 +1,6 @@
 package dev.pulsecache.postgres;
 
+import dev.pulsecache.protocol.UnsavedReason;
 import java.io.InputStream;
 import java.io.Reader;
 import java.lang.reflect.Method;
@@ -76,7 +77,7 @@ interface Parameter {
         case Array array -> "Array " + array.getBaseTypeName();
         case InputStream _, Reader _, Blob _, Clob _, SQLXML _ ->
             throw new UncacheableException(
-                UncacheableReason.UNTRACKED_STATEMENT,
+                UnsavedReason.UNTRACKED_STATEMENT,
                 "a parameter is a "
                     + value.getClass().getName()
                     + ", which can be bound only once");

@@ -62,8 +62,7 @@ public final class PostgresTracker implements AutoCloseable {
           });
     } catch (SQLException | RuntimeException e) {
       if (e instanceof SQLException || !hasConnection.get()) {
-        markUncacheable(
-            context, UncacheableReason.SQL_ERROR, "a query failed, or got no connection");
+        markUncacheable(context, UnsavedReason.ERROR, "a query failed, or got no connection");
       }
       throw e;
     }
@@ -105,7 +104,7 @@ public final class PostgresTracker implements AutoCloseable {
     try {
       if (StatementKind.classify(sql) != StatementKind.QUERY) {
         throw new UncacheableException(
-            UncacheableReason.UNTRACKED_STATEMENT, "a statement is not a single query");
+            UnsavedReason.UNTRACKED_STATEMENT, "a statement is not a single query");
       }
       QueryText query = QueryText.parseExternal(sql, parameters);
       return Connections.useConnection(
@@ -115,8 +114,7 @@ public final class PostgresTracker implements AutoCloseable {
     } catch (UncacheableException e) {
       return reportFailure(context, e);
     } catch (SQLException e) {
-      return reportFailure(
-          context, new UncacheableException(UncacheableReason.SQL_ERROR, e.toString()));
+      return reportFailure(context, new UncacheableException(UnsavedReason.ERROR, e.toString()));
     }
   }
 
@@ -144,7 +142,7 @@ public final class PostgresTracker implements AutoCloseable {
       return reportFailure(
           context,
           new UncacheableException(
-              UncacheableReason.UNTRACKED_STATEMENT, "the query declares no dependency"));
+              UnsavedReason.UNTRACKED_STATEMENT, "the query declares no dependency"));
     }
     return declareExternalStatement(
         context,
@@ -158,9 +156,9 @@ public final class PostgresTracker implements AutoCloseable {
   }
 
   /** Prevents the save of the handler's result, and logs each {@code detail} once. */
-  public void markUncacheable(ReadContext context, UncacheableReason reason, String detail) {
+  public void markUncacheable(ReadContext context, UnsavedReason reason, String detail) {
     CallScope scope = getScope(context);
-    markUnsaved(scope, reason.getUnsavedReason(), detail);
+    markUnsaved(scope, reason, detail);
     // Later lines of a server's message may quote the application's values.
     String summary = detail.lines().findFirst().orElse("").replaceFirst("(SQLSTATE \\w+).*", "$1");
     if (!ExternalReads.allowsWrites(scope)
@@ -209,7 +207,7 @@ public final class PostgresTracker implements AutoCloseable {
           query);
     } catch (IllegalStateException e) {
       throw new UncacheableException(
-          UncacheableReason.STORE_UNAVAILABLE, String.valueOf(e.getMessage()));
+          UnsavedReason.STORE_UNAVAILABLE, String.valueOf(e.getMessage()));
     }
   }
 

@@ -2,6 +2,7 @@ package dev.pulsecache.postgres;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.pulsecache.protocol.UnsavedReason;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
@@ -54,7 +55,7 @@ final class QueryAnalyzer {
     try {
       plan = createPlan(queries, fetchTree(queries, query, key.fingerprint), key);
     } catch (UncacheableException e) {
-      if (e.reason == UncacheableReason.UNTRACKED_SESSION) {
+      if (e.reason == UnsavedReason.UNTRACKED_SESSION) {
         throw e; // Not a property of the query.
       }
       plan = new ReadPlan.Uncacheable(e);
@@ -62,7 +63,7 @@ final class QueryAnalyzer {
       plan =
           new ReadPlan.Uncacheable(
               new UncacheableException(
-                  UncacheableReason.UNTRACKED_STATEMENT, String.valueOf(e.getMessage())));
+                  UnsavedReason.UNTRACKED_STATEMENT, String.valueOf(e.getMessage())));
     }
     plans.put(key, plan);
     return plan;
@@ -86,11 +87,11 @@ final class QueryAnalyzer {
         throw e;
       }
       throw new UncacheableException(
-          UncacheableReason.UNTRACKED_STATEMENT,
+          UnsavedReason.UNTRACKED_STATEMENT,
           "the server does not accept it as a subquery: SQLSTATE " + e.getSQLState());
     }
     throw new UncacheableException(
-        UncacheableReason.UNTRACKED_SESSION, "the server sent no query tree");
+        UnsavedReason.UNTRACKED_SESSION, "the server sent no query tree");
   }
 
   private static ReadPlan createPlan(InternalQueries queries, TreeNode tree, PlanKey key)
@@ -100,7 +101,7 @@ final class QueryAnalyzer {
     Predicate<Long> canBeRelativeTime = typeId -> catalog.getType(typeId).canBeRelativeTime();
     if (inputs.parsedTypeIds.stream().anyMatch(canBeRelativeTime)) {
       throw new UncacheableException(
-          UncacheableReason.UNTRACKED_FUNCTION,
+          UnsavedReason.UNTRACKED_FUNCTION,
           "the query casts text, which may be 'now', to a date or time");
     }
     var narrower = new RowNarrower(catalog, inputs, key.isExternal);

@@ -1,5 +1,6 @@
 package dev.pulsecache.postgres;
 
+import dev.pulsecache.protocol.UnsavedReason;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -97,7 +98,7 @@ final class QueryInputs {
   private static void checkNode(TreeNode node) throws UncacheableException {
     if (node.is("SQLVALUEFUNCTION")) {
       throw new UncacheableException(
-          UncacheableReason.UNTRACKED_FUNCTION, "the query uses the current time, user or schema");
+          UnsavedReason.UNTRACKED_FUNCTION, "the query uses the current time, user or schema");
     }
     String problem = null;
     if (node.is("QUERY")
@@ -109,7 +110,7 @@ final class QueryInputs {
       problem = "the query contains a " + node.getType() + " node";
     }
     if (problem != null) {
-      throw new UncacheableException(UncacheableReason.UNTRACKED_STATEMENT, problem);
+      throw new UncacheableException(UnsavedReason.UNTRACKED_STATEMENT, problem);
     }
   }
 

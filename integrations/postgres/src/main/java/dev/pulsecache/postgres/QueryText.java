@@ -2,6 +2,7 @@ package dev.pulsecache.postgres;
 
 import dev.pulsecache.postgres.SqlLexer.Kind;
 import dev.pulsecache.postgres.SqlLexer.Token;
+import dev.pulsecache.protocol.UnsavedReason;
 import java.math.BigDecimal;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -119,7 +120,7 @@ record QueryText(
     Parameter parameter = parameters.get(index);
     if (parameter == null) {
       throw new UncacheableException(
-          UncacheableReason.UNTRACKED_STATEMENT, "parameter " + index + " has no value");
+          UnsavedReason.UNTRACKED_STATEMENT, "parameter " + index + " has no value");
     }
     return parameter;
   }

@@ -9,6 +9,7 @@ import dev.pulsecache.postgres.QueryAnalyzer.PlanKey;
 import dev.pulsecache.postgres.ReadPlan.Fragment;
 import dev.pulsecache.postgres.ReadPlan.RowSet;
 import dev.pulsecache.postgres.ReadPlan.TableKey;
+import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.runtime.store.ExternalKeys;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -68,11 +69,11 @@ final class QueryTracker {
       return obtainGrantsInSession(isExternal);
     } catch (ServiceException | IllegalStateException e) { // The latter if the run has ended.
       throw new UncacheableException(
-          UncacheableReason.STORE_UNAVAILABLE, String.valueOf(e.getMessage()));
+          UnsavedReason.STORE_UNAVAILABLE, String.valueOf(e.getMessage()));
     } catch (SQLException e) {
       monitor.forgetSession(); // The plan that failed may be that of an earlier schema.
       throw new UncacheableException(
-          UncacheableReason.UNTRACKED_STATEMENT,
+          UnsavedReason.UNTRACKED_STATEMENT,
           "deriving the dependencies failed with SQLSTATE "
               + e.getSQLState()
               + ": "
@@ -108,7 +109,7 @@ final class QueryTracker {
       return session.fingerprint();
     }
     throw new UncacheableException(
-        UncacheableReason.UNTRACKED_SESSION, "the server, schema or session has just changed");
+        UnsavedReason.UNTRACKED_SESSION, "the server, schema or session has just changed");
   }
 
   private @Nullable SourceRecord obtainSourceGrants(long sourceId) {
@@ -154,8 +155,7 @@ final class QueryTracker {
     if ((plan.hasTimeConstant() && query.mayNameRelativeTime())
         || plan.timeParameterIndexes().stream().anyMatch(query::mayBindRelativeTime)) {
       throw new UncacheableException(
-          UncacheableReason.UNTRACKED_FUNCTION,
-          "the query may contain a relative time such as 'now'");
+          UnsavedReason.UNTRACKED_FUNCTION, "the query may contain a relative time such as 'now'");
     }
     Map<Long, Supplier<String>> labelsByKey = new LinkedHashMap<>();
     plan.wholeTables().forEach(table -> addWholeTable(labelsByKey, table));

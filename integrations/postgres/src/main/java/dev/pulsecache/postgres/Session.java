@@ -1,5 +1,6 @@
 package dev.pulsecache.postgres;
 
+import dev.pulsecache.protocol.UnsavedReason;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -35,8 +36,7 @@ record Session(
         List.of(),
         List.of(
             _ -> {
-              throw new UncacheableException(
-                  UncacheableReason.DATABASE_DETACHED, INSTALLATION_HINT);
+              throw new UncacheableException(UnsavedReason.DATABASE_DETACHED, INSTALLATION_HINT);
             }));
     List<Session> sessions = new ArrayList<>();
     queries.execute(formatQuery(queries), List.of(), List.of(row -> sessions.add(readRow(row))));

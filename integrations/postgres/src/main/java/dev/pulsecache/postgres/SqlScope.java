@@ -1,6 +1,7 @@
 package dev.pulsecache.postgres;
 
 import dev.pulsecache.api.ReadContext;
+import dev.pulsecache.protocol.UnsavedReason;
 import org.jspecify.annotations.Nullable;
 
 /** Tells a tracked connection for which handler run a thread works. */
@@ -13,5 +14,5 @@ public interface SqlScope {
   @Nullable ReadContext findContext();
 
   /** Observes that the run was marked as uncacheable. */
-  default void reportUncacheable(UncacheableReason reason, String detail) {}
+  default void reportUncacheable(UnsavedReason reason, String detail) {}
 }

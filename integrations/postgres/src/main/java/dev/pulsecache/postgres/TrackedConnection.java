@@ -4,6 +4,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pulsecache.api.ReadContext;
 import dev.pulsecache.postgres.Connections.SqlCloseable;
 import dev.pulsecache.postgres.PostgresDriver.TransactionState;
+import dev.pulsecache.protocol.UnsavedReason;
 import java.lang.reflect.Method;
 import java.sql.Connection;
 import java.sql.DatabaseMetaData;
@@ -139,11 +140,11 @@ final class TrackedConnection extends JdbcProxy {
       throws SQLException, UncacheableException {
     if (hasChangedSettings) {
       throw new UncacheableException(
-          UncacheableReason.UNTRACKED_SESSION,
+          UnsavedReason.UNTRACKED_SESSION,
           "the application changed a setting or the schema of the connection");
     }
     if (PostgresDriver.getTransactionState(connection) == TransactionState.FAILED) {
-      throw new UncacheableException(UncacheableReason.SQL_ERROR, "the transaction has failed");
+      throw new UncacheableException(UnsavedReason.ERROR, "the transaction has failed");
     }
     var queries = new InternalQueries(connection, timeoutSeconds);
     long fingerprint =
@@ -152,7 +153,7 @@ final class TrackedConnection extends JdbcProxy {
   }
 
   @Override
-  void markUncacheable(UncacheableReason reason, String detail) {
+  void markUncacheable(UnsavedReason reason, String detail) {
     ReadContext context = scope.findContext();
     if (context != null && !context.equals(uncacheableContext)) {
       uncacheableContext = context;

@@ -1,5 +1,6 @@
 package dev.pulsecache.postgres;
 
+import dev.pulsecache.protocol.UnsavedReason;
 import java.lang.reflect.Method;
 import java.sql.Blob;
 import java.sql.Clob;
@@ -31,14 +32,14 @@ final class TrackedResult extends JdbcProxy {
     }
     if (result instanceof Blob || result instanceof Clob || result instanceof ResultSet) {
       markUncacheable(
-          UncacheableReason.UNTRACKED_TABLE,
+          UnsavedReason.UNTRACKED_TABLE,
           "the application read a large object or database metadata");
     }
     return result;
   }
 
   @Override
-  void markUncacheable(UncacheableReason reason, String detail) {
+  void markUncacheable(UnsavedReason reason, String detail) {
     connection.markUncacheable(reason, detail);
   }
 }

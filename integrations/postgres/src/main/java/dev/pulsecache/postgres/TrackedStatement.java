@@ -7,6 +7,7 @@ import dev.pulsecache.api.ReadContext;
 import dev.pulsecache.postgres.Connections.SqlCloseable;
 import dev.pulsecache.postgres.PostgresDriver.TransactionState;
 import dev.pulsecache.postgres.QueryText.Placeholders;
+import dev.pulsecache.protocol.UnsavedReason;
 import java.io.Closeable;
 import java.lang.reflect.Method;
 import java.sql.CallableStatement;
@@ -134,8 +135,7 @@ final class TrackedStatement extends JdbcProxy {
         return execution.run();
       }
       case SCRIPT, WRITE, OTHER ->
-          markUncacheable(
-              UncacheableReason.UNTRACKED_STATEMENT, "a statement is not a single query");
+          markUncacheable(UnsavedReason.UNTRACKED_STATEMENT, "a statement is not a single query");
     }
     return executeUntracked(kind, execution);
   }
@@ -190,7 +190,7 @@ final class TrackedStatement extends JdbcProxy {
           || statement.getResultSetConcurrency() != ResultSet.CONCUR_READ_ONLY
           || argumentCount != (preparedSql == null ? 1 : 0)) {
         throw new UncacheableException(
-            UncacheableReason.UNTRACKED_STATEMENT,
+            UnsavedReason.UNTRACKED_STATEMENT,
             "the statement is callable, updatable or returns keys");
       }
       Placeholders placeholders =
@@ -246,7 +246,7 @@ final class TrackedStatement extends JdbcProxy {
   }
 
   @Override
-  void markUncacheable(UncacheableReason reason, String detail) {
+  void markUncacheable(UnsavedReason reason, String detail) {
     connection.markUncacheable(reason, detail);
   }
 }

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.pulsecache.api.ReadContext;
 import dev.pulsecache.postgres.PostgresTracker;
 import dev.pulsecache.postgres.SqlScope;
-import dev.pulsecache.postgres.UncacheableReason;
+import dev.pulsecache.protocol.UnsavedReason;
 import java.lang.reflect.Modifier;
 import java.sql.Connection;
 import javax.sql.DataSource;
@@ -70,10 +70,12 @@ record DataSourcePostProcessor(
     }
 
     @Override
-    public void reportUncacheable(UncacheableReason reason, String detail) {
+    public void reportUncacheable(UnsavedReason reason, String detail) {
       TrackingScope.attributeOperation()
           .markUncacheable(
-              new MissCause(MissCause.toTag(reason), detail, reason.getUnsavedReason()));
+              reason == UnsavedReason.ERROR
+                  ? MissCause.SQL_ERROR
+                  : new MissCause(MissCause.toTag(reason), detail, reason));
     }
   }
 }
