@@ -2,26 +2,26 @@ package dev.pulsecache.store;
 
 import dev.pulsecache.protocol.Clock;
 import dev.pulsecache.protocol.Frame;
+import dev.pulsecache.runtime.store.Shard;
 import dev.pulsecache.transport.LinkListener;
-import java.util.ArrayDeque;
-import java.util.Queue;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 import java.util.function.BooleanSupplier;
 
 /**
- * Holds requests briefly after the shard has lost its leader. Clients then learn of the successor
- * as soon as there is one, and their retries do not slow the election. Event loop only.
+ * Holds the probes of clients that search for the leader, until this replica serves or {@link
+ * Shard#PROBE_WAIT_NS} has passed. They learn of a leader at once without polling often. Event loop
+ * only.
  */
 final class ElectionWait {
-  static final long MAX_WAIT_NS = 500_000_000;
-  private static final long MAX_HELD_BYTES = 16 << 20;
-  private static final int REQUEST_OVERHEAD_BYTES = 128;
+  private record HeldProbe(long deadlineNs, BooleanSupplier isLinkOpen, Frame.Request request) {}
 
   private final Clock clock;
-  private final Queue<Runnable> heldRequests = new ArrayDeque<>();
-  private long heldBytes;
-  private boolean hadLeader;
-  private boolean isHolding;
-  private long deadlineNs;
+
+  /** At most one per link, oldest first. */
+  private final SequencedMap<LinkListener, HeldProbe> probes = new LinkedHashMap<>();
+
+  private boolean isServing;
 
   ElectionWait(Clock clock) {
     this.clock = clock;
@@ -31,14 +31,12 @@ final class ElectionWait {
     return new LinkListener() {
       @Override
       public void onFrame(Frame frame) {
-        if (isHolding && heldBytes < MAX_HELD_BYTES && frame instanceof Frame.Request request) {
-          heldBytes += REQUEST_OVERHEAD_BYTES + request.key().getArgument().length;
-          heldRequests.add(
-              () -> {
-                if (isLinkOpen.getAsBoolean()) {
-                  listener.onFrame(request);
-                }
-              });
+        if (!isServing
+            && frame instanceof Frame.Request request
+            && Shard.isProbe(request)
+            && !probes.containsKey(listener)) {
+          long deadlineNs = clock.getMonotonicNs() + Shard.PROBE_WAIT_NS;
+          probes.put(listener, new HeldProbe(deadlineNs, isLinkOpen, request));
         } else {
           listener.onFrame(frame);
         }
@@ -46,6 +44,7 @@ final class ElectionWait {
 
       @Override
       public void onClosed(String reason) {
+        probes.remove(listener);
         listener.onClosed(reason);
       }
     };
@@ -54,19 +53,16 @@ final class ElectionWait {
   /**
    * Call it in every loop iteration.
    *
-   * @param hasLeader whether this replica serves reads or can name another leader
+   * @param isNowServing whether this replica accepts reads and writes
    */
-  void updateLeader(boolean hasLeader) {
-    if (hadLeader && !hasLeader) {
-      isHolding = true;
-      deadlineNs = clock.getMonotonicNs() + MAX_WAIT_NS;
-    } else if (isHolding && (hasLeader || clock.getMonotonicNs() >= deadlineNs)) {
-      isHolding = false;
-      heldBytes = 0;
-      while (!heldRequests.isEmpty()) {
-        heldRequests.remove().run();
+  void releaseProbes(boolean isNowServing) {
+    isServing = isNowServing;
+    while (!probes.isEmpty()
+        && (isServing || clock.getMonotonicNs() >= probes.firstEntry().getValue().deadlineNs)) {
+      var entry = probes.pollFirstEntry();
+      if (entry.getValue().isLinkOpen.getAsBoolean()) {
+        entry.getKey().onFrame(entry.getValue().request);
       }
     }
-    hadLeader = hasLeader;
   }
 }

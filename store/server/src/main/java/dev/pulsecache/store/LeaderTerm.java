@@ -118,8 +118,13 @@ final class LeaderTerm {
     }
   }
 
+  /** Returns whether reads and writes are accepted: the term has a quorum and is not ending. */
+  boolean isServing() {
+    return (state == State.SERVING || state == State.AWAITING_LEASES) && manager.canServeReads();
+  }
+
   void handleWrite(Frame.Request request, Consumer<WriteReply> responder) {
-    if (state == State.FINISHING_WRITES || state == State.TRANSFERRING) {
+    if (!isServing()) {
       responder.accept(NOT_LEADER);
       return;
     }

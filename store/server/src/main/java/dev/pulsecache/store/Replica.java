@@ -206,6 +206,10 @@ final class Replica implements StateMachine {
     return leaderTerm == null ? null : leaderTerm.manager.getStats();
   }
 
+  boolean isServing() {
+    return leaderTerm != null && leaderTerm.isServing();
+  }
+
   /** Thread-safe. */
   boolean isLeader() {
     return leaderTerm != null;

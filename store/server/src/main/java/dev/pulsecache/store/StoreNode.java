@@ -39,7 +39,6 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
   private final Replica replica;
   private final ReplicatedLog log;
   private final Transport transport;
-  private final String localId;
   private final Relays relays;
   private final BackupViews backupViews;
   private final ElectionWait electionWait;
@@ -74,7 +73,6 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
         options
             .transportFactory()
             .createTransport(loop, config.name(), local.id(), LinkSettings.DEFAULT);
-    this.localId = local.id();
     this.electionWait = new ElectionWait(options.clock());
     this.backupViews = new BackupViews(loop, options.clock(), replica, log);
     this.relays =
@@ -153,16 +151,8 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
     return electionWait.wrapListener(link::isOpen, relays.acceptLink(link));
   }
 
-  private boolean hasLeader() {
-    String leaderId = replica.getLeaderHint();
-    LeaderTerm term = replica.getLeaderTerm();
-    return leaderId.equals(localId)
-        ? term != null && term.manager.canServeReads()
-        : !leaderId.isEmpty();
-  }
-
   private void finishIteration() {
-    electionWait.updateLeader(hasLeader());
+    electionWait.releaseProbes(replica.isServing());
     backupViews.runPendingWork();
     if (replica.runPendingWork()) {
       loop.execute(() -> {});

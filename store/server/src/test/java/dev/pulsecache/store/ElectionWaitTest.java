@@ -6,14 +6,16 @@ import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Clock;
 import dev.pulsecache.protocol.Frame;
 import dev.pulsecache.protocol.RequestKind;
+import dev.pulsecache.runtime.store.Shard;
 import dev.pulsecache.transport.LinkListener;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 final class ElectionWaitTest implements Clock, LinkListener {
-  private static final Frame REQUEST =
-      new Frame.Request(1, RequestKind.READ, new CallKey("get", new byte[0]), 1, null);
+  private static final CallKey CALL = new CallKey("get", new byte[0]);
+  private static final Frame READ = new Frame.Request(1, RequestKind.READ, CALL, 1, null);
+  private static final Frame PROBE = new Frame.Request(2, RequestKind.READ_UNCACHED, CALL, 1, null);
 
   private final ElectionWait wait = new ElectionWait(this);
   private final LinkListener listener = wait.wrapListener(() -> true, this);
@@ -21,29 +23,25 @@ final class ElectionWaitTest implements Clock, LinkListener {
   private long nowNs;
 
   @Test
-  void holdsOnlyRequestsUntilThereIsALeader() {
-    wait.updateLeader(true);
-    wait.updateLeader(false);
-
-    listener.onFrame(REQUEST);
+  void holdsOnlyProbesUntilTheReplicaServes() {
+    listener.onFrame(PROBE);
+    listener.onFrame(READ);
     listener.onFrame(new Frame.Ping());
-    wait.updateLeader(false);
-    assertThat(deliveredFrames).containsExactly(new Frame.Ping());
+    wait.releaseProbes(false);
+    assertThat(deliveredFrames).containsExactly(READ, new Frame.Ping());
 
-    wait.updateLeader(true);
-    assertThat(deliveredFrames).containsExactly(new Frame.Ping(), REQUEST);
+    wait.releaseProbes(true);
+    assertThat(deliveredFrames).containsExactly(READ, new Frame.Ping(), PROBE);
   }
 
   @Test
-  void holdsNothingOnceTheElectionIsOverdue() {
-    wait.updateLeader(true);
-    wait.updateLeader(false);
-    listener.onFrame(REQUEST);
+  void holdsOneProbePerLinkForALimitedTime() {
+    listener.onFrame(PROBE);
+    listener.onFrame(PROBE);
+    assertThat(deliveredFrames).hasSize(1);
 
-    nowNs += ElectionWait.MAX_WAIT_NS;
-    wait.updateLeader(false);
-    listener.onFrame(REQUEST);
-
+    nowNs += Shard.PROBE_WAIT_NS;
+    wait.releaseProbes(false);
     assertThat(deliveredFrames).hasSize(2);
   }
 

@@ -4,14 +4,20 @@ import dev.pulsecache.transport.ChannelCustomizer;
 import dev.pulsecache.transport.ChannelFactory;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
 
 /** Silently delays the bytes that processes receive, as TCP does across a partition. */
 public final class NetworkFaults {
   private volatile BiPredicate<String, String> isBlocked = (_, _) -> false;
+  private final Map<String, Duration> delaysByReceiverId = new ConcurrentHashMap<>();
+
+  private record Event(long dueNs, Runnable delivery) {}
 
   /** Blocks the traffic for which {@code filter} accepts the sender's and the receiver's id. */
   public void blockTraffic(BiPredicate<String, String> filter) {
@@ -20,6 +26,10 @@ public final class NetworkFaults {
 
   public void isolateProcess(String id) {
     blockTraffic((sender, receiver) -> sender.equals(id) || receiver.equals(id));
+  }
+
+  public void delayInboundTraffic(String receiverId, Duration delay) {
+    delaysByReceiverId.put(receiverId, delay);
   }
 
   /** Delivers everything that was blocked. */
@@ -33,7 +43,7 @@ public final class NetworkFaults {
 
   private final class InboundQueue extends ChannelInboundHandlerAdapter {
     private final String receiverId;
-    private final Queue<Runnable> events = new ArrayDeque<>();
+    private final Queue<Event> events = new ArrayDeque<>();
 
     InboundQueue(String receiverId) {
       this.receiverId = receiverId;
@@ -50,7 +60,8 @@ public final class NetworkFaults {
     }
 
     private void enqueueEvent(ChannelHandlerContext context, Runnable event) {
-      events.add(event);
+      Duration delay = delaysByReceiverId.getOrDefault(receiverId, Duration.ZERO);
+      events.add(new Event(System.nanoTime() + delay.toNanos(), event));
       if (events.size() == 1) {
         deliverEvents(context);
       }
@@ -58,12 +69,13 @@ public final class NetworkFaults {
 
     private void deliverEvents(ChannelHandlerContext context) {
       String senderId = String.valueOf(context.channel().attr(ChannelFactory.PEER_ID).get());
-      if (isBlocked.test(senderId, receiverId)) {
-        var _ = context.executor().schedule(() -> deliverEvents(context), 5, TimeUnit.MILLISECONDS);
-        return;
-      }
       while (!events.isEmpty()) {
-        events.remove().run();
+        if (isBlocked.test(senderId, receiverId) || System.nanoTime() < events.element().dueNs) {
+          var _ =
+              context.executor().schedule(() -> deliverEvents(context), 5, TimeUnit.MILLISECONDS);
+          return;
+        }
+        events.remove().delivery.run();
       }
     }
   }

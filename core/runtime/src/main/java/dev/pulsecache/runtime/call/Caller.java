@@ -53,6 +53,8 @@ public final class Caller {
   private final ExternalReads externalReads = new ExternalReads(this);
   private final DeadlineList deadlines = new DeadlineList();
   private final Coalescer<Call<?>> coalescer;
+  private final RandomGenerator random;
+  private final RetryBudget retryBudget;
   private long nextIdleScanNs = Long.MIN_VALUE;
   private volatile ReadInterceptor interceptor = ReadInterceptor.NONE;
 
@@ -62,6 +64,8 @@ public final class Caller {
     this.manager = manager;
     this.clock = clock;
     this.auditor = new Auditor(manager, clock, random);
+    this.random = random;
+    this.retryBudget = new RetryBudget(clock);
 
     this.coalescer = new Coalescer<>(clock, new CoalescerDriver());
     manager.setResender(this::resendCall);
@@ -104,6 +108,18 @@ public final class Caller {
 
   public Clock getClock() {
     return clock;
+  }
+
+  public IoLoop getLoop() {
+    return loop;
+  }
+
+  public RandomGenerator getRandom() {
+    return random;
+  }
+
+  public RetryBudget getRetryBudget() {
+    return retryBudget;
   }
 
   public Auditor getAuditor() {

@@ -1,9 +1,12 @@
 package dev.pulsecache.runtime.call;
 
 import dev.pulsecache.config.Address;
+import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Frame;
 import dev.pulsecache.protocol.HolderLink;
+import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.RequestKind;
+import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.runtime.admission.CongestionSource;
 import dev.pulsecache.runtime.admission.TransitMonitor;
 import dev.pulsecache.transport.Link;
@@ -13,6 +16,8 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One link to a peer and the requests outstanding on it. Event loop only.
@@ -55,6 +60,9 @@ final class Connection implements LinkListener {
 
   private boolean isGoingAway;
   private boolean isPeerRemoved;
+
+  private long probeRequestId;
+  private @Nullable Consumer<Outcome> probeListener;
 
   Connection(Caller caller, Peer peer) {
     this.caller = caller;
@@ -134,6 +142,28 @@ final class Connection implements LinkListener {
     return true;
   }
 
+  /** Implements {@link Peer#sendProbe}. */
+  void sendProbe(CallKey call, Consumer<Outcome> listener) {
+    if (probeListener == null) {
+      probeListener = listener;
+      probeRequestId = ++lastRequestId;
+      lastRequestNs = caller.clock.getMonotonicNs();
+      link.send(
+          new Frame.Request(
+              probeRequestId, RequestKind.READ_UNCACHED, call, IDLE_TIMEOUT_NS, null));
+    } else if (!isPingOutstanding) {
+      sendPing();
+    }
+  }
+
+  private void completeProbe(Outcome outcome) {
+    Consumer<Outcome> listener = probeListener;
+    probeListener = null;
+    if (listener != null) {
+      listener.accept(outcome);
+    }
+  }
+
   /** Closing earlier would leave the outcome of a write unknown. Retried at every tick. */
   void closeAfterWrites() {
     isPeerRemoved = true;
@@ -180,6 +210,10 @@ final class Connection implements LinkListener {
     long sentNs = sentNsByRequestId.remove(response.requestId());
     if (exchange == null) {
       protocolLink.discard(response);
+      if (response.requestId() == probeRequestId) {
+        completeProbe(
+            new Outcome.Unsaved(response.status(), response.body(), UnsavedReason.NOT_REQUESTED));
+      }
       return;
     }
     if (response.serviceTimeNs() != Frame.Response.UNKNOWN_SERVICE_TIME) {
@@ -229,6 +263,7 @@ final class Connection implements LinkListener {
     protocolLink.onClosed();
     caller.connections.remove(this);
     peer.detachConnection(this);
+    completeProbe(peer.createLinkFailure(reason));
     for (Exchange exchange : List.copyOf(exchangesByRequestId.values())) {
       exchange.handleLinkFailure(this, link.wasEstablished(), reason);
     }

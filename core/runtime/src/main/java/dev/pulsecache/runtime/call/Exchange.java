@@ -9,7 +9,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The attempts to get one response, for one call or several coalesced ones. Event loop only. */
-final class Exchange implements DeadlineList.Operation {
+final class Exchange implements Route.DeferredCall {
   final CallKey key;
   final RequestKind kind;
   final CallPolicy policy;
@@ -61,15 +61,20 @@ final class Exchange implements DeadlineList.Operation {
     this.route = callee.router.createRoute(routingHash, kind);
     this.deadlineNs = deadlineNs;
     this.onDone = onDone;
+    caller.getRetryBudget().recordCall();
   }
 
-  void startAttempt() {
+  @Override
+  public void startAttempt() {
     if (isDone) {
       return;
     }
     long nowNs = caller.clock.getMonotonicNs();
     if (nowNs >= deadlineNs || caller.isClosed) {
       complete(Failures.TIMEOUT);
+      return;
+    }
+    if (route.tryDeferAttempt(this)) {
       return;
     }
     Peer peer = route.selectPeer();
@@ -108,8 +113,7 @@ final class Exchange implements DeadlineList.Operation {
     if (!isDone && source.equals(connection)) {
       endAttempt(wasSent);
       retryOrFail(
-          route.handleLinkFailure(source.peer, wasSent),
-          Failures.create(Status.UNAVAILABLE, "link to " + source.peer + " failed: " + reason));
+          route.handleLinkFailure(source.peer, wasSent), source.peer.createLinkFailure(reason));
     }
   }
 

@@ -2,6 +2,9 @@ package dev.pulsecache.runtime.call;
 
 import dev.pulsecache.config.Address;
 import dev.pulsecache.protocol.CallKey;
+import dev.pulsecache.protocol.Outcome;
+import dev.pulsecache.protocol.Status;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A process that this instance may call. Its link is opened on demand. Event loop only. */
@@ -47,6 +50,11 @@ public final class Peer {
     return address;
   }
 
+  /** Returns the budget that all peers of this process share. */
+  public RetryBudget getRetryBudget() {
+    return caller.getRetryBudget();
+  }
+
   public SlowStart getSlowStart() {
     return slowStart;
   }
@@ -69,7 +77,9 @@ public final class Peer {
     if (!isDown) {
       return connection == null || connection.isHealthy();
     }
-    if (connection == null && caller.clock.getMonotonicNs() >= nextProbeNs) {
+    if (connection == null
+        && caller.clock.getMonotonicNs() >= nextProbeNs
+        && getRetryBudget().tryAcquireProbe()) {
       getConnection().sendPing();
     }
     return false;
@@ -93,6 +103,19 @@ public final class Peer {
     if (connection != null) {
       connection.closeAfterWrites();
     }
+  }
+
+  /**
+   * Sends an uncached read that the peer may hold for long, so that its delay is no sign of a
+   * stall. If one is still outstanding, this pings the link instead, which closes it if it is dead.
+   */
+  public void sendProbe(CallKey call, Consumer<Outcome> listener) {
+    caller.retryCount++;
+    getConnection().sendProbe(call, listener);
+  }
+
+  Outcome createLinkFailure(String reason) {
+    return Failures.create(Status.UNAVAILABLE, "link to " + this + " failed: " + reason);
   }
 
   Connection getConnection() {

@@ -12,6 +12,19 @@ import org.jspecify.annotations.Nullable;
 public interface Route {
   long NO_RETRY = -1;
 
+  /** A call whose next attempt waits for its route. */
+  interface DeferredCall extends DeadlineList.Operation {
+    /** Does nothing if the call is done. */
+    void startAttempt();
+  }
+
+  /**
+   * Precedes each attempt. If it returns true, the route starts or completes {@code call} itself.
+   */
+  default boolean tryDeferAttempt(DeferredCall call) {
+    return false;
+  }
+
   /** Returns the peer for the next attempt, or null to fail the call as unavailable. */
   @Nullable Peer selectPeer();
 

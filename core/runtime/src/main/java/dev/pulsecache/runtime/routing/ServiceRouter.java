@@ -36,11 +36,6 @@ final class ServiceRouter implements Router {
 
   private static final int SPILL_LOAD_RATIO = 4;
 
-  /** Stalled reads are retried in a burst of this size, and then one per so many new calls. */
-  private static final int STALL_RETRY_BURST_COUNT = 500;
-
-  private static final int CALLS_PER_STALL_RETRY = 20;
-
   /**
    * A link that carries saved responses needs a lease, and this instance's cache absorbs repeats.
    */
@@ -57,9 +52,6 @@ final class ServiceRouter implements Router {
   private final Subset savedReadSubset;
   private final Subset writeSubset;
   private int subsetSize;
-
-  /** The new calls that are needed to restore the whole burst of retries. */
-  private int retryDeficit;
 
   ServiceRouter(String callerId) {
     long callerHash = RoutingHash.hashName(callerId);
@@ -101,7 +93,6 @@ final class ServiceRouter implements Router {
 
   @Override
   public Route createRoute(long routingHash, RequestKind kind) {
-    retryDeficit = Math.max(0, retryDeficit - 1);
     Subset subset =
         switch (kind) {
           case READ -> savedReadSubset;
@@ -187,7 +178,7 @@ final class ServiceRouter implements Router {
         return NO_RETRY;
       }
       wasShed = true;
-      return hasAlternative(peer) ? 0 : NO_RETRY;
+      return tryAcquireAlternative(peer) ? 0 : NO_RETRY;
     }
 
     @Override
@@ -200,15 +191,16 @@ final class ServiceRouter implements Router {
 
     @Override
     public boolean shouldRetryStalled(Peer peer) {
-      if (isWrite
-          || lostAttemptCount > 0
-          || retryDeficit >= STALL_RETRY_BURST_COUNT * CALLS_PER_STALL_RETRY
-          || !hasAlternative(peer)) {
+      if (isWrite || lostAttemptCount > 0 || !tryAcquireAlternative(peer)) {
         return false;
       }
-      retryDeficit += CALLS_PER_STALL_RETRY;
       lostAttemptCount++;
       return true;
+    }
+
+    /** For an attempt that adds to the load, because {@code peer} has worked on the call too. */
+    private boolean tryAcquireAlternative(Peer peer) {
+      return hasAlternative(peer) && peer.getRetryBudget().tryAcquireRetry();
     }
 
     private boolean hasAlternative(Peer peer) {

@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.pulsecache.api.Key;
 import dev.pulsecache.protocol.CallKey;
+import dev.pulsecache.protocol.Frame;
 import dev.pulsecache.protocol.KeyRange;
+import dev.pulsecache.protocol.RequestKind;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * prefix is a distinct call per shard, and a replica refuses a client with another shard count.
  */
 public final class Shard {
+  /** The time for which a replica that does not serve holds a {@linkplain #isProbe probe}. */
+  public static final long PROBE_WAIT_NS = 1_000_000_000;
+
   /** Marks a call that a follower should pass on to its leader. */
   private static final String RELAY_PREFIX = "$relay/";
 
@@ -35,6 +40,13 @@ public final class Shard {
   /** Returns the index of the shard that holds {@code key}. Part of the data format. */
   public static int computeIndex(Key<?> key, int shardCount) {
     return Math.floorMod(key.getPartitionHash(), shardCount);
+  }
+
+  /** Returns whether {@code request} only asks whether the replica leads. No row has its key. */
+  public static boolean isProbe(Frame.Request request) {
+    return request.kind() == RequestKind.READ_UNCACHED
+        && request.key().getArgument().length == 0
+        && findRelayedCall(request.key()) == null;
   }
 
   static CallKey createRelayCall(CallKey call) {

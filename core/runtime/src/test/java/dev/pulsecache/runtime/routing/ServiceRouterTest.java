@@ -164,7 +164,11 @@ class ServiceRouterTest {
 
     assertThat(
             LongStream.range(0, 100_000)
-                .mapToObj(key -> router.createRoute(key, RequestKind.READ_UNSAVED))
+                .mapToObj(
+                    key -> {
+                      caller.getRetryBudget().recordCall();
+                      return router.createRoute(key, RequestKind.READ_UNSAVED);
+                    })
                 .filter(route -> route.shouldRetryStalled(route.selectPeer()))
                 .count())
         .isBetween(5_000L, 6_000L);
