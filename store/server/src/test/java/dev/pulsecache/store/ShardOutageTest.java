@@ -2,12 +2,15 @@ package dev.pulsecache.store;
 
 import static dev.pulsecache.store.StoreCluster.TIMEOUT;
 import static dev.pulsecache.store.StoreCluster.waitUntil;
+import static dev.pulsecache.store.TestApplication.ADD;
+import static dev.pulsecache.store.TestApplication.COUNTERS;
 import static dev.pulsecache.store.TestApplication.GET;
 import static dev.pulsecache.store.TestApplication.INCREMENT;
 import static dev.pulsecache.store.TestApplication.READER;
 import static dev.pulsecache.store.TestApplication.SQUARES;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pulsecache.api.ServiceException;
 import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.Status;
 import io.micrometer.core.instrument.binder.MeterBinder;
@@ -78,6 +81,29 @@ final class ShardOutageTest {
     assertThat(followerIds)
         .extracting(id -> readCounter(cluster.getReplica(id), "pulse.link.sent.frames"))
         .allMatch(frameCount -> frameCount < CALL_COUNT / 10);
+  }
+
+  @Test
+  void writeWhoseAttemptsWereAllRefusedHasAKnownOutcome() {
+    String leaderId = cluster.awaitLeaderId(0);
+    cluster
+        .getNetwork()
+        .blockTraffic((sender, receiver) -> sender.equals(leaderId) && receiver.equals(READER));
+    CompletableFuture<Long> overflowingWrite =
+        cluster.evaluateAsync(
+            READER,
+            TIMEOUT,
+            context -> context.getStore().update(COUNTERS.getKey("key"), ADD, Long.MAX_VALUE));
+    // The write is repeated through the relay within a tick of the first of these.
+    for (int round = 0; round < 10; round++) {
+      startReads().join();
+    }
+
+    cluster.getNetwork().unblockTraffic();
+
+    assertThat(overflowingWrite).failsWithin(TIMEOUT);
+    assertThat(((ServiceException) overflowingWrite.exceptionNow()).getKind())
+        .isEqualTo(ServiceException.Kind.FAILED);
   }
 
   private CompletableFuture<?> startReads() {

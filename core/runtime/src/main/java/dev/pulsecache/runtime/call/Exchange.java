@@ -24,8 +24,13 @@ final class Exchange implements Route.DeferredCall {
   /** The connection of the newest attempt while it is outstanding. Older ones can only succeed. */
   private @Nullable Connection connection;
 
-  /** Whether an earlier attempt may have been executed. */
+  /** Whether an attempt has ended that may have been executed. */
   private boolean isInDoubt;
+
+  private int outstandingAttemptCount;
+
+  /** The failure of a write's last attempt. An earlier attempt may still succeed. */
+  private @Nullable Outcome finalFailure;
 
   private boolean isDone;
 
@@ -84,13 +89,15 @@ final class Exchange implements Route.DeferredCall {
     }
     Connection selected = peer.getConnection();
     connection = selected;
-    if (!selected.trySend(this, nowNs)) {
+    boolean isSent = selected.trySend(this, nowNs);
+    outstandingAttemptCount++;
+    if (!isSent) {
       handleLinkFailure(selected, false, "the link is closed or its send queue is full");
     }
   }
 
   CallKey prepareAttempt() {
-    return route.prepareAttempt(key, isInDoubt);
+    return route.prepareAttempt(key, mayHaveExecuted());
   }
 
   void handleResponse(Connection source, Frame.Response response) {
@@ -102,16 +109,14 @@ final class Exchange implements Route.DeferredCall {
     if (Failures.isAnswer(response.status())) {
       route.handleAnswer(source.peer);
       complete(outcome);
-    } else if (source.equals(connection)) {
-      endAttempt(Failures.mayHaveEffect(response.status()));
+    } else if (endAttempt(source, Failures.mayHaveEffect(response.status()))) {
       retryOrFail(
           route.handleFailedResponse(source.peer, response.status(), response.body()), outcome);
     }
   }
 
   void handleLinkFailure(Connection source, boolean wasSent, String reason) {
-    if (!isDone && source.equals(connection)) {
-      endAttempt(wasSent);
+    if (!isDone && endAttempt(source, wasSent)) {
       retryOrFail(
           route.handleLinkFailure(source.peer, wasSent), source.peer.createLinkFailure(reason));
     }
@@ -119,20 +124,38 @@ final class Exchange implements Route.DeferredCall {
 
   void handleStall(Connection source) {
     if (!isDone && source.equals(connection) && route.shouldRetryStalled(source.peer)) {
-      endAttempt(true);
+      connection = null;
       caller.retryCount++;
       startAttempt();
     }
   }
 
-  private void endAttempt(boolean mayHaveExecuted) {
-    connection = null;
+  /** Returns whether the failed attempt was the newest. */
+  private boolean endAttempt(Connection source, boolean mayHaveExecuted) {
+    outstandingAttemptCount--;
     isInDoubt |= mayHaveExecuted;
+    if (!source.equals(connection)) {
+      failIfResolved();
+      return false;
+    }
+    connection = null;
+    return true;
+  }
+
+  private boolean mayHaveExecuted() {
+    return isInDoubt || outstandingAttemptCount > 0;
+  }
+
+  private void failIfResolved() {
+    if (finalFailure != null && (kind != RequestKind.WRITE || outstandingAttemptCount == 0)) {
+      complete(finalFailure);
+    }
   }
 
   private void retryOrFail(long delayNs, Outcome failure) {
     if (delayNs == Route.NO_RETRY || caller.clock.getMonotonicNs() + delayNs >= deadlineNs) {
-      complete(failure);
+      finalFailure = failure;
+      failIfResolved();
       return;
     }
     caller.retryCount++;
@@ -164,8 +187,7 @@ final class Exchange implements Route.DeferredCall {
   }
 
   private Outcome classifyFailedWrite(Outcome failure) {
-    Status status =
-        Failures.getFailedWriteStatus(failure.status(), isInDoubt || connection != null);
+    Status status = Failures.getFailedWriteStatus(failure.status(), mayHaveExecuted());
     return Failures.create(status, Failures.formatMessage(failure.status(), failure.body()));
   }
 }
