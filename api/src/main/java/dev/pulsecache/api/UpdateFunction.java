@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * Registry#addUpdateFunction}.
  *
  * @param body maps the current value and the argument to an {@link Update}, or throws {@link
- *     RejectedException}. It must be quick, must not block, and may run more than once per write.
+ *     RejectedException}. It must be thread-safe, and may run more than once per write. Other
+ *     writes of the row wait for it.
  */
 public record UpdateFunction<V, A, R>(
     String name,

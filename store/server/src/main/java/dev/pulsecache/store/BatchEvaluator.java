@@ -44,24 +44,33 @@ final class BatchEvaluator {
     this.registry = registry;
   }
 
-  /** Returns the reply to send once the batch is committed. */
-  WriteReply evaluateWrite(WriteRequest request) {
-    WriteId id = request.id();
-    WriteReply reply = replies.getOrDefault(id, state.sessions.findReply(id));
-    if (reply != null) {
-      return reply;
-    }
-    if (state.sessions.isExpired(id)) {
+  /** Returns the reply to a write that must not be evaluated again, or null. Event loop only. */
+  @Nullable WriteReply findRecordedReply(WriteId id) {
+    WriteReply reply = state.sessions.findReply(id);
+    if (reply == null && state.sessions.isExpired(id)) {
       return new WriteReply(
           Status.SESSION_EXPIRED,
           ByteBuffer.allocate(Long.BYTES).putLong(state.sessions.getGeneration()).array());
+    }
+    return reply;
+  }
+
+  /** Returns the reply to send once the batch is committed, for a write that has none recorded. */
+  WriteReply evaluateWrite(WriteRequest request) {
+    WriteReply reply = replies.get(request.id());
+    if (reply != null) {
+      return reply;
     }
     try {
       reply = applyOperations(request.operations());
     } catch (Exception | AssertionError | LinkageError | StackOverflowError e) {
       reply = FunctionFailures.describeFailure(e);
     }
-    // A failure is recorded too, or else a delayed duplicate could succeed after it.
+    return recordReply(request.id(), reply);
+  }
+
+  /** Returns {@code reply}. Unless a failure is recorded too, a delayed duplicate could succeed. */
+  WriteReply recordReply(WriteId id, WriteReply reply) {
     replies.put(id, reply);
     evaluatedBytes += Command.MAX_OVERHEAD_BYTES + reply.body().length;
     return reply;

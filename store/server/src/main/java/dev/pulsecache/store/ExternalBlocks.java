@@ -29,7 +29,9 @@ final class ExternalBlocks {
         : List.of();
   }
 
-  /** Call it before lifting the barrier of the write, so that the keys stay blocked throughout. */
+  /**
+   * Call it before releasing the barrier of the write, so that the keys stay blocked throughout.
+   */
   void handleAppliedRow(KeyValue row) {
     if (RowTable.hasPrefix(row.key(), PREFIX)) {
       var key = new RowKey(row.key());

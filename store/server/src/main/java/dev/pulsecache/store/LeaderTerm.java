@@ -142,6 +142,7 @@ final class LeaderTerm {
 
   /** Runs once per loop iteration, so writes that arrive together share a batch and an entry. */
   boolean runPendingWork(boolean isCongested) {
+    pipeline.releaseAppliedBarriers();
     boolean hasMoreWork = reads.runTimeSlice(isCongested);
     pipeline.startBatches();
     hasMoreWork |= manager.runPendingWork();

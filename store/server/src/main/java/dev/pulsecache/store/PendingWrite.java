@@ -1,11 +1,12 @@
 package dev.pulsecache.store;
 
+import dev.pulsecache.runtime.store.WriteOperation;
 import dev.pulsecache.runtime.store.WriteRequest;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** One attempt of a write, from its arrival at the leader until its reply. */
+/** A write, from its arrival at the leader until its reply. */
 final class PendingWrite {
   private static final int OPERATION_OVERHEAD_BYTES = 400;
 
@@ -14,7 +15,14 @@ final class PendingWrite {
   final long sizeBytes;
   final long deadlineNs;
   final @Nullable String traceContext;
-  final Consumer<WriteReply> responder;
+
+  /** The first update function that the write calls. */
+  final @Nullable String functionName;
+
+  /** Answers every attempt that has arrived. */
+  Consumer<WriteReply> responder;
+
+  boolean hasTimedOut;
 
   PendingWrite(
       WriteRequest request,
@@ -33,7 +41,17 @@ final class PendingWrite {
             .mapToLong(
                 operation -> OPERATION_OVERHEAD_BYTES + operation.operand().getEncodedBytes())
             .sum();
+    this.functionName = findFunctionName(request);
     this.deadlineNs = deadlineNs;
     this.responder = responder;
+  }
+
+  private static @Nullable String findFunctionName(WriteRequest request) {
+    for (WriteOperation operation : request.operations()) {
+      if (operation instanceof WriteOperation.Apply apply) {
+        return apply.functionName();
+      }
+    }
+    return null;
   }
 }

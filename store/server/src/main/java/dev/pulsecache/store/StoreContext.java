@@ -12,6 +12,7 @@ record StoreContext(
     ClusterConfig config,
     Shard shard,
     ApplicationRegistry registry,
+    FunctionRunner functions,
     long valueVersion,
     Clock clock,
     StoreMetrics metrics) {}

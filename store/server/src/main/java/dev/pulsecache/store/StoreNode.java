@@ -123,6 +123,7 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
             config,
             shard,
             registry,
+            new FunctionRunner(loop, options, config.requestTimeout()),
             config.application() != null && registry.hasInitialValues()
                 ? ValueVersion.computeVersion(
                     config.application(), Thread.currentThread().getContextClassLoader())
@@ -143,6 +144,7 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
 
   private void tick() {
     stallDetector.recordTick();
+    context.functions().tick();
     replica.tick();
     relays.tick();
   }
@@ -153,6 +155,7 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
 
   private void finishIteration() {
     electionWait.releaseProbes(replica.isServing());
+    context.functions().finishIteration();
     backupViews.runPendingWork();
     if (replica.runPendingWork()) {
       loop.execute(() -> {});
@@ -189,7 +192,10 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
 
   /** Returns whether the replica has caught up, knows a leader and is not stopping or stalled. */
   public boolean isReady() {
-    return !isStopping && !stallDetector.isStalled() && log.isReady();
+    return !isStopping
+        && !stallDetector.isStalled()
+        && !context.functions().hasDisabledFunction()
+        && log.isReady();
   }
 
   public boolean isLeader() {

@@ -6,10 +6,13 @@ import dev.pulsecache.protocol.Status;
 import dev.pulsecache.protocol.WriteBarrier;
 import dev.pulsecache.runtime.call.TraceSpan;
 import dev.pulsecache.runtime.store.KeyValue;
+import dev.pulsecache.runtime.store.WriteId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -27,21 +30,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class WritePipeline {
   /** A batch or an entry accepts no more once it has this size. */
-  private static final int TARGET_BYTES = 2 << 20;
+  static final int TARGET_BYTES = 2 << 20;
 
   /** An entry costs three disk syncs whatever its size; see journal/store-writes.md. */
   private static final long MIN_ENTRY_INTERVAL_NS = 2_000_000;
 
-  /** Bounds the time for which one batch's update functions occupy the event loop. */
   private static final int MAX_BATCH_WRITE_COUNT = 4096;
-
-  /** Leaves room for the log since the last snapshot, the grants and the collector. */
-  private static final long MAX_ROW_HEAP_BYTES = Runtime.getRuntime().maxMemory() / 3;
 
   private static final WriteReply QUEUE_FULL =
       WriteReply.createError(Status.OVERLOADED, "the shard's write queue is full");
-  private static final WriteReply DEADLINE_PASSED =
-      WriteReply.createError(Status.UNAVAILABLE, "the deadline passed in the shard's write queue");
 
   private final StoreContext context;
   private final ShardState state;
@@ -51,6 +48,9 @@ final class WritePipeline {
   private final WriteQueues queues = new WriteQueues();
   private final Set<WriteBatch> unproposedBatches = new LinkedHashSet<>();
   private final Queue<WriteBatch> readyBatches = new ArrayDeque<>();
+  private final Map<WriteId, PendingWrite> unansweredWrites = new HashMap<>();
+  private final Queue<WriteBarrier> appliedBarriers = new ArrayDeque<>();
+  private boolean isClosed;
   private boolean isEntryOutstanding;
   private boolean isTimerScheduled;
   private boolean isPaused;
@@ -58,17 +58,19 @@ final class WritePipeline {
 
   private static final class WriteBatch {
     final WriteQueues.LockSet locks;
-    final long startNs;
-    final List<PendingWrite> writes = new ArrayList<>(1);
-    final List<WriteReply> replies = new ArrayList<>(1);
+    final List<PendingWrite> writes;
+
+    /** Those of the leading writes. The other writes keep the locks, and form the next batch. */
+    List<WriteReply> replies = List.of();
+
     final List<TraceSpan> barrierSpans = new ArrayList<>(0);
     List<KeyValue> changedRows = List.of();
     List<Command> commands = List.of();
     @Nullable WriteBarrier barrier;
 
-    WriteBatch(WriteQueues.LockSet locks, long startNs) {
+    WriteBatch(WriteQueues.LockSet locks, List<PendingWrite> writes) {
       this.locks = locks;
-      this.startNs = startNs;
+      this.writes = writes;
     }
 
     void endBarrierSpans(boolean wasPassed) {
@@ -92,7 +94,12 @@ final class WritePipeline {
   }
 
   void submitWrite(PendingWrite write) {
-    if (!queues.offerWrite(write)) {
+    PendingWrite original = unansweredWrites.get(write.request.id());
+    if (original != null) {
+      original.responder = original.responder.andThen(write.responder);
+    } else if (queues.offerWrite(write)) {
+      unansweredWrites.put(write.request.id(), write);
+    } else {
       context.metrics().recordRefusedWrite();
       write.responder.accept(QUEUE_FULL);
     }
@@ -101,28 +108,40 @@ final class WritePipeline {
   /** Evaluates every batch that can lock its keys, and begins its barrier. */
   void startBatches() {
     for (var locks = queues.openBatch(); locks != null; locks = queues.openBatch()) {
-      startBatch(new WriteBatch(locks, context.clock().getMonotonicNs()));
+      List<PendingWrite> writes = new ArrayList<>(1);
+      for (PendingWrite write;
+          writes.size() < MAX_BATCH_WRITE_COUNT && (write = locks.pollWrite()) != null; ) {
+        writes.add(write);
+        write.keys.forEach(key -> manager.recordWrite(key.bytes()));
+      }
+      startBatch(new WriteBatch(locks, writes));
+    }
+  }
+
+  /**
+   * Call it late in a loop iteration. A key with queued writes then has its next barrier already,
+   * and issues no grant that it must revoke at once.
+   */
+  void releaseAppliedBarriers() {
+    while (!appliedBarriers.isEmpty()) {
+      appliedBarriers.remove().release();
     }
   }
 
   private void startBatch(WriteBatch batch) {
-    var evaluator = new BatchEvaluator(state, context.registry(), MAX_ROW_HEAP_BYTES);
-    while (batch.writes.size() < MAX_BATCH_WRITE_COUNT
-        && evaluator.getEvaluatedBytes() < TARGET_BYTES) {
-      PendingWrite write = batch.locks.pollWrite();
-      if (write == null) {
-        break;
-      }
-      batch.writes.add(write);
-      write.keys.forEach(key -> manager.recordWrite(key.bytes()));
-      batch.replies.add(
-          write.deadlineNs - batch.startNs > 0
-              ? evaluator.evaluateWrite(write.request)
-              : DEADLINE_PASSED);
-    }
-    batch.changedRows = evaluator.getChangedRows();
-    batch.commands = evaluator.createCommands(batch.changedRows);
     unproposedBatches.add(batch);
+    new BatchEvaluation(
+            context, state, batch.writes, evaluation -> finishEvaluation(batch, evaluation))
+        .start();
+  }
+
+  private void finishEvaluation(WriteBatch batch, BatchEvaluation evaluation) {
+    if (isClosed) {
+      return;
+    }
+    batch.replies = evaluation.replies;
+    batch.changedRows = evaluation.evaluator.getChangedRows();
+    batch.commands = evaluation.evaluator.createCommands(batch.changedRows);
     if (batch.changedRows.isEmpty()) {
       readyBatches.add(batch);
     } else {
@@ -131,7 +150,8 @@ final class WritePipeline {
   }
 
   private void beginBarrier(WriteBatch batch) {
-    for (PendingWrite write : batch.writes) {
+    long startNs = context.clock().getMonotonicNs();
+    for (PendingWrite write : batch.writes.subList(0, batch.replies.size())) {
       TraceSpan span = TraceSpan.startBarrier(write.traceContext);
       if (span != null) {
         batch.barrierSpans.add(span);
@@ -139,7 +159,7 @@ final class WritePipeline {
     }
     Runnable onReady =
         () -> {
-          context.metrics().recordBarrier(context.clock().getMonotonicNs() - batch.startNs);
+          context.metrics().recordBarrier(context.clock().getMonotonicNs() - startNs);
           batch.endBarrierSpans(true);
           readyBatches.add(batch);
         };
@@ -196,21 +216,26 @@ final class WritePipeline {
     isEntryOutstanding = false;
     context.metrics().recordCommit(context.clock().getMonotonicNs() - proposedNs);
     for (WriteBatch batch : batches) {
-      context.metrics().recordBatch(batch.writes.size(), batch.barrier != null);
-      for (int index = 0; index < batch.writes.size(); index++) {
-        batch.writes.get(index).responder.accept(batch.replies.get(index));
+      int answeredCount = batch.replies.size();
+      context.metrics().recordBatch(answeredCount, batch.barrier != null);
+      for (int index = 0; index < answeredCount; index++) {
+        PendingWrite write = batch.writes.get(index);
+        unansweredWrites.remove(write.request.id());
+        write.responder.accept(batch.replies.get(index));
       }
       batch.changedRows.forEach(blocks::handleAppliedRow);
-      batch.locks.unlockKeys();
-    }
-    // Before the release, so that a key with queued writes issues no grant that it must revoke at
-    // once.
-    startBatches();
-    for (WriteBatch batch : batches) {
       if (batch.barrier != null) {
-        batch.barrier.release();
+        appliedBarriers.add(batch.barrier);
+      }
+      if (answeredCount == batch.writes.size()) {
+        batch.locks.unlockKeys();
+      } else {
+        startBatch(
+            new WriteBatch(batch.locks, batch.writes.subList(answeredCount, batch.writes.size())));
       }
     }
+    startBatches();
+    context.loop().execute(() -> {}); // The next iteration, at the latest, releases the barriers.
   }
 
   /** While paused, writes are accepted and pass their barriers, but none is proposed. */
@@ -229,6 +254,7 @@ final class WritePipeline {
 
   /** At the end of the term, tells each write that was never proposed that it had no effect. */
   void refuseUnproposedWrites(WriteReply refusal) {
+    isClosed = true;
     queues.getQueuedWrites().forEach(write -> write.responder.accept(refusal));
     for (WriteBatch batch : unproposedBatches) {
       batch.endBarrierSpans(false);

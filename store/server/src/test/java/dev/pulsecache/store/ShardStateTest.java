@@ -183,7 +183,10 @@ final class ShardStateTest {
     var increment = new WriteOperation.Apply(new KeyValue(KEY, "1".getBytes(UTF_8)), "add");
     WriteReply reply = null;
     for (WriteId id : ids) {
-      reply = evaluator.evaluateWrite(new WriteRequest(id, List.of(increment)));
+      reply = evaluator.findRecordedReply(id);
+      if (reply == null) {
+        reply = evaluator.evaluateWrite(new WriteRequest(id, List.of(increment)));
+      }
     }
     var entry = new LogEntry(TERM, evaluator.createCommands(evaluator.getChangedRows()));
     state.applyEntry(TERM, LogEntry.decode(entry.encode()));

@@ -1,0 +1,125 @@
+package dev.pulsecache.store;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.pulsecache.protocol.Status;
+import dev.pulsecache.runtime.store.WriteId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt to evaluate writes whose keys are locked. It may end before the last write.
+ *
+ * <p>The constructor reads the state that is confined to the event loop. {@link #run} reads only
+ * rows, so it can continue on another thread. After a timeout, nothing reads what it computes.
+ */
+final class BatchEvaluation implements FunctionRunner.Task {
+  /** No further write starts after this time, so each has nearly all of the runner's timeout. */
+  private static final long MAX_START_DELAY_NS = 50_000_000;
+
+  private static final WriteReply DEADLINE_PASSED =
+      WriteReply.createError(Status.UNAVAILABLE, "the deadline passed in the shard's write queue");
+
+  final BatchEvaluator evaluator;
+
+  /** The replies of the leading writes that were evaluated. */
+  final List<WriteReply> replies = new ArrayList<>(1);
+
+  private final StoreContext context;
+  private final ShardState state;
+  private final List<PendingWrite> writes;
+  private final List<@Nullable WriteReply> knownReplies = new ArrayList<>(1);
+  private final Consumer<BatchEvaluation> onEvaluated;
+  private volatile @Nullable PendingWrite functionWrite;
+
+  BatchEvaluation(
+      StoreContext context,
+      ShardState state,
+      List<PendingWrite> writes,
+      Consumer<BatchEvaluation> onEvaluated) {
+    this.context = context;
+    this.state = state;
+    this.writes = writes;
+    this.onEvaluated = onEvaluated;
+    this.evaluator = new BatchEvaluator(state, context.registry(), RowTable.MAX_HEAP_BYTES);
+    long nowNs = context.clock().getMonotonicNs();
+    for (PendingWrite write : writes) {
+      WriteReply reply = findReply(write, nowNs);
+      knownReplies.add(reply);
+      if (reply == null && functionWrite == null && callsFunction(write)) {
+        functionWrite = write;
+      }
+    }
+  }
+
+  private @Nullable WriteReply findReply(PendingWrite write, long nowNs) {
+    WriteId id = write.request.id();
+    WriteReply recorded = evaluator.findRecordedReply(id);
+    if (recorded != null) {
+      return recorded;
+    } else if (write.hasTimedOut) {
+      return evaluator.recordReply(
+          id,
+          WriteReply.createError(
+              Status.UNAVAILABLE,
+              "update function %s has not returned within request_timeout"
+                  .formatted(write.functionName)));
+    } else if (write.deadlineNs - nowNs <= 0) {
+      return DEADLINE_PASSED;
+    } else if (write.functionName != null && context.functions().isDisabled(write.functionName)) {
+      return WriteReply.createError(
+          Status.UNAVAILABLE,
+          "update function %s is disabled, because earlier calls have not returned"
+              .formatted(write.functionName));
+    }
+    return null;
+  }
+
+  private boolean callsFunction(PendingWrite write) {
+    return write.functionName != null
+        && context.registry().findUpdateFunction(write.functionName) != null;
+  }
+
+  /** Calls {@code onEvaluated} on the event loop: at once, unless an update function must run. */
+  void start() {
+    if (functionWrite == null) {
+      run();
+      handleReturn();
+    } else {
+      context.functions().startTask(this);
+    }
+  }
+
+  @Override
+  public void run() {
+    long lastStartNs = context.clock().getMonotonicNs() + MAX_START_DELAY_NS;
+    do {
+      PendingWrite write = writes.get(replies.size());
+      WriteReply reply = knownReplies.get(replies.size());
+      if (reply == null && callsFunction(write)) {
+        functionWrite = write;
+      }
+      replies.add(reply == null ? evaluator.evaluateWrite(write.request) : reply);
+    } while (replies.size() < writes.size()
+        && evaluator.getEvaluatedBytes() < WritePipeline.TARGET_BYTES
+        && context.clock().getMonotonicNs() < lastStartNs);
+  }
+
+  @Override
+  public String getFunctionName() {
+    return requireNonNull(requireNonNull(functionWrite).functionName);
+  }
+
+  @Override
+  public void handleReturn() {
+    onEvaluated.accept(this);
+  }
+
+  @Override
+  public void handleTimeout() {
+    requireNonNull(functionWrite).hasTimedOut = true;
+    new BatchEvaluation(context, state, writes, onEvaluated).start();
+  }
+}

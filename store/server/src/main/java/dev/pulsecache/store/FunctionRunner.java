@@ -1,0 +1,150 @@
+package dev.pulsecache.store;
+
+import dev.pulsecache.protocol.Clock;
+import dev.pulsecache.runtime.NodeOptions;
+import dev.pulsecache.runtime.scheduler.EndpointSchedule;
+import dev.pulsecache.runtime.scheduler.HandlerScheduler;
+import dev.pulsecache.runtime.scheduler.HandlerThread;
+import dev.pulsecache.transport.IoLoop;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Queue;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs update functions as a service runs handlers: on the event loop while they are short, and on
+ * worker threads otherwise. A run that exceeds the timeout is abandoned. Its thread cannot be
+ * stopped, so a function with several such runs is disabled until they return. Event loop only.
+ */
+final class FunctionRunner {
+  static final int MAX_ABANDONED_RUN_COUNT = 4;
+
+  private static final Logger logger = LoggerFactory.getLogger(FunctionRunner.class);
+
+  /** Code that calls update functions. Exactly one of the handlers follows, on the event loop. */
+  interface Task extends Runnable {
+    /** Returns the function that is running, or else the next one. Thread-safe. */
+    String getFunctionName();
+
+    void handleReturn();
+
+    void handleTimeout();
+  }
+
+  private final IoLoop loop;
+  private final Clock clock;
+  private final HandlerScheduler scheduler;
+  private final long timeoutNs;
+  private final Map<String, FunctionState> functions = new ConcurrentHashMap<>();
+
+  /** In the order of their deadlines. */
+  private final SequencedSet<Run> activeRuns = new LinkedHashSet<>();
+
+  private final Queue<Run> returnedRuns = new ArrayDeque<>();
+
+  private static final class FunctionState {
+    final EndpointSchedule schedule = new EndpointSchedule();
+    final Set<Run> abandonedRuns = ConcurrentHashMap.newKeySet();
+
+    boolean isDisabled() {
+      return abandonedRuns.size() >= MAX_ABANDONED_RUN_COUNT;
+    }
+  }
+
+  private final class Run implements Runnable {
+    final Task task;
+    final HandlerThread thread;
+    final long deadlineNs = clock.getMonotonicNs() + timeoutNs;
+    @Nullable Error error;
+
+    Run(Task task) {
+      this.task = task;
+      String name = task.getFunctionName();
+      this.thread = new HandlerThread(scheduler, getState(name).schedule, name, this);
+    }
+
+    @Override
+    public void run() {
+      try {
+        task.run();
+      } catch (Error e) {
+        error = e;
+      }
+      loop.execute(() -> returnedRuns.add(this));
+    }
+  }
+
+  FunctionRunner(IoLoop loop, NodeOptions options, Duration timeout) {
+    this.loop = loop;
+    this.clock = options.clock();
+    this.scheduler = new HandlerScheduler(loop, options.handlerCarrier());
+    this.timeoutNs = timeout.toNanos();
+  }
+
+  void startTask(Task task) {
+    var run = new Run(task);
+    activeRuns.add(run);
+    run.thread.start();
+  }
+
+  /** Thread-safe. */
+  boolean isDisabled(String functionName) {
+    FunctionState function = functions.get(functionName);
+    return function != null && function.isDisabled();
+  }
+
+  /** Thread-safe. */
+  boolean hasDisabledFunction() {
+    return functions.values().stream().anyMatch(FunctionState::isDisabled);
+  }
+
+  /** Call it once per loop iteration. Throws the error that has ended a task, if any. */
+  void finishIteration() {
+    scheduler.finishIteration();
+    while (!returnedRuns.isEmpty()) {
+      Run run = returnedRuns.remove();
+      if (run.error != null) {
+        throw run.error;
+      } else if (activeRuns.remove(run)) {
+        run.task.handleReturn();
+      } else {
+        functions.values().forEach(function -> function.abandonedRuns.remove(run));
+      }
+    }
+  }
+
+  void tick() {
+    for (FunctionState function : functions.values()) {
+      var _ = function.schedule.checkWorkerDelayNs();
+    }
+    long nowNs = clock.getMonotonicNs();
+    while (!activeRuns.isEmpty() && nowNs >= activeRuns.getFirst().deadlineNs) {
+      abandonRun(activeRuns.removeFirst());
+    }
+  }
+
+  private void abandonRun(Run run) {
+    String name = run.task.getFunctionName();
+    getState(name).abandonedRuns.add(run);
+    var stack = new Throwable("the stack of the function");
+    stack.setStackTrace(run.thread.getStackTrace());
+    logger.error("Update function {} has not returned within request_timeout", name, stack);
+    if (isDisabled(name)) {
+      logger.error(
+          "This replica is not ready: it refuses update function {} until its runs return or it restarts",
+          name);
+    }
+    run.task.handleTimeout();
+  }
+
+  private FunctionState getState(String functionName) {
+    return functions.computeIfAbsent(functionName, _ -> new FunctionState());
+  }
+}
