@@ -22,6 +22,7 @@ final class Catalog {
    * @param keyTypeId the input type of its hash function, or 0 if it has no row keys
    * @param rank 0 if it is unique, 1 if it is a foreign key, otherwise 2
    * @param isReadable whether a plain query in this session would see its value in every row
+   * @param isDeterministic false if its collation can equate different bytes
    */
   record Column(
       String sql,
@@ -30,7 +31,8 @@ final class Catalog {
       long collationId,
       String collateSql,
       int rank,
-      boolean isReadable) {}
+      boolean isReadable,
+      boolean isDeterministic) {}
 
   /** An operator for which equal values have equal hashes. */
   record Equality(String sql, long familyId, long leftTypeId, long rightTypeId) {}
@@ -40,6 +42,9 @@ final class Catalog {
    * @param hasPortableText whether every session and driver reads a text as the same value
    */
   record Type(String sql, boolean canBeRelativeTime, boolean hasPortableText) {}
+
+  /** The estimates of recursive queries are far too high. */
+  private static final String DISABLE_JIT_SQL = "SELECT pg_catalog.set_config('jit', 'off', true);";
 
   /** Stable built-in functions that read only their arguments and session settings. */
   private static final String SETTING_DEPENDENT_FUNCTIONS =
@@ -63,17 +68,33 @@ final class Catalog {
           ELSE provolatile = 'i' AND prokind = 'f' AND lanname IN ('c', 'internal') END
       """;
 
+  /**
+   * Includes the types of which others consist. The conversion to JSON calls a type's cast without
+   * a node in the tree. DDL on a table changes its row type, and passes no barrier if it is
+   * untracked.
+   */
   private static final String TYPES_SQL =
       """
+      WITH RECURSIVE used(id) AS (
+        SELECT unnest(?::oid[])
+        UNION SELECT unnest(ARRAY[typelem, typbasetype]
+            || ARRAY(SELECT atttypid FROM pg_catalog.pg_attribute WHERE attrelid = typrelid AND attnum > 0)
+            || ARRAY(SELECT rngsubtype FROM pg_catalog.pg_range WHERE id IN (rngtypid, rngmultitypid)))
+          FROM used JOIN pg_catalog.pg_type ON oid = id)
       SELECT type.oid, format_type(type.oid, -1), element.typcategory NOT IN ('B', 'E', 'I', 'N', 'S', 'T', 'U', 'V', 'X'),
         element.typcategory <> 'D' AND element.typcategory <> 'T'
           AND element.typname NOT IN ('float4', 'float8', 'money'),
-        element.typnamespace = 'pg_catalog'::regnamespace AND element.typname ~ '^(reg(?!config)|aclitem|refcursor)'
-      FROM pg_catalog.pg_type type JOIN pg_catalog.pg_type element
+        element.typnamespace = 'pg_catalog'::regnamespace AND element.typname ~ '^(reg(?!config)|aclitem|refcursor)',
+        (SELECT relkind NOT IN ('c', 'v') AND pulse.find_tracked_ancestor(oid) IS NULL
+         FROM pg_catalog.pg_class WHERE oid = type.typrelid),
+        (SELECT min(castfunc::regprocedure::text) FROM pg_catalog.pg_cast
+         WHERE castsource = type.oid AND casttarget IN ('json'::regtype, 'jsonb'::regtype) AND castfunc >= 16384
+           AND EXISTS (SELECT FROM used WHERE id IN ('json'::regtype, 'jsonb'::regtype)))
+      FROM used JOIN pg_catalog.pg_type type ON type.oid = id JOIN pg_catalog.pg_type element
         ON element.oid = CASE WHEN type.typcategory = 'A' AND type.typelem <> 0 THEN type.typelem ELSE type.oid END
-      WHERE type.oid = ANY (?::oid[])
       """;
 
+  /** Only for the listed types is the hash function known to agree with the equality. */
   private static final String EQUALITIES_SQL =
       """
       SELECT amopopr, format('OPERATOR(%s.%s)', oprnamespace::regnamespace, oprname), amopfamily, oprleft, oprright
@@ -81,8 +102,9 @@ final class Catalog {
         JOIN pg_catalog.pg_am method ON method.oid = amopmethod
       WHERE amopopr = ANY (?::oid[]) AND amname = 'hash' AND oprname = '='
         AND (SELECT count(*) FROM unnest(ARRAY[oprleft, oprright]) AS input_type
-               JOIN pg_catalog.pg_opclass ON opcintype = input_type
-             WHERE opcfamily = amopfamily AND opcdefault) = 2
+               JOIN pg_catalog.pg_opclass ON opcintype = input_type JOIN pg_catalog.pg_type type ON type.oid = input_type
+             WHERE opcfamily = amopfamily AND opcdefault AND (typname = 'citext' OR type.oid < 16384 AND typname ~
+               '^(bool|int[248]|oid|numeric|float[48]|text|(bp)?char|name|bytea|uuid|anyenum|date|time(stamp)?(tz)?|interval|inet|macaddr8?)$')) = 2
       """;
 
   private static final String RELATIONS_SQL =
@@ -104,7 +126,8 @@ final class Catalog {
                             AND contype = 'f' AND attnum = ANY (conkey)) THEN 1
              ELSE 2 END,
         NOT relrowsecurity AND has_schema_privilege(relnamespace, 'USAGE')
-          AND has_column_privilege(attrelid, attnum, 'SELECT')
+          AND has_column_privilege(attrelid, attnum, 'SELECT'),
+        NOT EXISTS (SELECT FROM pg_catalog.pg_collation WHERE oid = attcollation AND NOT collisdeterministic)
       FROM pg_catalog.pg_class
         JOIN pulse.tracked_tables ON relation = pulse.find_tracked_ancestor(oid)
         JOIN pg_catalog.pg_attribute ON attrelid = oid AND attnum > 0 AND NOT attisdropped
@@ -124,7 +147,7 @@ final class Catalog {
     queries.execute(
         Stream.of(UNTRACKED_FUNCTION_SQL, TYPES_SQL, EQUALITIES_SQL, RELATIONS_SQL, COLUMNS_SQL)
             .map(sql -> queries.addSessionCheck(sql, fingerprint))
-            .collect(Collectors.joining(";")),
+            .collect(Collectors.joining(";", DISABLE_JIT_SQL, "")),
         List.of(
             formatArray(inputs.functionIds.stream()),
             operatorIds,
@@ -134,6 +157,7 @@ final class Catalog {
             relationIds,
             relationIds),
         List.of(
+            _ -> {},
             Catalog::rejectFunction,
             this::addType,
             this::addEquality,
@@ -157,6 +181,16 @@ final class Catalog {
       throw new UncacheableException(
           UnsavedReason.UNTRACKED_STATEMENT,
           "a value of type " + row.getString(2) + " refers to an untracked object");
+    }
+    if (row.getBoolean(6)) {
+      throw new UncacheableException(
+          UnsavedReason.UNTRACKED_TABLE,
+          "a value has the row type of the untracked table " + row.getString(2));
+    }
+    if (row.getString(7) != null) {
+      throw new UncacheableException(
+          UnsavedReason.UNTRACKED_FUNCTION,
+          "a conversion to JSON may call function " + row.getString(7));
     }
     types.put(row.getLong(1), new Type(row.getString(2), row.getBoolean(3), row.getBoolean(4)));
   }
@@ -185,7 +219,8 @@ final class Catalog {
             row.getLong(6),
             row.getString(7),
             row.getInt(8),
-            row.getBoolean(9));
+            row.getBoolean(9),
+            row.getBoolean(10));
     getEntry(relations, row.getLong(1)).columnsByNumber().put(row.getLong(2), column);
   }
 

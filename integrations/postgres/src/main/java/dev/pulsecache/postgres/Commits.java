@@ -62,10 +62,4 @@ record Commits(Supplier<BlockWriter> writer, LongSupplier deadlineNs) {
     }
     return Optional.of(barrier);
   }
-
-  /** Returns whether the database rolled a transaction back because it skipped the barrier. */
-  static boolean isRefusal(SQLException exception) {
-    return "55000".equals(exception.getSQLState())
-        && String.valueOf(exception.getMessage()).contains("did not pass the write barrier");
-  }
 }

@@ -156,7 +156,7 @@ final class DatabaseMonitor implements AutoCloseable {
     attachmentProblem = null;
     long leaseMs = Math.ceilDiv(store.instance.getLeaseDurationNs(), 1_000_000);
     if (session.clusterId() == 0 || session.leaseMs() < leaseMs) {
-      bindCluster(clusterId, leaseMs);
+      bindCluster(session.sourceId(), clusterId, leaseMs);
       return false;
     }
     renewLease(startNs);
@@ -171,19 +171,19 @@ final class DatabaseMonitor implements AutoCloseable {
   }
 
   /** Uses another connection, since the caller's may be read-only. Only one caller waits for it. */
-  private void bindCluster(long clusterId, long leaseMs) {
+  private void bindCluster(long sourceId, long clusterId, long leaseMs) {
     Future<?> task;
     synchronized (this) {
       if (binding != null && !binding.isDone()) {
         return;
       }
-      task = executor.submit(() -> runBinding(clusterId, leaseMs));
+      task = executor.submit(() -> runBinding(sourceId, clusterId, leaseMs));
       binding = task;
     }
     StoreAccess.awaitCompletion(task, StoreAccess.READ_TIMEOUT_NS);
   }
 
-  private void runBinding(long clusterId, long leaseMs) {
+  private void runBinding(long sourceId, long clusterId, long leaseMs) {
     try {
       Connections.useConnection(
           dataSource,
@@ -192,8 +192,8 @@ final class DatabaseMonitor implements AutoCloseable {
             // The sessions of a reader may be read-only by default.
             Connections.executeSql(
                 connection,
-                "SET TRANSACTION READ WRITE; SELECT pulse.bind_cluster('%d', %d)"
-                    .formatted(clusterId, leaseMs));
+                "SET TRANSACTION READ WRITE; SELECT pulse.bind_cluster('%d', %d) FROM pulse.installation WHERE source_id = '%d'"
+                    .formatted(clusterId, leaseMs, sourceId));
             return true;
           });
     } catch (SQLException e) {

@@ -13,13 +13,12 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Runs the tracker's own queries on an application's connection. Their failure leaves the
- * application's transaction usable. Not thread-safe.
+ * Runs the tracker's own queries on an application's connection. Their local settings are undone,
+ * and their failure leaves the application's transaction usable. Not thread-safe.
  */
 final class InternalQueries {
   private static final String SAVEPOINT = "SAVEPOINT pulse;";
-  private static final String RELEASE = "RELEASE pulse";
-  private static final String ROLLBACK = "ROLLBACK TO pulse;" + RELEASE;
+  private static final String ROLLBACK = "ROLLBACK TO pulse;RELEASE pulse";
 
   /** Sent by {@code pulse.verify_session}. */
   private static final String SESSION_CHANGED_STATE = "01PC1";
@@ -76,7 +75,8 @@ final class InternalQueries {
   /** Runs queries that are separated by semicolons in one round trip, with one reader each. */
   void execute(String sql, List<Parameter> parameters, List<RowReader> readers)
       throws SQLException, UncacheableException {
-    try (PreparedStatement statement = prepareStatement(sql, RELEASE, parameters)) {
+    try (PreparedStatement statement =
+        prepareStatement(isAutoCommit ? sql : addSavepoint(sql), parameters)) {
       boolean hasRows = executeStatement(statement);
       checkSession(statement);
       for (RowReader reader : readers) {
@@ -96,10 +96,12 @@ final class InternalQueries {
     return statement.getResultSet();
   }
 
-  /** Runs {@code sql}, undoes its local settings, and returns the details of its messages. */
+  /** Runs {@code sql}, and returns the details of its messages. */
   List<String> collectMessages(String sql, List<Parameter> parameters)
       throws SQLException, UncacheableException {
-    try (PreparedStatement statement = prepareStatement(sql, ROLLBACK, parameters)) {
+    // With preferQueryMode=simple, each statement would be a transaction by itself.
+    String script = isAutoCommit ? "BEGIN;" + sql + ";ROLLBACK" : addSavepoint(sql);
+    try (PreparedStatement statement = prepareStatement(script, parameters)) {
       executeStatement(statement);
       checkSession(statement);
       List<String> details = new ArrayList<>();
@@ -115,10 +117,13 @@ final class InternalQueries {
     }
   }
 
-  private PreparedStatement prepareStatement(String sql, String ending, List<Parameter> parameters)
+  private static String addSavepoint(String sql) {
+    return SAVEPOINT + sql + ";" + ROLLBACK;
+  }
+
+  private PreparedStatement prepareStatement(String sql, List<Parameter> parameters)
       throws SQLException {
-    PreparedStatement statement =
-        connection.prepareStatement(isAutoCommit ? sql : SAVEPOINT + sql + ";" + ending);
+    PreparedStatement statement = connection.prepareStatement(sql);
     try {
       statement.setQueryTimeout(timeoutSeconds);
       statement.setFetchSize(0);
@@ -138,7 +143,7 @@ final class InternalQueries {
       return statement.execute();
     } catch (SQLException e) {
       if (PostgresDriver.getTransactionState(connection) == TransactionState.FAILED) {
-        Connections.executeSql(connection, ROLLBACK);
+        Connections.executeSql(connection, isAutoCommit ? "ROLLBACK" : ROLLBACK);
       }
       throw e;
     }

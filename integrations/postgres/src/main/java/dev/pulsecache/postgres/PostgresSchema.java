@@ -8,18 +8,13 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.sql.SQLWarning;
 import java.sql.Statement;
 import java.util.List;
 import java.util.stream.Collectors;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Installs the schema {@code pulse} and the triggers of tracked tables. */
 public final class PostgresSchema {
-  private static final Logger logger = LoggerFactory.getLogger(PostgresSchema.class);
-  private static final String WARNING_STATE = "01000";
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
   private static final List<String> SCRIPT_NAMES =
       List.of("schema.sql", "writers.sql", "tracking.sql", "readers.sql", "ddl.sql");
 
@@ -102,13 +97,6 @@ public final class PostgresSchema {
     try (Statement statement = connection.createStatement()) {
       statement.setEscapeProcessing(false);
       statement.execute("DO $block$ BEGIN EXECUTE $script$" + script + "$script$; END $block$");
-      for (SQLWarning warning = statement.getWarnings();
-          warning != null;
-          warning = warning.getNextWarning()) {
-        if (WARNING_STATE.equals(warning.getSQLState())) {
-          logger.warn("{}", warning.getMessage());
-        }
-      }
     }
   }
 

@@ -102,7 +102,7 @@ public final class PostgresTracker implements AutoCloseable {
       return Optional.empty();
     }
     try {
-      if (StatementKind.classify(sql) != StatementKind.QUERY) {
+      if (!StatementKind.classify(sql).isQuery()) {
         throw new UncacheableException(
             UnsavedReason.UNTRACKED_STATEMENT, "a statement is not a single query");
       }

@@ -5,11 +5,12 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.pulsecache.protocol.UnsavedReason;
 import java.sql.SQLException;
 import java.util.List;
-import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,12 @@ final class QueryAnalyzer {
   private static final long MAX_CACHED_CHARACTER_COUNT = 8 << 20;
   private static final int PLAN_OVERHEAD_CHARACTER_COUNT = 512;
   private static final String ALIAS = "pulse_analysis";
+
+  /**
+   * The server sends the tree before it reads the parameters, and the driver reads nothing until it
+   * has sent them. So they must fit in the sockets' buffers.
+   */
+  private static final int MAX_PARAMETER_BYTES = 64 << 10;
 
   /** Errors that the same template would cause again, such as that for a nested {@code INSERT}. */
   private static final Set<String> TEMPLATE_ERROR_STATES =
@@ -51,6 +58,12 @@ final class QueryAnalyzer {
   /** The session must have shown {@code key.fingerprint} just before. */
   ReadPlan analyzeQuery(InternalQueries queries, QueryText query, PlanKey key)
       throws SQLException, UncacheableException {
+    long parameterBytes = query.parameters().stream().mapToLong(Parameter::estimateBytes).sum();
+    if (parameterBytes > MAX_PARAMETER_BYTES) {
+      throw new UncacheableException(
+          UnsavedReason.UNTRACKED_STATEMENT,
+          "the parameters of a new query exceed " + MAX_PARAMETER_BYTES + " bytes");
+    }
     ReadPlan plan;
     try {
       plan = createPlan(queries, fetchTree(queries, query, key.fingerprint), key);
@@ -104,6 +117,7 @@ final class QueryAnalyzer {
           UnsavedReason.UNTRACKED_FUNCTION,
           "the query casts text, which may be 'now', to a date or time");
     }
+    boolean hasTimeConstant = inputs.constantTypeIds.stream().anyMatch(canBeRelativeTime);
     var narrower = new RowNarrower(catalog, inputs, key.isExternal);
     return new ReadPlan.Tracked(
         inputs.occurrences.stream()
@@ -113,10 +127,15 @@ final class QueryAnalyzer {
             .collect(Collectors.toUnmodifiableSet()),
         narrower.listRowSets(),
         narrower.listKeyQueries(),
-        inputs.constantTypeIds.stream().anyMatch(canBeRelativeTime),
-        inputs.typeIdsByParameterIndex.entrySet().stream()
-            .filter(entry -> canBeRelativeTime.test(entry.getValue()))
-            .map(Map.Entry::getKey)
+        hasTimeConstant,
+        // With preferQueryMode=simple, the driver sends parameters as constants.
+        IntStream.range(0, key.parameterTypes.size())
+            .boxed()
+            .filter(
+                index ->
+                    Optional.ofNullable(inputs.typeIdsByParameterIndex.get(index))
+                        .map(canBeRelativeTime::test)
+                        .orElse(hasTimeConstant))
             .toList());
   }
 }

@@ -31,7 +31,17 @@ final class QueryInputs {
       List.of("funcid", "aggfnoid", "winfnoid", "startInRangeFunc", "endInRangeFunc");
   private static final List<String> OPERATOR_FIELDS = List.of("opno", "eqop", "sortop");
   private static final List<String> TYPE_FIELDS =
-      List.of("consttype", "vartype", "paramtype", "resulttype", "funcresulttype");
+      List.of(
+          "consttype",
+          "vartype",
+          "paramtype",
+          "resulttype",
+          "funcresulttype",
+          "opresulttype",
+          "aggtype",
+          "wintype",
+          "row_typeid",
+          "typid");
   private static final long SELECT_COMMAND = 1;
 
   /** Each mention of a relation other than a view. */

@@ -6,7 +6,6 @@ import dev.pulsecache.protocol.UnsavedReason;
 import java.math.BigDecimal;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -156,10 +155,7 @@ record QueryText(
 
   /** Returns whether the parameter at a zero-based index could be a time such as {@code 'now'}. */
   boolean mayBindRelativeTime(int index) {
-    Object value = parameters.get(index).value();
-    String text =
-        value instanceof Object[] array ? Arrays.deepToString(array) : String.valueOf(value);
-    return RELATIVE_TIME.matcher(text).find();
+    return RELATIVE_TIME.matcher(parameters.get(index).formatValue()).find();
   }
 
   List<String> describeParameterTypes() throws SQLException, UncacheableException {

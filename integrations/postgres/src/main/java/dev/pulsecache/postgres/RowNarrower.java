@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RowNarrower {
   private static final int MAX_STAGE = 5;
+  private static final long TEXT_TYPE_ID = 25;
 
   /** The values of {@code funcformat} for explicit and implicit casts. */
   private static final Set<String> CAST_FORMATS = Set.of("1", "2");
@@ -120,6 +121,11 @@ final class RowNarrower {
         || column.keyTypeId()
             != (condition.isColumnOnLeft() ? equality.leftTypeId() : equality.rightTypeId())
         || column.collationId() != condition.collationId()) {
+      return null;
+    }
+    // The hash of name ignores the collation, and that of char(n) may include the padding.
+    if (!column.isDeterministic()
+        && (equality.leftTypeId() != TEXT_TYPE_ID || equality.rightTypeId() != TEXT_TYPE_ID)) {
       return null;
     }
     List<Fragment> scalars = new ArrayList<>();

@@ -32,7 +32,7 @@ record Session(
   /** Fetches it without an error in the server's log if the schema is missing. */
   static Session fetch(InternalQueries queries) throws SQLException, UncacheableException {
     queries.execute(
-        "SELECT WHERE to_regprocedure('pulse.get_session(boolean)') IS NULL",
+        "SELECT WHERE to_regprocedure('pulse.has_tracked_rows(regclass)') IS NULL",
         List.of(),
         List.of(
             _ -> {

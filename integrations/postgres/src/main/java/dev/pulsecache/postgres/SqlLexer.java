@@ -2,11 +2,14 @@ package dev.pulsecache.postgres;
 
 import static java.util.Objects.requireNonNull;
 
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +39,8 @@ final class SqlLexer {
     }
   }
 
+  private static final int MAX_CACHED_CHARACTER_COUNT = 1 << 20;
+  private static final int ENTRY_OVERHEAD_CHARACTER_COUNT = 128;
   private static final String WORD_START = "[A-Za-z_\\P{ASCII}]";
 
   /** Possessive groups, which match in a loop, keep long constants off the stack. */
@@ -58,9 +63,18 @@ final class SqlLexer {
   private final Matcher matcher;
   private int index;
 
-  SqlLexer(String sql) {
+  private SqlLexer(String sql) {
     this.sql = sql;
     this.matcher = requireNonNull(PATTERNS.get(Kind.WORD)).matcher(sql);
+  }
+
+  /** Returns a cache for the results of {@code parser}, since applications repeat their texts. */
+  static <V> LoadingCache<String, V> createTextCache(Function<String, V> parser) {
+    return Caffeine.newBuilder()
+        .maximumWeight(MAX_CACHED_CHARACTER_COUNT)
+        .<String, V>weigher((sql, _) -> sql.length() + ENTRY_OVERHEAD_CHARACTER_COUNT)
+        .executor(Runnable::run)
+        .build(parser::apply);
   }
 
   static List<Token> listTokens(String sql) {
@@ -73,7 +87,7 @@ final class SqlLexer {
   }
 
   /** Returns null at the end. */
-  @Nullable Token readToken() {
+  private @Nullable Token readToken() {
     skipWhitespaceAndComments();
     for (Map.Entry<Kind, Pattern> entry : PATTERNS.entrySet()) {
       if (matcher.usePattern(entry.getValue()).region(index, sql.length()).lookingAt()) {

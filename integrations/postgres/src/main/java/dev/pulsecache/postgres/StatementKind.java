@@ -1,73 +1,114 @@
 package dev.pulsecache.postgres;
 
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import dev.pulsecache.postgres.SqlLexer.Kind;
 import dev.pulsecache.postgres.SqlLexer.Token;
-import java.util.EnumSet;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 
-/** What the leading keywords of some SQL say about it. */
+/** What the tokens of some SQL say about it. */
 enum StatementKind {
-  /** Possibly a trackable query. The analysis decides. */
+  /** Possibly a trackable query, whose text shows no way to change rows. The analysis decides. */
   QUERY,
-  /** Changes rows. */
-  WRITE,
+  /** Like {@link #QUERY}, but it has a keyword of a write or calls an unknown function. */
+  COMPLEX_QUERY,
+  /** {@code CALL}, its JDBC escape or {@code DO}, which may commit by itself. */
+  PROCEDURE,
   COMMIT,
-  /** Other transaction control, or a setting that no result depends on. */
+  /** Other transaction control. */
   CONTROL,
+  /** A setting that no result depends on. */
+  HARMLESS_SETTING,
   /** A setting that may change what later queries return. */
   SETTING,
   /** Several statements, some of which begin or end a transaction. */
   SCRIPT,
+  /** Writes, DDL, and several statements that form one transaction. */
   OTHER;
 
-  private static final Pattern HARMLESS_SETTING =
+  private static final Pattern HARMLESS_SETTING_NAME =
       Pattern.compile(
           "TRANSACTION|CHARACTERISTICS|CONSTRAINTS|APPLICATION_NAME|\\w+_(TIMEOUT|MEM)");
+  private static final Set<String> WRITE_KEYWORDS = Set.of("INTO", "UPDATE", "DELETE");
+
+  /** Keywords and common built-in functions. Omitting one only costs round trips. */
+  private static final Set<String> READ_ONLY_WORDS =
+      Set.of(
+          """
+          ABS ALL AND ANY ARRAY ARRAY_AGG AS AVG BETWEEN BY CASE CAST COALESCE CONCAT COUNT \
+          DATE_TRUNC DISTINCT ELSE EXCEPT EXISTS EXTRACT FILTER FROM GREATEST HAVING IN INTERSECT \
+          JOIN LATERAL LEAST LENGTH LIKE LIMIT LOWER MAX MIN NOT NOW NULLIF NUMERIC OFFSET ON OR \
+          OVER RANK REPLACE ROUND ROW ROW_NUMBER SELECT STRING_AGG SUBSTRING SUM THEN TO_CHAR TRIM \
+          UNION UNNEST UPPER USING VALUES VARCHAR WHEN WHERE"""
+              .split(" "));
+
+  private static final LoadingCache<String, StatementKind> kindsByText =
+      SqlLexer.createTextCache(StatementKind::classifyText);
+
+  boolean isQuery() {
+    return this == QUERY || this == COMPLEX_QUERY;
+  }
 
   static StatementKind classify(String sql) {
-    var lexer = new SqlLexer(sql);
-    StatementKind kind = readKind(lexer);
-    if (sql.indexOf(';') < 0) {
-      return kind;
-    }
-    Set<StatementKind> kinds = EnumSet.of(kind);
-    int statementCount = 1;
+    return kindsByText.get(sql);
+  }
+
+  private static StatementKind classifyText(String sql) {
     List<Token> tokens = SqlLexer.listTokens(sql);
-    for (int index = 1; index < tokens.size(); index++) {
-      if (tokens.get(index - 1).is(";") && !tokens.get(index).is(";")) {
-        Token last = tokens.get(Math.min(index + 2, tokens.size() - 1));
-        kinds.add(readKind(new SqlLexer(sql.substring(tokens.get(index).start(), last.end()))));
-        statementCount++;
+    List<StatementKind> kinds = new ArrayList<>();
+    int startIndex = 0;
+    for (int index = 0; index <= tokens.size(); index++) {
+      if (index == tokens.size() || tokens.get(index).is(";")) {
+        if (index > startIndex) {
+          kinds.add(classifyStatement(tokens.subList(startIndex, index)));
+        }
+        startIndex = index + 1;
       }
     }
-    if (statementCount == 1) {
-      return kind;
-    }
-    return kinds.contains(COMMIT) || kinds.contains(CONTROL) || kinds.contains(SETTING)
+    return kinds.isEmpty() ? CONTROL : kinds.size() == 1 ? kinds.getFirst() : combineKinds(kinds);
+  }
+
+  /** Returns the kind of several statements that are sent together. */
+  static StatementKind combineKinds(Collection<StatementKind> kinds) {
+    return kinds.contains(COMMIT) || kinds.contains(CONTROL) || kinds.contains(SCRIPT)
         ? SCRIPT
         : OTHER;
   }
 
-  private static StatementKind readKind(SqlLexer lexer) {
-    return switch (readText(lexer)) {
-      case "SELECT", "WITH", "VALUES", "TABLE", "(" -> QUERY;
-      case "INSERT", "UPDATE", "DELETE", "MERGE", "TRUNCATE" -> WRITE;
+  private static StatementKind classifyStatement(List<Token> tokens) {
+    return switch (tokens.getFirst().text()) {
+      case "SELECT", "WITH", "VALUES", "TABLE", "(" -> mayWrite(tokens) ? COMPLEX_QUERY : QUERY;
+      case "CALL", "DO", "{" -> PROCEDURE;
       case "COMMIT", "END" -> COMMIT;
-      case "", "BEGIN", "START", "ROLLBACK", "ABORT", "SAVEPOINT", "RELEASE" -> CONTROL;
+      case "BEGIN", "START", "ROLLBACK", "ABORT", "SAVEPOINT", "RELEASE" -> CONTROL;
       case "SET", "RESET" -> {
-        String name = readText(lexer);
-        if (name.equals("LOCAL") || name.equals("SESSION")) {
-          name = readText(lexer);
-        }
-        yield HARMLESS_SETTING.matcher(name).matches() ? CONTROL : SETTING;
+        String name =
+            tokens.stream()
+                .skip(1)
+                .map(Token::text)
+                .dropWhile(Set.of("LOCAL", "SESSION")::contains)
+                .findFirst()
+                .orElse("");
+        yield HARMLESS_SETTING_NAME.matcher(name).matches() ? HARMLESS_SETTING : SETTING;
       }
       default -> OTHER;
     };
   }
 
-  private static String readText(SqlLexer lexer) {
-    Token token = lexer.readToken();
-    return token == null ? "" : token.text();
+  private static boolean mayWrite(List<Token> tokens) {
+    Token previous = tokens.getFirst();
+    for (Token token : tokens) {
+      boolean isUnknownName =
+          previous.kind() == Kind.QUOTED_NAME
+              || (previous.kind() == Kind.WORD && !READ_ONLY_WORDS.contains(previous.text()));
+      if (WRITE_KEYWORDS.contains(token.text()) || (token.is("(") && isUnknownName)) {
+        return true;
+      }
+      previous = token;
+    }
+    return false;
   }
 }

@@ -5,21 +5,16 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.pulsecache.api.ReadContext;
 import dev.pulsecache.postgres.Connections.SqlCloseable;
-import dev.pulsecache.postgres.PostgresDriver.TransactionState;
 import dev.pulsecache.postgres.QueryText.Placeholders;
 import dev.pulsecache.protocol.UnsavedReason;
-import java.io.Closeable;
 import java.lang.reflect.Method;
 import java.sql.CallableStatement;
-import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +39,7 @@ final class TrackedStatement extends JdbcProxy {
   private final Object connectionProxy;
   private final Statement statement;
   private final @Nullable String preparedSql;
+  private final boolean isPreparedQuery;
   private final Map<Integer, Parameter> parameters = new HashMap<>();
 
   /** The kinds of the texts that were added to the batch. */
@@ -63,6 +59,7 @@ final class TrackedStatement extends JdbcProxy {
     this.connectionProxy = connectionProxy;
     this.statement = statement;
     this.preparedSql = preparedSql;
+    this.isPreparedQuery = preparedSql != null && StatementKind.classify(preparedSql).isQuery();
   }
 
   @Override
@@ -90,10 +87,11 @@ final class TrackedStatement extends JdbcProxy {
       return invokeMethod(resultHolder, method, arguments);
     }
     Object result = invokeMethod(statement, method, arguments);
-    if (method.getDeclaringClass() == PreparedStatement.class && name.startsWith("set")) {
-      List<@Nullable Object> values = Arrays.asList(arguments).subList(1, arguments.length);
+    if (isPreparedQuery
+        && method.getDeclaringClass() == PreparedStatement.class
+        && name.startsWith("set")) {
       parameters.put(
-          (Integer) requireNonNull(arguments[0]), new Parameter.SetterCall(method, values));
+          (Integer) requireNonNull(arguments[0]), Parameter.SetterCall.capture(method, arguments));
     } else if (name.equals("clearParameters")) {
       parameters.clear();
     } else if (name.equals("addBatch")
@@ -111,15 +109,16 @@ final class TrackedStatement extends JdbcProxy {
     closeSubstitute();
     isResultTracked = false;
     boolean isBatch = method.getName().endsWith("Batch");
-    String sql = arguments.length > 0 && arguments[0] instanceof String text ? text : preparedSql;
-    StatementKind kind =
-        isBatch ? classifyBatch() : StatementKind.classify(requireNonNullElse(sql, ""));
+    String sql =
+        arguments.length > 0 && arguments[0] instanceof String text
+            ? text
+            : requireNonNullElse(preparedSql, "");
+    StatementKind kind = isBatch ? classifyBatch() : StatementKind.classify(sql);
     SqlAction<Object> execution = () -> requireNonNull(invokeMethod(statement, method, arguments));
     switch (kind) {
-      case QUERY -> {
+      case QUERY, COMPLEX_QUERY -> {
         ReadContext context = connection.findTrackedContext();
-        String trackedSql =
-            context == null ? null : trackQuery(context, requireNonNull(sql), arguments.length);
+        String trackedSql = context == null ? null : trackQuery(context, sql, arguments.length);
         if (trackedSql != null) {
           return executeTracked(method, trackedSql);
         }
@@ -127,59 +126,36 @@ final class TrackedStatement extends JdbcProxy {
       case COMMIT -> {
         return connection.runCommit(execution);
       }
-      case CONTROL -> {
+      case CONTROL, HARMLESS_SETTING -> {
         return execution.run();
       }
       case SETTING -> {
         connection.recordSettingChange();
         return execution.run();
       }
-      case SCRIPT, WRITE, OTHER ->
+      case SCRIPT, PROCEDURE, OTHER ->
           markUncacheable(UnsavedReason.UNTRACKED_STATEMENT, "a statement is not a single query");
     }
-    return executeUntracked(kind, execution);
-  }
-
-  private StatementKind classifyBatch() {
-    boolean isAtomic =
-        EnumSet.of(StatementKind.QUERY, StatementKind.WRITE, StatementKind.OTHER)
-            .containsAll(batchKinds);
-    batchKinds.clear();
-    return isAtomic ? StatementKind.WRITE : StatementKind.SCRIPT;
-  }
-
-  /**
-   * In auto-commit mode, a change needs a transaction in which to pass the barrier. Some commands
-   * cannot run in one, so those that are not plain writes get it only once they were refused.
-   */
-  private @Nullable Object executeUntracked(StatementKind kind, SqlAction<Object> execution)
-      throws SQLException {
-    Connection delegate = connection.getDelegate();
-    if (kind == StatementKind.SCRIPT
-        || !delegate.getAutoCommit()
-        || PostgresDriver.getTransactionState(delegate) != TransactionState.IDLE) {
+    if (!AutoCommits.needsTransaction(connection.getDelegate(), kind, sql)) {
       return execution.run();
-    }
-    if (kind != StatementKind.WRITE) {
-      try {
-        return execution.run();
-      } catch (SQLException e) {
-        if (!Commits.isRefusal(e) || hasStreamParameter()) {
-          throw e;
-        }
-      }
     }
     // The commit would close a cursor.
     int fetchSize = statement.getFetchSize();
     statement.setFetchSize(0);
     try (SqlCloseable _ = () -> statement.setFetchSize(fetchSize)) {
       return connection.runInTransaction(execution);
+    } catch (SQLException e) {
+      if (isBatch || !AutoCommits.isRejectedInTransaction(e)) {
+        throw e;
+      }
+      return execution.run();
     }
   }
 
-  private boolean hasStreamParameter() {
-    return parameters.values().stream()
-        .anyMatch(parameter -> parameter.value() instanceof Closeable);
+  private StatementKind classifyBatch() {
+    StatementKind kind = StatementKind.combineKinds(batchKinds);
+    batchKinds.clear();
+    return kind;
   }
 
   /** Returns the SQL to run, or null if the query is not cached. */

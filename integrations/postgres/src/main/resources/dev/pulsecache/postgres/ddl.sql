@@ -27,6 +27,7 @@ BEGIN
     WHEN 'pg_class'::regclass THEN (SELECT
         CASE WHEN root IS NOT NULL -- A new partition is empty.
                THEN command_tag <> 'CREATE TABLE' OR NOT pulse.is_trackable(root)
+             WHEN pulse.has_tracked_rows(object) THEN true
              WHEN relpersistence = 't' THEN false
              -- Only a new view has a row type that the running transaction wrote.
              WHEN relkind IN ('v', 'c') THEN command_tag NOT LIKE 'CREATE %' OR NOT EXISTS (
@@ -64,14 +65,16 @@ BEGIN
     RETURN;
   END IF;
   PERFORM set_config('pulse.is_installing', 'on', true);
-  is_change := current_setting('pulse.has_dropped', true) = 'on' OR EXISTS (
+  -- DROP OWNED revokes privileges and removes roles from policies, but reports neither.
+  is_change := TG_TAG = 'DROP OWNED' OR current_setting('pulse.has_dropped', true) = 'on' OR EXISTS (
     SELECT FROM pg_event_trigger_ddl_commands()
     WHERE pulse.can_affect_queries(command_tag, object_type, classid, objid));
   -- A renamed key column stays one.
   PERFORM pulse.refresh_columns(relation, pulse.list_indexed_columns(relation) || ARRAY(
       SELECT attname::text FROM pg_attribute WHERE (attrelid, attnum) = (objid, objsubid)
         AND NOT column_names <@ ARRAY(SELECT name FROM pulse.list_hashable_columns(relation))))
-    FROM pg_event_trigger_ddl_commands() JOIN pulse.tracked_tables ON relation = objid
+    FROM pg_event_trigger_ddl_commands(), pulse.list_relations(objid) AS member
+      JOIN pulse.tracked_tables ON relation = member
     WHERE classid = 'pg_class'::regclass AND is_change;
   IF is_change OR EXISTS (SELECT FROM pg_event_trigger_ddl_commands()
       WHERE classid = 'pg_class'::regclass AND pulse.find_tracked_ancestor(objid) IS NOT NULL) THEN
@@ -92,7 +95,7 @@ BEGIN
       WHERE (original OR normal OR object_type IN ('trigger', 'table column')) AND NOT is_temporary
         AND CASE object_type
           WHEN 'trigger' THEN address_names[3] IN ('pulse_rows', 'pulse_truncate')
-          WHEN 'table column' THEN pulse.find_tracked_ancestor(objid) IS NOT NULL
+          WHEN 'table column' THEN pulse.has_tracked_rows(objid)
           ELSE object_type !~ '^(table|table constraint|index|sequence|default value|function|procedure|schema|materialized view|foreign table|statistics object|publication.*|subscription|server|user mapping)$'
           END) THEN
     PERFORM set_config('pulse.has_dropped', 'on', true);
@@ -105,9 +108,8 @@ SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 BEGIN
   IF current_query() ~* '\mdetach\M[^;]*\mconcurrently\M'
       AND (SELECT is_enforced FROM pulse.binding)
-      AND EXISTS (SELECT FROM pulse.tracked_tables, pulse.list_relations(relation) AS member
-                    JOIN pg_class ON oid = member
-                  WHERE relkind = 'p' AND strpos(lower(current_query()), lower(relname)) > 0) THEN
+      AND EXISTS (SELECT FROM pg_class WHERE relkind = 'p'
+                    AND strpos(lower(current_query()), lower(relname)) > 0 AND pulse.has_tracked_rows(oid)) THEN
     RAISE EXCEPTION 'DETACH PARTITION CONCURRENTLY cannot pass the write barrier of Pulse Cache'
       USING ERRCODE = 'feature_not_supported',
         HINT = 'Omit CONCURRENTLY, and run the SQL with "pulse postgres exec".';
@@ -129,18 +131,26 @@ BEGIN
   ALTER EVENT TRIGGER pulse_ddl_end ENABLE ALWAYS;
   ALTER EVENT TRIGGER pulse_ddl_drop ENABLE ALWAYS;
   -- The event triggers run with this role's rights, so no other role may own what they call.
-  FOR command IN
-      SELECT 'SCHEMA pulse'
-      UNION ALL SELECT 'FUNCTION ' || oid::regprocedure FROM pg_proc WHERE pronamespace = 'pulse'::regnamespace
-      UNION ALL SELECT 'TABLE ' || oid::regclass FROM pg_class
-        WHERE relnamespace = 'pulse'::regnamespace AND relkind = 'r' LOOP
+  FOR command IN SELECT name FROM (
+      SELECT 'SCHEMA pulse', nspowner FROM pg_namespace WHERE nspname = 'pulse'
+      UNION ALL SELECT 'FUNCTION ' || oid::regprocedure, proowner FROM pg_proc
+        WHERE pronamespace = 'pulse'::regnamespace
+      UNION ALL SELECT 'TABLE ' || oid::regclass, relowner FROM pg_class
+        WHERE relnamespace = 'pulse'::regnamespace AND relkind = 'r'
+      ) AS objects(name, owner_id) WHERE pg_get_userbyid(owner_id) <> current_user LOOP
     EXECUTE format('ALTER %s OWNER TO CURRENT_USER', command);
   END LOOP;
 EXCEPTION WHEN insufficient_privilege THEN
-  RAISE WARNING 'no query is cached until a superuser runs "pulse postgres install", because DDL is tracked by event triggers';
+  RAISE EXCEPTION 'role % cannot create the event triggers that track DDL', current_user
+    USING ERRCODE = 'insufficient_privilege',
+      HINT = 'Run "pulse postgres install" as a superuser. The owner of a table can then track it.';
 END $$;
 
 SELECT pulse.refresh_tables();
+-- Roots first, since they take over the tracked tables beneath them.
+SELECT pulse.merge_tracked_partitions(relation) FROM pulse.tracked_tables
+  ORDER BY (SELECT count(*) FROM pg_partition_ancestors(relation));
+SELECT pulse.generate_row_function(relation) FROM pulse.tracked_tables;
 SELECT pulse.refresh_columns(relation, pulse.list_indexed_columns(relation)) FROM pulse.tracked_tables;
 UPDATE pulse.installation SET schema_version = pg_current_xact_id();
 

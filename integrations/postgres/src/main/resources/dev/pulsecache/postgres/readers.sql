@@ -69,6 +69,8 @@ BEGIN
   EXCEPTION WHEN insufficient_privilege THEN
     NULL; -- The server's log gets the tree too.
   END;
+  -- LIMIT 0 executes nothing, but would not prevent the compilation of an expensive plan.
+  PERFORM set_config('jit', 'off', true);
   PERFORM set_config('client_min_messages', 'log', true), set_config('debug_pretty_print', 'off', true),
     set_config('debug_print_rewritten', 'on', true);
 END $$;

@@ -1,5 +1,5 @@
 -- The database side of Pulse Cache, part 1 of 5: tables. The parts run in one transaction, are
--- idempotent, and upgrade version 1. They require PostgreSQL 14 or later.
+-- idempotent, and upgrade versions 1 and 2. They require PostgreSQL 14 or later.
 --
 -- A key is a 64-bit hash, so a collision can only invalidate too much.
 --   0               blocked by DDL that can change the meaning of a query; read with every query
@@ -12,6 +12,19 @@ SELECT set_config('pulse.caller_path', current_setting('search_path'), true);
 SET LOCAL search_path = pg_catalog, pg_temp;
 SET LOCAL pulse.is_installing = on;
 
+DO $$
+DECLARE
+  publication name := (SELECT min(pubname::text) FROM pg_publication WHERE puballtables);
+BEGIN
+  IF publication IS NOT NULL AND to_regnamespace('pulse') IS NULL
+      AND current_setting('pulse.allow_publication', true) IS DISTINCT FROM 'on' THEN
+    RAISE EXCEPTION 'publication % is FOR ALL TABLES, so a subscriber without the tables of the schema pulse would halt', publication
+      USING ERRCODE = 'object_not_in_prerequisite_state',
+        HINT = 'Publish a list of tables or schemas. If every consumer accepts new tables, add '
+          '"options=-c%20pulse.allow_publication=on" to the JDBC URL of this command.';
+  END IF;
+END $$;
+
 CREATE SCHEMA IF NOT EXISTS pulse;
 
 -- Only in version 1.
@@ -22,43 +35,53 @@ RETURN uuid_hash_extended(gen_random_uuid(), 0);
 
 -- One row, for readers.
 CREATE TABLE IF NOT EXISTS pulse.installation AS SELECT pulse.generate_id() AS source_id;
-ALTER TABLE pulse.installation
-  -- The last transaction that changed the schema or the tracking.
-  ADD IF NOT EXISTS schema_version xid8 NOT NULL DEFAULT '0',
-  -- The one cluster that may cache. NULL before its first use, and once detaching has begun.
-  ADD IF NOT EXISTS cluster_id bigint,
-  ADD IF NOT EXISTS is_detached boolean NOT NULL DEFAULT false,
-  -- The longest lease.duration of any instance that has cached.
-  ADD IF NOT EXISTS lease_ms bigint NOT NULL DEFAULT 0,
-  REPLICA IDENTITY FULL;
 
 -- One row, for writers: the cluster whose barrier a commit must pass.
 CREATE TABLE IF NOT EXISTS pulse.binding AS SELECT NULL::bigint AS cluster_id, true AS is_enforced;
-ALTER TABLE pulse.binding REPLICA IDENTITY FULL;
 
 CREATE TABLE IF NOT EXISTS pulse.tracked_tables (
   relation regclass PRIMARY KEY,
   table_key bigint NOT NULL DEFAULT pulse.generate_id(),
   column_names text[] NOT NULL
 );
--- The names, types and collations of the key columns for which the row trigger was generated.
-ALTER TABLE pulse.tracked_tables ADD IF NOT EXISTS signature text;
+
+-- ALTER TABLE would block every tracked query and commit, even if it changed nothing.
+DO $$
+BEGIN
+  IF to_regprocedure('pulse.get_version()') IS NULL THEN
+    ALTER TABLE pulse.installation
+      -- The last transaction that changed the schema or the tracking.
+      ADD schema_version xid8 NOT NULL DEFAULT '0',
+      -- The one cluster that may cache. NULL before its first use, and once detaching has begun.
+      ADD cluster_id bigint,
+      ADD is_detached boolean NOT NULL DEFAULT false,
+      -- The longest lease.duration of any instance that has cached.
+      ADD lease_ms bigint NOT NULL DEFAULT 0,
+      REPLICA IDENTITY FULL;
+    ALTER TABLE pulse.binding REPLICA IDENTITY FULL;
+    -- The names, types and collations of the key columns for which the row trigger was generated.
+    ALTER TABLE pulse.tracked_tables ADD signature text;
+  END IF;
+END $$;
 
 -- Always empty. An insert queues one commit check, which a TRUNCATE trigger could not do itself.
 CREATE UNLOGGED TABLE IF NOT EXISTS pulse.commit_guard (guard_id text NOT NULL);
 
-CREATE OR REPLACE FUNCTION pulse.get_version() RETURNS int LANGUAGE sql RETURN 2;
+CREATE OR REPLACE FUNCTION pulse.get_version() RETURNS int LANGUAGE sql RETURN 3;
 
 -- Changes when the server may have lost commits: after a restart, a promotion or a restore. No
--- event trigger fires for roles, so it covers those too if any row security policy exists.
+-- event trigger fires for roles or REASSIGN OWNED, so it covers those too if any row security policy
+-- exists. An upgrade changes it as well.
 CREATE OR REPLACE FUNCTION pulse.get_server_id() RETURNS bigint LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  RETURN (SELECT hashtextextended(concat_ws(' ',
+  RETURN (SELECT hashtextextended(concat_ws(' ', pulse.get_version(),
       extract(epoch FROM pg_postmaster_start_time()), oid, 'pulse.installation'::regclass::oid,
-      CASE WHEN EXISTS (SELECT FROM pg_policy) THEN concat(
-        (SELECT sum(hashtext(grants::text)) FROM pg_auth_members AS grants), ' ',
+      CASE WHEN EXISTS (SELECT FROM pg_policy) THEN concat_ws(' ',
+        (SELECT sum(hashtext(grants::text)) FROM pg_auth_members AS grants),
         (SELECT sum(hashtext(concat(oid, rolsuper, rolbypassrls, rolinherit))) FROM pg_roles
-         WHERE rolsuper OR rolbypassrls OR NOT rolinherit)) END), 0)
+         WHERE rolsuper OR rolbypassrls OR NOT rolinherit),
+        (SELECT sum((SELECT hashtext(concat(oid, ' ', relowner)) FROM pg_class WHERE oid = polrelid))
+         FROM pg_policy)) END), 0)
     FROM pg_database WHERE datname = current_database());
 END $$;
 

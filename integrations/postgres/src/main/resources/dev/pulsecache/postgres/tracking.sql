@@ -36,6 +36,12 @@ LANGUAGE sql STABLE AS $$
   SELECT relation FROM path JOIN pulse.tracked_tables ON relation::oid = ancestor ORDER BY depth LIMIT 1
 $$;
 
+-- Returns whether DDL on a table can change a tracked one. ALTER TABLE recurses to descendants.
+CREATE OR REPLACE FUNCTION pulse.has_tracked_rows(target regclass) RETURNS boolean LANGUAGE sql STABLE AS $$
+  SELECT pulse.find_tracked_ancestor(target) IS NOT NULL OR EXISTS (
+    SELECT FROM pulse.list_relations(target) AS member JOIN pulse.tracked_tables ON relation = member)
+$$;
+
 -- Returns whether triggers can see every change of a table's rows.
 CREATE OR REPLACE FUNCTION pulse.is_trackable(target regclass) RETURNS boolean LANGUAGE sql STABLE AS $$
   SELECT bool_and(relkind IN ('r', 'p') AND relpersistence = 'p' AND (oid = target OR relispartition))
@@ -97,7 +103,6 @@ DECLARE
   tracked pulse.tracked_tables := pulse.get_tracked_table(target);
   key_columns text[];
   new_signature text;
-  row_keys text;
 BEGIN
   SELECT coalesce(array_agg(name ORDER BY name), '{}'), coalesce(string_agg(signature, ',' ORDER BY name), '')
     INTO key_columns, new_signature
@@ -109,12 +114,20 @@ BEGIN
   EXECUTE format('LOCK TABLE %s IN SHARE ROW EXCLUSIVE MODE', target);
   UPDATE pulse.tracked_tables SET column_names = key_columns, signature = new_signature
     WHERE relation = target;
-  -- OLD is NULL for an insert, and NEW for a delete.
+  PERFORM pulse.generate_row_function(target);
+END $$;
+
+CREATE OR REPLACE FUNCTION pulse.generate_row_function(target regclass) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  tracked pulse.tracked_tables := pulse.get_tracked_table(target);
+  row_keys text;
+BEGIN
+  -- OLD is NULL for an insert, and NEW for a delete. %I would not quote the keywords of PL/pgSQL.
   SELECT format('array_remove(ARRAY[%s]::bigint[], NULL)', string_agg(
-      format('CASE WHEN %1$s.%2$I IS NOT NULL THEN hash_array_extended(ARRAY[%1$s.%2$I], %3$L) END',
-             row_name, column_name, pulse.get_column_seed(tracked.table_key, column_name)), ', '))
+      format('CASE WHEN %1$s."%2$s" IS NOT NULL THEN hash_array_extended(ARRAY[%1$s."%2$s"], %3$L) END',
+             row_name, replace(column_name, '"', '""'), pulse.get_column_seed(tracked.table_key, column_name)), ', '))
     INTO row_keys
-    FROM unnest(key_columns) AS column_name, unnest(ARRAY['OLD', 'NEW']) AS row_name;
+    FROM unnest(tracked.column_names) AS column_name, unnest(ARRAY['OLD', 'NEW']) AS row_name;
   EXECUTE format(
     'CREATE OR REPLACE FUNCTION pulse.record_rows_%s() RETURNS trigger LANGUAGE plpgsql AS %L',
     to_hex(tracked.table_key),
@@ -157,10 +170,29 @@ BEGIN
   END LOOP;
 END $$;
 
+-- The row trigger of a partitioned table replaces those of partitions that were tracked by
+-- themselves. Moves their key columns to it, and returns whether there were such partitions.
+CREATE OR REPLACE FUNCTION pulse.merge_tracked_partitions(target regclass) RETURNS boolean
+LANGUAGE plpgsql AS $$
+DECLARE
+  merged pulse.tracked_tables;
+BEGIN
+  FOR merged IN DELETE FROM pulse.tracked_tables
+      WHERE relation IN (SELECT relid FROM pg_partition_tree(target) WHERE level > 0) RETURNING * LOOP
+    EXECUTE format('DROP FUNCTION IF EXISTS pulse.record_rows_%s', to_hex(merged.table_key));
+    PERFORM pulse.refresh_columns(target, merged.column_names);
+  END LOOP;
+  RETURN FOUND;
+END $$;
+
 CREATE OR REPLACE FUNCTION pulse.check_owner(target regclass) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   IF NOT (SELECT pg_has_role(session_user, relowner, 'MEMBER') FROM pg_class WHERE oid = target) THEN
     RAISE EXCEPTION 'role % does not own table %', session_user, target
+      USING ERRCODE = 'insufficient_privilege';
+  -- Hosted databases let an administrator who is no superuser create event triggers.
+  ELSIF NOT (SELECT pg_has_role(relowner, 'USAGE') FROM pg_class WHERE oid = target) THEN
+    RAISE EXCEPTION 'role %, which installed the schema pulse, must be a member of the owner of table %', current_user, target
       USING ERRCODE = 'insufficient_privilege';
   END IF;
 END $$;
@@ -188,6 +220,9 @@ BEGIN
     'CREATE OR REPLACE TRIGGER pulse_rows AFTER INSERT OR UPDATE OR DELETE ON %s '
     'FOR EACH ROW EXECUTE FUNCTION pulse.record_rows_%s()', target, to_hex(key));
   PERFORM pulse.enable_triggers(member, key) FROM pulse.list_relations(target) AS member;
+  IF pulse.merge_tracked_partitions(target) THEN
+    PERFORM pulse.mark_schema_changed();
+  END IF;
   PERFORM set_config('pulse.is_installing', '', true);
   -- Statements are analyzed again. Cached results stay valid, so this needs no barrier.
   UPDATE pulse.installation SET schema_version = pg_current_xact_id();

@@ -26,6 +26,13 @@ DECLARE
   keys text := coalesce(current_setting('pulse.keys', true), '');
   key bigint;
 BEGIN
+  -- A maintenance command undoes its settings, and so would lose keys. Only there does UNLISTEN fail.
+  BEGIN
+    UNLISTEN pulse_unused_channel;
+  EXCEPTION WHEN insufficient_privilege THEN
+    RAISE EXCEPTION 'a function cannot change a table that Pulse Cache tracks during REFRESH MATERIALIZED VIEW, CREATE INDEX or another maintenance command'
+      USING ERRCODE = 'feature_not_supported', HINT = 'Make the change in a separate statement.';
+  END;
   IF keys = '' THEN
     PERFORM pulse.queue_commit_check();
     keys := ' ';
@@ -83,8 +90,11 @@ BEGIN
     RAISE EXCEPTION 'this transaction changed a table that Pulse Cache tracks, or the schema, but did not pass the write barrier of the cluster to which the database is attached'
       USING ERRCODE = 'object_not_in_prerequisite_state',
         HINT = 'Run the SQL with "pulse postgres exec", or commit through PostgresTracker, the '
-          'Spring starter or the sidecar. After a change, do not run SET CONSTRAINTS ALL IMMEDIATE '
-          'or RESET ALL. If the cluster is down, run "pulse postgres detach".';
+          'Spring starter or the sidecar. A procedure or a script cannot commit by itself: remove '
+          'its COMMIT. For COPY FROM STDIN, or a view or operator that writes, call '
+          'setAutoCommit(false) and commit() on the wrapped connection. After a change, do not run '
+          'SET CONSTRAINTS ALL IMMEDIATE or RESET ALL. If the cluster is down, run '
+          '"pulse postgres detach".';
   END IF;
   -- A later change, by a deferred trigger for example, must queue another check.
   PERFORM set_config('pulse.keys', '', true);

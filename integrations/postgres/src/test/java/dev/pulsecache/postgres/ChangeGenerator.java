@@ -6,14 +6,18 @@ import java.util.List;
 final class ChangeGenerator {
   static final List<String> TAGS = List.of("x", "X", "y", "z");
 
-  /** The sessions in which queries run. */
+  /** The sessions in which queries run. The one without settings uses the simple protocol. */
   static final List<String> SESSION_SETTINGS =
       List.of(
           "SET TimeZone = 'UTC'",
           "SET TimeZone = 'Asia/Tokyo'; SET search_path = tenant, public",
-          "SET ROLE reader");
+          "SET ROLE reader",
+          "");
 
-  private static final List<String> TABLES = List.of("a", "b", "c", "untracked");
+  private static final List<String> TABLES = List.of("a", "b", "c", "d", "untracked");
+
+  private static final String SHARED_POLICY =
+      "CREATE POLICY shared ON b TO readers, postgres USING (id < 4);";
 
   private final Choices choices;
 
@@ -36,19 +40,29 @@ final class ChangeGenerator {
             CREATE TABLE c_low PARTITION OF c FOR VALUES FROM (0) TO (5);
             CREATE TABLE c_high PARTITION OF c FOR VALUES FROM (5) TO (99);
             ALTER TABLE b ENABLE ROW LEVEL SECURITY;
+            CREATE TABLE d (LIKE a INCLUDING ALL);
+            CREATE TABLE d_parent (LIKE a INCLUDING ALL) PARTITION BY RANGE (id);
+            SELECT pulse.track_table('d');
+            ALTER TABLE d_parent ATTACH PARTITION d DEFAULT;
+            CREATE TABLE row_type (low int);
+            CREATE FUNCTION format_mood(mood) RETURNS json LANGUAGE sql AS 'SELECT to_json(sum(val)) FROM untracked';
+            CREATE CAST (mood AS json) WITH FUNCTION format_mood;
             """
                 .formatted(
                     choices.pick("varchar(5)", "text COLLATE ignore_case"), choices.oddType.sql()));
-    sql.append(generatePolicy()).append(generateFunction()).append(generateViews());
+    sql.append(SHARED_POLICY)
+        .append(generatePolicy())
+        .append(generateFunction())
+        .append(generateViews());
     for (int index = 0; index < 8 * TABLES.size(); index++) {
       sql.append(generateUpsert(TABLES.get(index % TABLES.size())));
     }
     return sql
-        + "GRANT USAGE ON SCHEMA public TO reader; SELECT pulse.track_table('a'), pulse.track_table('b'), pulse.track_table('c')";
+        + "ANALYZE a, b, c, d_parent, untracked; GRANT USAGE ON SCHEMA public TO reader; SELECT pulse.track_table('a'), pulse.track_table('b'), pulse.track_table('c')";
   }
 
   String generateWrite() {
-    String table = choices.pick("a", "a", "b", "b", "c", "c", "untracked", "tenant.a");
+    String table = choices.pick("a", "a", "b", "b", "c", "c", "d_parent", "untracked", "tenant.a");
     String where = " WHERE id = " + choices.pickId();
     return switch (choices.pickIndex(8)) {
       case 0 -> "DELETE FROM " + table + where;
@@ -60,7 +74,7 @@ final class ChangeGenerator {
 
   String generateMigration() {
     String alter = "DROP VIEW joined, grouped; ALTER TABLE " + choices.pick("a", "b");
-    return switch (choices.pickIndex(12)) {
+    return switch (choices.pickIndex(18)) {
       case 0 ->
           "ALTER TABLE a RENAME TO swap; ALTER TABLE b RENAME TO a; ALTER TABLE swap RENAME TO b";
       case 1 ->
@@ -87,6 +101,13 @@ final class ChangeGenerator {
           "CREATE TABLE tenant.a (LIKE b INCLUDING ALL);"
               + choices.pick("", "SELECT pulse.track_table('tenant.a')");
       case 10 -> "DROP TABLE tenant.a";
+      case 11 -> "ALTER TABLE d_parent ALTER val TYPE int USING val + 1";
+      case 12 ->
+          "ALTER TABLE d_parent RENAME ref TO swap; ALTER TABLE d_parent RENAME val TO ref; ALTER TABLE d_parent RENAME swap TO val";
+      case 13 -> "SELECT pulse.track_table('d_parent')";
+      case 14 -> "DROP OWNED BY readers";
+      case 15 -> "ALTER TABLE row_type RENAME " + choices.pick("low TO high", "high TO low");
+      case 16 -> "DROP POLICY IF EXISTS shared ON b;" + SHARED_POLICY;
       default -> "TRUNCATE " + choices.pick("c_low", "tenant.a");
     };
   }

@@ -227,26 +227,38 @@ final class ChangeTrackingTest extends TrackerTestBase {
     assertThat(runQuery(query)).isEqualTo("5");
   }
 
-  @Test
-  void ownerCanInstallWithoutBeingSuperuser() throws SQLException {
+  @ParameterizedTest
+  @ValueSource(strings = {"begin", "by", "if", "loop", "strict", "old", "a\"\"b %s"})
+  void tracksKeyColumnWithAnyName(String name) {
+    commitSql(
+        "CREATE TABLE named (\"%s\" int PRIMARY KEY); SELECT pulse.track_table('named')"
+            .formatted(name));
+    var query = new Query("SELECT count(*) FROM named WHERE \"%s\" = 1".formatted(name));
+
+    assertFresh(query, "0", "INSERT INTO named VALUES (1)", "1");
+  }
+
+  /** PostgreSQL undoes the settings of such a command, and so its list of keys. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"REFRESH MATERIALIZED VIEW report", "CREATE INDEX ON log (hide_write(id))"})
+  void refusesChangeInsideMaintenanceCommand(String command) throws SQLException {
     executeSql(
         connection,
-"""
-DROP SCHEMA pulse CASCADE;
-CREATE ROLE owner;
-GRANT CREATE ON DATABASE postgres TO owner;
-GRANT USAGE ON SCHEMA public TO owner;
-ALTER TABLE prices OWNER TO owner;
-SET ROLE owner
-""");
-    PostgresSchema.trackTable(connection, "prices", List.of());
-    assertThatThrownBy(() -> executeSql(connection, "DELETE FROM prices"))
-        .hasMessageContaining(REFUSAL);
-    assertUncacheable(createPriceQuery(1), "100", UnsavedReason.UNTRACKED_SESSION);
+        """
+        CREATE TABLE log AS SELECT 1 AS id;
+        CREATE FUNCTION reset_price() RETURNS int LANGUAGE sql AS 'UPDATE public.prices SET cents = 0 WHERE id = 1 RETURNING id';
+        CREATE FUNCTION hide_write(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT public.reset_price()';
+        CREATE MATERIALIZED VIEW report AS SELECT reset_price() WITH NO DATA
+        """);
 
-    executeSql(connection, "RESET ROLE");
-    PostgresSchema.installSchema(connection);
-    assertFresh(createPriceQuery(1), "100", "DELETE FROM prices", "none");
+    assertThatThrownBy(
+            () ->
+                tracker.runTransaction(
+                    cluster.getInstance(WRITER),
+                    session -> executeSql(session, "DELETE FROM prices WHERE id = 2;" + command)))
+        .hasMessageContaining("separate statement");
+    assertThat(readPrice(1)).isEqualTo("100");
   }
 
   @ParameterizedTest

@@ -34,6 +34,21 @@ final class Choices {
               "real",
               List.of("0", "-0", "0.1", "0.5"),
               List.of("double:0", "double:0.1", "other:0.1", "decimal:0.5")),
+          new OddType(
+              "name COLLATE ignore_case",
+              List.of("x", "X", "y"),
+              List.of("string:x", "string:Y", "string:X")),
+          new OddType(
+              "char(3) COLLATE ignore_case",
+              List.of("x", "X ", "y"),
+              List.of("other:x", "other:Y ", "string:X")),
+          new OddType(
+              "uuid",
+              List.of("a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11", "FFFFFFFF000000000000000000000001"),
+              List.of(
+                  "uuid:a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11",
+                  "uuid:ffffffff-0-0-0-1",
+                  "other:A0EEBC999C0B4EF8BB6D6BB9BD380A11")),
           new OddType("mood", List.of("sad", "glad"), List.of("other:sad", "other:glad")),
           new OddType(
               "interval",

@@ -243,6 +243,77 @@ final class DerivationTest extends TrackerTestBase {
     assertThat(cacheQuery(new Query(sql))).isEqualTo(TestSql.queryRows(connection, sql, List.of()));
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "name, string:APPLE, ?",
+    "char(9), other:APPLE, ?",
+    "text, other:APPLE, ?::name COLLATE ignore_case"
+  })
+  void doesNotNarrowTypeWhoseHashIgnoresTheCollation(
+      String type, String parameter, String operand) {
+    commitSql(
+        """
+        CREATE COLLATION ignore_case (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
+        CREATE TABLE typed (key %s COLLATE ignore_case PRIMARY KEY);
+        SELECT pulse.track_table('typed')
+        """
+            .formatted(type));
+
+    assertFresh(
+        new Query("SELECT count(*) FROM typed WHERE key = " + operand, parameter),
+        "0",
+        "INSERT INTO typed VALUES ('apple')",
+        "1");
+  }
+
+  @Test
+  void findsRelativeTimeThatTheDriverInlines() {
+    String url = server.getUrl() + "&preferQueryMode=simple";
+    String sql = "SELECT cents FROM prices WHERE id = 1 AND date '2000-01-01' < ?";
+
+    assertThat(cacheQuery(new Query(sql, "other:2001-01-01").withSession(url, "")))
+        .isEqualTo("100");
+    assertUncacheable(
+        new Query(sql, "other:now").withSession(url, ""), "100", UnsavedReason.UNTRACKED_FUNCTION);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          UNTRACKED_FUNCTION  | mood      | to_json(value)
+          UNTRACKED_FUNCTION  | mood[]    | to_jsonb(typed)
+          UNTRACKED_TABLE     | plain     | value
+          UNTRACKED_TABLE     | wrapper[] | typed
+          UNTRACKED_TABLE     | int       | to_json(ROW(value)::plain)
+          UNTRACKED_STATEMENT | regclass  | typed::text
+          """)
+  void doesNotCacheTypeWithUntrackedPart(UnsavedReason reason, String type, String expression) {
+    commitSql(
+        """
+        CREATE TABLE plain (id int);
+        CREATE DOMAIN wrapper AS plain;
+        CREATE TYPE mood AS ENUM ('sad');
+        CREATE FUNCTION translate_mood(mood) RETURNS json LANGUAGE sql AS 'SELECT json_agg(id) FROM plain';
+        CREATE CAST (mood AS json) WITH FUNCTION translate_mood;
+        CREATE TABLE typed (id int, value %s, feeling mood);
+        SELECT pulse.track_table('typed')
+        """
+            .formatted(type));
+
+    assertThat(cacheQuery(new Query("SELECT id, feeling FROM typed"))).isEqualTo("none");
+    assertUncacheable(new Query("SELECT " + expression + " FROM typed"), "none", reason);
+  }
+
+  @Test
+  void analysisCompilesNoQuery() throws SQLException {
+    executeSql(connection, "BEGIN; SET jit = on; SELECT pulse.begin_analysis()");
+
+    assertThat(executeSql(connection, "SHOW jit")).isEqualTo("off");
+  }
+
   @Test
   void derivesDependenciesOfAnotherProcess() {
     int script =

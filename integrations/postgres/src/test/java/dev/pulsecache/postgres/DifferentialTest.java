@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import dev.pulsecache.postgres.QueryGenerator.GeneratedQuery;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,7 +46,7 @@ final class DifferentialTest extends TrackerTestBase {
   @BeforeAll
   static void createRole() throws SQLException {
     try (Connection admin = server.openConnection()) {
-      executeSql(admin, "CREATE ROLE reader");
+      executeSql(admin, "CREATE ROLE readers; CREATE ROLE reader IN ROLE readers");
     }
   }
 
@@ -88,9 +89,10 @@ final class DifferentialTest extends TrackerTestBase {
     var changes = new ChangeGenerator(choices);
     commitSql(changes.generateSchema() + ";" + weakening);
     for (String settings : ChangeGenerator.SESSION_SETTINGS) {
-      sessions.add(server.openConnection());
-      // Without statistics, the estimates of some generated joins would turn on JIT compilation.
-      executeSql(sessions.getLast(), "SET jit = off;" + settings);
+      sessions.add(
+          DriverManager.getConnection(
+              server.getUrl() + (settings.isEmpty() ? "&preferQueryMode=simple" : "")));
+      executeSql(sessions.getLast(), settings);
     }
     List<Case> cases = Stream.generate(() -> generateCase(choices)).limit(QUERY_COUNT).toList();
     String change = "";
@@ -139,7 +141,7 @@ final class DifferentialTest extends TrackerTestBase {
     try {
       executeSql(connection, sql);
     } catch (SQLException e) {
-      if (Commits.isRefusal(e)) {
+      if (e.getMessage().contains(REFUSAL)) {
         commitSql(sql);
       }
     }

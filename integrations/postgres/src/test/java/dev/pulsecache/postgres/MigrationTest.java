@@ -1,14 +1,12 @@
 package dev.pulsecache.postgres;
 
 import static dev.pulsecache.postgres.TestSql.executeSql;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.zaxxer.hikari.HikariDataSource;
 import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.store.StoreCluster;
-import java.io.InputStream;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -21,6 +19,7 @@ import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tracking follows DDL, and DDL that could change a cached result must pass the barrier. */
 final class MigrationTest extends TrackerTestBase {
@@ -78,6 +77,57 @@ final class MigrationTest extends TrackerTestBase {
     assertThatThrownBy(() -> executeSql(connection, migration)).hasMessageContaining(REFUSAL);
     assertFresh(query, "100,sad", migration, expected);
     assertThat(runQuery(query)).isEqualTo(expected);
+  }
+
+  @Test
+  void trackedParentTakesOverTrackedPartition() throws SQLException {
+    commitSql(PARTITION_PRICES);
+    var query = new Query("SELECT cents FROM old_prices WHERE category = 'fruit'");
+    cacheQuery(query);
+
+    assertThatThrownBy(() -> PostgresSchema.trackTable(connection, "prices", List.of()))
+        .hasMessageContaining(REFUSAL);
+    commitSql("SELECT pulse.track_table('prices')");
+
+    assertFresh(query, "100", "UPDATE prices SET cents = 5 WHERE id = 1", "5");
+    assertStaysCached(query, "UPDATE prices SET cents = 1 WHERE id = 2");
+    commitSql("ALTER TABLE prices DETACH PARTITION old_prices");
+    assertUncacheable(query, "5", UnsavedReason.UNTRACKED_TABLE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        PARTITION_PRICES,
+        "ALTER TABLE prices RENAME TO old_prices; CREATE TABLE prices (LIKE old_prices); ALTER TABLE old_prices INHERIT prices"
+      })
+  void followsDdlOnUntrackedParent(String parentSql) {
+    commitSql(parentSql);
+
+    assertFresh(
+        new Query("SELECT cents FROM old_prices WHERE id = 1"),
+        "100",
+        "ALTER TABLE prices ALTER cents TYPE bigint USING cents * 100",
+        "10000");
+    commitSql("ALTER TABLE prices RENAME category TO kind");
+
+    var query = new Query("SELECT cents FROM old_prices WHERE kind = 'fruit'");
+    assertStaysCached(query, "UPDATE prices SET cents = 1 WHERE id = 2");
+    assertFresh(query, "10000", "UPDATE prices SET cents = 5 WHERE id = 1", "5");
+  }
+
+  @Test
+  void dropOwnedInvalidatesResultsOfPolicy() {
+    commitSql(
+        """
+        CREATE ROLE auditors; CREATE ROLE managers; CREATE ROLE auditor IN ROLE auditors;
+        GRANT USAGE ON SCHEMA public TO auditor; GRANT SELECT ON prices TO auditor;
+        ALTER TABLE prices ENABLE ROW LEVEL SECURITY;
+        CREATE POLICY visible ON prices TO auditors, managers USING (true)
+        """);
+
+    assertFresh(
+        createPriceQuery(1).withSetup("SET ROLE auditor"), "100", "DROP OWNED BY auditors", "none");
   }
 
   @Test
@@ -182,41 +232,5 @@ final class MigrationTest extends TrackerTestBase {
         }
       }
     }
-  }
-
-  @Test
-  void upgradesSchemaVersion1() throws Exception {
-    executeSql(connection, "DROP SCHEMA pulse CASCADE");
-    try (InputStream script = getClass().getResourceAsStream("/schema-version-1.sql")) {
-      executeSql(connection, new String(script.readAllBytes(), UTF_8));
-    }
-    executeSql(
-        connection,
-        """
-        CREATE TABLE stock (shop int, units int) PARTITION BY LIST (shop);
-        SELECT pulse.track_table('prices', '{category}'), pulse.track_table('stock', '{shop}');
-        CREATE TABLE stock_1 PARTITION OF stock FOR VALUES IN (1)
-        """);
-    String sourceId = executeSql(connection, "SELECT source_id FROM pulse.installation");
-    assertUncacheable(createPriceQuery(1), "100", UnsavedReason.DATABASE_DETACHED);
-    assertThatThrownBy(
-            () ->
-                tracker.runTransaction(
-                    cluster.getInstance(WRITER),
-                    session -> executeSql(session, "DELETE FROM prices")))
-        .hasMessageContaining("pulse postgres install");
-
-    PostgresSchema.installSchema(connection);
-    PostgresSchema.installSchema(connection);
-    assertThat(executeSql(connection, "SELECT source_id FROM pulse.installation"))
-        .isEqualTo(sourceId);
-    assertThatThrownBy(() -> executeSql(connection, "DELETE FROM prices"))
-        .hasMessageContaining(REFUSAL);
-    var query = new Query("SELECT cents FROM prices WHERE category = 'fruit'");
-    assertStaysCached(query, "UPDATE prices SET cents = 1 WHERE id = 2");
-    assertFresh(query, "100", "UPDATE prices SET cents = 5 WHERE id = 1", "5");
-    commitSql("INSERT INTO stock VALUES (1, 7)");
-    assertFresh(
-        new Query("SELECT units FROM stock WHERE shop = 1"), "7", "TRUNCATE stock_1", "none");
   }
 }

@@ -32,6 +32,9 @@ final class QueryGenerator {
     if (choices.pickIndex(5) == 0) {
       outputs.add("(" + generateSubquery("sum(%s.val)", aliases) + ")");
     }
+    if (choices.pickIndex(12) == 0) {
+      outputs.add(generateImplicitInput());
+    }
     var from = new StringBuilder(generateSource(aliases.getFirst(), List.of()));
     for (int index = 1; index < aliases.size(); index++) {
       String joinType =
@@ -60,14 +63,19 @@ final class QueryGenerator {
         .formatted(outputs, from, where, order);
   }
 
+  /** Returns an expression with an input that is no table or function of the query tree. */
+  private String generateImplicitInput() {
+    return choices.pick("to_json('sad'::mood)::text", "to_json(ROW(1)::row_type)::text");
+  }
+
   private String createAlias() {
     return "t" + aliasCount++;
   }
 
   private String pickTable() {
     return choices.pickIndex(40) == 0
-        ? "untracked"
-        : choices.pick("a", "a", "b", "b", "c", "c_low", "joined", "grouped");
+        ? choices.pick("untracked", "d_parent")
+        : choices.pick("a", "a", "b", "b", "c", "c_low", "d", "joined", "grouped");
   }
 
   private String generateSource(String alias, List<String> lateralAliases) {

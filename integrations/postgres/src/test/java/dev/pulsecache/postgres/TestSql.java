@@ -68,7 +68,7 @@ final class TestSql {
     }
   }
 
-  private static String formatRows(ResultSet rows) throws SQLException {
+  static String formatRows(ResultSet rows) throws SQLException {
     var text = new StringJoiner(";").setEmptyValue("none");
     while (rows.next()) {
       var row = new StringJoiner(",");

@@ -36,6 +36,12 @@ abstract class TrackerTestBase {
   static final String READER = "app-0";
   static final String WRITER = "app-1";
   static final String REFUSAL = "did not pass the write barrier";
+  static final String PARTITION_PRICES =
+      """
+      ALTER TABLE prices RENAME TO old_prices;
+      CREATE TABLE prices (LIKE old_prices INCLUDING ALL) PARTITION BY RANGE (id);
+      ALTER TABLE prices ATTACH PARTITION old_prices DEFAULT
+      """;
   static final ReadEndpoint<Query, String> QUERY =
       ReadEndpoint.of("app.query", Query.class, String.class);
   static final WriteEndpoint<String, String> EXECUTE =

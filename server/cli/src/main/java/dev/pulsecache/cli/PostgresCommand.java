@@ -17,11 +17,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
-import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.util.List;
-import java.util.StringJoiner;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.ds.PGSimpleDataSource;
@@ -57,7 +54,7 @@ final class PostgresCommand {
 
   @FunctionalInterface
   private interface NodeTask {
-    void run(ServiceNode node) throws SQLException;
+    void run(ServiceNode node) throws SQLException, IOException;
   }
 
   static final class ClusterOption {
@@ -211,23 +208,19 @@ final class PostgresCommand {
       @Parameters(
               arity = "0..1",
               paramLabel = "SQL",
-              description = "Statements without BEGIN or COMMIT.")
+              description = "The statements. A single COPY ... FROM STDIN reads standard input.")
           @Nullable String sqlText)
       throws IOException {
-    String sql = readSql(sqlFile, sqlText);
+    var script = new SqlScript(readSql(sqlFile, sqlText));
     DataSource dataSource = database.createDataSource();
-    try {
-      cluster.useNode(
-          node -> {
-            try (var tracker = new PostgresTracker(dataSource)) {
-              long rowCount =
-                  tracker.runTransaction(node, connection -> runStatements(connection, sql));
-              System.out.println("Committed. Changed rows: " + rowCount);
-            }
-          });
-    } catch (ServiceException e) {
-      throw new IOException("Rolled back, because the write barrier failed: " + e.getMessage(), e);
-    }
+    cluster.useNode(
+        node -> {
+          try (var tracker = new PostgresTracker(dataSource);
+              Connection connection =
+                  tracker.wrapConnection(dataSource.getConnection(), node, () -> null)) {
+            System.out.println("Committed. Changed rows: " + script.commitChanges(connection));
+          }
+        });
   }
 
   private static String readSql(@Nullable Path sqlFile, @Nullable String sqlText)
@@ -239,33 +232,5 @@ final class PostgresCommand {
       return sqlText;
     }
     throw new InvalidInputException("expected either SQL or --file");
-  }
-
-  /** Prints the rows of each query, and returns the sum of the update counts. */
-  private static long runStatements(Connection connection, String sql) throws SQLException {
-    long rowCount = 0;
-    try (Statement statement = connection.createStatement()) {
-      statement.setEscapeProcessing(false);
-      for (boolean hasRows = statement.execute(sql);
-          hasRows || statement.getLargeUpdateCount() >= 0;
-          hasRows = statement.getMoreResults()) {
-        if (hasRows) {
-          printRows(statement.getResultSet());
-        } else {
-          rowCount += statement.getLargeUpdateCount();
-        }
-      }
-    }
-    return rowCount;
-  }
-
-  private static void printRows(ResultSet rows) throws SQLException {
-    while (rows.next()) {
-      var line = new StringJoiner("\t");
-      for (int column = 1; column <= rows.getMetaData().getColumnCount(); column++) {
-        line.add(rows.getString(column));
-      }
-      System.out.println(line);
-    }
   }
 }

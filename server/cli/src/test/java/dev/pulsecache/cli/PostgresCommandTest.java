@@ -40,6 +40,15 @@ final class PostgresCommandTest {
           .hasMessageContaining("pulse postgres exec");
       assertThat(cli.getOutput("postgres", "exec", "--url", server.getUrl(), "--file", "job.sql"))
           .isEqualTo("7\nCommitted. Changed rows: 1\n");
+      Files.writeString(
+          directory.resolve("job.sql"),
+          "BEGIN;\nSET LOCAL app.actor = 'a';\nDELETE FROM prices;\nCOMMIT;\n");
+      assertThat(cli.getOutput("postgres", "exec", "--url", server.getUrl(), "--file", "job.sql"))
+          .isEqualTo("Committed. Changed rows: 1\n");
+      assertThat(statement.executeQuery("TABLE prices").next()).isFalse();
+      assertThatThrownBy(() -> new SqlScript("COPY prices FROM stdin;\n1\n\\.\n"))
+          .hasMessageContaining("standard input");
+
       var failure = cli.runCommand("postgres", "exec", "--url", server.getUrl(), "TABLE absent");
       assertThat(failure.exitStatus()).isOne();
       assertThat(failure.errorOutput())

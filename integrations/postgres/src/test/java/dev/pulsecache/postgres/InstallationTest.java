@@ -1,0 +1,110 @@
+package dev.pulsecache.postgres;
+
+import static dev.pulsecache.postgres.TestSql.executeSql;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.pulsecache.protocol.UnsavedReason;
+import java.io.IOException;
+import java.io.InputStream;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Installing the schema, and upgrading each released version of it. */
+final class InstallationTest extends TrackerTestBase {
+  @Test
+  void upgradesSchemaVersion1() throws Exception {
+    installVersion(1);
+    executeSql(
+        connection,
+        """
+        CREATE TABLE stock (shop int, units int) PARTITION BY LIST (shop);
+        SELECT pulse.track_table('prices', '{category}'), pulse.track_table('stock', '{shop}');
+        CREATE TABLE stock_1 PARTITION OF stock FOR VALUES IN (1)
+        """);
+    String sourceId = executeSql(connection, "SELECT source_id FROM pulse.installation");
+    assertUncacheable(createPriceQuery(1), "100", UnsavedReason.DATABASE_DETACHED);
+    assertThatThrownBy(
+            () ->
+                tracker.runTransaction(
+                    cluster.getInstance(WRITER),
+                    session -> executeSql(session, "DELETE FROM prices")))
+        .hasMessageContaining("pulse postgres install");
+
+    PostgresSchema.installSchema(connection);
+    PostgresSchema.installSchema(connection);
+    assertThat(executeSql(connection, "SELECT source_id FROM pulse.installation"))
+        .isEqualTo(sourceId);
+    assertThatThrownBy(() -> executeSql(connection, "DELETE FROM prices"))
+        .hasMessageContaining(REFUSAL);
+    var query = new Query("SELECT cents FROM prices WHERE category = 'fruit'");
+    assertStaysCached(query, "UPDATE prices SET cents = 1 WHERE id = 2");
+    assertFresh(query, "100", "UPDATE prices SET cents = 5 WHERE id = 1", "5");
+    commitSql("INSERT INTO stock VALUES (1, 7)");
+    assertFresh(
+        new Query("SELECT units FROM stock WHERE shop = 1"), "7", "TRUNCATE stock_1", "none");
+  }
+
+  @Test
+  void upgradesSchemaVersion2AndRepairsItsTriggers() throws Exception {
+    installVersion(2);
+    executeSql(
+        connection,
+        "CREATE TABLE shifts (begin int PRIMARY KEY); SELECT pulse.track_table('shifts'), pulse.track_table('prices', '{category}')");
+    commitSql(PARTITION_PRICES + "; SELECT pulse.track_table('prices')");
+    String identitySql = "SELECT (source_id, binding) FROM pulse.installation, pulse.binding";
+    String identity = executeSql(connection, identitySql);
+    String serverId = executeSql(connection, "SELECT pulse.get_server_id()");
+    var query = new Query("SELECT cents FROM old_prices WHERE category = 'fruit'");
+    assertUncacheable(query, "100", UnsavedReason.DATABASE_DETACHED);
+
+    PostgresSchema.installSchema(connection);
+    PostgresSchema.installSchema(connection);
+
+    assertThat(executeSql(connection, identitySql)).isEqualTo(identity);
+    assertThat(executeSql(connection, "SELECT pulse.get_server_id()")).isNotEqualTo(serverId);
+    assertThatThrownBy(() -> executeSql(connection, "DELETE FROM prices"))
+        .hasMessageContaining(REFUSAL);
+    assertStaysCached(query, "UPDATE prices SET cents = 1 WHERE id = 2");
+    assertFresh(query, "100", "UPDATE prices SET cents = 5 WHERE id = 1", "5");
+    assertFresh(new Query("TABLE shifts"), "none", "INSERT INTO shifts VALUES (1)", "1");
+  }
+
+  @Test
+  void refusesRoleThatCannotCreateEventTriggers() throws SQLException {
+    executeSql(
+        connection,
+        "DROP SCHEMA pulse CASCADE; CREATE ROLE owner; GRANT CREATE ON DATABASE postgres TO owner; SET ROLE owner");
+
+    assertThatThrownBy(() -> PostgresSchema.installSchema(connection))
+        .hasMessageContainingAll("role owner", "superuser");
+
+    assertThat(executeSql(connection, "SELECT to_regnamespace('pulse')")).isEqualTo("null");
+  }
+
+  @Test
+  void refusesPublicationOfAllTablesUnlessAllowed() throws Exception {
+    executeSql(
+        connection, "DROP SCHEMA pulse CASCADE; CREATE PUBLICATION everything FOR ALL TABLES");
+    try (AutoCloseable _ = () -> executeSql(connection, "DROP PUBLICATION everything")) {
+      assertThatThrownBy(() -> PostgresSchema.installSchema(connection))
+          .hasMessageContainingAll("publication everything", "pulse.allow_publication");
+      assertThat(executeSql(connection, "SELECT to_regnamespace('pulse')")).isEqualTo("null");
+
+      executeSql(connection, "SET pulse.allow_publication = on");
+      PostgresSchema.trackTable(connection, "prices", List.of());
+
+      assertFresh(createPriceQuery(1), "100", "DELETE FROM prices", "none");
+    }
+  }
+
+  private void installVersion(int version) throws IOException, SQLException {
+    executeSql(connection, "DROP SCHEMA pulse CASCADE");
+    try (InputStream script =
+        getClass().getResourceAsStream("/schema-version-" + version + ".sql")) {
+      executeSql(connection, new String(script.readAllBytes(), UTF_8));
+    }
+  }
+}

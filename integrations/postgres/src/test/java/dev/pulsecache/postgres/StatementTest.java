@@ -1,0 +1,156 @@
+package dev.pulsecache.postgres;
+
+import static dev.pulsecache.postgres.TestSql.executeSql;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.pulsecache.protocol.UnsavedReason;
+import java.io.StringReader;
+import java.sql.Array;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Timestamp;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.postgresql.PGConnection;
+
+/** A statement on a tracked connection does what it does on the driver's own. */
+final class StatementTest extends TrackerTestBase {
+  private static final String INSERT = "INSERT INTO orders DEFAULT VALUES";
+  private Connection writer;
+
+  @BeforeEach
+  void createOrders() throws SQLException {
+    executeSql(
+        connection,
+        """
+        CREATE TABLE orders (id serial PRIMARY KEY);
+        CREATE TABLE log (id serial);
+        CREATE FUNCTION add_order() RETURNS int LANGUAGE sql AS 'INSERT INTO orders DEFAULT VALUES RETURNING id';
+        CREATE PROCEDURE place_order() LANGUAGE sql AS 'SELECT add_order()';
+        CREATE PROCEDURE commit_order() LANGUAGE plpgsql AS 'BEGIN PERFORM add_order(); COMMIT; END';
+        CREATE PROCEDURE commit_log() LANGUAGE plpgsql AS 'BEGIN INSERT INTO log DEFAULT VALUES; COMMIT; END';
+        CREATE PROCEDURE call_commit_log() LANGUAGE plpgsql AS 'BEGIN CALL commit_log(); END';
+        SELECT pulse.track_table('orders')
+        """);
+    writer = tracker.wrapConnection(connection, cluster.getInstance(WRITER), () -> null);
+  }
+
+  @Test
+  void runsAutoCommitWriteOnce() throws SQLException {
+    var query = new Query("SELECT max(id) FROM orders");
+    int expectedId = 0;
+    for (String sql :
+        List.of(
+            "WITH added AS (" + INSERT + " RETURNING id) TABLE added",
+            "WITH unused AS (SELECT 1) " + INSERT,
+            "SELECT add_order()",
+            "SELECT * FROM public.\"add_order\" ()",
+            "CALL place_order()",
+            "DO 'BEGIN " + INSERT + "; END'",
+            "SELECT 1; " + INSERT,
+            "SET LOCAL lock_timeout = '1min'; " + INSERT,
+            "SET LOCAL app.actor = 'a'; " + INSERT,
+            "EXPLAIN ANALYZE " + INSERT)) {
+      cacheQuery(query);
+      executeSql(writer, sql);
+      assertThat(runQuery(query)).as(sql).isEqualTo(String.valueOf(++expectedId));
+    }
+  }
+
+  @Test
+  void runsCommandsThatControlTransactionsOnce() throws SQLException {
+    for (String sql :
+        List.of(
+            "VACUUM orders",
+            "CREATE INDEX CONCURRENTLY ON orders (id)",
+            "CALL public.Commit_Log()",
+            "CALL call_commit_log()",
+            "DO 'BEGIN INSERT INTO log DEFAULT VALUES; COMMIT; END'")) {
+      executeSql(writer, sql);
+    }
+
+    assertThat(TestSql.queryRows(connection, "TABLE log", List.of())).isEqualTo("1;2;3");
+  }
+
+  @Test
+  void refusalNamesTheAlternative() throws Exception {
+    executeSql(connection, "CREATE VIEW new_order AS SELECT add_order()");
+    var copier = writer.unwrap(PGConnection.class).getCopyAPI();
+
+    assertThatThrownBy(() -> executeSql(writer, "CALL commit_order()"))
+        .hasMessageContaining("remove its COMMIT");
+    assertThatThrownBy(() -> executeSql(writer, "TABLE new_order"))
+        .hasMessageContaining("setAutoCommit(false)");
+    assertThatThrownBy(() -> copier.copyIn("COPY orders FROM STDIN", new StringReader("7")))
+        .hasMessageContaining("setAutoCommit(false)");
+
+    assertThat(cacheQuery(new Query("TABLE orders"))).isEqualTo("none");
+    writer.setAutoCommit(false);
+    copier.copyIn("COPY orders FROM STDIN", new StringReader("7"));
+    writer.commit();
+    assertThat(runQuery(new Query("TABLE orders"))).isEqualTo("7");
+  }
+
+  @Test
+  void bindsValueThatParameterHadWhenItWasSet() {
+    SqlFunction<String> query =
+        session -> {
+          try (var statement =
+              session.prepareStatement("SELECT ?::timestamptz < ?, ?::int[] < ?")) {
+            var time = new Timestamp(0);
+            int[][] ids = {{1}};
+            statement.setTimestamp(1, time);
+            statement.setObject(3, ids);
+            time.setTime(1000);
+            ids[0][0]++;
+            statement.setTimestamp(2, time);
+            statement.setObject(4, ids);
+            return TestSql.formatRows(statement.executeQuery());
+          }
+        };
+
+    assertThat(
+            cluster.callUntilCached(
+                READER, SCRIPT, addScript(context -> tracker.runQuery(context, query))))
+        .isEqualTo("t,t");
+  }
+
+  @Test
+  void doesNotCacheQueryWhoseDriverObjectChanged() {
+    SqlFunction<String> query =
+        session -> {
+          try (var statement =
+              session.prepareStatement("SELECT cents FROM prices WHERE id = ANY (?)")) {
+            Array ids = session.createArrayOf("int4", new Integer[] {1});
+            statement.setArray(1, ids);
+            ids.free();
+            return TestSql.formatRows(statement.executeQuery());
+          }
+        };
+    int script = addScript(context -> tracker.runQuery(context, query));
+
+    assertUncacheable(SCRIPT, script, UnsavedReason.UNTRACKED_STATEMENT);
+    assertThat(cluster.call(READER, SCRIPT, script)).isEqualTo("100");
+  }
+
+  @Test
+  void answersQueryWithLargeParameters() {
+    int parameterCount = 60_000;
+    String sql =
+        "SELECT count(*) FROM prices WHERE category NOT IN (?"
+            + ",?".repeat(parameterCount - 1)
+            + ")";
+    List<String> parameters = Collections.nCopies(parameterCount, "string:" + "x".repeat(200));
+    cacheQuery(createPriceQuery(1));
+
+    int script =
+        addScript(
+            context ->
+                tracker.runQuery(context, session -> TestSql.queryRows(session, sql, parameters)));
+
+    assertThat(cluster.call(READER, SCRIPT, script)).isEqualTo("2");
+  }
+}

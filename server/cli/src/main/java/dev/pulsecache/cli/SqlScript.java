@@ -1,0 +1,74 @@
+package dev.pulsecache.cli;
+
+import dev.pulsecache.config.InvalidInputException;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.StringJoiner;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.postgresql.PGConnection;
+
+/** The SQL of {@code pulse postgres exec}. */
+final class SqlScript {
+  private static final Pattern COPY_FROM_STDIN =
+      Pattern.compile("(?im)(?:^|;)[ \\t]*COPY\\s[^;]*\\sFROM\\s+STDIN\\b[^;]*;?\\s*");
+  private static final Pattern FINAL_COMMIT = Pattern.compile("(?i);\\s*COMMIT[\\s;]*\\z");
+
+  private final String sql;
+  private final boolean readsStandardInput;
+
+  SqlScript(String text) {
+    sql = FINAL_COMMIT.matcher(text).replaceFirst("");
+    Matcher copy = COPY_FROM_STDIN.matcher(sql);
+    readsStandardInput = copy.find();
+    if (readsStandardInput
+        && (copy.end() < sql.length() || sql.lastIndexOf(';', copy.start()) >= 0)) {
+      throw new InvalidInputException(
+          "COPY ... FROM STDIN must be the only statement, and its data must be on standard input");
+    }
+  }
+
+  /** Runs it on a tracked auto-commit connection, and returns the number of changed rows. */
+  long commitChanges(Connection connection) throws SQLException, IOException {
+    connection.setAutoCommit(!readsStandardInput);
+    long rowCount =
+        readsStandardInput
+            ? connection.unwrap(PGConnection.class).getCopyAPI().copyIn(sql, System.in)
+            : runStatements(connection);
+    // This also ends a transaction that the text began.
+    connection.setAutoCommit(false);
+    connection.commit();
+    return rowCount;
+  }
+
+  /** Prints the rows of each query, and returns the sum of the update counts. */
+  private long runStatements(Connection connection) throws SQLException {
+    long rowCount = 0;
+    try (Statement statement = connection.createStatement()) {
+      statement.setEscapeProcessing(false);
+      for (boolean hasRows = statement.execute(sql);
+          hasRows || statement.getLargeUpdateCount() >= 0;
+          hasRows = statement.getMoreResults()) {
+        if (hasRows) {
+          printRows(statement.getResultSet());
+        } else {
+          rowCount += statement.getLargeUpdateCount();
+        }
+      }
+    }
+    return rowCount;
+  }
+
+  private static void printRows(ResultSet rows) throws SQLException {
+    while (rows.next()) {
+      var line = new StringJoiner("\t");
+      for (int column = 1; column <= rows.getMetaData().getColumnCount(); column++) {
+        line.add(rows.getString(column));
+      }
+      System.out.println(line);
+    }
+  }
+}
