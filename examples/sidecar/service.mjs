@@ -22,6 +22,8 @@ export function startService(handler) {
       response.statusCode = error.statusCode ?? 500;
       result = { error: error.message };
     }
+    // The echo lets the sidecar reuse its connection.
+    response.setHeader("Pulse-Context", request.headers["pulse-context"] ?? "");
     response.setHeader("Content-Type", "application/json").end(JSON.stringify(result));
   });
   server.listen(process.env.PORT, "127.0.0.1");

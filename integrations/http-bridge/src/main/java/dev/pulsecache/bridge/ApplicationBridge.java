@@ -36,7 +36,9 @@ public final class ApplicationBridge implements AutoCloseable {
   public ApplicationBridge(IoLoop loop, InetSocketAddress serverAddress, Duration timeout) {
     handler =
         new ApplicationHandler(
-            loop, new ApplicationClient(loop, serverAddress, timeout), new RequestContexts());
+            loop,
+            new ApplicationClient(loop, serverAddress, timeout, /* trustsFraming= */ true),
+            new RequestContexts());
   }
 
   /** Returns a request without its hop-by-hop and tracing headers. */

@@ -11,6 +11,7 @@ import dev.pulsecache.transport.WireLimits;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpResponse;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;
@@ -21,7 +22,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
-/** Sends requests to the application, with a timeout. Confined to the event loop. */
+/**
+ * Sends requests to the application, with a timeout. Confined to the event loop.
+ *
+ * <p>Surplus bytes of one response can arrive after the next request has left, and HTTP/1.1 cannot
+ * tell them from its response. So a connection is reused only while its responses echo their
+ * requests' context header, and only such a response or a connection's first may be cached.
+ */
 public final class ApplicationClient {
   public static final int MAX_BODY_BYTES =
       WireLimits.MAX_PAYLOAD_BYTES - 2 * ConnectionPool.MAX_HEADER_BYTES;
@@ -51,6 +58,7 @@ public final class ApplicationClient {
 
     private final HttpMessage request;
     private final String method;
+    private String token = "";
     private String headerLines = "";
     private long startNs;
     private int attemptCount;
@@ -65,6 +73,7 @@ public final class ApplicationClient {
   private final IoLoop loop;
   private final ConnectionPool pool;
   private final long timeoutNs;
+  private final boolean trustsFraming;
   private final IoLoop.Timer timer;
 
   /** In deadline order, because all have the same timeout. */
@@ -75,7 +84,10 @@ public final class ApplicationClient {
 
   private boolean isClosed;
 
-  public ApplicationClient(IoLoop loop, InetSocketAddress address, Duration timeout) {
+  /** {@code trustsFraming}: the server is known to write no surplus bytes, and need not echo. */
+  public ApplicationClient(
+      IoLoop loop, InetSocketAddress address, Duration timeout, boolean trustsFraming) {
+    this.trustsFraming = trustsFraming;
     this.loop = loop;
     this.pool =
         new ConnectionPool(
@@ -89,9 +101,14 @@ public final class ApplicationClient {
     this.timer = loop.scheduleWithFixedDelay(this::expireExchanges, TIMER_INTERVAL_NS);
   }
 
-  /** Sends the request with the additional, CRLF-terminated {@code headerLines}. */
-  void sendRequest(Exchange exchange, String headerLines) {
-    exchange.headerLines = headerLines;
+  /** Sends the request with a context {@code token} and CRLF-terminated {@code headerLines}. */
+  void sendRequest(Exchange exchange, String token, String headerLines) {
+    exchange.token = token;
+    exchange.headerLines = Messages.CONTEXT_HEADER + ": " + token + "\r\n" + headerLines;
+    startExchange(exchange);
+  }
+
+  private void startExchange(Exchange exchange) {
     exchange.startNs = System.nanoTime();
     if (exchanges.isEmpty()) {
       lastProgressNs = exchange.startNs;
@@ -103,7 +120,7 @@ public final class ApplicationClient {
   /** Sends {@code OPTIONS *}, and returns whether the application reacts before the timeout. */
   public CompletableFuture<Boolean> sendPing() {
     var exchange = new Exchange(PING);
-    sendRequest(exchange, "");
+    startExchange(exchange);
     return exchange.response.handle(
         (response, failure) -> {
           if (response != null) {
@@ -189,10 +206,17 @@ public final class ApplicationClient {
     }
 
     @Override
+    protected boolean permitsConnectionReuse(HttpResponse response) {
+      return trustsFraming
+          || exchange.token.equals(response.headers().get(Messages.CONTEXT_HEADER));
+    }
+
+    @Override
     protected void handleResponse(FullHttpResponse response, boolean isFramingExact) {
       lastProgressNs = System.nanoTime();
       exchanges.remove(exchange);
-      exchange.isFramingExact = isFramingExact;
+      exchange.isFramingExact =
+          isFramingExact && (!wasConnectionReused() || permitsConnectionReuse(response));
       exchange.response.complete(response.retain());
     }
 

@@ -49,19 +49,14 @@ public record ApplicationHandler(IoLoop loop, ApplicationClient client, RequestC
     loop.execute(
         () -> {
           String token = contexts.openContext(context);
-          String headerLines =
-              Messages.CONTEXT_HEADER
-                  + ": "
-                  + token
-                  + "\r\n"
-                  + Messages.decodeTraceContext(scope.getTraceContext());
+          String headerLines = Messages.decodeTraceContext(scope.getTraceContext());
           var _ =
               exchange.response.whenComplete(
                   (_, _) -> {
                     contexts.closeContext(token);
                     scope.resumeHandler();
                   });
-          client.sendRequest(exchange, headerLines);
+          client.sendRequest(exchange, token, headerLines);
         });
     // Unlike a future's join, this resumes on the event loop, with no thread hand-off.
     while (!context.isClosed) {

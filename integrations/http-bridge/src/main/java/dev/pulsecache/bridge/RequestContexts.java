@@ -29,6 +29,9 @@ public final class RequestContexts {
 
     public int pendingOperationCount;
 
+    /** The expected database session of each declaration whose queries are not yet confirmed. */
+    public final List<String> unconfirmedSessions = new ArrayList<>();
+
     /** Whether the application has started an operation in this context. */
     public boolean hasInput;
 
@@ -81,7 +84,7 @@ public final class RequestContexts {
   void closeContext(String token) {
     RequestContext context = getContext(token);
     contextsByToken.remove(token);
-    if (context.pendingOperationCount > 0) {
+    if (context.pendingOperationCount > 0 || !context.unconfirmedSessions.isEmpty()) {
       context.markFailed();
     }
     context.isClosed = true;

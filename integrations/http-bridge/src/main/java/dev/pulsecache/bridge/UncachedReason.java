@@ -8,8 +8,8 @@ public enum UncachedReason {
   ROUTE(UnsavedReason.UNTRACKED_INPUT),
   /** The response has no tracked input, and its path is not constant. */
   NO_TRACKED_INPUT(UnsavedReason.UNTRACKED_INPUT),
-  /** No socket is known to listen on the port, so a restart would go unnoticed. */
-  NO_LISTENER(UnsavedReason.UNTRACKED_INPUT),
+  /** No visible process listens on the port, so a restart would go unnoticed. */
+  UNOBSERVABLE_APPLICATION(UnsavedReason.UNTRACKED_INPUT),
   /** The request has credentials, and the response does not permit a shared cache to store it. */
   CREDENTIALS(UnsavedReason.UNTRACKED_INPUT),
   /** The request has {@code Cache-Control: no-store} or {@code no-cache}. */

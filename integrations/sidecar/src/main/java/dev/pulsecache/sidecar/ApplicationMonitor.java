@@ -2,6 +2,7 @@ package dev.pulsecache.sidecar;
 
 import dev.pulsecache.bridge.ApplicationClient;
 import dev.pulsecache.runtime.ServiceNode;
+import dev.pulsecache.sidecar.ListeningSockets.Listener;
 import dev.pulsecache.transport.IoLoop;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -15,9 +16,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Watches the application. Whenever its listening sockets change, the cached results are dropped,
- * since a restart may have changed its code. A slow route and a paused process look alike, so an
- * application that answers nothing is pinged. Sockets are polled on a separate thread. Thread-safe.
+ * Watches the application. Whenever its listening sockets or its processes change, the cached
+ * results are dropped, since a restart or a reload may have changed its code. A slow route and a
+ * paused process look alike, so an application that answers nothing is pinged. The kernel is polled
+ * on a separate thread. Thread-safe.
  */
 final class ApplicationMonitor implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(ApplicationMonitor.class);
@@ -40,12 +42,16 @@ final class ApplicationMonitor implements AutoCloseable {
           Thread.ofPlatform().name("pulse-application-monitor").daemon().factory());
 
   /** Confined to the executor. */
-  private Set<Long> lastCookies;
+  private Set<Listener> lastListeners;
+
+  private ApplicationProcesses processes;
+  private Set<String> lastPids;
 
   /** When the outstanding ping was sent, or null. Confined to the event loop. */
   private @Nullable Long pingSentNs;
 
   private volatile boolean isListening;
+  private volatile boolean isObservable;
   private volatile boolean isResponsive = true;
 
   ApplicationMonitor(
@@ -56,15 +62,22 @@ final class ApplicationMonitor implements AutoCloseable {
     this.client = client;
     this.address = address;
     this.sockets = new ListeningSockets(address);
-    lastCookies = sockets.listCookies();
-    isListening = !lastCookies.isEmpty();
+    lastListeners = sockets.listListeners();
+    processes = new ApplicationProcesses(lastListeners);
+    lastPids = processes.pollPids();
+    isListening = !lastListeners.isEmpty();
+    isObservable = !lastPids.isEmpty();
     timer = loop.scheduleWithFixedDelay(this::checkProgress, TIMER_INTERVAL_NS);
     var _ =
         executor.scheduleWithFixedDelay(
-            this::pollSockets, POLL_INTERVAL_MS, POLL_INTERVAL_MS, TimeUnit.MILLISECONDS);
+            this::pollKernel, POLL_INTERVAL_MS, POLL_INTERVAL_MS, TimeUnit.MILLISECONDS);
   }
 
   /** If false, the monitor would not notice that the process which responded has ended. */
+  boolean isObservable() {
+    return isObservable;
+  }
+
   boolean isListening() {
     return isListening;
   }
@@ -113,20 +126,35 @@ final class ApplicationMonitor implements AutoCloseable {
     }
   }
 
-  private void pollSockets() {
-    Set<Long> cookies = listCookies();
-    if (!cookies.equals(lastCookies)) {
-      lastCookies = cookies;
-      logger.info("{} sockets now listen on {}; dropping the results", cookies.size(), address);
-      loop.execute(() -> handleChange(!cookies.isEmpty()));
+  private void pollKernel() {
+    Set<Listener> listeners = listListeners();
+    if (!listeners.equals(lastListeners)) {
+      lastListeners = listeners;
+      processes = new ApplicationProcesses(listeners);
+      reportChange(Set.of()); // Before the inspection of every process, which is slow.
+    }
+    Set<String> pids = processes.pollPids();
+    if (!pids.equals(lastPids)) {
+      reportChange(pids);
     }
   }
 
-  private Set<Long> listCookies() {
+  private void reportChange(Set<String> pids) {
+    lastPids = pids;
+    int listenerCount = lastListeners.size();
+    logger.info(
+        "{} now has {} listening sockets and the pids {}; dropping the results",
+        address,
+        listenerCount,
+        pids);
+    loop.execute(() -> handleChange(listenerCount > 0, !pids.isEmpty()));
+  }
+
+  private Set<Listener> listListeners() {
     try {
-      return sockets.listCookies();
+      return sockets.listListeners();
     } catch (IOException e) {
-      if (!lastCookies.isEmpty()) {
+      if (!lastListeners.isEmpty()) {
         logger.error("Cannot list the application's sockets; treating it as down", e);
       }
       return Set.of();
@@ -134,8 +162,9 @@ final class ApplicationMonitor implements AutoCloseable {
   }
 
   /** A handler that starts after the clear uses a new connection, and no earlier one is saved. */
-  private void handleChange(boolean hasListener) {
+  private void handleChange(boolean hasListener, boolean hasProcess) {
     isListening = hasListener;
+    isObservable = hasProcess;
     client.retireConnections();
     var _ = node.clearCache(_ -> true);
   }

@@ -34,6 +34,12 @@ final class ListeningSockets implements AutoCloseable {
   private static final int PAYLOAD_OFFSET = 16;
   private static final int SOURCE_ADDRESS_OFFSET = 24;
   private static final int COOKIE_OFFSET = 60;
+  private static final int INODE_OFFSET = 84;
+
+  /**
+   * One socket. The kernel never reuses a {@code cookie}; {@code /proc} names the {@code inode}.
+   */
+  record Listener(long cookie, long inode) {}
 
   private final InetSocketAddress address;
   private final FileDescriptor socket = openNetlinkSocket();
@@ -45,17 +51,14 @@ final class ListeningSockets implements AutoCloseable {
     this.address = address;
   }
 
-  /**
-   * Returns the cookies of the listening sockets of one address family, which stays the same while
-   * it has any. The kernel never reuses a cookie.
-   */
-  Set<Long> listCookies() throws IOException {
-    Set<Long> cookies = queryFamily();
-    if (cookies.isEmpty()) {
+  /** Returns the sockets of one address family, which stays the same while it has any. */
+  Set<Listener> listListeners() throws IOException {
+    Set<Listener> listeners = queryFamily();
+    if (listeners.isEmpty()) {
       family = family == AF_INET ? AF_INET6 : AF_INET;
       return queryFamily();
     }
-    return cookies;
+    return listeners;
   }
 
   @Override
@@ -63,11 +66,11 @@ final class ListeningSockets implements AutoCloseable {
     socket.close();
   }
 
-  private Set<Long> queryFamily() throws IOException {
+  private Set<Listener> queryFamily() throws IOException {
     sendRequest();
-    Set<Long> cookies = new HashSet<>();
-    while (readMessages(cookies)) {}
-    return cookies;
+    Set<Listener> listeners = new HashSet<>();
+    while (readMessages(listeners)) {}
+    return listeners;
   }
 
   private void sendRequest() throws IOException {
@@ -79,7 +82,7 @@ final class ListeningSockets implements AutoCloseable {
   }
 
   /** Adds the matching sockets of one datagram, and returns whether another datagram follows. */
-  private boolean readMessages(Set<Long> cookies) throws IOException {
+  private boolean readMessages(Set<Listener> listeners) throws IOException {
     int length = socket.read(buffer, 0, buffer.capacity());
     for (int offset = 0; offset < length; offset += (buffer.getInt(offset) + 3) & ~3) {
       if (buffer.getShort(offset + TYPE_OFFSET) != SOCK_DIAG_BY_FAMILY) {
@@ -94,7 +97,10 @@ final class ListeningSockets implements AutoCloseable {
       buffer.get(offset + SOURCE_ADDRESS_OFFSET, addressBytes);
       InetAddress boundAddress = InetAddress.getByAddress(addressBytes);
       if (boundAddress.isAnyLocalAddress() || boundAddress.equals(address.getAddress())) {
-        cookies.add(buffer.getLong(offset + COOKIE_OFFSET));
+        listeners.add(
+            new Listener(
+                buffer.getLong(offset + COOKIE_OFFSET),
+                Integer.toUnsignedLong(buffer.getInt(offset + INODE_OFFSET))));
       }
     }
     return true;

@@ -144,8 +144,8 @@ final class RouteHandlers implements MeterBinder {
       HttpMessage request, CacheDirectives directives, CachePolicy policy, boolean hasKnownInputs) {
     if (policy.getUncachedReason() != null) {
       return policy.getUncachedReason();
-    } else if (!monitor.isListening()) {
-      return UncachedReason.NO_LISTENER;
+    } else if (!monitor.isObservable()) {
+      return UncachedReason.UNOBSERVABLE_APPLICATION;
     } else if (!hasKnownInputs) {
       return UncachedReason.NO_TRACKED_INPUT;
     } else if (directives.containsAny("no-store", "no-cache")) {

@@ -56,7 +56,9 @@ public final class Sidecar implements MeterBinder, AutoCloseable {
     try {
       startOutboundProxy();
       InetSocketAddress applicationAddress = getLocalAddress(settings.applicationPort());
-      var client = new ApplicationClient(loop, applicationAddress, config.requestTimeout());
+      var client =
+          new ApplicationClient(
+              loop, applicationAddress, config.requestTimeout(), /* trustsFraming= */ false);
       closeActions.push(() -> loop.runUnlessStopped(client::close));
       monitor = new ApplicationMonitor(loop, node, client, applicationAddress);
       closeActions.push(monitor::close);

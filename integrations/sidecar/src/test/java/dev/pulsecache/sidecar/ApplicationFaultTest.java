@@ -4,23 +4,31 @@ import static dev.pulsecache.sidecar.TestSidecar.getCacheStatus;
 import static dev.pulsecache.sidecar.TestSidecar.sendResponse;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.pulsecache.config.InstanceConfig;
+import dev.pulsecache.store.StoreCluster;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ApplicationFaultTest extends SidecarTestBase {
   private static final int REQUEST_COUNT = 20;
@@ -124,6 +132,48 @@ class ApplicationFaultTest extends SidecarTestBase {
     }
   }
 
+  /** The server writes the surplus bytes only when the next request has arrived. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lateSurplusBytesAreNotCachedAsTheNextResponse(boolean echoesContext) throws Exception {
+    try (var socket = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+        var sidecar = new TestSidecar(store, Map.of("application_port", socket.getLocalPort()))) {
+      serveRawResponses(
+          socket,
+          heads -> {
+            if (heads.size() > 1 && heads.getFirst().contains("/surplus")) {
+              return VALID_HEAD + "no";
+            }
+            String echo = heads.getLast().replaceFirst("(?s).*(\r\nPulse-Context: \\S+).*", "$1");
+            return VALID_HEAD.replace("OK", echoesContext ? "OK" + echo : "OK") + "ok";
+          });
+
+      assertThat(sidecar.sendInbound("GET /surplus").body()).isEqualTo("ok");
+
+      assertThat(sidecar.fetchUntilHit("/constant/next")).isEqualTo("ok");
+    }
+  }
+
+  @Test
+  void reusesConnectionsWhoseResponsesEchoTheContext() {
+    Set<Integer> clientPorts = ConcurrentHashMap.newKeySet();
+    shop.addRoute(
+        "/",
+        exchange -> {
+          exchange.getResponseHeaders().set("Pulse-Context", TestSidecar.getToken(exchange));
+          sendResponse(
+              exchange,
+              200,
+              clientPorts.add(exchange.getRemoteAddress().getPort()) ? "new" : "reused");
+        });
+    var pathIndex = new AtomicInteger();
+
+    await()
+        .atMost(StoreCluster.TIMEOUT)
+        .until(
+            () -> shop.fetchUntilHit("/constant/" + pathIndex.incrementAndGet()), "reused"::equals);
+  }
+
   private void addCountingRoute(TestSidecar sidecar, String body) {
     sidecar.addRoute(
         "/",
@@ -149,24 +199,36 @@ class ApplicationFaultTest extends SidecarTestBase {
   }
 
   private static void serveRawResponses(ServerSocket server, String faultyResponse) {
+    serveRawResponses(
+        server, heads -> heads.getLast().contains("faulty") ? faultyResponse : VALID_HEAD + "ok");
+  }
+
+  /** {@code responder} takes the heads of a connection's requests so far. */
+  private static void serveRawResponses(
+      ServerSocket server, Function<List<String>, String> responder) {
     Thread.startVirtualThread(
         new FutureTask<>(
             () -> {
               while (true) {
                 Socket socket = server.accept();
                 Thread.startVirtualThread(
-                    new FutureTask<>(() -> serveConnection(socket, faultyResponse)));
+                    new FutureTask<>(() -> serveConnection(socket, responder)));
               }
             }));
   }
 
-  private static Void serveConnection(Socket socket, String faultyResponse) throws IOException {
+  private static Void serveConnection(Socket socket, Function<List<String>, String> responder)
+      throws IOException {
     try (socket) {
       var reader = new BufferedReader(new InputStreamReader(socket.getInputStream(), ISO_8859_1));
+      List<String> heads = new ArrayList<>();
       for (String line = reader.readLine(); line != null; line = reader.readLine()) {
-        while (!reader.readLine().isEmpty()) {}
-        String response = line.contains("faulty") ? faultyResponse : VALID_HEAD + "ok";
-        socket.getOutputStream().write(response.getBytes(ISO_8859_1));
+        heads.add(
+            reader
+                .lines()
+                .takeWhile(header -> !header.isEmpty())
+                .collect(Collectors.joining("\r\n", line + "\r\n", "")));
+        socket.getOutputStream().write(responder.apply(heads).getBytes(ISO_8859_1));
       }
     }
     return null;

@@ -120,7 +120,11 @@ final class ClientConnection extends SimpleChannelInboundHandler<HttpObject> {
     // Some servers send a prohibited body all the same, in a later packet.
     boolean mayBodyFollow =
         isBodyProhibited && (completed.isHead() || HttpUtil.getContentLength(response, 0L) > 0);
-    if (isFramingExact && !mayBodyFollow && HttpUtil.isKeepAlive(response) && channel.isActive()) {
+    if (isFramingExact
+        && !mayBodyFollow
+        && HttpUtil.isKeepAlive(response)
+        && completed.permitsConnectionReuse(response)
+        && channel.isActive()) {
       pool.releaseConnection(this);
     } else {
       close();

@@ -3,6 +3,7 @@ package dev.pulsecache.http.client;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpResponse;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,11 @@ public abstract class ClientRequest {
 
   protected boolean isHead() {
     return false;
+  }
+
+  /** Returns whether the connection may carry another request after {@code response}. */
+  protected boolean permitsConnectionReuse(HttpResponse response) {
+    return true;
   }
 
   /**

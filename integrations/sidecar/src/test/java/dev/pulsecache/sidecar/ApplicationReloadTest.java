@@ -1,0 +1,59 @@
+package dev.pulsecache.sidecar;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.pulsecache.sidecar.ListeningSockets.Listener;
+import dev.pulsecache.store.StoreCluster;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ApplicationReloadTest extends SidecarTestBase {
+  /**
+   * With "rr" only the primary holds the socket. With "none" the workers do too, as in Gunicorn.
+   */
+  @ParameterizedTest
+  @ValueSource(strings = {"rr", "none"})
+  void dropsResultsWhenWorkersAreReplaced(String schedulingPolicy) throws Exception {
+    Process server = startServer(schedulingPolicy);
+    try (var versions = new PrintWriter(server.outputWriter(), true)) {
+      versions.println("1");
+      int port = Integer.parseInt(server.inputReader().readLine());
+      try (var sidecar = new TestSidecar(store, Map.of("application_port", port))) {
+        assertThat(sidecar.fetchUntilHit("/constant/version")).isEqualTo("1");
+        for (String version : new String[] {"2", "3"}) {
+          versions.println(version);
+          assertThat(server.inputReader().readLine()).isEqualTo(Integer.toString(port));
+
+          await()
+              .atMost(StoreCluster.TIMEOUT)
+              .until(() -> sidecar.fetchUntilHit("/constant/version"), version::equals);
+        }
+      }
+    } finally {
+      server.destroy();
+    }
+  }
+
+  @Test
+  void findsNoProcessIfNoVisibleOneHoldsTheSocket() {
+    assertThat(new ApplicationProcesses(Set.of(new Listener(1, 0))).pollPids()).isEmpty();
+  }
+
+  private static Process startServer(String schedulingPolicy) throws IOException {
+    var builder = new ProcessBuilder("node", "src/test/resources/reloading-server.mjs");
+    builder.environment().put("NODE_CLUSTER_SCHED_POLICY", schedulingPolicy);
+    try {
+      return builder.start();
+    } catch (IOException e) {
+      assumeTrue("true".equals(System.getenv("CI")), "This test needs Node.js");
+      throw e;
+    }
+  }
+}
