@@ -36,6 +36,7 @@ public record SidecarApplication(DataSource dataSource, String proxyUrl) {
     Object body;
     try {
       String context = exchange.getRequestHeaders().getFirst("Pulse-Context");
+      exchange.getResponseHeaders().set("Pulse-Context", context);
       String endpoint = exchange.getRequestURI().getPath().split("/")[2];
       String[] query = exchange.getRequestURI().getQuery().split("[=&]");
       int key = Integer.parseInt(query[1]);
@@ -64,10 +65,19 @@ public record SidecarApplication(DataSource dataSource, String proxyUrl) {
   }
 
   private long selectCounter(String context, String endpoint, int key) throws Exception {
-    sendRequest(context, "POST", "/postgres/dependencies", JSON.writeValueAsString(
+    String response = sendRequest(context, "POST", "/postgres/dependencies", JSON.writeValueAsString(
         List.of(Map.of("sql", CounterSql.QUERIES.get(endpoint), "parameters", List.of(key)))));
     try (Connection connection = dataSource.getConnection()) {
-      return CounterSql.selectCounter(connection, endpoint, key);
+      long value = CounterSql.selectCounter(connection, endpoint, key);
+      var sessionQuery = JSON.readTree(response).get("session_query");
+      if (sessionQuery != null) {
+        try (var statement = connection.prepareStatement(sessionQuery.asString())) {
+          var rows = statement.executeQuery();
+          rows.next();
+          sendRequest(context, "POST", "/postgres/confirmation", rows.getString(1));
+        }
+      }
+      return value;
     }
   }
 

@@ -93,13 +93,12 @@ public final class PostgresTracker implements AutoCloseable {
    * primary, in a new snapshot, and with the role and {@code search_path} of the data source.
    *
    * @param sql with placeholders as {@code ?} or as {@code $1}
-   * @return why the result is not cached, if it is not
    */
   @CanIgnoreReturnValue
-  public Optional<String> declareExternalStatement(
+  public ExternalDeclaration declareExternalStatement(
       ReadContext context, String sql, List<@Nullable String> parameters) {
     if (!needsTracking(context)) {
-      return Optional.empty();
+      return new ExternalDeclaration.Untracked("the request does not use the cache");
     }
     try {
       if (!StatementKind.classify(sql).isQuery()) {
@@ -118,25 +117,26 @@ public final class PostgresTracker implements AutoCloseable {
     }
   }
 
-  private Optional<String> trackExternalQuery(
+  private ExternalDeclaration trackExternalQuery(
       ReadContext context, Connection connection, QueryText query) throws SQLException {
     try {
-      createQueryTracker(context, new InternalQueries(connection, 0), query)
-          .obtainGrants(/* isExternal= */ true);
-      return Optional.empty();
+      long fingerprint =
+          createQueryTracker(context, new InternalQueries(connection, 0), query)
+              .obtainGrants(/* isExternal= */ true);
+      return new ExternalDeclaration.Tracked(Long.toString(fingerprint));
     } catch (UncacheableException e) {
       return reportFailure(context, e);
     }
   }
 
-  private Optional<String> reportFailure(ReadContext context, UncacheableException failure) {
+  private ExternalDeclaration reportFailure(ReadContext context, UncacheableException failure) {
     markUncacheable(context, failure.reason, failure.detail);
-    return Optional.of(failure.detail);
+    return new ExternalDeclaration.Untracked(failure.detail);
   }
 
   /** Like {@link #declareExternalStatement}, but trusts that the query reads only these rows. */
   @CanIgnoreReturnValue
-  public Optional<String> declareExternalDependencies(
+  public ExternalDeclaration declareExternalDependencies(
       ReadContext context, List<Dependency> dependencies) {
     if (dependencies.isEmpty()) {
       return reportFailure(

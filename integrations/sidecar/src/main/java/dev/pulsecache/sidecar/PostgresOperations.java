@@ -10,14 +10,17 @@ import dev.pulsecache.http.server.HttpExchange;
 import dev.pulsecache.http.server.ProblemException;
 import dev.pulsecache.postgres.CommitBarrier;
 import dev.pulsecache.postgres.Dependency;
+import dev.pulsecache.postgres.ExternalDeclaration;
 import dev.pulsecache.postgres.PostgresTracker;
+import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.sidecar.api.HttpMessage;
 import dev.pulsecache.transport.IoLoop;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -26,10 +29,18 @@ import org.slf4j.LoggerFactory;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Dependency declarations and the write barrier, for SQL that the application runs itself. */
+/**
+ * Dependency declarations and the write barrier, for SQL that the application runs itself. A
+ * declaration counts only once the application confirms that its queries succeeded, in a session
+ * that gives them the same meaning as the sidecar's.
+ */
 final class PostgresOperations {
   private static final Logger logger = LoggerFactory.getLogger(PostgresOperations.class);
   private static final Executor BLOCKING_EXECUTOR = Thread::startVirtualThread;
+
+  private static final String NOT_CACHED = "not_cached";
+  private static final String SESSION_MISMATCH =
+      "the result of session_query matches no declaration: it names a problem, the schema has just changed, or the application's server, role or search_path is not that of postgres_url";
 
   private final IoLoop loop;
   private final HikariDataSource pool = new HikariDataSource();
@@ -53,11 +64,14 @@ final class PostgresOperations {
         switch (exchange.getRequest().method().name() + " " + path) {
           case "POST /postgres/dependencies" ->
               CompletableFuture.supplyAsync(
-                  () -> declareDependencies(context, body), BLOCKING_EXECUTOR);
+                      () -> declareDependencies(context, body), BLOCKING_EXECUTOR)
+                  .thenApplyAsync(outcomes -> expectConfirmation(context, outcomes), loop);
+          case "POST /postgres/confirmation" -> confirmQueries(context, body.strip());
           case "POST /postgres/barrier" -> passBarrier(context, body.strip());
           default ->
               throw new ProblemException(
-                  404, "Expected POST /postgres/dependencies or POST /postgres/barrier");
+                  404,
+                  "Expected POST /postgres/dependencies, /postgres/confirmation or /postgres/barrier");
         };
     return result
         .thenApply(JsonMapper.shared()::writeValueAsBytes)
@@ -69,17 +83,16 @@ final class PostgresOperations {
     pool.close();
   }
 
-  /** Returns the first reason why the response will not be cached, or an empty map. */
-  private Map<String, String> declareDependencies(RequestContext context, String json) {
+  private List<ExternalDeclaration> declareDependencies(RequestContext context, String json) {
     JsonNode declarations = StoreOperations.MAPPER.readTree(json);
     if (!declarations.isArray()) {
       throw new IllegalArgumentException("The body must be a JSON array of declarations");
     }
-    List<Optional<String>> reasons = new ArrayList<>();
+    List<ExternalDeclaration> outcomes = new ArrayList<>();
     List<Dependency> dependencies = new ArrayList<>();
     for (JsonNode declaration : declarations) {
       if (declaration.has("sql")) {
-        reasons.add(
+        outcomes.add(
             tracker.declareExternalStatement(
                 context.handlerContext,
                 declaration.get("sql").stringValue(),
@@ -88,14 +101,35 @@ final class PostgresOperations {
         dependencies.add(parseDependency(declaration));
       }
     }
-    if (reasons.isEmpty() || !dependencies.isEmpty()) {
-      reasons.add(tracker.declareExternalDependencies(context.handlerContext, dependencies));
+    if (outcomes.isEmpty() || !dependencies.isEmpty()) {
+      outcomes.add(tracker.declareExternalDependencies(context.handlerContext, dependencies));
     }
-    return reasons.stream()
-        .flatMap(Optional::stream)
-        .findFirst()
-        .map(reason -> Map.of("not_cached", reason))
-        .orElse(Map.of());
+    return outcomes;
+  }
+
+  private static Map<String, String> expectConfirmation(
+      RequestContext context, List<ExternalDeclaration> outcomes) {
+    Set<String> sessions = new HashSet<>();
+    for (ExternalDeclaration outcome : outcomes) {
+      switch (outcome) {
+        case ExternalDeclaration.Tracked(String session) -> sessions.add(session);
+        case ExternalDeclaration.Untracked(String detail) -> {
+          return Map.of(NOT_CACHED, detail);
+        }
+      }
+    }
+    context.unconfirmedSessions.addAll(sessions);
+    return Map.of("session_query", ExternalDeclaration.SESSION_QUERY);
+  }
+
+  private CompletableFuture<Map<String, String>> confirmQueries(
+      RequestContext context, String session) {
+    if (context.unconfirmedSessions.remove(session)) {
+      return CompletableFuture.completedFuture(Map.of());
+    }
+    tracker.markUncacheable(
+        context.handlerContext, UnsavedReason.UNTRACKED_SESSION, SESSION_MISMATCH);
+    return CompletableFuture.completedFuture(Map.of(NOT_CACHED, SESSION_MISMATCH));
   }
 
   private static List<@Nullable String> parseParameters(JsonNode parameters) {

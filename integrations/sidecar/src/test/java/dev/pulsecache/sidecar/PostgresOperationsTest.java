@@ -11,10 +11,12 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.json.JsonMapper;
 
 class PostgresOperationsTest extends SidecarTestBase {
+  private static final String PRICE_QUERY = "SELECT cents FROM price WHERE id = 1";
   private static final String DEPENDENCIES =
       "[{\"table\": \"price\", \"column\": \"id\", \"values\": [1]}]";
 
@@ -31,12 +33,7 @@ class PostgresOperationsTest extends SidecarTestBase {
           sidecar,
           server,
           "/cached/price",
-          (session, token) -> {
-            assertThat(
-                    sidecar.sendOutbound("POST /postgres/dependencies", DEPENDENCIES, token).body())
-                .isEqualTo("{}");
-            return queryValue(session, "SELECT cents FROM price WHERE id = 1");
-          });
+          (session, token) -> runDeclaredQuery(sidecar, session, token, DEPENDENCIES, PRICE_QUERY));
       addSqlRoute(
           sidecar,
           server,
@@ -82,10 +79,7 @@ class PostgresOperationsTest extends SidecarTestBase {
           sidecar,
           server,
           "/cached/total",
-          (session, token) -> {
-            sidecar.sendOutbound("POST /postgres/dependencies", declarations, token);
-            return queryValue(session, query + "1");
-          });
+          (session, token) -> runDeclaredQuery(sidecar, session, token, declarations, query + "1"));
       addSqlRoute(
           sidecar,
           server,
@@ -107,6 +101,72 @@ class PostgresOperationsTest extends SidecarTestBase {
       assertThat(untracked.body()).contains("not_cached", "note");
       assertThat(TestSidecar.getCacheStatus(untracked)).endsWith("detail=untracked_table");
     }
+  }
+
+  @Test
+  void cachesOnlyQueriesThatSucceededInAnEquivalentSession() throws Exception {
+    try (var server = PostgresServer.start();
+        var connection = server.openConnection();
+        var statement = connection.createStatement();
+        var sidecar = new TestSidecar(store, Map.of("postgres_url", server.getUrl()))) {
+      statement.execute(
+          """
+          CREATE TABLE price (id int PRIMARY KEY, cents int); INSERT INTO price VALUES (1, 10);
+          CREATE SCHEMA tenant; CREATE TABLE tenant.price AS SELECT 1 AS id, 20 AS cents;
+          CREATE ROLE reader; GRANT SELECT ON price TO reader
+          """);
+      PostgresSchema.trackTable(connection, "price", List.of("id"));
+      var setUpSql = new AtomicReference<>("SELECT");
+      SqlRoute route =
+          (session, token) -> {
+            session.setAutoCommit(false);
+            try (var setUp = session.createStatement()) {
+              setUp.execute(setUpSql.get());
+            } catch (SQLException _) {
+              // The transaction is aborted, so the declared query fails.
+            }
+            try {
+              return runDeclaredQuery(sidecar, session, token, DEPENDENCIES, PRICE_QUERY);
+            } catch (SQLException _) {
+              return "fallback";
+            }
+          };
+      addSqlRoute(sidecar, server, "/cached/price", route);
+      assertThat(sidecar.fetchUntilHit("/cached/price?first")).isEqualTo("10");
+
+      record Case(String setUpSql, String body, String reason) {}
+      for (Case expected :
+          List.of(
+              new Case("SELECT 1 / 0", "fallback", "error"),
+              new Case("SET search_path = tenant", "20", "untracked_session"),
+              new Case("SET ROLE reader", "10", "untracked_session"),
+              new Case(
+                  "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ", "10", "untracked_session"))) {
+        setUpSql.set(expected.setUpSql());
+        var response = sidecar.sendInbound("GET /cached/price");
+        assertThat(response.body()).isEqualTo(expected.body());
+        assertThat(TestSidecar.getCacheStatus(response)).endsWith("detail=" + expected.reason());
+      }
+      setUpSql.set("SELECT");
+      assertThat(sidecar.fetchUntilHit("/cached/price")).isEqualTo("10");
+    }
+  }
+
+  private static String runDeclaredQuery(
+      TestSidecar sidecar, Connection session, String token, String declarations, String sql)
+      throws SQLException, IOException {
+    var response =
+        JsonMapper.shared()
+            .readTree(
+                sidecar.sendOutbound("POST /postgres/dependencies", declarations, token).body());
+    String value = queryValue(session, sql);
+    if (response.has("session_query")) {
+      sidecar.sendOutbound(
+          "POST /postgres/confirmation",
+          queryValue(session, response.get("session_query").asString()),
+          token);
+    }
+    return value;
   }
 
   private static void passBarrier(TestSidecar sidecar, Connection session, String token)
