@@ -47,6 +47,11 @@ final class InMemoryCluster implements AutoCloseable {
   private static final Duration STEP = Duration.ofNanos(5_000);
   private static final Duration START_DURATION = Duration.ofSeconds(5);
 
+  /** Two lease intervals. */
+  private static final Duration RENEWAL_DURATION = Duration.ofSeconds(1);
+
+  private static final int MAX_WARM_UP_ROUND_COUNT = 8;
+
   /** Long enough for the frames that follow a response, such as acknowledgements, to arrive. */
   private static final Duration QUIESCENCE_DURATION = Duration.ofNanos(100_000);
 
@@ -83,6 +88,8 @@ final class InMemoryCluster implements AutoCloseable {
                 .filter(
                     registration -> registration.endpoint().getService().equals(instance.service()))
                 .forEach(node::addEndpoint);
+            node.addEndpoint(
+                LinkWarmUp.createRegistration(instance.service(), config.services().keySet()));
             node.listen(instance.linkAddress());
           }
         }
@@ -91,6 +98,19 @@ final class InMemoryCluster implements AutoCloseable {
       throw new UncheckedIOException(e);
     }
     simulation.runFor(START_DURATION);
+    leaseAllLinks();
+  }
+
+  private void leaseAllLinks() {
+    List<CallKey> unsavedCalls =
+        new ArrayList<>(nodesByService.keySet().stream().map(LinkWarmUp::createCall).toList());
+    for (int round = 0; !unsavedCalls.isEmpty(); round++) {
+      if (round == MAX_WARM_UP_ROUND_COUNT) {
+        throw new AssertionError("the runtime does not save " + unsavedCalls);
+      }
+      unsavedCalls.removeIf(call -> !(invoke(call) instanceof Outcome.Unsaved));
+      simulation.runFor(RENEWAL_DURATION);
+    }
   }
 
   @Nullable Outcome findHit(CallKey key) {

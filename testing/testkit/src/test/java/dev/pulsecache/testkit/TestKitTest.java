@@ -22,8 +22,11 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneId;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The kit, and through it the context's clock, identity and failures. */
 final class TestKitTest {
@@ -112,6 +115,39 @@ final class TestKitTest {
 
   TestKitTest() {
     kit.put(PRICES.getKey("milk"), 100);
+  }
+
+  /** Each service first calls the next, or the store, after it has granted a lease itself. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 45})
+  void cachesTheFirstCallOverEveryLink(int serviceCount) {
+    List<ReadEndpoint<Integer, Integer>> chain =
+        IntStream.range(0, serviceCount)
+            .mapToObj(
+                index -> ReadEndpoint.of("service" + index + ".get", Integer.class, Integer.class))
+            .toList();
+    Application application =
+        registry ->
+            chain.forEach(
+                endpoint ->
+                    registry.addRead(
+                        endpoint,
+                        (context, depth) -> {
+                          int nextIndex = chain.indexOf(endpoint) + 1;
+                          if (depth < nextIndex) {
+                            return depth;
+                          }
+                          return nextIndex < serviceCount
+                              ? context.call(chain.get(nextIndex), depth)
+                              : context.getStore().get(PRICES.getKey("milk")).orElse(depth);
+                        }));
+    try (TestKit chainKit = TestKit.start(application)) {
+      for (int depth = 1; depth <= serviceCount; depth++) {
+        ReadEndpoint<Integer, Integer> first = chain.get(Math.max(0, depth - 4));
+        assertThat(chainKit.assertMiss(first, depth)).isEqualTo(depth);
+        assertThat(chainKit.assertHit(first, depth)).isEqualTo(depth);
+      }
+    }
   }
 
   @Test
