@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.sun.net.httpserver.HttpServer;
 import dev.pulsecache.config.Address;
+import dev.pulsecache.http.server.HttpLimits;
 import dev.pulsecache.launcher.local.PortAllocator;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -22,10 +23,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the example configuration in nginx, in front of servers that name themselves. */
 class NginxAffinityTest {
@@ -37,6 +42,7 @@ class NginxAffinityTest {
           .version(HttpClient.Version.HTTP_1_1)
           .proxy(HttpClient.Builder.NO_PROXY)
           .build();
+  private final AtomicInteger abortedRequestCount = new AtomicInteger();
   private Address balancer;
   private Process nginx;
 
@@ -56,7 +62,7 @@ class NginxAffinityTest {
     }
     Files.writeString(
         directory.resolve("nginx.conf"),
-        "daemon off; pid nginx.pid;\n"
+        "daemon off; master_process off; pid nginx.pid;\n"
             + config.replace("127.0.0.1:8080", balancer.toString()).replace("http {", localPaths));
     nginx =
         new ProcessBuilder(
@@ -95,15 +101,50 @@ class NginxAffinityTest {
     assertThat(unkeyedGateways).hasSize(3);
   }
 
-  @Test
-  void movesOnlyTheKeysOfStoppedGateway() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"GET", "POST", "PUT"})
+  void movesOnlyTheKeysOfStoppedGateway(String method) throws Exception {
     List<Address> remaining = new ArrayList<>(gateways.keySet());
     gateways.get(remaining.removeFirst()).stop(0);
     var ring = new HashRing(remaining);
     for (int user = 0; user < 60; user++) {
-      assertThat(sendRequest(createRequest("/web/get_cart?user=" + user)))
+      assertThat(
+              sendRequest(
+                  createRequest("/web/get_cart?user=" + user)
+                      .method(method, HttpRequest.BodyPublishers.ofString("{}"))))
           .isEqualTo(ring.findOwner(Integer.toString(user), null));
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"GET, 3", "POST, 1", "PATCH, 1", "PUT, 1", "DELETE, 1"})
+  void repeatsOnlyReadsAfterAGatewayHasReceivedThem(String method, int expectedCount)
+      throws Exception {
+    sendRequest(createRequest("/web/get_cart?user=1"));
+
+    var response =
+        client.send(
+            createRequest("/abort?user=1")
+                .method(method, HttpRequest.BodyPublishers.noBody())
+                .build(),
+            HttpResponse.BodyHandlers.discarding());
+
+    assertThat(response.statusCode()).isIn(502, 504);
+    assertThat(abortedRequestCount).hasValue(expectedCount);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"POST", "PUT"})
+  void forwardsRequestsUpToTheGatewaysLimits(String method) throws Exception {
+    var body = HttpRequest.BodyPublishers.ofByteArray(new byte[HttpLimits.DEFAULT.maxBodyBytes()]);
+    String text = "a".repeat(15_000);
+
+    assertThat(gateways)
+        .containsKey(
+            sendRequest(
+                createRequest("/web/upload?name=" + text)
+                    .header("Cookie", text)
+                    .method(method, body)));
   }
 
   private HttpRequest.Builder createRequest(String target) {
@@ -133,8 +174,13 @@ class NginxAffinityTest {
     server.createContext(
         "/",
         exchange -> {
-          exchange.getResponseHeaders().add("Gateway", address.toString());
-          exchange.sendResponseHeaders(200, -1);
+          exchange.getRequestBody().readAllBytes();
+          if (exchange.getRequestURI().getPath().equals("/abort")) {
+            abortedRequestCount.incrementAndGet();
+          } else {
+            exchange.getResponseHeaders().add("Gateway", address.toString());
+            exchange.sendResponseHeaders(200, -1);
+          }
           exchange.close();
         });
     server.start();
