@@ -22,6 +22,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Offers a process with 64 MiB of heap and of direct memory several times that amount. */
 @Timeout(180)
@@ -75,16 +77,24 @@ class MemoryCapTest {
   @Test
   void survivesUnreadResponsesThatAllDiffer() throws Exception {
     for (int index = 0; index < 40; index++) {
-      openConnections(
-          1,
-          IntStream.range(400_000 + 40 * index, 400_040 + 40 * index)
-              .mapToObj(length -> formatRequest("GET /shop/zeros?value=" + length))
-              .collect(Collectors.joining()));
+      openConnections(1, formatZerosRequests(400_000 + 40 * index, 40));
     }
     for (RawHttpClient client : clients) {
       assertThat(client.readResponse().getStatusCode()).isIn(200, 503);
     }
 
+    assertStillServing();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, 200", "1000, 8"})
+  void survivesUnreadSmallResponses(int clientCount, int requestCount) throws Exception {
+    for (int index = 0; index < clientCount; index++) {
+      openConnections(1, formatZerosRequests(20_000 + index * requestCount % 12_000, requestCount));
+    }
+    for (RawHttpClient client : clients) {
+      assertThat(client.readResponse().getStatusCode()).isIn(200, 503);
+    }
     assertStillServing();
   }
 
@@ -115,6 +125,12 @@ class MemoryCapTest {
             });
 
     assertStillServing();
+  }
+
+  private static String formatZerosRequests(int firstLength, int requestCount) {
+    return IntStream.range(firstLength, firstLength + requestCount)
+        .mapToObj(length -> formatRequest("GET /shop/zeros?value=" + length))
+        .collect(Collectors.joining());
   }
 
   private void openConnections(int count, String text) throws IOException {

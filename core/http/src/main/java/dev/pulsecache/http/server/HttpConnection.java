@@ -5,6 +5,8 @@ import dev.pulsecache.transport.IoLoop;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.FixedRecvByteBufAllocator;
+import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
@@ -19,18 +21,28 @@ import org.slf4j.LoggerFactory;
  * only between exchanges.
  *
  * <p>Pipelined GET requests run concurrently; any other method runs alone (RFC 9112, section
- * 9.3.2), so a read behind a write sees that write. A request that cannot start yet pauses the
- * input. Responses leave in request order, at the end of the loop iteration.
+ * 9.3.2), so a read behind a write sees that write. Nothing starts while the socket is full, and a
+ * request that cannot start yet pauses the input. Responses leave in request order, at the end of
+ * the loop iteration.
+ *
+ * <p>Running ahead is an optimization within the server's pipeline budget. A response that does not
+ * fit is discarded, and its request runs again when it is the oldest.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Netty reports these failures through the channel.
 final class HttpConnection {
   private static final Logger logger = LoggerFactory.getLogger(HttpConnection.class);
   private static final int MAX_CONCURRENT_REQUESTS = 64;
 
+  /** Small, because a paused connection keeps the rest of its last read. */
+  private static final RecvByteBufAllocator READ_ALLOCATOR =
+      new FixedRecvByteBufAllocator(8 << 10).maxMessagesPerRead(16);
+
   /** How long input is discarded after the last response, so that no reset destroys it. */
   private static final long LINGER_TIMEOUT_MS = 5000;
 
-  /** Replaces the idle timeout of a client that does not read while response memory is scarce. */
+  /**
+   * Replaces the idle timeout of a client that does not read while response memory is half used.
+   */
   private static final long SLOW_READER_TIMEOUT_MS = 2000;
 
   private final HttpServer server;
@@ -62,7 +74,8 @@ final class HttpConnection {
     this.server = server;
     this.channel = channel;
     this.reader = new RequestReader(server, this);
-    this.writer = new ResponseWriter(channel);
+    this.writer = new ResponseWriter(channel, server.getBlockedConnections(), this::requestFlush);
+    channel.config().setRecvByteBufAllocator(READ_ALLOCATOR);
     channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
     channel.pipeline().addLast(reader);
   }
@@ -85,9 +98,7 @@ final class HttpConnection {
 
   void addExchange(HttpExchange exchange) {
     idleMs = 0;
-    if (canStart(exchange)) {
-      startExchange(exchange);
-    } else {
+    if (!tryStartExchange(exchange)) {
       blockedExchange = exchange;
       reader.pauseInput();
     }
@@ -119,15 +130,15 @@ final class HttpConnection {
 
   /** Closes the connection if the client has made no progress for too long. */
   void checkTimeout(long elapsedMs) {
-    boolean awaitsHandler = !activeExchanges.isEmpty() && channel.isWritable();
+    boolean awaitsHandler = !activeExchanges.isEmpty() && writer.isWritable();
     idleMs = awaitsHandler ? 0 : idleMs + elapsedMs;
     long timeoutMs =
-        (isIdle() && channel.isWritable()) || isOutputShutdown()
+        (isIdle() && writer.isWritable()) || isOutputShutdown()
             ? server.getKeepAliveTimeoutMs()
             : server.getLimits().idleTimeout().toMillis();
     boolean isSlowReader =
         idleMs > SLOW_READER_TIMEOUT_MS
-            && !channel.isWritable()
+            && !writer.isWritable()
             && server.getResponseBodies().isScarce();
     if (idleMs > timeoutMs || isSlowReader || (isOutputShutdown() && idleMs > LINGER_TIMEOUT_MS)) {
       channel.close();
@@ -156,32 +167,38 @@ final class HttpConnection {
     while (!activeExchanges.isEmpty()) {
       HttpExchange exchange = activeExchanges.remove();
       server.releaseBodyBytes(exchange.getRequestBody().length);
-      exchange.releaseResponse();
+      exchange.releaseMemory();
     }
   }
 
   private void releaseWrittenResponse() {
     if (writingExchange != null) {
-      writingExchange.releaseResponse();
+      writingExchange.releaseMemory();
       writingExchange = null;
     }
   }
 
   private boolean canStart(HttpExchange exchange) {
     HttpExchange oldest = activeExchanges.peek();
-    return oldest == null
-        || (oldest.isSafe()
-            && exchange.isSafe()
-            && activeExchanges.size() < MAX_CONCURRENT_REQUESTS);
+    return writer.isWritable()
+        && (oldest == null
+            || (oldest.isSafe()
+                && exchange.isSafe()
+                && activeExchanges.size() < MAX_CONCURRENT_REQUESTS));
   }
 
-  private void startExchange(HttpExchange exchange) {
+  private boolean tryStartExchange(HttpExchange exchange) {
+    if (!canStart(exchange) || !(activeExchanges.isEmpty() || exchange.tryReserveRequest())) {
+      return false;
+    }
+    blockedExchange = null;
     activeExchanges.add(exchange);
     if (exchange.getResponse() == null) {
       server.dispatchExchange(exchange);
     } else {
       requestFlush();
     }
+    return true;
   }
 
   private boolean isIdle() {
@@ -196,6 +213,10 @@ final class HttpConnection {
         releaseWrittenResponse();
       }
       writer.flush();
+      HttpExchange oldest = activeExchanges.peek();
+      if (oldest != null && writer.isWritable() && oldest.consumeRerunRequest()) {
+        group.loop.execute(() -> server.dispatchExchange(oldest));
+      }
       if (blockedExchange != null && canStart(blockedExchange)) {
         // In the next iteration, so that a pipelining client cannot monopolize this one.
         group.loop.execute(this::startBlockedExchange);
@@ -244,10 +265,7 @@ final class HttpConnection {
   }
 
   private void startBlockedExchange() {
-    HttpExchange next = blockedExchange;
-    if (next != null && canStart(next)) {
-      blockedExchange = null;
-      startExchange(next);
+    if (blockedExchange != null && tryStartExchange(blockedExchange)) {
       reader.resumeInput();
     }
   }

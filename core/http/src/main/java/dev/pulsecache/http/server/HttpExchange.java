@@ -17,12 +17,21 @@ public final class HttpExchange {
   private static final Pattern TRACEPARENT =
       Pattern.compile("(?!ff)[0-9a-f]{2}-(?!0{32})[0-9a-f]{32}-(?!0{16})[0-9a-f]{16}-[0-9a-f]{2}");
 
+  // Estimates of the objects of a parsed request, without its text.
+  private static final int REQUEST_OVERHEAD_BYTES = 512;
+  private static final int HEADER_OVERHEAD_BYTES = 96;
+
   private final HttpConnection connection;
   private final IoLoop loop;
   private final HttpRequest request;
   private final byte[] requestBody;
   private @Nullable Response response;
   private byte @Nullable [] retainedBody;
+
+  /** This exchange's part of the pipeline budget; 0 unless it runs ahead of an earlier one. */
+  private int pipelinedBytes;
+
+  private boolean needsRerun;
 
   @SuppressWarnings("ArrayRecordComponent") // The body is shared with the cache, not copied.
   record Response(ResponseHead head, byte[] body, int bodyOffset) {}
@@ -123,20 +132,56 @@ public final class HttpExchange {
     }
     response = new Response(head, body, bodyOffset);
     connection.requestFlush();
-    if (connection.getChannel().isOpen()) {
+    if (pipelinedBytes > 0) {
+      if (!tryReservePipelinedBytes(
+          head.getBytes().length + body.length, HttpLimits.MAX_PIPELINED_BYTES)) {
+        response = null;
+        needsRerun = true;
+      }
+    } else if (connection.getChannel().isOpen()) {
       retainedBody = body;
       RetainedBodies bodies = connection.getServer().getResponseBodies();
       // A write has had its effect, so its response is never replaced.
       if (!bodies.retainBody(body) && isSafe()) {
-        releaseResponse();
+        releaseMemory();
         var problem = new ProblemException(503, "The " + bodies.describeLimit());
         response = new Response(problem.getHead(), problem.getBody(), 0);
       }
     }
   }
 
-  /** Stops counting the response against the server's limit. Idempotent. */
-  void releaseResponse() {
+  /** Returns whether the request may run ahead. Half of the budget is left for responses. */
+  boolean tryReserveRequest() {
+    int byteCount = REQUEST_OVERHEAD_BYTES + request.uri().length();
+    for (var headers = request.headers().iteratorCharSequence(); headers.hasNext(); ) {
+      var header = headers.next();
+      byteCount += HEADER_OVERHEAD_BYTES + header.getKey().length() + header.getValue().length();
+    }
+    return tryReservePipelinedBytes(byteCount, HttpLimits.MAX_PIPELINED_BYTES / 2);
+  }
+
+  private boolean tryReservePipelinedBytes(int byteCount, long limitBytes) {
+    boolean fits = connection.getServer().getPipelineBudget().tryReserve(byteCount, limitBytes);
+    if (fits) {
+      pipelinedBytes += byteCount;
+    }
+    return fits;
+  }
+
+  /** Returns true, once, if the response was discarded. The exchange must be the oldest. */
+  boolean consumeRerunRequest() {
+    if (!needsRerun) {
+      return false;
+    }
+    needsRerun = false;
+    releaseMemory();
+    return true;
+  }
+
+  /** Stops counting the exchange against the server's limits for responses. Idempotent. */
+  void releaseMemory() {
+    connection.getServer().getPipelineBudget().releaseBytes(pipelinedBytes);
+    pipelinedBytes = 0;
     if (retainedBody != null) {
       connection.getServer().getResponseBodies().releaseBody(retainedBody);
       retainedBody = null;

@@ -20,6 +20,12 @@ public record HttpLimits(
   private static final int DEFAULT_BODY_BYTES = 4 << 20;
   private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
+  /** For the requests and responses of the reads that run ahead of an earlier request. */
+  static final long MAX_PIPELINED_BYTES = HEAP_BYTES / 8;
+
+  /** For direct buffers, which the JVM limits to the size of the heap. */
+  static final long MAX_BLOCKED_OUTPUT_BYTES = HEAP_BYTES / 4;
+
   /** Limits that scale with the heap: 1/16 of it for bodies, and one connection per 16 KiB. */
   public static final HttpLimits DEFAULT =
       new HttpLimits(

@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,7 +36,10 @@ public final class HttpServer implements AutoCloseable {
   private final ConnectionGroup mainGroup;
   private final List<ConnectionGroup> additionalGroups = new CopyOnWriteArrayList<>();
   private final AtomicInteger connectionCount = new AtomicInteger();
-  private final AtomicLong reservedBodyBytes = new AtomicLong();
+  private final ByteBudget requestBodyBudget = new ByteBudget();
+  private final ByteBudget pipelineBudget = new ByteBudget();
+  private final BlockedConnections blockedConnections =
+      new BlockedConnections(HttpLimits.MAX_BLOCKED_OUTPUT_BYTES);
   private final CompletableFuture<Void> drained = new CompletableFuture<>();
   private final RetainedBodies responseBodies =
       new RetainedBodies(Runtime.getRuntime().maxMemory() / 8);
@@ -141,6 +143,14 @@ public final class HttpServer implements AutoCloseable {
     return responseBodies;
   }
 
+  ByteBudget getPipelineBudget() {
+    return pipelineBudget;
+  }
+
+  BlockedConnections getBlockedConnections() {
+    return blockedConnections;
+  }
+
   byte[] getDateHeader() {
     return dateHeader;
   }
@@ -161,8 +171,7 @@ public final class HttpServer implements AutoCloseable {
   }
 
   void reserveBodyBytes(int byteCount) {
-    if (reservedBodyBytes.addAndGet(byteCount) > limits.maxTotalBodyBytes()) {
-      releaseBodyBytes(byteCount);
+    if (!requestBodyBudget.tryReserve(byteCount, limits.maxTotalBodyBytes())) {
       throw new ProblemException(
           503,
           "Request bodies in progress are at the limit of "
@@ -172,9 +181,7 @@ public final class HttpServer implements AutoCloseable {
   }
 
   void releaseBodyBytes(int byteCount) {
-    if (byteCount > 0) {
-      reservedBodyBytes.addAndGet(-byteCount);
-    }
+    requestBodyBudget.releaseBytes(byteCount);
   }
 
   void dispatchExchange(HttpExchange exchange) {

@@ -193,13 +193,6 @@ final class RequestReader extends HttpRequestDecoder {
   }
 
   @Override
-  public void channelWritabilityChanged(ChannelHandlerContext context) {
-    if (context.channel().isWritable()) {
-      connection.requestFlush();
-    }
-  }
-
-  @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof ChannelInputShutdownReadComplete) {
       connection.handleEndOfInput();

@@ -4,13 +4,14 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes the responses of one connection into one direct buffer per socket write. A large body is
- * copied only as fast as the client reads it, so a slow client holds a bounded amount of memory.
+ * copied only as fast as the client reads it, so a slow client holds one buffer.
  */
 final class ResponseWriter {
   private static final int BUFFER_BYTES = 64 * 1024;
@@ -22,15 +23,26 @@ final class ResponseWriter {
   private static final int CRLF = 0x0D0A;
 
   private final Channel channel;
+  private final BlockedConnections blockedConnections;
+  private final Runnable writabilityListener;
   private @Nullable ByteBuf output;
+  private boolean isWritable = true;
 
   /** The body of which bytes from {@code bodyOffset} on remain to be copied. */
   private byte @Nullable [] body;
 
   private int bodyOffset;
 
-  ResponseWriter(Channel channel) {
+  ResponseWriter(
+      Channel channel, BlockedConnections blockedConnections, Runnable writabilityListener) {
     this.channel = channel;
+    this.blockedConnections = blockedConnections;
+    this.writabilityListener = writabilityListener;
+  }
+
+  /** Returns whether the socket has taken all flushed output. */
+  boolean isWritable() {
+    return isWritable;
   }
 
   /** Encodes the head of {@code response}. The previous body must be complete. */
@@ -57,7 +69,7 @@ final class ResponseWriter {
 
   /** Copies the body while the channel is writable. Returns whether another response may start. */
   boolean writeBody() {
-    while (body != null && channel.isWritable()) {
+    while (body != null && isWritable) {
       int remainingLength = body.length - bodyOffset;
       ByteBuf buffer = getOutput(remainingLength);
       int length = Math.clamp((long) BUFFER_BYTES - buffer.readableBytes(), 0, remainingLength);
@@ -70,7 +82,7 @@ final class ResponseWriter {
         flush();
       }
     }
-    return channel.isWritable();
+    return isWritable;
   }
 
   boolean hasPendingBody() {
@@ -81,12 +93,28 @@ final class ResponseWriter {
     getOutput(CONTINUE.length).writeBytes(CONTINUE);
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored") // A void promise reports through the pipeline.
   void flush() {
     ByteBuf buffer = output;
-    if (buffer != null) {
-      output = null;
-      channel.writeAndFlush(buffer, channel.voidPromise());
+    if (buffer == null || !isWritable) {
+      return;
+    }
+    output = null;
+    int bufferBytes = buffer.capacity();
+    ChannelFuture write = channel.writeAndFlush(buffer);
+    if (!write.isSuccess()) {
+      isWritable = false;
+      blockedConnections.addChannel(channel, bufferBytes);
+      var _ = write.addListener(_ -> finishBlockedWrite(write.isSuccess()));
+    }
+  }
+
+  private void finishBlockedWrite(boolean hasSucceeded) {
+    blockedConnections.removeChannel(channel);
+    if (hasSucceeded) {
+      isWritable = true;
+      writabilityListener.run();
+    } else {
+      var _ = channel.close();
     }
   }
 

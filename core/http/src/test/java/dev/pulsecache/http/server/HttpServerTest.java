@@ -80,6 +80,25 @@ class HttpServerTest {
   }
 
   @Test
+  void runsPipelinedReadsOneByOneOnceTheBudgetIsUsed() throws Exception {
+    client.sendText(formatRequest("GET /deferred/1") + formatRequest("GET /deferred/2"));
+    HttpExchange first = deferredExchanges.take();
+    HttpExchange second = deferredExchanges.take();
+    for (int byteCount = 1 << 30; byteCount > 0; byteCount /= 2) {
+      while (server.getPipelineBudget().tryReserve(byteCount, HttpLimits.MAX_PIPELINED_BYTES)) {}
+    }
+    client.sendText(formatRequest("GET /deferred/3"));
+    second.runOnLoop(() -> second.sendResponse(OK, new byte[1]));
+    assertThat(deferredExchanges.poll(50, TimeUnit.MILLISECONDS)).isNull();
+
+    sendEcho(first);
+    sendEcho(deferredExchanges.take());
+    sendEcho(deferredExchanges.take());
+
+    assertNextBodies("/deferred/1", "/deferred/2", "/deferred/3");
+  }
+
+  @Test
   void runsAPipelinedWriteAlone() throws Exception {
     client.sendText(
         formatRequest("GET /deferred/1")
