@@ -68,3 +68,29 @@ registered with another.
 With `two-gateways.yaml` on a quiet machine, two runs each served 40,000 requests/s without errors, where one loop had saturated at 24,000.
 A gateway's main loop used 0.85 of a core and two HTTP loops 0.95 together. Read p99 was 14 to 22 ms at 32,000 and 24 to 66 ms at 40,000.
 The main loop is the next limit, because handlers still run there.
+
+## Clients that do not read
+
+The limit on waiting responses counted only bodies from 32 KiB, and no output buffer. With a 400 MiB heap, clients that pipelined reads
+of different 30 kB responses and read nothing ended the gateway with `OutOfMemoryError`. My first reproduction failed: when all
+requests arrive at once, admission refuses most of them. The clients must arrive gradually.
+
+| Option | Outcome |
+|---|---|
+| Count every body, and answer 503 above the limit | Not built. It takes a lock per response, and the 503s go to the clients that do read. |
+| A fixed allowance per connection | Not built. 25,600 connections leave 16 KiB each, less than one response. |
+| Reads run ahead only within a shared budget; a response that does not fit is computed again later | The gateway survived, but a burst of 500 × 64 still queued every handler, and another client got two replies in 2 s. |
+| **The same, with 32 KiB reserved for each response in advance** | Chosen. At most 800 requests run ahead, and the other client kept at least 105 replies a second in that burst. |
+
+Output buffers have their own limit. Closing the connection that exceeds it would hit whoever is downloading a large response just then,
+so the one that has been blocked longest is closed instead. A request that is not pipelined, on a socket with room, touches neither limit.
+
+One run each; the gateway and the clients shared two cores. The other client sends about 350 requests a second.
+
+| Clients that do not read | Before | Now: peak resident memory, and the other client's failures |
+|---|---|---|
+| 500 × 64 requests over 10 s | Exit after 5 s | 294 MiB, none |
+| 8,000 × 8 over 18 s | Exit after 8 s | 469 MiB, none |
+| 8,000 × 8 at once | 3 s of overload | 635 MiB, 5 in 4 s of overload |
+
+Socket buffers on loopback can hold all 64 responses. The gateway then cannot know that nobody reads, and computes them all: 3 s of overload.

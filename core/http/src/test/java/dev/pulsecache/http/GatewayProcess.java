@@ -112,8 +112,15 @@ final class GatewayProcess implements AutoCloseable {
             context
                 .callAll(zeros, IntStream.range(400_000, 400_000 + count).boxed().toList())
                 .size());
+    var hang = ReadEndpoint.of("shop.hang", Integer.class, Integer.class);
     registry.addRead(
-        ReadEndpoint.of("shop.hang", Integer.class, Integer.class),
+        ReadEndpoint.of("shop.call_hang", Integer.class, Integer.class),
+        (context, firstKey) ->
+            context
+                .callAll(hang, IntStream.range(firstKey, firstKey + 64).boxed().toList())
+                .size());
+    registry.addRead(
+        hang,
         (_, key) -> {
           new CountDownLatch(1).await();
           return key;

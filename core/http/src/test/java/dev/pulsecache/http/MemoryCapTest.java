@@ -115,11 +115,7 @@ class MemoryCapTest {
         .pollInterval(Duration.ofMillis(10))
         .until(
             () -> {
-              openConnections(
-                  1,
-                  IntStream.range(64 * clients.size(), 64 * clients.size() + 64)
-                      .mapToObj(key -> formatRequest("GET /shop/hang?value=" + key))
-                      .collect(Collectors.joining()));
+              openConnections(1, formatRequest("GET /shop/call_hang?value=" + 64 * clients.size()));
               return Files.readString(directory.resolve("log"))
                   .contains("shop.hang is at its limit");
             });

@@ -21,6 +21,9 @@ public final class HttpExchange {
   private static final int REQUEST_OVERHEAD_BYTES = 512;
   private static final int HEADER_OVERHEAD_BYTES = 96;
 
+  /** Reserved until the response exists. It also limits the work that pipelining can queue. */
+  private static final int EXPECTED_RESPONSE_BYTES = 32 << 10;
+
   private final HttpConnection connection;
   private final IoLoop loop;
   private final HttpRequest request;
@@ -133,6 +136,7 @@ public final class HttpExchange {
     response = new Response(head, body, bodyOffset);
     connection.requestFlush();
     if (pipelinedBytes > 0) {
+      releasePipelinedBytes(EXPECTED_RESPONSE_BYTES);
       if (!tryReservePipelinedBytes(
           head.getBytes().length + body.length, HttpLimits.MAX_PIPELINED_BYTES)) {
         response = null;
@@ -152,7 +156,7 @@ public final class HttpExchange {
 
   /** Returns whether the request may run ahead. Half of the budget is left for responses. */
   boolean tryReserveRequest() {
-    int byteCount = REQUEST_OVERHEAD_BYTES + request.uri().length();
+    int byteCount = EXPECTED_RESPONSE_BYTES + REQUEST_OVERHEAD_BYTES + request.uri().length();
     for (var headers = request.headers().iteratorCharSequence(); headers.hasNext(); ) {
       var header = headers.next();
       byteCount += HEADER_OVERHEAD_BYTES + header.getKey().length() + header.getValue().length();
@@ -168,6 +172,11 @@ public final class HttpExchange {
     return fits;
   }
 
+  private void releasePipelinedBytes(int byteCount) {
+    connection.getServer().getPipelineBudget().releaseBytes(byteCount);
+    pipelinedBytes -= byteCount;
+  }
+
   /** Returns true, once, if the response was discarded. The exchange must be the oldest. */
   boolean consumeRerunRequest() {
     if (!needsRerun) {
@@ -180,8 +189,7 @@ public final class HttpExchange {
 
   /** Stops counting the exchange against the server's limits for responses. Idempotent. */
   void releaseMemory() {
-    connection.getServer().getPipelineBudget().releaseBytes(pipelinedBytes);
-    pipelinedBytes = 0;
+    releasePipelinedBytes(pipelinedBytes);
     if (retainedBody != null) {
       connection.getServer().getResponseBodies().releaseBody(retainedBody);
       retainedBody = null;

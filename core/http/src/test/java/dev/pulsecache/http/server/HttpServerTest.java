@@ -88,7 +88,7 @@ class HttpServerTest {
       while (server.getPipelineBudget().tryReserve(byteCount, HttpLimits.MAX_PIPELINED_BYTES)) {}
     }
     client.sendText(formatRequest("GET /deferred/3"));
-    second.runOnLoop(() -> second.sendResponse(OK, new byte[1]));
+    second.runOnLoop(() -> second.sendResponse(OK, new byte[100_000]));
     assertThat(deferredExchanges.poll(50, TimeUnit.MILLISECONDS)).isNull();
 
     sendEcho(first);
