@@ -22,10 +22,15 @@ import dev.pulsecache.runtime.diagnostics.CallExplanation;
 import dev.pulsecache.store.StoreCluster;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
+import javax.sql.DataSource;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.springframework.context.annotation.AnnotationConfigApplicationContext;
+import org.springframework.core.env.MapPropertySource;
 import org.springframework.http.ResponseEntity;
+import org.springframework.jdbc.datasource.DriverManagerDataSource;
 
 @ExtendWith(TestServices.Extension.class)
 class OperationTest {
@@ -93,6 +98,29 @@ class OperationTest {
       TestServices.startBack();
     }
     assertThat(waitForHit(front, CALL_TARGET)).isEqualTo("100");
+  }
+
+  @Test
+  void refusesToStartDisabledWhileTablesAreTracked() {
+    String url = TestServices.server.getUrl();
+    assertThatThrownBy(() -> startDisabled(url, "dataSource"))
+        .hasMessageContainingAll("pulse.enabled", "pulse postgres detach");
+    startDisabled(url, "");
+    startDisabled(url.replaceFirst("/\\w+\\?", "/template1?"), "dataSource");
+  }
+
+  private static void startDisabled(String url, String dataSourceName) {
+    try (var context = new AnnotationConfigApplicationContext()) {
+      Map<String, Object> settings =
+          Map.of("pulse.enabled", "false", "pulse.data-source", dataSourceName);
+      context
+          .getEnvironment()
+          .getPropertySources()
+          .addFirst(new MapPropertySource("test", settings));
+      context.registerBean("dataSource", DataSource.class, () -> new DriverManagerDataSource(url));
+      context.register(DisabledPulseAutoConfiguration.class);
+      context.refresh();
+    }
   }
 
   /** This pool hands out a connection in the state in which it came back. */
