@@ -1,19 +1,11 @@
 package dev.pulsecache.spring;
 
-import static java.lang.constant.ConstantDescs.CD_Object;
-import static java.lang.constant.ConstantDescs.CD_void;
-
-import java.lang.classfile.Attributes;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
-import java.lang.classfile.CodeBuilder;
-import java.lang.classfile.CodeElement;
-import java.lang.classfile.CodeTransform;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.MethodTransform;
-import java.lang.classfile.attribute.StackMapTableAttribute;
+import java.lang.classfile.constantpool.ClassEntry;
 import java.lang.constant.ClassDesc;
-import java.lang.constant.MethodTypeDesc;
 import java.lang.instrument.ClassFileTransformer;
 import java.lang.instrument.Instrumentation;
 import java.lang.instrument.UnmodifiableClassException;
@@ -24,7 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import net.bytebuddy.agent.ByteBuddyAgent;
 import org.jspecify.annotations.Nullable;
@@ -33,13 +25,12 @@ import org.slf4j.LoggerFactory;
 import org.springframework.util.ClassUtils;
 
 /**
- * Instruments the JVM so that each {@link Hook} calls {@link ThreadState#handleEvent}. JDK classes
- * cannot see the application's class loader, so they call through the static fields of a class that
- * is generated in {@code java.lang}. See journal/spring-inputs.md.
+ * Instruments the JVM so that each {@link Hook} calls its listener in {@link HookListeners}. JDK
+ * classes cannot see the application's class loader, so they call through the static fields of a
+ * class that is generated in {@code java.lang}. See journal/spring-inputs.md.
  */
 final class Agent implements ClassFileTransformer {
   private static final Logger logger = LoggerFactory.getLogger(Agent.class);
-  private static final ClassDesc CONSUMER = ClassDesc.of(Consumer.class.getName());
 
   /** The suffix separates copies of the starter in different class loaders. */
   private static final ClassDesc LISTENERS =
@@ -48,17 +39,20 @@ final class Agent implements ClassFileTransformer {
   private static volatile @Nullable String failure = "it has not been installed";
   private static boolean hasAttemptedInstallation;
 
-  private record Target(Hook hook, String classPattern, List<String> methodNames) {
+  private record Target(
+      Hook hook, String classPattern, String className, List<String> methodNames) {
     boolean matchesMethod(MethodModel method) {
       String name = method.methodName().stringValue();
       return methodNames.contains(name)
           || (method.methodTypeSymbol().parameterCount() == 0 && methodNames.contains(name + "()"));
     }
 
-    boolean matchesClass(String internalName) {
-      return classPattern.startsWith("*")
-          ? internalName.endsWith(classPattern.substring(1))
-          : internalName.equals(classPattern);
+    boolean matchesClass(String internalName, List<String> supertypeNames) {
+      return switch (classPattern.charAt(0)) {
+        case '*' -> internalName.endsWith(className);
+        case '+' -> supertypeNames.contains(className);
+        default -> internalName.equals(className);
+      };
     }
   }
 
@@ -68,7 +62,8 @@ final class Agent implements ClassFileTransformer {
     for (Hook hook : Hook.values()) {
       for (String target : hook.targets) {
         List<String> words = List.of(target.split(" "));
-        targets.add(new Target(hook, words.getFirst(), words.subList(1, words.size())));
+        String className = words.getFirst().replaceFirst("^[*+]", "");
+        targets.add(new Target(hook, words.getFirst(), className, words.subList(1, words.size())));
       }
     }
   }
@@ -122,14 +117,16 @@ final class Agent implements ClassFileTransformer {
                   builder.withFlags(AccessFlag.PUBLIC, AccessFlag.FINAL);
                   for (Hook hook : Hook.values()) {
                     builder.withField(
-                        hook.name(), CONSUMER, ClassFile.ACC_PUBLIC | ClassFile.ACC_STATIC);
+                        hook.name(),
+                        HookInserter.LISTENER_TYPE,
+                        ClassFile.ACC_PUBLIC | ClassFile.ACC_STATIC);
                   }
                 });
     Class<?> listeners =
         MethodHandles.privateLookupIn(Object.class, MethodHandles.lookup()).defineClass(bytes);
     for (Hook hook : Hook.values()) {
-      Consumer<@Nullable Object> listener = subject -> ThreadState.handleEvent(hook, subject);
-      listener.accept(null); // Loads its classes while loading cannot trigger a hook.
+      BiConsumer<@Nullable Object, @Nullable Object> listener = HookListeners.createListener(hook);
+      listener.accept(null, null); // Loads its classes while loading cannot trigger a hook.
       listeners.getField(hook.name()).set(null, listener);
     }
   }
@@ -142,24 +139,39 @@ final class Agent implements ClassFileTransformer {
         Class.forName(ClassUtils.convertResourcePathToClassName(target.classPattern), false, null);
       }
     }
-    var _ = findTargets("");
+    var _ = findTargets("", List.of());
     instrumentation.addTransformer(this, true);
     instrumentation.retransformClasses(
         Stream.<Class<?>>of(instrumentation.getAllLoadedClasses())
-            .filter(type -> !findTargets(type.getName().replace('.', '/')).isEmpty())
+            .filter(this::isTarget)
             .filter(instrumentation::isModifiableClass)
             .toArray(Class<?>[]::new));
   }
 
+  private boolean isTarget(Class<?> type) {
+    List<String> supertypeNames =
+        Stream.concat(Stream.ofNullable(type.getSuperclass()), Stream.of(type.getInterfaces()))
+            .map(supertype -> supertype.getName().replace('.', '/'))
+            .toList();
+    return !findTargets(type.getName().replace('.', '/'), supertypeNames).isEmpty();
+  }
+
   /** Runs for every class that loads, so it uses no lambda, which would load more. */
-  private List<Target> findTargets(String internalName) {
+  private List<Target> findTargets(String internalName, List<String> supertypeNames) {
     List<Target> matches = new ArrayList<>();
     for (Target target : targets) {
-      if (target.matchesClass(internalName)) {
+      if (target.matchesClass(internalName, supertypeNames)) {
         matches.add(target);
       }
     }
     return matches;
+  }
+
+  private static List<String> listSupertypes(byte[] bytes) {
+    ClassModel model = ClassFile.of().parse(bytes);
+    return Stream.concat(model.superclass().stream(), model.interfaces().stream())
+        .map(ClassEntry::asInternalName)
+        .toList();
   }
 
   @Override
@@ -169,8 +181,13 @@ final class Agent implements ClassFileTransformer {
       @Nullable Class<?> redefinedClass,
       @Nullable ProtectionDomain domain,
       byte[] bytes) {
-    List<Target> matches = className == null ? List.of() : findTargets(className);
+    if (className == null) {
+      return null;
+    }
     try {
+      // Parsing loads JDK classes, so it must not run for one of them.
+      List<Target> matches =
+          findTargets(className, loader == null ? List.of() : listSupertypes(bytes));
       return matches.isEmpty() ? null : insertHooks(bytes, matches);
     } catch (RuntimeException | LinkageError e) {
       recordFailure(e); // The JVM would ignore it.
@@ -188,41 +205,13 @@ final class Agent implements ClassFileTransformer {
           for (Target target : matches) {
             if (element instanceof MethodModel method && target.matchesMethod(method)) {
               builder.transformMethod(
-                  method, MethodTransform.transformingCode(new Prologue(target.hook, method)));
+                  method,
+                  MethodTransform.transformingCode(
+                      new HookInserter(LISTENERS, target.hook, method)));
               return;
             }
           }
           builder.with(element);
         });
-  }
-
-  /** Passes the receiver, or else the first argument if the hook needs it, to the listener. */
-  private record Prologue(Hook hook, MethodModel method) implements CodeTransform {
-    @Override
-    public void atStart(CodeBuilder code) {
-      code.getstatic(LISTENERS, hook.name(), CONSUMER);
-      boolean hasReceiver =
-          !method.flags().has(AccessFlag.STATIC) && !method.methodName().equalsString("<init>");
-      if (hasReceiver || hook == Hook.MDC_READ) {
-        code.aload(0);
-      } else {
-        code.aconst_null();
-      }
-      code.invokeinterface(CONSUMER, "accept", MethodTypeDesc.of(CD_void, CD_Object));
-    }
-
-    @Override
-    public void accept(CodeBuilder code, CodeElement element) {
-      code.with(element);
-    }
-
-    /** The prologue has no branch and no local variable, so the original frames stay valid. */
-    @Override
-    public void atEnd(CodeBuilder code) {
-      method
-          .code()
-          .flatMap(original -> original.findAttribute(Attributes.stackMapTable()))
-          .ifPresent(frames -> code.with(StackMapTableAttribute.of(frames.entries())));
-    }
   }
 }

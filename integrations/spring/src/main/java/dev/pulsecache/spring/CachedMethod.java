@@ -26,6 +26,7 @@ final class CachedMethod {
   final boolean cacheAtCallers;
   final ResultCodec resultCodec;
   final RecordedInputs.InputList inputList = new RecordedInputs.InputList();
+  final SideEffects sideEffects = new SideEffects();
 
   private final BooleanSupplier isOnlyRendered;
   private final boolean hasSpringCache;
@@ -72,6 +73,6 @@ final class CachedMethod {
     } else if (hasSpringCache) {
       return MissCause.create("other_cache", "it is also @Cacheable; remove that annotation");
     }
-    return endpoint.results.hasFailedAudit() ? MissCause.AUDIT_FAILED : null;
+    return endpoint.results.hasFailedAudit() ? MissCause.AUDIT_FAILED : sideEffects.findCause();
   }
 }

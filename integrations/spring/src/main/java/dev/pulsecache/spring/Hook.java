@@ -2,7 +2,7 @@ package dev.pulsecache.spring;
 
 import java.util.List;
 
-/** An event that the {@link Agent} reports, and the methods at whose entry it does. */
+/** An event that the {@link Agent} reports, and the methods in which it does. */
 enum Hook {
   /** Native Netty transports bypass the JDK's sockets. Every other pure Java client uses them. */
   NETWORK_IO(
@@ -15,61 +15,102 @@ enum Hook {
       "*/channel/DefaultChannelPipeline fireChannelRead",
       "*/channel/DefaultChannelPipeline$HeadContext connect write"),
 
-  /** Passes work to another thread, or receives a result from one. */
+  /** Passes work to another thread as a {@link ScopedTask}. */
+  TASK_SUBMISSION(
+      "java/lang/Thread start",
+      "java/lang/VirtualThread start",
+      "java/util/concurrent/ThreadPoolExecutor execute",
+      "java/util/concurrent/ScheduledThreadPoolExecutor delayedExecute",
+      "java/util/concurrent/ForkJoinPool poolSubmit externalSubmit",
+      "java/util/concurrent/ForkJoinTask fork"),
+
+  /** Precedes the call of the task in these methods, and has that task as its argument. */
+  TASK_START(
+      "java/lang/Thread runWith",
+      "java/util/concurrent/ThreadPoolExecutor runWorker",
+      "java/util/concurrent/ForkJoinTask doExec"),
+
+  /** Also follows that call. An exception of any other task ends its thread. */
+  TASK_END("java/util/concurrent/ForkJoinTask trySetException"),
+
+  /** Passes work to a thread that cannot know for whom it works. */
+  MESSAGE_SEND(
+      "java/util/concurrent/ArrayBlockingQueue offer put",
+      "java/util/concurrent/LinkedBlockingQueue offer put",
+      "java/util/concurrent/LinkedBlockingDeque offerFirst offerLast putFirst putLast",
+      "java/util/concurrent/LinkedTransferQueue add offer put transfer tryTransfer",
+      "java/util/concurrent/PriorityBlockingQueue offer",
+      "java/util/concurrent/SynchronousQueue offer put",
+      "java/util/concurrent/CompletableFuture completeOnTimeout",
+      "*/util/concurrent/SingleThreadEventExecutor execute"),
+
+  /** Receives the result of a task. */
+  RESULT_WAIT(
+      "java/util/concurrent/CompletableFuture get getNow join resultNow",
+      "java/util/concurrent/FutureTask get resultNow",
+      "java/util/concurrent/CountDownLatch await"),
+
+  /** May receive data from another thread. */
   THREAD_EXCHANGE(
       "java/lang/Object wait",
       "java/lang/Thread join sleep",
       "java/util/concurrent/locks/LockSupport park parkNanos parkUntil",
-      "java/util/concurrent/CompletableFuture get getNow join resultNow",
-      "java/util/concurrent/FutureTask get resultNow",
       "java/util/concurrent/ForkJoinTask get join invoke invokeAll resultNow",
-      "java/util/concurrent/CountDownLatch await",
       "java/util/concurrent/Semaphore acquire acquireUninterruptibly",
       "java/util/concurrent/ArrayBlockingQueue take poll",
       "java/util/concurrent/LinkedBlockingQueue take poll",
       "java/util/concurrent/LinkedBlockingDeque takeFirst pollFirst",
       "java/util/concurrent/LinkedTransferQueue take poll",
-      "java/util/concurrent/SynchronousQueue take poll",
-      "java/util/concurrent/ThreadPoolExecutor execute",
-      "java/util/concurrent/ScheduledThreadPoolExecutor schedule",
-      "*/util/concurrent/SingleThreadEventExecutor execute"),
-
-  /** A new thread copies inheritable thread-locals without reading them. */
-  THREAD_CREATION("java/lang/ThreadLocal createInheritedMap"),
+      "java/util/concurrent/SynchronousQueue take poll"),
 
   THREAD_LOCAL_READ("java/lang/ThreadLocal get"),
   THREAD_LOCAL_WRITE("java/lang/ThreadLocal set remove"),
   SCOPED_VALUE_READ("java/lang/ScopedValue get isBound orElse orElseThrow"),
 
-  /** Reports the first argument. Loggers read the whole map by another method. */
-  MDC_READ("org/slf4j/MDC get", "org/apache/logging/log4j/ThreadContext get"),
+  /** Reads the entry that the argument names, or else all entries. */
+  MDC_READ(
+      "org/slf4j/MDC get getCopyOfContextMap getMDCAdapter",
+      "org/apache/logging/log4j/ThreadContext get containsKey getContext getImmutableContext"),
 
-  /** Brave itself reads fields with the overloads that take a context. */
+  /** Tracers never call these for their own purposes. */
   BAGGAGE_READ(
       "io/opentelemetry/api/baggage/ImmutableBaggage getEntryValue getEntry",
       "io/micrometer/tracing/otel/bridge/OtelBaggageInScope get",
       "io/micrometer/tracing/otel/bridge/OtelBaggageManager getAllBaggage getBaggage",
       "brave/baggage/BaggageField getValue() getAllValues()",
-      "io/micrometer/tracing/brave/bridge/BraveBaggageInScope get"),
+      "io/micrometer/tracing/brave/bridge/BraveBaggageInScope get",
+      "io/micrometer/tracing/brave/bridge/BraveBaggageManager getAllBaggage"),
+
+  /** Every other accessor of baggage. Tracers call these too, so the caller decides. */
+  SHARED_BAGGAGE_READ(
+      "io/opentelemetry/api/internal/ImmutableKeyValuePairs asMap forEach size isEmpty toString",
+      "brave/baggage/BaggageField getValue getAllValues"),
+
+  /** The argument is a key, which a tracer or the application owns. */
+  TRACE_CONTEXT_READ("io/opentelemetry/context/ArrayBasedContext get"),
 
   /** A hit in these caches replaces a query or call, and so hides its dependencies. */
   CACHE_READ(
-      "org/springframework/cache/interceptor/CacheAspectSupport findInCaches",
-      "org/springframework/cache/support/AbstractValueAdaptingCache get",
+      "+org/springframework/cache/Cache get retrieve putIfAbsent getNativeCache",
+      "+org/springframework/cache/support/AbstractValueAdaptingCache get retrieve putIfAbsent getNativeCache",
+      "+javax/cache/Cache get getAll containsKey invoke invokeAll iterator",
+      "+com/github/benmanes/caffeine/cache/Cache get getAll getIfPresent getAllPresent asMap",
+      "+com/github/benmanes/caffeine/cache/LoadingCache get getAll",
+      "+com/github/benmanes/caffeine/cache/AsyncCache get getAll getIfPresent asMap",
+      "+com/google/common/cache/Cache get getIfPresent getAllPresent asMap",
+      "+com/google/common/cache/LoadingCache get getAll",
+      "org/apache/ibatis/cache/TransactionalCacheManager getObject",
       "org/hibernate/cache/spi/support/AbstractCachedDomainDataAccess get",
       "org/hibernate/cache/spi/support/AbstractReadWriteAccess get",
       "org/hibernate/cache/spi/support/DirectAccessRegionTemplate getFromCache"),
 
-  /** A fallback after such a refusal has no I/O that would reveal it. */
-  CALL_REFUSAL(
-      "io/github/resilience4j/circuitbreaker/CallNotPermittedException <init>",
-      "io/github/resilience4j/bulkhead/BulkheadFullException <init>",
-      "io/github/resilience4j/ratelimiter/RequestNotPermitted <init>",
-      "java/util/concurrent/RejectedExecutionException <init>");
+  /** A fallback after a refusal or a timeout has no I/O that would reveal it. */
+  EXCEPTION_CREATION("java/lang/Throwable <init>");
 
   /**
-   * Each is an internal class name, in which a leading * matches any prefix, and method names. A
-   * name that ends with () excludes overloads with parameters.
+   * Each is an internal class name and method names. In the former, a leading * matches any prefix,
+   * and a leading + selects the direct subtypes. A method name that ends with () excludes overloads
+   * with parameters.
    */
   @SuppressWarnings("ImmutableEnumChecker") // The list is unmodifiable.
   final List<String> targets;

@@ -5,9 +5,14 @@ import jakarta.servlet.http.HttpServletResponse;
 import java.lang.reflect.Method;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Enumeration;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.MDC;
@@ -28,18 +33,32 @@ sealed interface Input {
 
   String getDescription();
 
+  /** Returns whether a run can change the value in a way that a hit does not repeat. */
+  default boolean isMutable() {
+    return switch (this) {
+      case ResponseHeader _, MdcEntry _, MdcMap _ -> false; // SideEffects observes the MDC.
+      case RequestProperty property -> property.getter.getName().equals("getAttribute");
+      default -> true;
+    };
+  }
+
   /** A thread-local that the class {@code accessorName} reads. */
   record Variable(ThreadLocal<?> variable, String accessorName) implements Input {
     @Override
     public @Nullable Object readValue(Source source) {
-      Object value = variable.get();
-      if (source.thread.mayHaveUsed(variable)) {
-        return value;
-      }
-      // What an earlier request left behind is a buffer or a formatter, not this request's state.
-      return value == null || value.getClass().isArray() || KeyEncoder.encodeValue(value) == null
-          ? null
-          : value;
+      return holdsBuffer(source) ? null : variable.get();
+    }
+
+    /** A buffer or a formatter has no encoding, and the request has not used it before the run. */
+    boolean holdsBuffer(Source source) {
+      Object value = source.thread.mayHaveUsed(variable) ? null : variable.get();
+      return value != null && isBuffer(value);
+    }
+
+    static boolean isBuffer(Object value) {
+      return value.getClass().isArray()
+          || (value instanceof Collection<?> elements && elements.isEmpty())
+          || KeyEncoder.encodeValue(value) == null;
     }
 
     @Override
@@ -94,6 +113,28 @@ sealed interface Input {
     @Override
     public String getDescription() {
       return "the MDC entry " + name;
+    }
+  }
+
+  record MdcMap() implements Input {
+    /** Tracers read these to restore them. */
+    static final Set<String> TRACING_NAMES = Set.of("traceId", "spanId");
+
+    static Map<String, @Nullable String> copyEntries() {
+      Map<String, @Nullable String> entries = new TreeMap<>();
+      entries.putAll(Objects.requireNonNullElse(MDC.getCopyOfContextMap(), Map.of()));
+      entries.keySet().removeAll(TRACING_NAMES);
+      return entries;
+    }
+
+    @Override
+    public Object readValue(Source source) {
+      return copyEntries();
+    }
+
+    @Override
+    public String getDescription() {
+      return "the whole MDC";
     }
   }
 

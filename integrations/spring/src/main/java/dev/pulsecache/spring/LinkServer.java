@@ -30,12 +30,10 @@ final class LinkServer implements SmartLifecycle {
     this.environment = environment;
   }
 
-  /** Returns the scope of the forwarded read that {@code token} names, or the detached scope. */
-  TrackingScope getScope(String token) {
+  /** Returns the scope of the forwarded read that {@code token} names, or null. */
+  @Nullable TrackingScope findScope(String token) {
     IntegrationContext context = bridge == null ? null : bridge.findContext(token);
-    return context == null
-        ? TrackingScope.DETACHED
-        : readScopes.getOrDefault(context, TrackingScope.DETACHED);
+    return context == null ? null : readScopes.get(context);
   }
 
   @Override

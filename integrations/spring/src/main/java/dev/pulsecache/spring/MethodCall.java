@@ -93,7 +93,7 @@ final class MethodCall {
         new MethodRun(
             method,
             lookup.inputs,
-            formatArguments(),
+            invocation.getArguments(),
             completion,
             /* isAudit= */ lookup.output != null);
     if (lookup.cause != null) {

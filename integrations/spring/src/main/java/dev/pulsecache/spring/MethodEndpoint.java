@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.pulsecache.api.Codec;
 import dev.pulsecache.api.ReadEndpoint;
 import dev.pulsecache.config.CacheMode;
+import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.runtime.integration.EmbeddedEndpoint;
 import dev.pulsecache.sidecar.api.HttpService;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -84,14 +85,16 @@ final class MethodEndpoint {
     recentCalls.addCall(arguments.toString().getBytes(UTF_8), arguments, List.of(), state);
   }
 
-  /** Counts {@code cause}, and logs the first of each kind. */
+  /**
+   * Counts {@code cause}, and logs the first of each kind that needs a change of the application.
+   */
   void reportCause(MissCause cause) {
     for (MeterRegistry registry : registries) {
       registry
           .counter("pulse.spring.uncacheable", "endpoint", name, "reason", cause.tag())
           .increment();
     }
-    if (loggedTags.add(cause.tag())) {
+    if (cause.reason() != UnsavedReason.NOT_REQUESTED && loggedTags.add(cause.tag())) {
       logger.warn("A result of {} is not cached: {}", name, cause.description());
     }
   }

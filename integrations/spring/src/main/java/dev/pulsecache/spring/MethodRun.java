@@ -45,6 +45,7 @@ final class MethodRun {
   private final boolean isAudit;
   private final RecordedInputs inputs;
   private final Map<String, String> argumentTexts;
+  private final SideEffects.Observation observation;
   private final CountDownLatch completion;
   private final EmbeddedEndpoint.Run run;
   private final Instant startTime = Instant.now();
@@ -60,13 +61,14 @@ final class MethodRun {
   MethodRun(
       CachedMethod method,
       RecordedInputs inputs,
-      Map<String, String> argumentTexts,
+      @Nullable Object[] arguments,
       CountDownLatch completion,
       boolean isAudit) {
     this.endpoint = method.endpoint;
     this.resultCodec = method.resultCodec;
     this.inputs = inputs;
-    this.argumentTexts = argumentTexts;
+    this.argumentTexts = RecentCalls.formatArguments(method.parameterNames, arguments);
+    this.observation = method.sideEffects.new Observation(inputs, arguments);
     this.completion = completion;
     this.isAudit = isAudit;
     run = endpoint.results.startRun(inputs.getInitialKey(), isAudit, method.node.getTimeoutNs());
@@ -162,6 +164,20 @@ final class MethodRun {
       return;
     }
     isFinished = true;
+    inputs
+        .source
+        .thread()
+        .callUnobserved(
+            () -> {
+              saveAndReport(output);
+              return null;
+            });
+  }
+
+  private void saveAndReport(byte[] output) {
+    if (scope.findContext() != null) {
+      observation.checkRun(scope);
+    }
     byte[] key = inputs.computeFinalKey(scope);
     MissCause cause = scope.close();
     UnsavedReason reason = saveOutput(key, output, cause);

@@ -18,10 +18,12 @@ record MissCause(String tag, String description, UnsavedReason reason) {
           "other_thread",
           "it used another thread while an unknown thread did I/O; use PulseCache.wrapExecutor or"
               + " runDetached");
+  static final MissCause UNTRACKED_THREAD =
+      create("other_thread", "it sent work to, or awaited, a thread that was not running its task");
   static final MissCause UNFINISHED_TASK =
       create("other_thread", "a task that it submitted was still running");
   static final MissCause OTHER_CACHE =
-      create("other_cache", "it read a Spring cache or Hibernate's second-level cache");
+      create("other_cache", "it read another cache, which hides the dependencies of its values");
   static final MissCause BAGGAGE =
       create("thread_state", "it read or sent tracing baggage that its request did not carry");
   static final MissCause UNTRACKED_DATA_SOURCE =
@@ -62,13 +64,21 @@ record MissCause(String tag, String description, UnsavedReason reason) {
           "it called PulseCache.markUncacheable()",
           UnsavedReason.NONDETERMINISTIC);
   static final MissCause EXCEPTION = createError("error", "it threw an exception");
-  static final MissCause REFUSED_CALL =
-      createError("refused_call", "a circuit breaker, a limiter or an executor refused a call");
   static final MissCause SLOW_METHOD =
       createError("timeout", "it made a call after running for request_timeout");
   static final MissCause NEW_INPUT =
       new MissCause(
           "new_input", "a concurrent run added an input to its key", UnsavedReason.NOT_REQUESTED);
+
+  static final MissCause UNOBSERVED_STATE =
+      new MissCause(
+          "new_input",
+          "it is not yet known whether the request reads what it left on its thread",
+          UnsavedReason.NOT_REQUESTED);
+
+  static MissCause createSideEffect(String state) {
+    return create("side_effect", "it changed " + state + ", which a hit would not do");
+  }
 
   static MissCause create(String tag, String description) {
     return new MissCause(tag, description, UnsavedReason.UNTRACKED_INPUT);

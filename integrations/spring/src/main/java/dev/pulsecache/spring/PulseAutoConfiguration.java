@@ -35,7 +35,10 @@ import org.springframework.core.task.TaskDecorator;
 import org.springframework.http.client.reactive.ClientHttpConnector;
 
 /** Makes the application an instance of a Pulse Cache cluster. */
-@AutoConfiguration
+// The RefreshListener must follow the listener that rebinds properties, which has no order.
+@AutoConfiguration(
+    afterName =
+        "org.springframework.cloud.autoconfigure.ConfigurationPropertiesRebinderAutoConfiguration")
 @ConditionalOnBooleanProperty(name = "pulse.enabled", matchIfMissing = true)
 @EnableConfigurationProperties(PulseProperties.class)
 public final class PulseAutoConfiguration {
@@ -98,6 +101,11 @@ public final class PulseAutoConfiguration {
   }
 
   @Bean
+  RefreshListener pulseRefreshListener(EmbeddedNode node) {
+    return new RefreshListener(node);
+  }
+
+  @Bean
   ServerPorts pulseServerPorts() {
     return new ServerPorts();
   }
@@ -112,7 +120,7 @@ public final class PulseAutoConfiguration {
 
   @Bean
   TaskDecorator pulseTaskDecorator() {
-    return TrackingScope::wrapTask;
+    return ScopedTask::wrapTask;
   }
 
   @Bean

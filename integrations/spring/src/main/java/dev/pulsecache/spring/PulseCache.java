@@ -21,13 +21,16 @@ public final class PulseCache {
     TrackingScope.attributeOperation().expireAt(instant);
   }
 
-  /** Returns an executor that attributes each task's queries and calls to its submitter. */
+  /**
+   * Returns an executor that attributes each task's queries and calls to its submitter. The JDK's
+   * and Spring's executors do so without it.
+   */
   public static Executor wrapExecutor(Executor executor) {
-    return task -> executor.execute(TrackingScope.wrapTask(task));
+    return task -> executor.execute(ScopedTask.wrapTask(task));
   }
 
   /** Runs background work, such as a message listener, that no cacheable method waits for. */
   public static void runDetached(Runnable task) {
-    TrackingScope.DETACHED.adoptTask(task).run();
+    ScopedTask.wrapTask(TrackingScope.DETACHED, task).run();
   }
 }

@@ -3,8 +3,10 @@ package dev.pulsecache.spring;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -26,9 +28,6 @@ final class RecordedInputs {
 
   /** No run that read such a value is saved, so it stands for any value in a key. */
   private static final String OPAQUE = "?";
-
-  /** Tracers read these to restore them. */
-  private static final Set<String> TRACING_MDC_NAMES = Set.of("traceId", "spanId");
 
   /** The append-only list of one method's inputs. Thread-safe. */
   static final class InputList {
@@ -58,8 +57,11 @@ final class RecordedInputs {
   private final Set<Input> readInputs = new LinkedHashSet<>();
   private final byte[] initialKey;
 
-  /** Those whose first use was a read are inputs; the others hold the run's own values. */
+  /** A write makes a thread-local an input too, since it may replace the request's value. */
   private final Set<Object> usedVariables = Collections.newSetFromMap(new IdentityHashMap<>());
+
+  /** The values that tasks found in thread-locals, which must equal those of the method. */
+  private final Set<Map.Entry<Input, String>> taskValues = new HashSet<>();
 
   private boolean hasNewInput;
 
@@ -76,32 +78,35 @@ final class RecordedInputs {
     return initialKey;
   }
 
-  /** Runs on the method's thread. */
-  synchronized void recordEvent(Hook hook, @Nullable Object subject) {
-    if (hook == Hook.THREAD_CREATION) {
-      for (ThreadLocal<?> variable : source.thread().listInheritableVariables()) {
-        if (usedVariables.add(variable)) {
-          recordInput(ThreadLocalClassifier.findInheritedInput(variable));
-        }
-      }
-    } else if (subject instanceof ThreadLocal<?> variable) {
-      if (usedVariables.add(variable) && hook == Hook.THREAD_LOCAL_READ) {
-        recordInput(ThreadLocalClassifier.findInput(variable));
-      }
-    } else if (subject instanceof ScopedValue<?> variable) {
-      readInputs.add(new Input.Binding(variable)); // It is read after the run's own bindings end.
+  /** Runs on the method's thread, before each read or write of {@code variable}. */
+  void recordVariable(ThreadLocal<?> variable) {
+    if (usedVariables.add(variable)) {
+      recordInput(CallerClassifier.findInput(variable));
     }
   }
 
-  /** A task may have a copy of the method's MDC, so the entry is read on the method's thread. */
-  synchronized void recordMdcRead(@Nullable Object name) {
-    if (name instanceof String text && !TRACING_MDC_NAMES.contains(text)) {
-      if (source.thread().equals(ThreadState.find())) {
-        recordInput(new Input.MdcEntry(text));
-      } else {
-        readInputs.add(new Input.MdcEntry(text));
-      }
+  /** Runs in a task that reads {@code variable} without having set it. */
+  synchronized void recordTaskVariable(ThreadLocal<?> variable) {
+    Input input = CallerClassifier.findInput(variable);
+    if (input == null) {
+      return;
     }
+    boolean isInheritable = variable instanceof InheritableThreadLocal;
+    if (isInheritable) {
+      readInputs.add(input);
+    }
+    Object value = variable.get();
+    if (value != null
+        && (isInheritable
+            || !(input instanceof Input.Variable && Input.Variable.isBuffer(value)))) {
+      readInputs.add(input);
+      taskValues.add(Map.entry(input, encodeInput(input)));
+    }
+  }
+
+  /** Records an input whose value is read on the method's thread after the run. */
+  synchronized void deferInput(Input input) {
+    readInputs.add(input);
   }
 
   /** Records that the run is about to read or overwrite {@code input}. */
@@ -140,6 +145,28 @@ final class RecordedInputs {
     }
   }
 
+  /** Returns an input whose value the run has changed, or null. */
+  synchronized @Nullable Input findChangedInput() {
+    for (Input input : readInputs) {
+      String initialValue = input.isMutable() ? encodedValues.get(input) : null;
+      if (initialValue != null && !initialValue.equals(encodeInput(input))) {
+        return input;
+      }
+    }
+    return null;
+  }
+
+  /** Returns the thread-locals that the run has used, and whose changes cannot be seen. */
+  synchronized List<Input.Variable> listBuffers() {
+    List<Input.Variable> buffers = new ArrayList<>();
+    for (Input input : readInputs) {
+      if (input instanceof Input.Variable variable && variable.holdsBuffer(source)) {
+        buffers.add(variable);
+      }
+    }
+    return buffers;
+  }
+
   /** Returns the key to save the run under, or else marks {@code scope} as uncacheable. */
   synchronized byte[] computeFinalKey(TrackingScope scope) {
     for (Input input : List.copyOf(readInputs)) {
@@ -149,6 +176,16 @@ final class RecordedInputs {
             MissCause.create(
                 input instanceof Input.RequestProperty ? "request_state" : "thread_state",
                 "it read " + input.getDescription() + ", whose value cannot be part of a key"));
+      }
+    }
+    for (Map.Entry<Input, String> entry : taskValues) {
+      if (!entry.getValue().equals(encodedValues.get(entry.getKey()))) {
+        scope.markUncacheable(
+            MissCause.create(
+                "thread_state",
+                "its task read "
+                    + entry.getKey().getDescription()
+                    + ", with another value than the method's thread has"));
       }
     }
     if (!hasNewInput || scope.findContext() == null) {

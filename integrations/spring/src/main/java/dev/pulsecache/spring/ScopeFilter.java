@@ -34,7 +34,8 @@ record ScopeFilter(LinkServer server) implements Filter {
       throws IOException, ServletException {
     var httpRequest = (HttpServletRequest) request;
     String token = httpRequest.getHeader(ApplicationBridge.CONTEXT_HEADER);
-    TrackingScope scope = token == null ? TrackingScope.DETACHED : server.getScope(token);
+    TrackingScope readScope = token == null ? null : server.findScope(token);
+    TrackingScope scope = readScope == null ? new TrackingScope(null, false) : readScope;
     try {
       ThreadState.callInScope(
           scope,
@@ -46,6 +47,10 @@ record ScopeFilter(LinkServer server) implements Filter {
       throw e;
     } catch (Exception e) {
       throw new ServletException(e);
+    } finally {
+      if (readScope == null) {
+        scope.close();
+      }
     }
   }
 

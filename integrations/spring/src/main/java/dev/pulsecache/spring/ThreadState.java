@@ -1,5 +1,7 @@
 package dev.pulsecache.spring;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -8,8 +10,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What one thread is working for, and the receiver of the {@link Agent}'s events. A thread without
- * a state may be working for any method. Confined to its thread.
+ * What one thread is working for. A thread without a state may be working for any method. Confined
+ * to its thread.
  */
 final class ThreadState {
   private static final ThreadLocal<@Nullable ThreadState> CURRENT = new ThreadLocal<>();
@@ -34,22 +36,56 @@ final class ThreadState {
   /** Reveals whether a data source passed a statement on to the tracked one. */
   int trackedStatementCount;
 
-  /** The thread-locals that the request has used, or null if its start was not seen. */
-  private final @Nullable Set<ThreadLocal<?>> usedThreadLocals;
+  /** The task that the thread runs, if a thread with a state submitted it. */
+  final @Nullable ScopedTask task;
 
-  private boolean isIoTracked;
-  private boolean ignoresEvents;
+  /** What the request's earlier runs have left on this thread. */
+  final List<SideEffects.Observation> observations = new ArrayList<>();
 
-  private ThreadState(boolean isRequest) {
-    usedThreadLocals = isRequest ? Collections.newSetFromMap(new IdentityHashMap<>()) : null;
+  /** Set during an operation whose I/O, waits and exceptions its caller accounts for. */
+  boolean isIoTracked;
+
+  boolean ignoresEvents;
+
+  private final boolean isRequest;
+  private final @Nullable ThreadState previous = CURRENT.get();
+  private final Set<ThreadLocal<?>> usedThreadLocals =
+      Collections.newSetFromMap(new IdentityHashMap<>());
+
+  private ThreadState(boolean isRequest, @Nullable ScopedTask task) {
+    this.isRequest = isRequest;
+    this.task = task;
   }
 
   static void startRequest() {
-    CURRENT.set(new ThreadState(true));
+    finishRequest(); // An asynchronous request ends on another thread.
+    CURRENT.set(new ThreadState(true, null));
   }
 
   static void finishRequest() {
-    CURRENT.remove();
+    ThreadState state = CURRENT.get();
+    if (state != null && state.isRequest) {
+      state.close();
+    }
+  }
+
+  static void startTask(ScopedTask task) {
+    var state = new ThreadState(false, task);
+    state.scope = task.scope;
+    CURRENT.set(state);
+  }
+
+  /** Restores the state that the thread had before this one. */
+  void close() {
+    CURRENT.set(previous);
+    for (SideEffects.Observation observation : observations) {
+      observation.close();
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Thread-locals are compared by identity.
+  static boolean isOwnVariable(@Nullable Object variable) {
+    return variable == CURRENT;
   }
 
   static @Nullable ThreadState find() {
@@ -63,12 +99,12 @@ final class ThreadState {
     if (state != null) {
       return task.call(state);
     }
-    state = new ThreadState(false);
+    state = new ThreadState(false, null);
     CURRENT.set(state);
     try {
       return task.call(state);
     } finally {
-      CURRENT.remove();
+      state.close();
     }
   }
 
@@ -118,85 +154,35 @@ final class ThreadState {
     }
   }
 
-  /** Returns false if the value of {@code variable} is left over from an earlier request. */
-  boolean mayHaveUsed(ThreadLocal<?> variable) {
-    return usedThreadLocals == null || usedThreadLocals.contains(variable);
+  /** Returns whether the thread runs a task that has outlived its scope and may work for others. */
+  boolean isUnattributed() {
+    return task != null && !task.isExclusive && task.scope.equals(scope) && scope.isClosed();
   }
 
-  /** Returns the inheritable thread-locals that the request has used. */
-  List<ThreadLocal<?>> listInheritableVariables() {
-    return usedThreadLocals == null
-        ? List.of()
-        : usedThreadLocals.stream().filter(InheritableThreadLocal.class::isInstance).toList();
+  /** Returns whether a task that is submitted now belongs to {@link #scope}. */
+  boolean propagatesScope() {
+    return !ignoresEvents && !isIoTracked && !scope.isClosed();
+  }
+
+  /** Returns whether this is the first use of {@code variable} by the request or task. */
+  @CanIgnoreReturnValue
+  boolean recordUse(ThreadLocal<?> variable) {
+    return usedThreadLocals.add(variable);
+  }
+
+  /** Returns false if the value of {@code variable} is left over from an earlier request. */
+  boolean mayHaveUsed(ThreadLocal<?> variable) {
+    return !isRequest || usedThreadLocals.contains(variable);
   }
 
   /** Returns whether a new thread would inherit {@code value}. */
   @SuppressWarnings("ReferenceEquality") // Finds the variable that holds this object.
   boolean isInherited(@Nullable Object value) {
-    return listInheritableVariables().stream().anyMatch(variable -> variable.get() == value);
-  }
-
-  /** Runs inside JDK methods on any thread, so it must be fast and must not throw. */
-  @SuppressWarnings("ReferenceEquality") // Ends the recursion through CURRENT.get().
-  static void handleEvent(Hook hook, @Nullable Object subject) {
-    if (subject == CURRENT) {
-      return;
-    }
-    ThreadState state = CURRENT.get();
-    if (state == null) {
-      if (hook == Hook.NETWORK_IO && !ServerPorts.isServerConnection(subject) && !isNodeThread()) {
-        TrackingScope.countUnattributedOperation();
-      }
-    } else if (!state.ignoresEvents) {
-      state.ignoresEvents = true;
-      try {
-        state.recordEvent(hook, subject);
-      } finally {
-        state.ignoresEvents = false;
+    for (ThreadLocal<?> variable : List.copyOf(usedThreadLocals)) {
+      if (variable instanceof InheritableThreadLocal && variable.get() == value) {
+        return true;
       }
     }
-  }
-
-  private static boolean isNodeThread() {
-    Thread thread = Thread.currentThread();
-    String name = thread.getName();
-    return thread.getClass().getPackageName().equals("dev.pulsecache.transport")
-        || name.equals("pulse-postgres-monitor")
-        || name.equals("pulse-resolver")
-        || name.startsWith("pulse-dns-");
-  }
-
-  private void recordEvent(Hook hook, @Nullable Object subject) {
-    if (inputs != null) {
-      inputs.recordEvent(hook, subject);
-    } else if (usedThreadLocals != null && subject instanceof ThreadLocal<?> variable) {
-      if (usedThreadLocals.add(variable) && variable instanceof InheritableThreadLocal) {
-        var _ = ThreadLocalClassifier.findInput(variable); // Its owner is on the stack only now.
-      }
-    }
-    if (scope.findContext() == null) {
-      return;
-    }
-    switch (hook) {
-      case NETWORK_IO -> {
-        if (!isIoTracked && !ServerPorts.isServerConnection(subject)) {
-          scope.markUncacheable(MissCause.EXTERNAL_CALL);
-        }
-      }
-      case THREAD_EXCHANGE, THREAD_CREATION -> {
-        if (!isIoTracked) {
-          scope.recordThreadExchange();
-        }
-      }
-      case MDC_READ -> {
-        if (scope.inputs != null) {
-          scope.inputs.recordMdcRead(subject);
-        }
-      }
-      case BAGGAGE_READ -> scope.markUncacheable(MissCause.BAGGAGE);
-      case CACHE_READ -> scope.markUncacheable(MissCause.OTHER_CACHE);
-      case CALL_REFUSAL -> scope.markUncacheable(MissCause.REFUSED_CALL);
-      default -> {}
-    }
+    return false;
   }
 }

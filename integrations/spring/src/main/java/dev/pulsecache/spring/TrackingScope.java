@@ -1,26 +1,36 @@
 package dev.pulsecache.spring;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.pulsecache.runtime.integration.IntegrationContext;
 import java.time.Instant;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The result to which the queries, calls and I/O of one or more threads are attributed. Work that
- * outlives the result cannot affect it, so a closed scope behaves like {@link #DETACHED}.
+ * The result to which the queries, calls and I/O of one or more threads are attributed.
  * Thread-safe.
  *
  * <p>A thread without a scope may be working for any result. Each of its operations increments a
  * counter. A result is not saved if it involved another thread and that counter changed.
  */
 final class TrackingScope {
+  /** A task ends shortly after it has delivered its result, and the waiter may preempt it. */
+  private static final long TASK_END_TIMEOUT_NS = 5_000_000;
+
   private static final AtomicLong unattributedOperationCount = new AtomicLong();
 
   /** The scope of work that is known to belong to no cached result. */
   static final TrackingScope DETACHED = new TrackingScope(null, false);
+
+  static {
+    DETACHED.close();
+  }
 
   final long startNs = System.nanoTime();
 
@@ -37,9 +47,14 @@ final class TrackingScope {
 
   private final long initialOperationCount = unattributedOperationCount.get();
   private final AtomicReference<@Nullable MissCause> cause = new AtomicReference<>();
-  private final AtomicInteger unfinishedTaskCount = new AtomicInteger();
   private volatile @Nullable IntegrationContext context;
   private volatile boolean usesOtherThread;
+  private volatile boolean hasAwaitedResult;
+  private volatile boolean isClosed;
+
+  /** Null until a task is submitted. */
+  @GuardedBy("this")
+  private @Nullable Set<ScopedTask> unfinishedTasks;
 
   TrackingScope(@Nullable IntegrationContext context, boolean isCacheable) {
     this.context = context;
@@ -53,33 +68,41 @@ final class TrackingScope {
   /** Returns the scope of an operation that the current thread is about to start. */
   static TrackingScope attributeOperation() {
     ThreadState state = ThreadState.find();
-    if (state == null) {
+    if (state == null || state.isUnattributed()) {
       countUnattributedOperation();
       return DETACHED;
     }
     return state.scope;
   }
 
-  /** Returns a task that runs {@code task} in the current thread's scope, if that is known. */
-  static Runnable wrapTask(Runnable task) {
-    ThreadState state = ThreadState.find();
-    return state == null ? task : state.scope.adoptTask(task);
+  /** Returns false if the scope has closed. */
+  @CanIgnoreReturnValue
+  synchronized boolean addTask(ScopedTask task) {
+    if (isClosed) {
+      return false;
+    } else if (unfinishedTasks == null) {
+      unfinishedTasks = new HashSet<>();
+    }
+    usesOtherThread = true;
+    return unfinishedTasks.add(task);
   }
 
-  Runnable adoptTask(Runnable task) {
-    unfinishedTaskCount.incrementAndGet();
-    return () -> {
-      try {
-        ThreadState.callInScope(
-            this,
-            () -> {
-              task.run();
-              return null;
-            });
-      } finally {
-        unfinishedTaskCount.decrementAndGet();
-      }
-    };
+  synchronized void removeTask(ScopedTask task) {
+    if (unfinishedTasks != null && unfinishedTasks.remove(task)) {
+      notifyAll();
+    }
+  }
+
+  /** A scope without tasks can only be waiting for work that it does not track. */
+  synchronized void recordResultWait() {
+    if (unfinishedTasks == null) {
+      markUncacheable(MissCause.UNTRACKED_THREAD);
+    }
+    hasAwaitedResult = true;
+  }
+
+  boolean isClosed() {
+    return isClosed;
   }
 
   /** Returns null once the result is complete, or known not to be saved. */
@@ -109,13 +132,37 @@ final class TrackingScope {
     }
   }
 
+  @GuardedBy("this")
+  private boolean awaitTasks(Set<ScopedTask> tasks) {
+    long deadlineNs = System.nanoTime() + (hasAwaitedResult ? TASK_END_TIMEOUT_NS : 0);
+    while (tasks.stream().anyMatch(ScopedTask::isUnfinished)) {
+      long remainingNs = deadlineNs - System.nanoTime();
+      if (remainingNs <= 0) {
+        return false;
+      }
+      try {
+        TimeUnit.NANOSECONDS.timedWait(this, remainingNs);
+      } catch (InterruptedException _) {
+        Thread.currentThread().interrupt();
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** Returns why the result must not be saved, or null. */
+  @CanIgnoreReturnValue
   synchronized @Nullable MissCause close() {
-    if (unfinishedTaskCount.get() > 0) {
-      markUncacheable(MissCause.UNFINISHED_TASK);
-    } else if (usesOtherThread && unattributedOperationCount.get() != initialOperationCount) {
+    if (unfinishedTasks != null) {
+      if (findContext() != null && !awaitTasks(unfinishedTasks)) {
+        markUncacheable(MissCause.UNFINISHED_TASK);
+      }
+      unfinishedTasks.forEach(ScopedTask::unregister);
+    }
+    if (usesOtherThread && unattributedOperationCount.get() != initialOperationCount) {
       markUncacheable(MissCause.OTHER_THREAD);
     }
+    isClosed = true;
     context = null;
     return cause.get();
   }

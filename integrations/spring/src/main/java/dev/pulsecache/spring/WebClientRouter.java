@@ -50,7 +50,7 @@ record WebClientRouter(ClusterCalls calls, ClientHttpConnector externalConnector
     return Mono.create(
         sink ->
             Thread.startVirtualThread(
-                TrackingScope.wrapTask(
+                ScopedTask.wrapTask(
                     () -> {
                       try {
                         sink.success(

@@ -15,6 +15,11 @@ import org.springframework.data.jpa.repository.config.EnableJpaRepositories;
   ContextController.class,
   ContextController.TenantFilter.class,
   ContextController.TenantBean.class,
+  InnerCacheController.class,
+  StateController.class,
+  StateController.Discount.class,
+  StateController.Settings.class,
+  StateController.TotalAdvice.class,
   ResultController.class,
   ResultController.Enveloped.class,
   ResultController.Envelope.class

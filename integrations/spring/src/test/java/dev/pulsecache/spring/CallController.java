@@ -14,7 +14,9 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.util.Base64;
 import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import org.slf4j.MDC;
 import org.springframework.cache.annotation.Cacheable;
 import org.springframework.cloud.openfeign.FeignClient;
@@ -64,10 +66,17 @@ class CallController {
   private final HttpBack httpBack;
   private final AsyncTaskExecutor executor;
   private final CachingClient cachingClient;
+  private final CompletableFuture<String> sharedFuture = CompletableFuture.supplyAsync(() -> "100");
+  private final BlockingQueue<String> messages = new LinkedBlockingQueue<>();
   private final HttpClient jdkClient = HttpClient.newHttpClient();
   private final CircuitBreaker breaker = CircuitBreaker.ofDefaults("back");
 
   static class CachingClient {
+    @Cacheable(cacheNames = "synchronized-bodies", sync = true)
+    String getBodyOnce(String url) {
+      return getBody(url);
+    }
+
     @Cacheable("bodies")
     String getBody(String url) {
       return RestClient.create().get().uri(url).retrieve().body(String.class);
@@ -206,15 +215,22 @@ class CallController {
       case "common-pool" -> CompletableFuture.supplyAsync(() -> readBody(url.toString())).join();
       case "boot-executor" -> executor.submitCompletable(() -> readBody(url.toString())).join();
       case "spring-cache" -> cachingClient.getBody(url.toString());
-      case "open-breaker" -> {
-        try {
-          yield breaker.executeSupplier(() -> readBody(url.toString()));
-        } catch (CallNotPermittedException _) {
-          yield "100";
-        }
-      }
+      case "synchronized-cache" -> cachingClient.getBodyOnce(url.toString());
+      case "shared-future" -> sharedFuture.join();
+      case "queue" -> messages.offer("audit") ? "100" : "full";
+      case "open-breaker-in-task" ->
+          CompletableFuture.supplyAsync(() -> callOpenBreaker(url)).join();
+      case "open-breaker" -> callOpenBreaker(url);
       default -> readBody(url.toString());
     };
+  }
+
+  private String callOpenBreaker(URI url) {
+    try {
+      return breaker.executeSupplier(() -> readBody(url.toString()));
+    } catch (CallNotPermittedException _) {
+      return "100";
+    }
   }
 
   private String readBody(String url) {

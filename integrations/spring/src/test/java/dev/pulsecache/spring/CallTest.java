@@ -11,6 +11,9 @@ import static dev.pulsecache.spring.TestServices.back;
 import static dev.pulsecache.spring.TestServices.front;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.github.resilience4j.circuitbreaker.CircuitBreaker;
+import io.github.resilience4j.circuitbreaker.CircuitBreakerRegistry;
+import java.io.IOException;
 import java.time.Instant;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -57,7 +60,11 @@ class CallTest {
     "common-pool, external_call|other_thread",
     "boot-executor, external_call|other_thread",
     "spring-cache, other_cache",
-    "open-breaker, refused_call"
+    "synchronized-cache, other_cache",
+    "shared-future, other_thread",
+    "queue, other_thread",
+    "open-breaker, error",
+    "open-breaker-in-task, error"
   })
   void doesNotCacheUntrackedCall(String kind, String reasonPattern) {
     for (int index = 0; index < 20; index++) {
@@ -66,6 +73,27 @@ class CallTest {
       assertThat(response.getBody()).isEqualTo("100");
       assertThat(getCacheStatus(response)).matches(".*detail=(" + reasonPattern + ")");
     }
+  }
+
+  @Test
+  void cachesCallThroughCircuitBreakerButNotItsFallback() {
+    assertThat(waitForHit(front, "/breaker/price")).isEqualTo("100");
+    CircuitBreaker breaker = front.getBean(CircuitBreakerRegistry.class).circuitBreaker("price");
+    breaker.transitionToForcedOpenState();
+    DatabaseTest.setPrice(101);
+    assertThat(readUncached("error", front, "/breaker/price")).isEqualTo("fallback");
+    breaker.transitionToClosedState();
+    assertThat(waitForHit(front, "/breaker/price")).isEqualTo("101");
+
+    ResponseEntity<String> timedOut = sendGet(front, "/breaker/slow");
+    assertThat(timedOut.getBody()).isEqualTo("fallback");
+    assertThat(getCacheStatus(timedOut)).endsWith("detail=error");
+  }
+
+  @Test
+  void doesNotCacheFallbackOfDisconnectedClient() throws IOException {
+    front.getBean(FallbackController.class).disconnectRedis();
+    assertThat(readUncached("error", front, "/redis")).isEqualTo("fallback");
   }
 
   @Test

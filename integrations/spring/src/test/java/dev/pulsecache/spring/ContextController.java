@@ -1,9 +1,11 @@
 package dev.pulsecache.spring;
 
 import brave.baggage.BaggageField;
-import brave.baggage.BaggageFields;
+import brave.context.slf4j.MDCScopeDecorator;
 import brave.propagation.TraceContext;
 import io.opentelemetry.api.baggage.Baggage;
+import io.opentelemetry.context.Context;
+import io.opentelemetry.context.ContextKey;
 import jakarta.servlet.Filter;
 import jakarta.servlet.FilterChain;
 import jakarta.servlet.ServletException;
@@ -15,7 +17,10 @@ import java.io.IOException;
 import java.text.DecimalFormat;
 import java.text.NumberFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicReference;
 import org.slf4j.LoggerFactory;
@@ -41,6 +46,9 @@ class ContextController {
   private static final ThreadLocal<String> INHERITED_TENANT = new InheritableThreadLocal<>();
   private static final ThreadLocal<TenantBean> HOLDER = ThreadLocal.withInitial(TenantBean::new);
   private static final ThreadLocal<AtomicReference<String>> OPAQUE_TENANT = new ThreadLocal<>();
+  private static final ContextKey<String> TENANT_KEY = ContextKey.named("tenant");
+  private static final ExecutorService POOL =
+      Executors.newFixedThreadPool(2, Thread.ofPlatform().daemon().factory());
   private static final ScopedValue<String> SCOPED_TENANT = ScopedValue.newInstance();
   private static final ThreadLocal<NumberFormat> FORMAT =
       ThreadLocal.withInitial(() -> new DecimalFormat("000"));
@@ -76,7 +84,12 @@ class ContextController {
       HOLDER.get().setName(tenant);
       bean.setName(tenant);
       request.setAttribute("tenant", tenant);
-      try (var _ = MDC.putCloseable("tenant", tenant)) {
+      Context context =
+          Context.current()
+              .with(TENANT_KEY, tenant)
+              .with(Baggage.builder().put("region", tenant).build());
+      try (var _ = MDC.putCloseable("tenant", tenant);
+          var _ = context.makeCurrent()) {
         ScopedValue.where(SCOPED_TENANT, tenant)
             .call(
                 () -> {
@@ -145,6 +158,24 @@ class ContextController {
   }
 
   @PulseCacheable
+  @GetMapping("/tenant/mdc-map")
+  String getTenantFromMdcMap() {
+    return "tenant " + MDC.getCopyOfContextMap().get("tenant");
+  }
+
+  @PulseCacheable
+  @GetMapping("/tenant/mdc-in-task")
+  String getTenantFromMdcInTask() throws Exception {
+    Map<String, String> entries = MDC.getCopyOfContextMap();
+    return POOL.submit(
+            () -> {
+              MDC.setContextMap(entries);
+              return "tenant " + MDC.get("tenant");
+            })
+        .get();
+  }
+
+  @PulseCacheable
   @GetMapping("/tenant/bean")
   String getTenantFromBean() {
     return "tenant " + bean.getName();
@@ -186,6 +217,21 @@ class ContextController {
       case "otel-baggage" -> {
         return String.valueOf(Baggage.current().getEntryValue("tenant"));
       }
+      case "otel-baggage-map" -> {
+        return Baggage.current().asMap().get("region").getValue();
+      }
+      case "otel-baggage-loop" -> {
+        var text = new StringBuilder();
+        Baggage.current().forEach((_, entry) -> text.append(entry.getValue()));
+        return text.toString();
+      }
+      case "otel-context" -> {
+        return Context.current().get(TENANT_KEY);
+      }
+      case "brave-context" -> {
+        return BaggageField.getAllValues(TraceContext.newBuilder().traceId(1).spanId(1).build())
+            .toString();
+      }
       case "brave-baggage" -> {
         return String.valueOf(BaggageField.create("tenant").getValue());
       }
@@ -200,8 +246,10 @@ class ContextController {
   @GetMapping("/shared")
   String getSharedResult() {
     LoggerFactory.getLogger("test.events").info("A logger reads the MDC");
-    // Brave reads this field whenever a span starts, to copy it to the MDC.
-    var _ = BaggageFields.TRACE_ID.getValue(TraceContext.newBuilder().traceId(1).spanId(1).build());
+    // Brave reads baggage fields whenever a span starts, to copy them to the MDC.
+    MDCScopeDecorator.get()
+        .decorateScope(TraceContext.newBuilder().traceId(1).spanId(1).build(), () -> {})
+        .close();
     return FORMAT.get().format(7);
   }
 

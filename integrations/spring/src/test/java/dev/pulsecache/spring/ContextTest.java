@@ -27,6 +27,8 @@ class ContextTest {
         "/tenant/holder",
         "/tenant/scoped-value",
         "/tenant/mdc",
+        "/tenant/mdc-map",
+        "/tenant/mdc-in-task",
         "/tenant/bean",
         "/tenant/header",
         "/tenant/attribute",
@@ -60,6 +62,10 @@ class ContextTest {
   @CsvSource({
     "opaque, thread_state, a",
     "otel-baggage, thread_state, null",
+    "otel-baggage-map, thread_state, a",
+    "otel-baggage-loop, thread_state, a",
+    "otel-context, thread_state, a",
+    "brave-context, thread_state, {}",
     "brave-baggage, thread_state, null",
     "session, request_state, session"
   })

@@ -13,6 +13,7 @@ import static dev.pulsecache.store.StoreCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.zaxxer.hikari.HikariDataSource;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.sql.Connection;
 import java.sql.Statement;
@@ -42,6 +43,12 @@ class DatabaseTest {
         "/price",
         "/price/wrapping-data-source",
         "/price/boot-executor",
+        "/price/common-pool",
+        "/inner/same/none",
+        "/inner/pool/none",
+        "/inner/scheduled-pool/none",
+        "/inner/virtual/none",
+        "/inner/new/none",
         "/price/wrapped-executor",
         "/transactional-price"
       })
@@ -49,6 +56,23 @@ class DatabaseTest {
     assertThat(waitForHit(back, target)).isEqualTo("100");
     setPrice(101);
     assertThat(getBody(back, target)).isEqualTo("101");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"same", "common-pool", "pool", "scheduled-pool", "virtual", "new"})
+  void doesNotCacheReadOfInnerCache(String thread) {
+    for (String cache : List.of("spring", "caffeine", "mybatis")) {
+      assertThat(readUncached("other_cache", back, "/inner/" + thread + "/" + cache))
+          .isEqualTo("100");
+    }
+  }
+
+  /** The driver loads column metadata once for each connection. */
+  @Test
+  void doesNotReportMetadataLookupAsExternalCall() {
+    back.getBean("dataSource", HikariDataSource.class).getHikariPoolMXBean().softEvictConnections();
+    assertThat(getCacheStatus(sendGet(back, "/native-price"))).doesNotContain("external_call");
+    assertThat(waitForHit(back, "/native-price")).isEqualTo("100");
   }
 
   @Test
@@ -91,7 +115,6 @@ class DatabaseTest {
 
   @ParameterizedTest
   @CsvSource({
-    "common-pool, other_thread, 100",
     "untracked-table, untracked_table, 100",
     "other-data-source, untracked_data_source, 100",
     "own-connection, external_call, 100",

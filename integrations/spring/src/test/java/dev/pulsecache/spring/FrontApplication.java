@@ -14,7 +14,12 @@ import org.springframework.web.service.registry.ImportHttpServices;
 @EnableCaching
 @EnableFeignClients(clients = CallController.FeignBack.class)
 @ImportHttpServices(group = "back", types = CallController.HttpBack.class)
-@Import({SecurityConfiguration.class, CallController.class, CallController.CachingClient.class})
+@Import({
+  SecurityConfiguration.class,
+  FallbackController.class,
+  CallController.class,
+  CallController.CachingClient.class
+})
 class FrontApplication {
   @Bean
   ConcurrentMapCacheManager cacheManager() {

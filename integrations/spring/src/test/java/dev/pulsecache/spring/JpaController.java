@@ -130,6 +130,12 @@ class JpaController {
   }
 
   @PulseCacheable
+  @GetMapping("/native-price")
+  String getNativePrice() {
+    return entities.createNativeQuery("SELECT cents FROM prices").getSingleResult().toString();
+  }
+
+  @PulseCacheable
   @GetMapping("/country")
   Country getCountry() {
     return entities.find(Country.class, 1);

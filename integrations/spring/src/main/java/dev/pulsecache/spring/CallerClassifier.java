@@ -1,0 +1,129 @@
+package dev.pulsecache.spring;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides from the stack whether the application or its infrastructure caused an event. Every
+ * method must be called inside that event's {@link Hook}. Thread-safe.
+ */
+final class CallerClassifier {
+  /** Their thread-locals hold pools, buffers, traces, or state that the starter checks itself. */
+  private static final List<String> INFRASTRUCTURE_PREFIXES =
+      List.of(
+          "java.",
+          "jdk.",
+          "sun.",
+          "brave.",
+          "ch.qos.logback.",
+          "com.fasterxml.",
+          "com.zaxxer.hikari.",
+          "io.micrometer.core.",
+          "io.micrometer.observation.",
+          "io.micrometer.tracing.",
+          "io.opentelemetry.",
+          "org.apache.catalina.",
+          "org.apache.coyote.",
+          "org.apache.logging.",
+          "org.apache.tomcat.",
+          "org.eclipse.jetty.",
+          "org.postgresql.",
+          "org.slf4j.",
+          "org.springframework.aop.framework.",
+          "org.springframework.aop.interceptor.",
+          "org.springframework.beans.",
+          "org.springframework.transaction.",
+          "org.springframework.web.context.request.RequestContextHolder",
+          "tools.jackson.");
+
+  /** Expression languages and Groovy call through these. */
+  private static final List<String> REFLECTION_PREFIXES =
+      List.of("java.lang.invoke.", "java.lang.reflect.", "jdk.internal.reflect.");
+
+  /** Hidden frames attribute a reference such as {@code variable::get} to its author. */
+  private static final StackWalker WALKER =
+      StackWalker.getInstance(
+          Set.of(
+              StackWalker.Option.RETAIN_CLASS_REFERENCE,
+              StackWalker.Option.SHOW_HIDDEN_FRAMES,
+              StackWalker.Option.DROP_METHOD_INFO));
+
+  /** The driver loads a result's column types on demand, under the query's grant of the schema. */
+  private static final Set<String> CATALOG_READERS =
+      Set.of("org.postgresql.jdbc.PgResultSetMetaData", "org.postgresql.jdbc.TypeInfoCache");
+
+  private static final String INFRASTRUCTURE = "";
+
+  /** The class that first used each thread-local or context key. */
+  private static final Cache<Object, String> ownerNames =
+      Caffeine.newBuilder().weakKeys().executor(Runnable::run).build();
+
+  private CallerClassifier() {}
+
+  /** Returns null if {@code variable} is no input. */
+  static @Nullable Input findInput(ThreadLocal<?> variable) {
+    String ownerName = findOwnerName(variable);
+    if (ownerName.equals(INFRASTRUCTURE)) {
+      return null;
+    } else if (ownerName.startsWith("org.springframework.security.core.context.")) {
+      return new Input.User(variable);
+    } else if (ownerName.equals("org.springframework.context.i18n.LocaleContextHolder")) {
+      return new Input.LocaleContext();
+    }
+    return new Input.Variable(variable, ownerName);
+  }
+
+  static boolean isApplicationKey(Object key) {
+    return !findOwnerName(key).equals(INFRASTRUCTURE);
+  }
+
+  /** Looks through the JDK, whose string concatenation or collections may make the call. */
+  static boolean isCalledByApplication() {
+    return WALKER.walk(
+        frames ->
+            listCallers(frames)
+                .filter(type -> type.getClassLoader() != null)
+                .findFirst()
+                .filter(type -> !isInfrastructure(type.getName()))
+                .isPresent());
+  }
+
+  static boolean isCatalogLookup() {
+    return WALKER.walk(
+        frames -> frames.anyMatch(frame -> CATALOG_READERS.contains(frame.getClassName())));
+  }
+
+  private static String findOwnerName(Object variable) {
+    String ownerName = ownerNames.getIfPresent(variable);
+    if (ownerName == null) {
+      String name =
+          WALKER.walk(
+              frames ->
+                  listCallers(frames)
+                      .dropWhile(ThreadLocal.class::isAssignableFrom)
+                      .map(Class::getName)
+                      .dropWhile(type -> REFLECTION_PREFIXES.stream().anyMatch(type::startsWith))
+                      .findFirst()
+                      .orElse("an unknown class"));
+      ownerName = isInfrastructure(name) ? INFRASTRUCTURE : name;
+      ownerNames.put(variable, ownerName);
+    }
+    return ownerName;
+  }
+
+  /** Skips the frames of the listener and of the instrumented method. */
+  private static Stream<Class<?>> listCallers(Stream<StackWalker.StackFrame> frames) {
+    return frames
+        .<Class<?>>map(StackWalker.StackFrame::getDeclaringClass)
+        .dropWhile(type -> type.getPackageName().equals(Hook.class.getPackageName()))
+        .skip(1);
+  }
+
+  private static boolean isInfrastructure(String className) {
+    return INFRASTRUCTURE_PREFIXES.stream().anyMatch(className::startsWith);
+  }
+}

@@ -1,0 +1,85 @@
+package dev.pulsecache.spring;
+
+import static java.lang.constant.ConstantDescs.CD_Object;
+import static java.lang.constant.ConstantDescs.CD_void;
+
+import java.lang.classfile.Attributes;
+import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.CodeElement;
+import java.lang.classfile.CodeTransform;
+import java.lang.classfile.MethodModel;
+import java.lang.classfile.attribute.StackMapTableAttribute;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.ReturnInstruction;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.MethodTypeDesc;
+import java.lang.reflect.AccessFlag;
+import java.util.List;
+import java.util.function.BiConsumer;
+
+/**
+ * Makes one method call the listener of {@code hook}, which is a static field of {@code listeners}.
+ * The listener gets the receiver and the first argument of a reference type, or null for either.
+ */
+record HookInserter(ClassDesc listeners, Hook hook, MethodModel method) implements CodeTransform {
+  static final ClassDesc LISTENER_TYPE = ClassDesc.of(BiConsumer.class.getName());
+
+  @Override
+  public void atStart(CodeBuilder code) {
+    if (hook != Hook.EXCEPTION_CREATION && hook != Hook.TASK_START) {
+      loadArgument(code);
+      callListener(code, hook);
+    }
+  }
+
+  @Override
+  public void accept(CodeBuilder code, CodeElement element) {
+    if (hook == Hook.EXCEPTION_CREATION && element instanceof ReturnInstruction) {
+      callListener(code.aconst_null(), hook); // The receiver is initialized only now.
+      code.with(element);
+    } else if (hook == Hook.TASK_START
+        && element instanceof InvokeInstruction call
+        && (call.name().equalsString("run") || call.name().equalsString("exec"))) {
+      callListener(code.dup(), Hook.TASK_START);
+      code.dup().with(call);
+      if (!call.typeSymbol().returnType().equals(CD_void)) {
+        code.swap();
+      }
+      callListener(code, Hook.TASK_END);
+    } else {
+      code.with(element);
+    }
+  }
+
+  private void loadArgument(CodeBuilder code) {
+    List<ClassDesc> types = method.methodTypeSymbol().parameterList();
+    for (int index = 0; index < types.size(); index++) {
+      if (!types.get(index).isPrimitive()) {
+        code.aload(code.parameterSlot(index));
+        return;
+      }
+    }
+    code.aconst_null();
+  }
+
+  /** Consumes the listener's second argument from the operand stack. */
+  private void callListener(CodeBuilder code, Hook event) {
+    code.getstatic(listeners, event.name(), LISTENER_TYPE).swap();
+    if (method.flags().has(AccessFlag.STATIC)) {
+      code.aconst_null();
+    } else {
+      code.aload(0);
+    }
+    code.swap()
+        .invokeinterface(LISTENER_TYPE, "accept", MethodTypeDesc.of(CD_void, CD_Object, CD_Object));
+  }
+
+  /** The new code has no branch and no local variable, so the original frames stay valid. */
+  @Override
+  public void atEnd(CodeBuilder code) {
+    method
+        .code()
+        .flatMap(original -> original.findAttribute(Attributes.stackMapTable()))
+        .ifPresent(frames -> code.with(StackMapTableAttribute.of(frames.entries())));
+  }
+}

@@ -1,0 +1,144 @@
+package dev.pulsecache.spring;
+
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides what each {@link Hook} means for the current thread's result. The listeners run inside
+ * JDK methods on any thread, so they must be fast and must not throw.
+ */
+final class HookListeners {
+  private HookListeners() {}
+
+  static BiConsumer<@Nullable Object, @Nullable Object> createListener(Hook hook) {
+    return switch (hook) {
+      case TASK_SUBMISSION -> ScopedTask::handleSubmission;
+      case TASK_START -> ScopedTask::handleStart;
+      case TASK_END -> ScopedTask::handleEnd;
+      default -> (receiver, argument) -> handleEvent(hook, receiver, argument);
+    };
+  }
+
+  private static void handleEvent(Hook hook, @Nullable Object receiver, @Nullable Object argument) {
+    if (ThreadState.isOwnVariable(receiver)) {
+      return; // Ends the recursion through ThreadState.find().
+    }
+    ThreadState state = ThreadState.find();
+    if (hook == Hook.NETWORK_IO
+        && mayWorkForOthers(state)
+        && !ServerPorts.isServerConnection(receiver)) {
+      TrackingScope.countUnattributedOperation();
+    }
+    if (state == null || state.ignoresEvents) {
+      return;
+    }
+    state.ignoresEvents = true;
+    try {
+      if (receiver instanceof ThreadLocal<?> variable) {
+        recordVariable(state, variable, hook == Hook.THREAD_LOCAL_READ);
+      } else if (hook == Hook.MDC_READ) {
+        recordMdcRead(state, (String) argument);
+      } else if (state.scope.findContext() != null) {
+        recordContextRead(state.scope, hook, receiver, argument);
+        if (!state.isIoTracked) {
+          recordOperation(state.scope, hook, receiver, argument);
+        }
+      }
+    } finally {
+      state.ignoresEvents = false;
+    }
+  }
+
+  private static boolean mayWorkForOthers(@Nullable ThreadState state) {
+    if (state != null) {
+      return !state.isIoTracked && state.task != null && !state.task.isExclusive;
+    }
+    Thread thread = Thread.currentThread();
+    String name = thread.getName();
+    return !(thread.getClass().getPackageName().equals("dev.pulsecache.transport")
+        || name.equals("pulse-postgres-monitor")
+        || name.equals("pulse-resolver")
+        || name.startsWith("pulse-dns-"));
+  }
+
+  private static void recordVariable(ThreadState state, ThreadLocal<?> variable, boolean isRead) {
+    if (!state.observations.isEmpty() && isRead && !state.isIoTracked) {
+      state.observations.forEach(observation -> observation.recordRead(variable));
+    }
+    if (state.inputs != null) {
+      state.inputs.recordVariable(variable);
+    } else if (state.recordUse(variable) && isRead && state.task != null) {
+      RecordedInputs inputs = state.scope.inputs;
+      if (inputs != null && state.scope.findContext() != null) {
+        inputs.recordTaskVariable(variable);
+      }
+    }
+  }
+
+  /** A null {@code name} stands for all entries, which loggers read too. */
+  private static void recordMdcRead(ThreadState state, @Nullable String name) {
+    RecordedInputs inputs = state.scope.findContext() == null ? null : state.scope.inputs;
+    if ((inputs == null && state.observations.isEmpty())
+        || (name == null
+            ? !CallerClassifier.isCalledByApplication()
+            : Input.MdcMap.TRACING_NAMES.contains(name))) {
+      return;
+    }
+    Input input = name == null ? new Input.MdcMap() : new Input.MdcEntry(name);
+    state.observations.forEach(observation -> observation.recordRead(input));
+    if (state.inputs != null) {
+      state.inputs.recordInput(input);
+    } else if (inputs != null) {
+      inputs.deferInput(input); // A task has a copy of the method's MDC.
+    }
+  }
+
+  /** These count inside a tracked operation too, where they may select a tenant's data source. */
+  private static void recordContextRead(
+      TrackingScope scope, Hook hook, @Nullable Object receiver, @Nullable Object argument) {
+    RecordedInputs inputs = scope.inputs;
+    if (inputs != null && receiver instanceof ScopedValue<?> variable) {
+      inputs.deferInput(new Input.Binding(variable)); // The run's own bindings have ended by then.
+    }
+    boolean isBaggage =
+        switch (hook) {
+          case BAGGAGE_READ -> true;
+          case SHARED_BAGGAGE_READ -> // Span attributes have the same superclass.
+              (receiver == null || receiver.getClass().getName().contains("Baggage"))
+                  && CallerClassifier.isCalledByApplication();
+          case TRACE_CONTEXT_READ ->
+              argument != null && CallerClassifier.isApplicationKey(argument);
+          default -> false;
+        };
+    if (isBaggage) {
+      scope.markUncacheable(MissCause.BAGGAGE);
+    }
+  }
+
+  private static void recordOperation(
+      TrackingScope scope, Hook hook, @Nullable Object receiver, @Nullable Object argument) {
+    switch (hook) {
+      case NETWORK_IO -> {
+        if (!ServerPorts.isServerConnection(receiver) && !CallerClassifier.isCatalogLookup()) {
+          scope.markUncacheable(MissCause.EXTERNAL_CALL);
+        }
+      }
+      case MESSAGE_SEND -> {
+        if (!ScopedTask.isQueued(argument) && CallerClassifier.isCalledByApplication()) {
+          scope.markUncacheable(MissCause.UNTRACKED_THREAD);
+        }
+      }
+      case RESULT_WAIT -> scope.recordResultWait();
+      case THREAD_EXCHANGE -> scope.recordThreadExchange();
+      case CACHE_READ -> scope.markUncacheable(MissCause.OTHER_CACHE);
+      case EXCEPTION_CREATION -> {
+        if (receiver != null && !DeterministicExceptions.contains(receiver.getClass())) {
+          scope.markUncacheable(
+              MissCause.createError(
+                  "error", "it threw or caught " + receiver.getClass().getName()));
+        }
+      }
+      default -> {}
+    }
+  }
+}

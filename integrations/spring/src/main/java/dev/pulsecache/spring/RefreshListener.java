@@ -1,0 +1,32 @@
+package dev.pulsecache.spring;
+
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.springframework.context.ApplicationEvent;
+import org.springframework.context.event.SmartApplicationListener;
+
+/**
+ * Drops every result, including those being computed, after Spring Cloud has changed the
+ * application's configuration.
+ */
+record RefreshListener(EmbeddedNode node) implements SmartApplicationListener {
+  private static final Set<String> EVENT_NAMES =
+      Set.of(
+          "org.springframework.cloud.context.environment.EnvironmentChangeEvent",
+          "org.springframework.cloud.context.scope.refresh.RefreshScopeRefreshedEvent");
+
+  @Override
+  public boolean supportsEventType(Class<? extends ApplicationEvent> type) {
+    return EVENT_NAMES.contains(type.getName());
+  }
+
+  @Override
+  public void onApplicationEvent(ApplicationEvent event) {
+    if (node.findFailure() == null) {
+      node.serviceNode
+          .clearCache(_ -> true)
+          .orTimeout(node.getTimeoutNs(), TimeUnit.NANOSECONDS)
+          .join();
+    }
+  }
+}

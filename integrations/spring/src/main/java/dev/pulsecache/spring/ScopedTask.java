@@ -1,0 +1,154 @@
+package dev.pulsecache.spring;
+
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Delayed;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A task or a new thread that runs in the {@link TrackingScope} of its submitter. Thread-safe.
+ *
+ * <p>The JDK's executors get the original task, since they may compare, remove or cast it. It is
+ * registered by identity when it is submitted, and looked up when it starts. A task whose start or
+ * end is not observed stays unfinished, which prevents the save.
+ */
+final class ScopedTask {
+  private static final Map<Identity, ScopedTask> queuedTasks = new ConcurrentHashMap<>();
+
+  private record Identity(@Nullable Object task) {
+    /** Takes the arguments of a {@link Hook}. */
+    static Identity of(@Nullable Object receiver, @Nullable Object argument) {
+      return new Identity(receiver instanceof Executor ? argument : receiver);
+    }
+
+    @Override
+    @SuppressWarnings("ReferenceEquality")
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Identity identity && identity.task == task;
+    }
+
+    @Override
+    public int hashCode() {
+      return System.identityHashCode(task);
+    }
+  }
+
+  final TrackingScope scope;
+
+  /**
+   * Whether the task is known to work only for its submitter. One that the agent found may be an
+   * event loop or a queue's consumer that the submitter happened to start.
+   */
+  final boolean isExclusive;
+
+  private final Identity identity;
+  private volatile boolean hasStarted;
+
+  private ScopedTask(TrackingScope scope, Identity identity, boolean isExclusive) {
+    this.scope = scope;
+    this.identity = identity;
+    this.isExclusive = isExclusive;
+  }
+
+  /** Returns a task that runs {@code body} in the current thread's scope, if that is known. */
+  static Runnable wrapTask(Runnable body) {
+    ThreadState state = ThreadState.find();
+    return state == null || state.isUnattributed() ? body : wrapTask(state.scope, body);
+  }
+
+  static Runnable wrapTask(TrackingScope scope, Runnable body) {
+    var task = new ScopedTask(scope, new Identity(body), /* isExclusive= */ true);
+    scope.addTask(task);
+    return () -> {
+      task.start();
+      try {
+        body.run();
+      } finally {
+        finishTask(task.identity);
+      }
+    };
+  }
+
+  static void handleSubmission(@Nullable Object receiver, @Nullable Object argument) {
+    ThreadState state = isExcluded(receiver, argument) ? null : ThreadState.find();
+    if (state == null || !state.propagatesScope()) {
+      return;
+    }
+    var task = new ScopedTask(state.scope, Identity.of(receiver, argument), false);
+    ScopedTask other = queuedTasks.putIfAbsent(task.identity, task);
+    if (!task.scope.addTask(task)) {
+      task.unregister();
+    }
+    if (other != null) { // The two executions of this object cannot be told apart.
+      task.scope.markUncacheable(MissCause.UNTRACKED_THREAD);
+      other.scope.markUncacheable(MissCause.UNTRACKED_THREAD);
+    }
+  }
+
+  /**
+   * Matches a timer, a pool's new worker, a delegating overload, and a virtual thread's scheduling.
+   */
+  private static boolean isExcluded(@Nullable Object receiver, @Nullable Object argument) {
+    if (argument instanceof Delayed timer) {
+      return timer.getDelay(TimeUnit.NANOSECONDS) > 0;
+    } else if (receiver instanceof Thread thread) {
+      return argument == null
+          ? thread.isVirtual()
+          : argument.getClass().getName().equals("jdk.internal.vm.SharedThreadContainer");
+    }
+    return receiver instanceof ForkJoinPool pool
+        && pool.getFactory().getClass().getName().startsWith("java.lang.VirtualThread");
+  }
+
+  static boolean isQueued(@Nullable Object task) {
+    return queuedTasks.containsKey(new Identity(task));
+  }
+
+  static void handleStart(@Nullable Object receiver, @Nullable Object argument) {
+    Identity identity = Identity.of(receiver, argument);
+    // Only get() never blocks, as the carriers of virtual threads require.
+    ScopedTask task = queuedTasks.isEmpty() ? null : queuedTasks.get(identity);
+    if (task != null && queuedTasks.remove(identity, task)) {
+      task.start();
+    }
+  }
+
+  private void start() {
+    hasStarted = true;
+    ThreadState state = ThreadState.find();
+    if (state != null && state.task == null && state.scope.equals(scope)) {
+      scope.removeTask(this); // The method's own thread runs it.
+    } else {
+      ThreadState.startTask(this);
+    }
+  }
+
+  static void handleEnd(@Nullable Object receiver, @Nullable Object argument) {
+    finishTask(Identity.of(receiver, argument));
+  }
+
+  private static void finishTask(Identity identity) {
+    ThreadState state = ThreadState.find();
+    if (state != null && state.task != null && state.task.identity.equals(identity)) {
+      state.task.scope.removeTask(state.task);
+      state.close();
+    }
+  }
+
+  /** A future counts as finished once it has its result. */
+  boolean isUnfinished() {
+    return !(hasStarted
+        && identity.task instanceof Future<?> future
+        && future.isDone()
+        && !future.isCancelled());
+  }
+
+  /** After this, the task starts without a scope. */
+  void unregister() {
+    queuedTasks.remove(identity, this);
+  }
+}
