@@ -2,8 +2,8 @@
 # Starts PostgreSQL, the store and three Spring Boot services, and serves until interrupted.
 #   --check      looks for stale reads under concurrent writes, and exits
 #   --hit-rate   measures the hit rate of each read under five unrelated writes a second, and exits
-#   --benchmark  measures latency and goodput, and exits; CLIENT_CPUS pins the load generator
-#   --baseline   like --benchmark, with plain HTTP and no starter, store or triggers
+#   --baseline   serves with plain HTTP, and without the starter, the store and the triggers
+#   --benchmark  compares the throughput with that of --baseline, and exits; see client/Benchmark.java
 set -euo pipefail
 mode=$*
 [[ $mode =~ ^(--check|--hit-rate|--benchmark|--baseline)?$ ]] ||
@@ -42,6 +42,14 @@ stop_processes() {
 }
 trap stop_processes EXIT
 
+# Usage: wait_for_text TEXT FILE PID. Fails if that process exits first.
+wait_for_text() {
+  until grep -qs "$1" "$2"; do
+    kill -0 "$3"
+    sleep 0.2
+  done
+}
+
 # Random loopback addresses let several copies run on one machine.
 subnet=127.$((1 + RANDOM % 250)).$((RANDOM % 250))
 host=$subnet.1
@@ -56,7 +64,8 @@ database_url=jdbc:postgresql://$host:7432/postgres
 
 settings=(--server.address="$host" --spring.datasource.url="$database_url")
 if [[ $mode == --baseline ]]; then
-  settings+=(--pulse.enabled=false --spring.flyway.locations=classpath:db/migration
+  classpath=$(tr : '\n' <<<"$classpath" | grep -v -e /integrations/spring/target/ -e /pulse-spring-boot-starter | paste -s -d :)
+  settings+=(--spring.flyway.locations=classpath:db/migration
     --shop.promotions-url="http://$host:8081" --shop.catalog-url="http://$host:8082")
 else
   PULSE_POSTGRES_URL="$database_url?user=postgres" "$bin/pulse" postgres install
@@ -65,17 +74,14 @@ fi
 
 services=(storefront promotions catalog)
 for index in "${!services[@]}"; do
-  "$java" -Xmx512m -XX:+UseSerialGC -XX:+EnableDynamicAgentLoading \
+  "$java" -Xmx512m -XX:+UseSerialGC -Dhttp.maxConnections=100 -XX:+EnableDynamicAgentLoading \
     --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow \
     -cp "$classpath" dev.pulsecache.springshop.ShopApplication "${settings[@]}" \
     --spring.profiles.active="${services[index]}" --server.port="808$index" &>"${services[index]}.log" &
   service_pids+=($!)
 done
 for index in "${!services[@]}"; do
-  until grep -qs "Started ShopApplication" "${services[index]}.log"; do
-    kill -0 "${service_pids[index]}"
-    sleep 0.2
-  done
+  wait_for_text "Started ShopApplication" "${services[index]}.log" "${service_pids[index]}"
 done
 
 url=http://$host:8080
@@ -89,8 +95,12 @@ case $mode in
   --hit-rate)
     "$java" "$source_directory/client/HitRate.java" "$host"
     ;;
-  --benchmark | --baseline)
-    ${CLIENT_CPUS:+taskset -c $CLIENT_CPUS} "$java" "$source_directory/client/Benchmark.java" "$url"
+  --benchmark)
+    SHOP_CLASSPATH=$classpath "$source_directory/run.sh" --baseline &>baseline.log &
+    service_pids+=($!)
+    wait_for_text "Try:" baseline.log $!
+    baseline_host=$(grep -o -m 1 -P 'Try:.*//\K[\d.]+' baseline.log)
+    "$java" "$source_directory/client/Benchmark.java" "$baseline_host" "$host"
     ;;
   *)
     echo "Try:  curl -i $url/offers/1"

@@ -1,86 +1,166 @@
-import module java.base;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
- * Measures closed-loop goodput (successful requests within 100 ms) with 1% writes and Zipf-like
- * product ids, then the latency of single requests.
+ * Compares the closed-loop throughput of two deployments, with and without the cache, in
+ * alternating runs. Reads and writes choose among 10,000 products with a Zipf exponent of 0.99.
+ *
+ * <p>The arguments are the hosts without and with the cache. The environment may set {@code WORKLOADS} (a pattern of
+ * names), {@code WARM_UP_S} and {@code DURATION_S}.
  */
 final class Benchmark {
   private static final int PRODUCT_COUNT = 10_000;
-  private static final int CONNECTION_COUNT = 32;
-  private static final long LATENCY_LIMIT_NS = 100_000_000;
+  private static final double ZIPF_EXPONENT = 0.99;
+  private static final int CONNECTION_COUNT = 16;
+  private static final int RUN_COUNT = 3;
+  private static final int STOREFRONT_PORT = 8080;
+  private static final int CATALOG_PORT = 8082;
+  private static final int CATALOG_ADMIN_PORT = 9002;
 
-  private final AtomicInteger nextCents = new AtomicInteger(2000);
-
-  void main(String[] arguments) throws IOException {
-    var client = new ShopClient(arguments[0]);
-    measureGoodput(client, "warm-up", 60);
-    for (int run = 1; run <= 3; run++) {
-      measureGoodput(client, "run " + run, 5);
+  /** A cold workload reads each product in turn, and empties the cache before each pass. */
+  private record Workload(String name, String readPath, int readPercent, boolean isCold) {
+    boolean isChain() {
+      return readPath.equals("/offers/");
     }
-    measureLatency(client, "small", 1, 500);
-    measureLatency(client, "1 MiB", 0, 60);
   }
 
-  private void measureGoodput(ShopClient client, String label, int durationS) {
-    var goodCount = new LongAdder();
+  private static final List<Workload> WORKLOADS =
+      List.of(
+          new Workload("no annotation", "/uncached-products/", 100, false),
+          new Workload("misses only", "/products/", 100, true),
+          new Workload("writes only", "/products/", 0, false),
+          new Workload("50% reads", "/products/", 50, false),
+          new Workload("70% reads", "/products/", 70, false),
+          new Workload("85% reads", "/products/", 85, false),
+          new Workload("95% reads", "/products/", 95, false),
+          new Workload("100% reads", "/products/", 100, false),
+          new Workload("chain, 85%", "/offers/", 85, false));
+
+  private record Result(double requestsPerS, double hitRate) {}
+
+  private final double[] cumulativeWeights =
+      IntStream.rangeClosed(1, PRODUCT_COUNT).mapToDouble(id -> Math.pow(id, -ZIPF_EXPONENT)).toArray();
+  private final AtomicInteger nextCents = new AtomicInteger(2000);
+  private String baselineHost;
+
+  void main(String[] hosts) throws Exception {
+    baselineHost = hosts[0];
+    Arrays.parallelPrefix(cumulativeWeights, Double::sum);
+    Pattern names = Pattern.compile(System.getenv().getOrDefault("WORKLOADS", ""));
+    int warmUpS = Integer.parseInt(System.getenv().getOrDefault("WARM_UP_S", "15"));
+    int durationS = Integer.parseInt(System.getenv().getOrDefault("DURATION_S", "5"));
+    List<Workload> workloads =
+        WORKLOADS.stream().filter(workload -> names.matcher(workload.name).find()).toList();
+    for (Workload workload : workloads) {
+      for (String host : hosts) { // No other workload warms up the chain's two further JVMs.
+        runWorkload(workload, host, workload.isChain() ? 6 * warmUpS : warmUpS);
+      }
+    }
+    System.out.println("| Workload | No cache, requests/s | Pulse Cache | Hits | Ratio of each run |");
+    System.out.println("|---|--:|--:|--:|--:|");
+    for (Workload workload : workloads) {
+      List<Result> baseline = new ArrayList<>();
+      List<Result> cached = new ArrayList<>();
+      runWorkload(workload, hosts[1], durationS); // Replaces the last workload's cache contents.
+      for (int run = 0; run < RUN_COUNT; run++) {
+        baseline.add(runWorkload(workload, hosts[0], durationS));
+        cached.add(runWorkload(workload, hosts[1], durationS));
+      }
+      printRow(workload, baseline, cached);
+    }
+  }
+
+  private static void printRow(Workload workload, List<Result> baseline, List<Result> cached) {
+    System.out.printf(
+        "| %s | %,.0f | %,.0f | %.0f%% | %s |%n",
+        workload.name,
+        getMedian(baseline).requestsPerS,
+        getMedian(cached).requestsPerS,
+        100 * getMedian(cached).hitRate,
+        IntStream.range(0, RUN_COUNT)
+            .mapToObj(run -> "%.2f".formatted(cached.get(run).requestsPerS / baseline.get(run).requestsPerS))
+            .collect(Collectors.joining(", ")));
+  }
+
+  private static Result getMedian(List<Result> results) {
+    return results.stream().sorted(Comparator.comparing(Result::requestsPerS)).toList().get(RUN_COUNT / 2);
+  }
+
+  private Result runWorkload(Workload workload, String host, int durationS) throws Exception {
+    var writeCount = new LongAdder();
     var hitCount = new LongAdder();
-    var badCount = new LongAdder();
-    long endNs = System.nanoTime() + TimeUnit.SECONDS.toNanos(durationS);
-    Runnable sendRequests =
+    var readCount = new AtomicInteger();
+    long startNs = System.nanoTime();
+    Callable<Void> sendRequests =
         () -> {
-          for (long startNs = System.nanoTime(); startNs < endNs; startNs = System.nanoTime()) {
-            try {
-              hitCount.add(sendRandomRequest(client) ? 1 : 0);
-              (System.nanoTime() - startNs <= LATENCY_LIMIT_NS ? goodCount : badCount).increment();
-            } catch (IOException _) {
-              badCount.increment();
+          try (var connection =
+              new LoadConnection(host, workload.isChain() ? STOREFRONT_PORT : CATALOG_PORT)) {
+            while (System.nanoTime() - startNs < TimeUnit.SECONDS.toNanos(durationS)) {
+              if (ThreadLocalRandom.current().nextInt(100) >= workload.readPercent) {
+                writePrice(connection, workload, chooseId());
+                writeCount.increment();
+                continue;
+              }
+              int index = readCount.getAndIncrement() % PRODUCT_COUNT;
+              if (workload.isCold && index == 0 && !host.equals(baselineHost)) {
+                clearCache(host);
+              }
+              hitCount.add(readProduct(connection, workload, workload.isCold ? index + 1 : chooseId()) ? 1 : 0);
             }
           }
+          return null;
         };
     try (var executor = Executors.newFixedThreadPool(CONNECTION_COUNT)) {
-      Collections.nCopies(CONNECTION_COUNT, sendRequests).forEach(executor::execute);
+      for (Future<Void> task : executor.invokeAll(Collections.nCopies(CONNECTION_COUNT, sendRequests))) {
+        task.get();
+      }
     }
-    System.out.printf(
-        "%s: goodput %d/s, hits %d/s, late or failed %d/s%n",
-        label, goodCount.sum() / durationS, hitCount.sum() / durationS, badCount.sum() / durationS);
+    return new Result(
+        (readCount.get() + writeCount.sum()) * 1e9 / (System.nanoTime() - startNs),
+        hitCount.doubleValue() / Math.max(1, readCount.get()));
   }
 
-  /** Returns whether the request was a hit. Reads are log-uniform and writes are uniform. */
-  private boolean sendRandomRequest(ShopClient client) throws IOException {
-    var random = ThreadLocalRandom.current();
-    if (random.nextInt(100) == 0) {
-      client.setCents(1 + random.nextInt(PRODUCT_COUNT), "price", nextCents.incrementAndGet());
-      return false;
-    }
-    return client.getOffer((int) Math.pow(PRODUCT_COUNT, random.nextDouble())).isHit();
+  private int chooseId() {
+    double weight = ThreadLocalRandom.current().nextDouble(cumulativeWeights[PRODUCT_COUNT - 1]);
+    int index = Arrays.binarySearch(cumulativeWeights, weight);
+    return index < 0 ? -index : index + 1;
   }
 
-  private void measureLatency(ShopClient client, String label, int id, int sampleCount)
+  private void writePrice(LoadConnection connection, Workload workload, int id) throws IOException {
+    String path = workload.isChain() ? "/offers/" + id + "/price" : "/products/" + id;
+    connection.sendRequest("PUT", path + "?cents=" + nextCents.incrementAndGet(), "");
+  }
+
+  /** Returns whether the response was a hit. */
+  private static boolean readProduct(LoadConnection connection, Workload workload, int id)
       throws IOException {
-    long[] writeNs = new long[sampleCount];
-    long[] firstReadNs = new long[sampleCount];
-    long[] repeatedReadNs = new long[sampleCount];
-    for (int index = 0; index < sampleCount; index++) {
-      long startNs = System.nanoTime();
-      client.setCents(id, "price", nextCents.incrementAndGet());
-      writeNs[index] = System.nanoTime() - startNs;
-      LockSupport.parkNanos(5_000_000); // The barrier is released asynchronously.
-      firstReadNs[index] = timeRead(client, id);
-      repeatedReadNs[index] = timeRead(client, id);
+    LoadConnection.Response response = connection.sendRequest("GET", workload.readPath + id, "");
+    if (!response.body().contains("\"Product " + id + "\"")) {
+      throw new IOException("expected product " + id + ", found " + response.body());
     }
-    System.out.printf(
-        "%s: median write %.2f ms, first read %.2f ms, repeated read %.2f ms%n",
-        label, getMedianMs(writeNs), getMedianMs(firstReadNs), getMedianMs(repeatedReadNs));
+    return response.isHit();
   }
 
-  private static long timeRead(ShopClient client, int id) throws IOException {
-    long startNs = System.nanoTime();
-    client.getOffer(id);
-    return System.nanoTime() - startNs;
-  }
-
-  private static double getMedianMs(long[] samplesNs) {
-    Arrays.sort(samplesNs);
-    return samplesNs[samplesNs.length / 2] / 1e6;
+  /** Switching a whole service off drops its grants as well as its results. */
+  private static void clearCache(String host) throws IOException {
+    for (String mode : List.of("\"OFF\"", "null")) {
+      try (var admin = new LoadConnection(host, CATALOG_ADMIN_PORT)) {
+        admin.sendRequest("POST", "/cache/modes", "{\"target\": \"catalog\", \"mode\": " + mode + "}");
+      }
+    }
   }
 }

@@ -1,4 +1,6 @@
-server.address: 127.0.0.1
+server:
+  address: 127.0.0.1
+  tomcat.max-keep-alive-requests: -1
 spring:
   main.banner-mode: "off"
   threads.virtual.enabled: true

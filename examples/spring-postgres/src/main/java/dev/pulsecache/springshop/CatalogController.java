@@ -29,6 +29,12 @@ class CatalogController {
     return ResponseEntity.of(products.findById(id));
   }
 
+  /** Shows what the starter costs an endpoint without the annotation. */
+  @GetMapping("/uncached-products/{id}")
+  ResponseEntity<Product> getUncachedProduct(@PathVariable int id) {
+    return ResponseEntity.of(products.findById(id));
+  }
+
   @PulseCacheable
   @GetMapping("/brands/{brandId}/products")
   Page<Product> listProducts(@PathVariable int brandId, @SortDefault("id") Pageable pageable) {
