@@ -9,7 +9,6 @@ import dev.pulsecache.protocol.RequestKind;
 import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.runtime.admission.CongestionSource;
 import dev.pulsecache.runtime.admission.TransitMonitor;
-import dev.pulsecache.transport.Link;
 import dev.pulsecache.transport.LinkListener;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -41,7 +40,7 @@ final class Connection implements LinkListener {
   final HolderLink protocolLink;
 
   private final Caller caller;
-  private final Link link;
+  private final BatchingLink link;
   private final TransitMonitor.LinkTransit transit;
   private final int hostId;
   private final Long2ObjectOpenHashMap<Exchange> exchangesByRequestId =
@@ -71,8 +70,13 @@ final class Connection implements LinkListener {
     this.transit = caller.transitMonitor.new LinkTransit();
     this.hostId = CongestionSource.computeHostId(address);
     this.link =
-        caller.transport.connect(
-            InetSocketAddress.createUnresolved(address.host(), address.port()), peer.getId(), this);
+        new BatchingLink(
+            caller.transport.connect(
+                InetSocketAddress.createUnresolved(address.host(), address.port()),
+                peer.getId(),
+                this),
+            caller.loop,
+            caller.clock);
     this.protocolLink = caller.manager.openHolderLink(link, peer.toString(), peer.leaderRead);
     this.lastRequestNs = caller.clock.getMonotonicNs();
     caller.connections.add(this);
@@ -241,6 +245,7 @@ final class Connection implements LinkListener {
       lastProgressNs = nowNs;
     }
     transit.recordTransit(transitNs, nowNs);
+    link.recordTransit(transitNs);
   }
 
   private long extendTimeout(long timeoutNs) {
