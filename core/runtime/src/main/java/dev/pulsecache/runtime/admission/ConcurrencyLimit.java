@@ -66,7 +66,7 @@ final class ConcurrencyLimit {
   void recordTimelyRequest(int demandCount, boolean isFinished) {
     hasSamples = true;
     timelyCount++;
-    if (streak == MAX_RISE_STREAK && demandCount > limit && delayedCount < timelyCount) {
+    if (streak == MAX_RISE_STREAK && demandCount > limit && 4 * delayedCount < timelyCount) {
       limit += isFinished ? 1 : SLOW_REQUEST_INCREASE;
     }
   }
@@ -88,7 +88,7 @@ final class ConcurrencyLimit {
 
   /** Adapts the limit. Call it every {@link #INTERVAL_NS}. */
   void finishInterval(int slotCount) {
-    double maxLimit = Math.max(IDLE_LIMIT, Math.max(1.5 * peakSlotCount, 0.9 * limit));
+    double maxLimit = Math.max(IDLE_LIMIT, Math.max(1.25 * peakSlotCount, 0.9 * limit));
     if (hasSamples) {
       double delayedShare = (double) delayedCount / Math.max(1, timelyCount + delayedCount);
       if (delayedShare > TARGET_DELAYED_SHARE) {

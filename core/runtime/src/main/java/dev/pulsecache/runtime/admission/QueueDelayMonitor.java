@@ -13,14 +13,6 @@ public final class QueueDelayMonitor {
   private static final int MIN_SAMPLE_COUNT = 3;
   private static final long QUEUEING_DELAY_NS = Long.getLong("x.standing", 5) * 1_000_000;
 
-  /** A process that competes for a core is late by much, but not in every tick. */
-  private static final long QUEUEING_MEAN_DELAY_NS = Long.getLong("x.mean", 8) * 1_000_000;
-
-  private static final int MEAN_SMOOTHING_DIVISOR = 8;
-
-  /** Keeps one pause from raising the mean above its threshold. */
-  private static final long MAX_MEAN_SAMPLE_NS = 20_000_000;
-
   private static final long CONGESTION_DELAY_NS = 20_000_000;
   private static final long OVERLOAD_DELAY_NS = Long.getLong("x.shed", 100) * 1_000_000;
 
@@ -36,7 +28,6 @@ public final class QueueDelayMonitor {
   private int sampleCount;
   private long minDelayNs = Long.MAX_VALUE;
   private long standingDelayNs;
-  private long meanDelayNs;
   private long congestionStartNs;
   private long congestionEndNs = Long.MIN_VALUE;
 
@@ -49,7 +40,7 @@ public final class QueueDelayMonitor {
 
   /** Returns whether requests are to be reported to their entry services. */
   public boolean isQueueing() {
-    return standingDelayNs > QUEUEING_DELAY_NS || meanDelayNs > QUEUEING_MEAN_DELAY_NS;
+    return standingDelayNs > QUEUEING_DELAY_NS;
   }
 
   public boolean isCongested() {
@@ -82,7 +73,6 @@ public final class QueueDelayMonitor {
   public void tick(long nowNs, long otherDelayNs) {
     long delayNs = Math.max(nowNs - lastTickNs - Manager.TICK_INTERVAL_NS, otherDelayNs);
     lastTickNs = nowNs;
-    meanDelayNs += (Math.min(delayNs, MAX_MEAN_SAMPLE_NS) - meanDelayNs) / MEAN_SMOOTHING_DIVISOR;
     minDelayNs = Math.min(minDelayNs, delayNs);
     standingDelayNs = Math.min(standingDelayNs, delayNs);
     if (++sampleCount >= MIN_SAMPLE_COUNT && nowNs - intervalStartNs >= INTERVAL_NS) {

@@ -122,6 +122,10 @@ public final class Caller {
     return retryBudget;
   }
 
+  public TransitMonitor getTransitMonitor() {
+    return transitMonitor;
+  }
+
   public Auditor getAuditor() {
     return auditor;
   }

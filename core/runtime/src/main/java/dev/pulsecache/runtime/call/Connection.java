@@ -42,7 +42,6 @@ final class Connection implements LinkListener {
   private final Caller caller;
   private final BatchingLink link;
   private final TransitMonitor.LinkTransit transit;
-  private final int hostId;
   private final Long2ObjectOpenHashMap<Exchange> exchangesByRequestId =
       new Long2ObjectOpenHashMap<>();
   private final Long2LongOpenHashMap sentNsByRequestId = new Long2LongOpenHashMap(4);
@@ -67,8 +66,7 @@ final class Connection implements LinkListener {
     this.caller = caller;
     this.peer = peer;
     Address address = peer.getAddress();
-    this.transit = caller.transitMonitor.new LinkTransit();
-    this.hostId = CongestionSource.computeHostId(address);
+    this.transit = caller.transitMonitor.new LinkTransit(address);
     this.link =
         new BatchingLink(
             caller.transport.connect(
@@ -224,9 +222,6 @@ final class Connection implements LinkListener {
       long nowNs = caller.clock.getMonotonicNs();
       long transitNs = Math.max(0, nowNs - sentNs - response.serviceTimeNs());
       recordTransit(transitNs, nowNs);
-      if (transit.isDelayed(transitNs)) {
-        exchange.policy.congestionListener().accept(getCongestionSource());
-      }
     }
     exchange.handleResponse(this, response);
   }
@@ -250,10 +245,6 @@ final class Connection implements LinkListener {
 
   private long extendTimeout(long timeoutNs) {
     return timeoutNs + TRANSIT_MULTIPLIER * caller.transitMonitor.getMeanNs();
-  }
-
-  private int getCongestionSource() {
-    return isPingOverdue ? CongestionSource.QUEUE : hostId;
   }
 
   private void handleCongestion(Frame.Congestion notice) {
@@ -286,8 +277,8 @@ final class Connection implements LinkListener {
     }
     long pingAgeNs = isPingOutstanding ? nowNs - pingSentNs : 0;
     isPingOverdue |= pingAgeNs >= extendTimeout(STALL_TIMEOUT_NS);
-    if (transit.isDelayed(pingAgeNs)) {
-      int sourceId = getCongestionSource();
+    if (pingAgeNs >= PING_DELAY_NS) {
+      int sourceId = isPingOverdue ? CongestionSource.QUEUE : transit.getHostId();
       exchangesByRequestId
           .values()
           .forEach(exchange -> exchange.policy.congestionListener().accept(sourceId));

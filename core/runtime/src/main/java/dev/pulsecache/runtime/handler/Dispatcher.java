@@ -18,7 +18,9 @@ import dev.pulsecache.protocol.Rerun;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.runtime.admission.AdmissionController;
+import dev.pulsecache.runtime.admission.CongestionSource;
 import dev.pulsecache.runtime.admission.QueueDelayMonitor;
+import dev.pulsecache.runtime.admission.TransitMonitor;
 import dev.pulsecache.runtime.call.Auditor;
 import dev.pulsecache.runtime.call.CallPolicy;
 import dev.pulsecache.runtime.call.Caller;
@@ -170,17 +172,38 @@ public final class Dispatcher {
       link.sendResponse(frame, Failures.create(Status.INVALID_REQUEST, message));
       return;
     }
+    long nowNs = clock.getMonotonicNs();
     TraceSpan span = TraceSpan.startRequest(endpoint.getName(), frame.traceContext());
+    Integer congestionSourceId = findCongestionSource(endpoint, nowNs);
     Outcome hit = mayUseCache(frame) ? findResult(endpoint, frame.key()) : null;
     if (hit != null) {
       endpoint.counters.recordHit(hit);
       if (span != null) {
         span.endWithHit();
       }
+      if (congestionSourceId != null) {
+        link.sendCongestionNotice(frame, congestionSourceId);
+      }
       link.sendResponse(frame, hit);
     } else {
-      submit(new PeerRequest(endpoint, frame, clock.getMonotonicNs(), link, span));
+      var request = new PeerRequest(endpoint, frame, nowNs, link, span);
+      if (congestionSourceId != null) {
+        request.reportCongestion(congestionSourceId);
+      }
+      submit(request);
     }
+  }
+
+  /**
+   * Slow links are reported only to other instances. At an entry service they may just mean that
+   * its own host is slow, and refusing requests would cost that host nearly as many packets.
+   */
+  private @Nullable Integer findCongestionSource(HostedEndpoint endpoint, long nowNs) {
+    if (endpoint.queueDelay.isQueueing()) {
+      return CongestionSource.QUEUE;
+    }
+    TransitMonitor transit = caller.getTransitMonitor();
+    return transit.isCongested(nowNs) ? transit.getCongestionSource() : null;
   }
 
   private static boolean mayUseCache(Frame.Request frame) {
@@ -301,8 +324,11 @@ public final class Dispatcher {
   private final class CoalescerDriver implements Coalescer.Driver<IncomingRequest> {
     @Override
     public void start(Coalescer.Execution<IncomingRequest> execution) {
-      if (!manager.awaitRenewal(
+      if (manager.awaitRenewal(
           execution.getKey(), renewed -> continueExecution(execution, renewed))) {
+        // These reads all become work at once if the lease is not renewed.
+        execution.getReads().forEach(read -> read.reportCongestion(CongestionSource.QUEUE));
+      } else {
         runHandler(execution);
       }
     }
