@@ -15,6 +15,7 @@ import dev.pulsecache.config.Address;
  */
 public final class TransitMonitor {
   private static final long MAX_QUEUEING_NS = Long.getLong("x.transit", 40) * 1_000_000;
+  private static final long MIN_OUTLIER_EXCESS_NS = 10_000_000;
   private static final long LINK_WINDOW_NS = 3_000_000_000L;
   private static final long PROCESS_WINDOW_NS = 100_000_000;
   private static final long MAX_MEAN_SAMPLE_NS = 250_000_000;
@@ -39,6 +40,11 @@ public final class TransitMonitor {
   /** Returns the moving average over all links. */
   public long getMeanNs() {
     return meanNs;
+  }
+
+  /** Returns whether a transit time is far above those of this process's other calls. */
+  public boolean isOutlier(long transitNs) {
+    return transitNs > 2 * meanNs + MIN_OUTLIER_EXCESS_NS;
   }
 
   /** The transit times of one link. */

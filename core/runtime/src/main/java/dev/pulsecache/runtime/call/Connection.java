@@ -221,6 +221,7 @@ final class Connection implements LinkListener {
     if (response.serviceTimeNs() != Frame.Response.UNKNOWN_SERVICE_TIME) {
       long nowNs = caller.clock.getMonotonicNs();
       long transitNs = Math.max(0, nowNs - sentNs - response.serviceTimeNs());
+      peer.getKeyShare().recordCall(caller.transitMonitor.isOutlier(transitNs), nowNs);
       recordTransit(transitNs, nowNs);
     }
     exchange.handleResponse(this, response);

@@ -17,7 +17,7 @@ public final class Peer {
   private final Caller caller;
   private final Address address;
   private final @Nullable String id;
-  private final SlowStart slowStart;
+  private final KeyShare keyShare;
   private @Nullable Connection connection;
 
   /** Whether the last link was lost, and no later one has carried a response. */
@@ -43,7 +43,7 @@ public final class Peer {
     this.caller = caller;
     this.address = address;
     this.id = id;
-    this.slowStart = new SlowStart(caller.clock);
+    this.keyShare = new KeyShare(caller.clock);
   }
 
   public Address getAddress() {
@@ -55,8 +55,8 @@ public final class Peer {
     return caller.getRetryBudget();
   }
 
-  public SlowStart getSlowStart() {
-    return slowStart;
+  public KeyShare getKeyShare() {
+    return keyShare;
   }
 
   public @Nullable String getId() {
@@ -128,7 +128,7 @@ public final class Peer {
   void recordResponse(Connection source) {
     if (isDown && source.equals(connection)) {
       isDown = false;
-      slowStart.recordLinkRestored();
+      keyShare.recordLinkRestored();
     }
   }
 
@@ -144,7 +144,7 @@ public final class Peer {
     if (source.equals(connection)) {
       connection = null;
       isDown = true;
-      slowStart.recordLinkLost();
+      keyShare.recordLinkLost();
       nextProbeNs = caller.clock.getMonotonicNs() + PROBE_INTERVAL_NS;
     }
   }

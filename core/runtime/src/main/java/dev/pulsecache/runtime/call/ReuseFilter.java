@@ -57,7 +57,7 @@ public final class ReuseFilter implements ReuseObserver {
   private final AtomicLong firstHitCount = new AtomicLong();
   private int unusedCount;
   private int credit = INITIAL_CREDIT;
-  private boolean isWasteReported;
+  private boolean isRevocationRequested;
 
   /** Null while every miss is saved. */
   private @Nullable MissHistory history;
@@ -133,10 +133,10 @@ public final class ReuseFilter implements ReuseObserver {
   }
 
   /** Returns true once after saving was found wasteful, when the unused responses should go too. */
-  public boolean pollWaste() {
-    boolean wasReported = isWasteReported;
-    isWasteReported = false;
-    return wasReported;
+  public boolean pollRevocationRequest() {
+    boolean wasRequested = isRevocationRequested;
+    isRevocationRequested = false;
+    return wasRequested;
   }
 
   /** Thread-safe. */
@@ -158,7 +158,7 @@ public final class ReuseFilter implements ReuseObserver {
     credit = (int) Math.clamp(credit + balance, credit - credit / MAX_LOSS_DIVISOR - 2, MAX_CREDIT);
     unusedCount = 0;
     if (credit < 0) {
-      isWasteReported = true;
+      isRevocationRequested = true;
       minReuseCount = COMMON_WINDOW_REUSE_COUNT;
       remainingBackoffWindowCount = backoffWindowCount;
       backoffWindowCount = Math.min(2 * backoffWindowCount, MAX_BACKOFF_WINDOW_COUNT);

@@ -217,7 +217,7 @@ public final class Dispatcher {
       return;
     }
     deadlines.add(request);
-    if (request.endpoint.reuseFilter.pollWaste()) {
+    if (request.endpoint.reuseFilter.pollRevocationRequest()) {
       manager.revokeUnusedResults(request.endpoint.reuseFilter);
     }
     if (mayUseCache(request.frame) && savesResults(request.endpoint) && request.shouldSave()) {

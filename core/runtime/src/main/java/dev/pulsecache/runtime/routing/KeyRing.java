@@ -35,7 +35,7 @@ final class KeyRing {
   private static final int POSITION_BITS = 60;
   private static final long RING_SIZE = 1L << POSITION_BITS;
   private static final int TOKEN_COUNT = 16;
-  private static final int DONOR_COUNT = 2;
+  private static final int SPLIT_SHARE_COUNT = 2;
   private static final Pattern ORDINAL = Pattern.compile(".*-(\\d{1,6})");
 
   /** By instance index: its ordinal or the hash of its name, which no other instance affects. */
@@ -75,13 +75,14 @@ final class KeyRing {
     shares.add(new Share(0, List.of(new Range(0, RING_SIZE, new int[0]))));
     long maxOrdinal = LongStream.of(ordinals).max().orElse(0);
     for (int ordinal = 1; ordinal <= maxOrdinal; ordinal++) {
-      List<Share> donors =
-          Stream.generate(shares::remove).limit(Math.min(DONOR_COUNT, ordinal)).toList();
-      long equalSize = donors.stream().mapToLong(donor -> donor.size).sum() / (donors.size() + 1);
-      List<Range> donated = new ArrayList<>();
-      donors.forEach(donor -> donor.shrinkTo(equalSize, donated));
-      shares.addAll(donors);
-      shares.add(new Share(ordinal, donated));
+      List<Share> sources =
+          Stream.generate(shares::remove).limit(Math.min(SPLIT_SHARE_COUNT, ordinal)).toList();
+      long equalSize =
+          sources.stream().mapToLong(source -> source.size).sum() / (sources.size() + 1);
+      List<Range> movedRanges = new ArrayList<>();
+      sources.forEach(source -> source.shrinkTo(equalSize, movedRanges));
+      shares.addAll(sources);
+      shares.add(new Share(ordinal, movedRanges));
     }
     int[] indexesByOrdinal = new int[shares.size()];
     Arrays.fill(indexesByOrdinal, NO_INSTANCE);
@@ -157,9 +158,9 @@ final class KeyRing {
     return NO_INSTANCE;
   }
 
-  /** {@code donorOrdinals} are its earlier owners, the latest first. */
+  /** {@code previousOrdinals} are its earlier owners, the latest first. */
   @SuppressWarnings("ArrayRecordComponent") // Never modified.
-  private record Range(long start, long size, int[] donorOrdinals) {}
+  private record Range(long start, long size, int[] previousOrdinals) {}
 
   /** The ranges of one ordinal, while the ring is being split. */
   private static final class Share {
@@ -174,19 +175,20 @@ final class KeyRing {
     }
 
     int[] listOwners(Range range) {
-      return IntStream.concat(IntStream.of(ordinal), IntStream.of(range.donorOrdinals)).toArray();
+      return IntStream.concat(IntStream.of(ordinal), IntStream.of(range.previousOrdinals))
+          .toArray();
     }
 
-    /** Moves the excess to {@code donated}, from the end of the largest range. */
-    void shrinkTo(long newSize, List<Range> donated) {
+    /** Moves the excess to {@code movedRanges}, from the end of the largest range. */
+    void shrinkTo(long newSize, List<Range> movedRanges) {
       while (size > newSize) {
         Range largest = Collections.max(ranges, Comparator.comparingLong(Range::size));
         long keptSize = Math.max(0, largest.size - (size - newSize));
         ranges.remove(largest);
         if (keptSize > 0) {
-          ranges.add(new Range(largest.start, keptSize, largest.donorOrdinals));
+          ranges.add(new Range(largest.start, keptSize, largest.previousOrdinals));
         }
-        donated.add(
+        movedRanges.add(
             new Range(largest.start + keptSize, largest.size - keptSize, listOwners(largest)));
         size -= largest.size - keptSize;
       }

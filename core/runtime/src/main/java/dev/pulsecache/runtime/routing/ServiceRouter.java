@@ -18,9 +18,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Routes the calls to one service. Event loop only.
  *
- * <p>A call goes to the best healthy instance for its routing key, or spills to the runner-up if
- * that instance is much busier or sheds the call. An instance that is warming up, or that owns a
- * hot range, leaves some of its calls to the runner-up.
+ * <p>A call goes to the best healthy instance for its routing key, or spills to the second best if
+ * that instance is much busier or sheds the call. An instance that is warming up or slow, or that
+ * owns a hot range, leaves some of its calls to the second best.
  */
 final class ServiceRouter implements Router {
   private static final int MAX_ATTEMPT_COUNT = 8;
@@ -76,7 +76,7 @@ final class ServiceRouter implements Router {
       } else {
         newMembers.add(peer);
         if (!members.isEmpty()) {
-          peer.getSlowStart().beginWarmUp();
+          peer.getKeyShare().beginWarmUp();
         }
       }
     }
@@ -142,14 +142,14 @@ final class ServiceRouter implements Router {
     private int spillIfBusy(int index) {
       Peer peer = members.get(index);
       int next = KeyRing.NO_INSTANCE;
-      if (!peer.getSlowStart().admitCall() || subset.load.isAboveBound(index)) {
+      if (!peer.getKeyShare().containsKey(routingHash) || subset.load.isAboveBound(index)) {
         next = subset.findInstance(routingHash, this::hasSpareCapacity);
       } else if (peer.getPendingCount() >= SPILL_MIN_PENDING_COUNT) {
-        int runnerUp = findBestInstance(peer, true);
-        if (runnerUp != KeyRing.NO_INSTANCE
-            && members.get(runnerUp).getPendingCount() * SPILL_LOAD_RATIO
+        int secondIndex = findBestInstance(peer, true);
+        if (secondIndex != KeyRing.NO_INSTANCE
+            && members.get(secondIndex).getPendingCount() * SPILL_LOAD_RATIO
                 < peer.getPendingCount()) {
-          next = runnerUp;
+          next = secondIndex;
         }
       }
       return next == KeyRing.NO_INSTANCE ? index : next;
@@ -157,7 +157,9 @@ final class ServiceRouter implements Router {
 
     private boolean hasSpareCapacity(int index) {
       Peer peer = members.get(index);
-      return !subset.load.isAboveBound(index) && peer.getSlowStart().isWarm() && peer.checkHealth();
+      return !subset.load.isAboveBound(index)
+          && peer.getKeyShare().containsKey(routingHash)
+          && peer.checkHealth();
     }
 
     private int findBestInstance(@Nullable Peer excluded, boolean mustBeHealthy) {

@@ -55,14 +55,14 @@ class ReuseFilterTest {
   @Test
   void savesEverythingWhileReuseRepaysIt() {
     assertThat(countAdmittedNewKeys(100_000, 2)).isEqualTo(100_000);
-    assertThat(filter.pollWaste()).isFalse();
+    assertThat(filter.pollRevocationRequest()).isFalse();
   }
 
   @Test
   void stopsSavingTheTailBesidePopularKeysButSavesARepeatedKey() {
     assertThat(countAdmittedNewKeys(100_000, 20)).isLessThan(100);
-    assertThat(filter.pollWaste()).isTrue();
-    assertThat(filter.pollWaste()).isFalse();
+    assertThat(filter.pollRevocationRequest()).isTrue();
+    assertThat(filter.pollRevocationRequest()).isFalse();
 
     assertThat(admitKey(1)).isFalse();
     countAdmittedNewKeys(300, 20);

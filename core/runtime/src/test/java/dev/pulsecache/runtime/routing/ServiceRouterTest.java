@@ -95,6 +95,33 @@ class ServiceRouterTest {
     assertThat(earlyCount).isBetween(finalCount / 5, finalCount / 3);
   }
 
+  @Test
+  void keysLeaveAnInstanceOnlyWhileItStaysSlow() {
+    var router = new ServiceRouter("a");
+    List<Peer> peers = createPeers(4);
+    router.setPeers(peers, 8);
+    List<String> owners = getOwners(router);
+    int ownedCount = Collections.frequency(owners, "leaf-0");
+
+    recordSlowCalls(peers.getFirst(), 1000);
+    assertThat(getOwners(router)).isEqualTo(owners);
+
+    recordSlowCalls(peers.getFirst(), 5000);
+    List<String> moved = getOwners(router);
+    assertThat(Collections.frequency(moved, "leaf-0")).isBetween(ownedCount / 20, ownedCount / 5);
+    assertThat(getOwners(router)).isEqualTo(moved);
+
+    nowNs += 10_000_000_000L;
+    assertThat(getOwners(router)).isEqualTo(owners);
+  }
+
+  private void recordSlowCalls(Peer peer, int durationMs) {
+    for (int step = 0; step < durationMs; step++) {
+      nowNs += 1_000_000;
+      peer.getKeyShare().recordCall(true, nowNs);
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({"READ_UNSAVED, 200", "READ, 64", "WRITE, 16"})
   void subsetSizeDependsOnTheKindOfCall(RequestKind kind, int expectedCount) {
