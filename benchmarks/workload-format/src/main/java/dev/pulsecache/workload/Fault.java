@@ -1,10 +1,14 @@
 package dev.pulsecache.workload;
 
+import dev.pulsecache.config.ProcessConfig;
 import dev.pulsecache.workload.expression.ListValue;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.OptionalDouble;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * A fault that starts {@code atS} seconds into the run.
@@ -70,6 +74,27 @@ public record Fault(
 
   /** One store replica, whether or not it leads. */
   public record StoreReplica(int shard, int index) implements Target {}
+
+  /** Every process on {@code share} of the hosts, rounded up. */
+  public record Hosts(double share) implements Target {
+    /** Selects hosts at even intervals in the order of their names. */
+    public List<ProcessConfig> selectProcesses(List<ProcessConfig> processes) {
+      List<String> hosts =
+          processes.stream()
+              .map(process -> process.linkAddress().host())
+              .distinct()
+              .sorted()
+              .toList();
+      int count = (int) Math.ceil(share * hosts.size() - 1e-9);
+      Set<String> selected =
+          IntStream.range(0, count)
+              .mapToObj(index -> hosts.get(index * hosts.size() / count))
+              .collect(Collectors.toSet());
+      return processes.stream()
+          .filter(process -> selected.contains(process.linkAddress().host()))
+          .toList();
+    }
+  }
 
   /** Every cached result, dropped at once. */
   public record AllCaches() implements Target {}

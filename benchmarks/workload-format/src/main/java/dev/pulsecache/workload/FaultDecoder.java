@@ -28,7 +28,8 @@ record FaultDecoder(
     INSTANCE,
     ALL_INSTANCES,
     ROW_LEADER,
-    STORE_REPLICA
+    STORE_REPLICA,
+    HOSTS
   }
 
   private enum Direction {
@@ -103,6 +104,7 @@ record FaultDecoder(
               node.get("services").isPresent()
                   ? node.get("services").asList(this::decodeServiceName)
                   : List.copyOf(services.keySet()));
+      case HOSTS -> new Fault.Hosts(node.get("share").asDouble(1e-6, 1));
       case ROW_LEADER -> decodeRowLeader(node.get("table"), node.get("key"));
       case STORE_REPLICA ->
           new Fault.StoreReplica(decodeIndex(node.get("shard")), decodeIndex(node.get("index")));

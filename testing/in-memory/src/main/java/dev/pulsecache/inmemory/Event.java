@@ -1,31 +1,27 @@
 package dev.pulsecache.inmemory;
 
-import dev.pulsecache.transport.IoLoop;
-import org.jspecify.annotations.Nullable;
+import java.util.Queue;
 
-/** A timer or a message. Its order does not depend on which thread created it first. */
-final class Event implements Comparable<Event>, IoLoop.Timer {
-  final long timeNs;
-  final SimulatedProcess source;
-  final long sequence;
+/** A timer or a packet. Its order does not depend on which thread created it first. */
+abstract class Event implements Comparable<Event> {
+  /** Must not change while the event is in a priority queue. */
+  long timeNs;
 
-  /** Null once it is cancelled. */
-  volatile @Nullable Runnable task;
+  private final long sequence;
 
-  Event(long timeNs, SimulatedProcess source, Runnable task) {
+  Event(long timeNs, SimulatedProcess source) {
     this.timeNs = timeNs;
-    this.source = source;
     this.sequence = source.allocateSequence();
-    this.task = task;
+  }
+
+  /** Returns the time of the head of {@code events}, or {@link Long#MAX_VALUE}. */
+  static long getFirstTimeNs(Queue<? extends Event> events) {
+    Event first = events.peek();
+    return first == null ? Long.MAX_VALUE : first.timeNs;
   }
 
   @Override
-  public void cancel() {
-    task = null;
-  }
-
-  @Override
-  public int compareTo(Event other) {
+  public final int compareTo(Event other) {
     return timeNs != other.timeNs
         ? Long.compare(timeNs, other.timeNs)
         : Long.compare(sequence, other.sequence);

@@ -26,11 +26,13 @@ final class InMemoryLink implements Link {
   /** The other end, once the link is established. */
   private @Nullable InMemoryLink remote;
 
+  private @Nullable TcpStream stream;
+
   /** The frames of the next write. */
   private @Nullable List<Frame> output;
 
   private String peerId;
-  private long lastArrivalNs;
+
   private boolean isOutbound;
   private boolean isOpen = true;
 
@@ -75,7 +77,7 @@ final class InMemoryLink implements Link {
       refusal = describeMismatch("instance id", server.instanceId, expectedPeerId);
     } else {
       var accepted = new InMemoryLink(server, transport.instanceId);
-      accepted.remote = this;
+      accepted.setRemote(this);
       accepted.sendToRemote(() -> handleHandshake(accepted));
       LinkListener acceptedListener = acceptor.apply(accepted);
       accepted.listener = acceptedListener;
@@ -100,7 +102,7 @@ final class InMemoryLink implements Link {
     }
     requireNonNull(handshakeTimer).cancel();
     handshakeTimer = null;
-    remote = accepted;
+    setRemote(accepted);
     peerId = accepted.transport.instanceId;
     process.loop.requestFlush(this::writeOutput);
   }
@@ -149,13 +151,13 @@ final class InMemoryLink implements Link {
       output = null;
       transport.getStatistics().recordWrite(0);
       process.writeObserver.recordWrite(receiver.process, frames);
-      chargeSocketCall(frames);
+      chargeFrames(frames);
       sendToRemote(() -> receiver.receiveFrames(frames));
     }
   }
 
   private void receiveFrames(List<Frame> frames) {
-    chargeSocketCall(frames);
+    chargeFrames(frames);
     try {
       for (int index = 0; index < frames.size() && isOpen; index++) {
         requireNonNull(listener).onFrame(frames.get(index));
@@ -166,14 +168,32 @@ final class InMemoryLink implements Link {
     }
   }
 
-  private void chargeSocketCall(List<Frame> frames) {
+  private void chargeFrames(List<Frame> frames) {
     CostModel costs = process.simulation.costs;
-    process.consumeCpu(costs.socketCallNs() + frames.size() * costs.frameNs());
+    long durationNs = 0;
+    for (Frame frame : frames) {
+      durationNs += costs.frameNs() + countKeys(frame) * costs.keyNs();
+    }
+    process.consumeCpu(durationNs);
+  }
+
+  private static int countKeys(Frame frame) {
+    return switch (frame) {
+      case Frame.Invalidate invalidate -> invalidate.grantIds().length;
+      case Frame.Ack ack -> ack.grantIds().length;
+      case Frame.Release release -> release.grantIds().length;
+      case Frame.Reclaim reclaim -> reclaim.calls().size();
+      default -> 0;
+    };
+  }
+
+  private void setRemote(InMemoryLink otherEnd) {
+    remote = otherEnd;
+    stream = new TcpStream(process, otherEnd.process);
   }
 
   private void sendToRemote(Runnable task) {
-    lastArrivalNs = Math.max(lastArrivalNs, process.drawArrivalNs());
-    requireNonNull(remote).process.loop.addEvent(new Event(lastArrivalNs, process, task));
+    requireNonNull(stream).write(task);
   }
 
   void sendReset() {

@@ -1,143 +1,306 @@
 package dev.pulsecache.inmemory;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.pulsecache.replication.Member;
 import dev.pulsecache.replication.NotLeaderException;
+import dev.pulsecache.replication.ReplicaSettings;
 import dev.pulsecache.replication.ReplicatedLog;
 import dev.pulsecache.replication.StateMachine;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Queue;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One replica of a {@link LogGroup}. An entry is committed when it reaches the followers, half a
- * round trip before its leader learns of that, so a crash can leave its outcome unknown.
+ * A Raft replica with pre-votes and the timeouts of the real one. Its messages pass through the
+ * hosts' queues, so congestion causes elections. An append request carries the leader's whole log
+ * by reference, so there is no log matching and no snapshot. Its disk survives every crash.
  */
 final class InMemoryLog implements ReplicatedLog {
-  private static final long NO_TERM = -1;
-  private static final long DISK_SYNC_NS = 500_000;
+  private static final int LEADER_TIMEOUT_TICKS = 6;
+  private static final int QUORUM_TIMEOUT_TICKS = 12;
+  private static final int ELECTION_TIMEOUT_TICKS = 2;
+  private static final int MAX_ELECTION_TIMEOUT_FACTOR = 16;
 
-  /** A proposal, or a leadership check if it has no {@code entry}. */
-  private record QuorumRound(
-      LogGroup.@Nullable Entry entry, long arrivalNs, CompletableFuture<Long> future) {}
-
-  final String id;
-  final SimulatedProcess process;
-
-  // The driver reads these between windows.
-  long resignedTerm = NO_TERM;
-  @Nullable String successorId;
-
-  private final LogGroup group;
-  private final StateMachine stateMachine;
-  private final Queue<QuorumRound> sentRounds = new ArrayDeque<>();
-  private final Queue<QuorumRound> confirmedRounds = new ArrayDeque<>();
-  private final CompletableFuture<Void> termination = new CompletableFuture<>();
-  private long leaderTerm = NO_TERM;
-  private int appliedCount;
-
-  InMemoryLog(LogGroup group, String id, SimulatedProcess process, StateMachine stateMachine) {
-    this.group = group;
-    this.id = id;
-    this.process = process;
-    this.stateMachine = stateMachine;
+  private enum BallotType {
+    PRE_VOTE,
+    VOTE
   }
 
-  boolean isRunning() {
-    return process.isRunning() && !termination.isDone();
-  }
+  private static final class Ballot {
+    final BallotType type;
+    int voteCount;
 
-  /** Driver only. */
-  void follow(int entryCount) {
-    if (appliedCount < entryCount) {
-      process.loop.execute(() -> applyEntries(entryCount));
+    Ballot(BallotType type) {
+      this.type = type;
     }
   }
 
-  /** Driver only. */
-  void lead(long term, int entryCount) {
-    process.loop.execute(
+  final SimulatedProcess process;
+
+  private final String id;
+  private final List<String> peerIds;
+  private final long tickIntervalNs;
+  private final StateMachine stateMachine;
+
+  /** The newest life of each member. It changes only between windows. */
+  private final Map<String, InMemoryLog> replicasById;
+
+  private final Map<InMemoryLog, TcpStream> streamsByPeer = new HashMap<>();
+  private final CompletableFuture<Void> termination = new CompletableFuture<>();
+
+  // These survive a restart.
+  private long term;
+  private @Nullable String votedId;
+  private LogNode lastEntry = LogNode.EMPTY;
+  private long wonElectionCount;
+
+  private LogNode appliedEntry = LogNode.EMPTY;
+  private volatile @Nullable String leaderId;
+  private @Nullable Leadership leadership;
+  private @Nullable Ballot ballot;
+  private boolean isLeadershipReported;
+  private boolean hasLed;
+  private int silentTickCount;
+  private int electionTimeoutFactor = 1;
+
+  InMemoryLog(
+      ReplicaSettings settings,
+      Map<String, InMemoryLog> replicasById,
+      SimulatedProcess process,
+      StateMachine stateMachine) {
+    this.id = settings.localId();
+    this.peerIds = settings.getPeerIds();
+    this.tickIntervalNs = settings.leaderTimeout().toNanos() / LEADER_TIMEOUT_TICKS;
+    this.replicasById = replicasById;
+    this.process = process;
+    this.stateMachine = stateMachine;
+    InMemoryLog previous = replicasById.get(id);
+    if (previous != null) {
+      term = previous.term;
+      votedId = previous.votedId;
+      lastEntry = previous.lastEntry;
+      wonElectionCount = previous.wonElectionCount;
+    } else if (settings.members().getFirst().id().equals(id)) {
+      process.loop.execute(() -> startBallot(BallotType.PRE_VOTE));
+    }
+    process.loop.scheduleWithFixedDelay(this::handleTick, tickIntervalNs);
+  }
+
+  long getLastIndex() {
+    return lastEntry.index;
+  }
+
+  long getWonElectionCount() {
+    return wonElectionCount;
+  }
+
+  private void handleTick() {
+    if (leadership != null) {
+      leadership.sendHeartbeats();
+      if (leadership.countSilentTicks() >= QUORUM_TIMEOUT_TICKS) {
+        becomeFollower();
+      }
+    } else if (ballot == null
+        && !termination.isDone()
+        && (++silentTickCount >= LEADER_TIMEOUT_TICKS || hasLeaderExited())) {
+      startBallot(BallotType.PRE_VOTE);
+    }
+  }
+
+  /** A real follower sees its connection close, and a new one refused. */
+  private boolean hasLeaderExited() {
+    return leaderId != null && requireNonNull(replicasById.get(leaderId)).process.isStopped();
+  }
+
+  /** Runs {@code handler} on the peer's loop, after the peer has adopted this replica's term. */
+  private void sendMessage(String peerId, Consumer<InMemoryLog> handler) {
+    InMemoryLog peer = replicasById.get(peerId);
+    if (peer == null) {
+      return;
+    }
+    long senderTerm = term;
+    long messageNs = process.simulation.costs.frameNs();
+    process.consumeCpu(messageNs);
+    streamsByPeer
+        .computeIfAbsent(peer, _ -> new TcpStream(process, peer.process))
+        .write(
+            () -> {
+              if (!peer.termination.isDone()) {
+                peer.process.consumeCpu(messageNs);
+                peer.adoptTerm(senderTerm);
+                handler.accept(peer);
+              }
+            });
+  }
+
+  private void adoptTerm(long newTerm) {
+    if (newTerm > term) {
+      becomeFollower();
+      term = newTerm;
+      votedId = null;
+    }
+  }
+
+  private void becomeFollower() {
+    Leadership ended = leadership;
+    leadership = null;
+    leaderId = null;
+    ballot = null;
+    silentTickCount = 0;
+    if (isLeadershipReported) {
+      isLeadershipReported = false;
+      stateMachine.onLeadershipStopped(term);
+    }
+    if (ended != null) {
+      ended.failRounds();
+    }
+  }
+
+  private void startBallot(BallotType type) {
+    if (type != BallotType.PRE_VOTE) {
+      adoptTerm(term + 1);
+      votedId = id;
+    }
+    var started = new Ballot(type);
+    ballot = started;
+    leaderId = null;
+    long candidateTerm = term;
+    LogNode candidateLog = lastEntry;
+    for (String peerId : peerIds) {
+      sendMessage(
+          peerId,
+          peer -> {
+            boolean isGranted = peer.handleVoteRequest(type, id, candidateTerm, candidateLog);
+            peer.sendMessage(id, candidate -> candidate.handleVoteResponse(started, isGranted));
+          });
+    }
+    double timeoutTicks =
+        ELECTION_TIMEOUT_TICKS * electionTimeoutFactor * process.getRandom().nextDouble(1, 1.5);
+    electionTimeoutFactor = Math.min(2 * electionTimeoutFactor, MAX_ELECTION_TIMEOUT_FACTOR);
+    process.loop.schedule(
         () -> {
-          applyEntries(entryCount);
-          leaderTerm = term;
-          successorId = null;
-          stateMachine.onLeadershipStarted(term);
+          if (started.equals(ballot)) {
+            startBallot(BallotType.PRE_VOTE);
+          }
+        },
+        (long) (timeoutTicks * tickIntervalNs));
+    handleVoteResponse(started, true);
+  }
+
+  private boolean handleVoteRequest(
+      BallotType type, String candidateId, long candidateTerm, LogNode candidateLog) {
+    if (candidateTerm < term || candidateLog.isBefore(lastEntry)) {
+      return false;
+    }
+    if (type == BallotType.PRE_VOTE) {
+      return leaderId == null;
+    }
+    if (votedId == null) {
+      votedId = candidateId;
+    }
+    return candidateId.equals(votedId);
+  }
+
+  private void handleVoteResponse(Ballot answered, boolean isGranted) {
+    if (!isGranted || !answered.equals(ballot) || ++answered.voteCount <= peerIds.size() / 2) {
+      return;
+    }
+    if (answered.type == BallotType.PRE_VOTE) {
+      startBallot(BallotType.VOTE);
+      return;
+    }
+    setLeader(id);
+    wonElectionCount++;
+    if (!hasLed && term > 1) {
+      process.startUncompiledCode();
+    }
+    hasLed = true;
+    lastEntry = lastEntry.appendEntry(term, new byte[0]);
+    leadership = new Leadership(this, term, peerIds);
+    var _ =
+        leadership
+            .startRound(false)
+            .thenAccept(
+                startedTerm -> {
+                  isLeadershipReported = true;
+                  process.loop.runTask(() -> stateMachine.onLeadershipStarted(startedTerm));
+                });
+  }
+
+  private void setLeader(String newLeaderId) {
+    leaderId = newLeaderId;
+    ballot = null;
+    silentTickCount = 0;
+    electionTimeoutFactor = 1;
+  }
+
+  /** Sends the log to a follower, and runs {@code onAccepted} when it has confirmed that. */
+  void sendAppendRequest(String followerId, Runnable onAccepted) {
+    long leaderTerm = term;
+    LogNode leaderLog = lastEntry;
+    long commitIndex = appliedEntry.index;
+    sendMessage(
+        followerId,
+        follower -> {
+          boolean isAccepted = follower.handleAppendRequest(id, leaderTerm, leaderLog, commitIndex);
+          follower.sendMessage(
+              id,
+              leader -> {
+                if (isAccepted && equals(leader)) {
+                  onAccepted.run();
+                }
+              });
         });
   }
 
-  void endTerm(long term) {
-    if (term != leaderTerm) {
-      return;
+  private boolean handleAppendRequest(
+      String senderId, long leaderTerm, LogNode leaderLog, long commitIndex) {
+    if (leaderTerm < term) {
+      return false;
     }
-    leaderTerm = NO_TERM;
-    resignedTerm = term;
-    List<QuorumRound> rounds = new ArrayList<>(confirmedRounds);
-    rounds.addAll(sentRounds);
-    confirmedRounds.clear();
-    sentRounds.clear();
-    stateMachine.onLeadershipStopped(term);
-    for (QuorumRound round : rounds) {
-      round.future.completeExceptionally(
-          round.entry == null
-              ? createRefusal()
-              : new IllegalStateException("term " + term + " ended; the outcome is unknown"));
+    setLeader(senderId);
+    if (lastEntry.isBefore(leaderLog)) {
+      lastEntry = leaderLog;
+      process.loop.blockFor(process.simulation.costs.diskSyncNs());
     }
+    applyEntries(commitIndex);
+    return true;
   }
 
-  private void applyEntries(int entryCount) {
-    while (appliedCount < entryCount) {
-      LogGroup.Entry entry = group.entries.get(appliedCount++);
-      stateMachine.applyEntry(entry.term(), appliedCount, entry.data());
-    }
-  }
-
-  private CompletableFuture<Long> startRound(LogGroup.@Nullable Entry entry) {
-    var future = new CompletableFuture<Long>();
-    if (leaderTerm == NO_TERM) {
-      process.loop.execute(() -> future.completeExceptionally(createRefusal()));
-    } else {
-      long arrivalNs = process.drawArrivalNs();
-      sentRounds.add(new QuorumRound(entry, arrivalNs, future));
-      process.loop.schedule(this::confirmRounds, arrivalNs - process.getTimeNs());
-    }
-    return future;
-  }
-
-  private void confirmRounds() {
-    while (!sentRounds.isEmpty() && sentRounds.element().arrivalNs <= process.getTimeNs()) {
-      if (!group.canCommit(this, leaderTerm)) {
-        process.loop.schedule(this::confirmRounds, LogGroup.POLL_INTERVAL_NS);
-        return;
+  void applyEntries(long commitIndex) {
+    if (commitIndex > appliedEntry.index) {
+      for (LogNode entry : lastEntry.listEntries(appliedEntry.index, commitIndex)) {
+        appliedEntry = entry;
+        if (entry.data.length > 0) {
+          stateMachine.applyEntry(entry.term, entry.index, entry.data);
+        }
       }
-      QuorumRound round = sentRounds.remove();
-      if (round.entry != null) {
-        group.entries.add(round.entry);
-      }
-      confirmedRounds.add(round);
-      long term = leaderTerm;
-      int entryCount = group.entries.size();
-      process.loop.schedule(
-          () -> {
-            if (term == leaderTerm) {
-              applyEntries(entryCount);
-              confirmedRounds.remove().future.complete(term);
-            }
-          },
-          process.simulation.costs.latencyNs() + DISK_SYNC_NS);
     }
   }
 
-  private NotLeaderException createRefusal() {
-    return new NotLeaderException(id + " does not lead");
+  /** Starts a round for a new entry with {@code data}, or a leadership check if that is null. */
+  private CompletableFuture<Long> startRound(byte @Nullable [] data) {
+    if (leadership == null || !isLeadershipReported) {
+      var refusal = new CompletableFuture<Long>();
+      process.loop.execute(
+          () -> refusal.completeExceptionally(new NotLeaderException(id + " does not lead")));
+      return refusal;
+    }
+    if (data != null) {
+      lastEntry = lastEntry.appendEntry(term, data);
+    }
+    return leadership.startRound(data == null);
   }
 
   @Override
   public CompletableFuture<Void> proposeEntry(byte[] data) {
     var applied = new CompletableFuture<Void>();
     var _ =
-        startRound(new LogGroup.Entry(leaderTerm, data))
+        startRound(data)
             .whenComplete(
                 (_, failure) -> {
                   if (failure == null) {
@@ -155,22 +318,39 @@ final class InMemoryLog implements ReplicatedLog {
   }
 
   @Override
-  public void stepDown(long term) {
-    process.loop.execute(() -> endTerm(term));
+  public void stepDown(long leaderTerm) {
+    process.loop.execute(
+        () -> {
+          if (leadership != null && term == leaderTerm) {
+            becomeFollower();
+          }
+        });
   }
 
   @Override
   public CompletableFuture<Void> transferLeadership(String memberId) {
-    long term = leaderTerm;
-    successorId = memberId;
-    return startRound(null).thenRun(() -> endTerm(term));
+    return checkLeadership()
+        .thenAcceptAsync(
+            leaderTerm -> {
+              if (term != leaderTerm) {
+                return;
+              }
+              becomeFollower();
+              sendAppendRequest(memberId, () -> {});
+              sendMessage(
+                  memberId,
+                  successor -> {
+                    if (successor.term == leaderTerm) {
+                      successor.startBallot(BallotType.VOTE);
+                    }
+                  });
+            },
+            process.loop);
   }
 
   @Override
   public List<String> getReadyFollowerIds() {
-    return leaderTerm == NO_TERM
-        ? List.of()
-        : group.streamConnectedPeers(this).map(peer -> peer.id).toList();
+    return leadership == null ? List.of() : leadership.getReadyFollowerIds();
   }
 
   /** Replicas find each other by id, so addresses do not matter. */
@@ -179,12 +359,12 @@ final class InMemoryLog implements ReplicatedLog {
 
   @Override
   public @Nullable String getLeaderId() {
-    return group.getLeaderId();
+    return leaderId;
   }
 
   @Override
   public boolean isReady() {
-    return getLeaderId() != null;
+    return leaderId != null;
   }
 
   @Override
@@ -195,13 +375,13 @@ final class InMemoryLog implements ReplicatedLog {
   @Override
   public void stopAfterFailure(Throwable cause) {
     process.simulation.recordFailure(process, cause);
-    stepDown(leaderTerm);
+    stepDown(term);
     termination.completeExceptionally(cause);
   }
 
   @Override
   public void close() {
-    process.loop.runUnlessStopped(() -> endTerm(leaderTerm));
+    process.loop.runUnlessStopped(this::becomeFollower);
     termination.complete(null);
   }
 }

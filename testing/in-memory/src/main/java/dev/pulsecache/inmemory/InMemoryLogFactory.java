@@ -8,23 +8,24 @@ import dev.pulsecache.transport.IoLoop;
 import java.util.HashMap;
 import java.util.Map;
 
-/**
- * Opens replicated logs on the loops of {@link SimulatedProcess}es. They have the contract and the
- * timing of Raft, but not its algorithm: each group has one list of committed entries, which
- * survives every crash, and the simulation's driver elects its leaders. Driver only.
- */
+/** Opens {@link InMemoryLog}s on the loops of {@link SimulatedProcess}es. Driver only. */
 public final class InMemoryLogFactory implements ReplicatedLog.Factory {
-  private final Map<String, LogGroup> groupsById = new HashMap<>();
+  private final Map<String, Map<String, InMemoryLog>> replicasByGroupId = new HashMap<>();
 
   @Override
   public ReplicatedLog open(
       ReplicaSettings settings, IoLoop loop, ChannelFactory unused, StateMachine stateMachine) {
-    SimulatedProcess process = ((SimulatedLoop) loop).process;
-    LogGroup group =
-        groupsById.computeIfAbsent(
-            settings.groupId(), _ -> new LogGroup(process.simulation, settings));
-    var log = new InMemoryLog(group, settings.localId(), process, stateMachine);
-    group.addReplica(log);
+    var replicasById = replicasByGroupId.computeIfAbsent(settings.groupId(), _ -> new HashMap<>());
+    var log = new InMemoryLog(settings, replicasById, ((SimulatedLoop) loop).process, stateMachine);
+    replicasById.put(settings.localId(), log);
     return log;
+  }
+
+  /** Returns the number of terms, over all groups, that have had a leader. */
+  public long countElections() {
+    return replicasByGroupId.values().stream()
+        .flatMap(replicasById -> replicasById.values().stream())
+        .mapToLong(InMemoryLog::getWonElectionCount)
+        .sum();
   }
 }

@@ -11,38 +11,51 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The event loop of a {@link SimulatedProcess}. It has no thread: the simulation runs it for one
- * window of time on any of its threads. Its clock advances as it is charged for work, so what
- * arrives meanwhile waits, and is batched into the next iteration.
+ * The event loop of a {@link SimulatedProcess}. It has no thread: its host runs it, one time slice
+ * at a time. An iteration executes at once, and is charged for its work. Its writes leave when the
+ * host has given it that much CPU time. What arrives meanwhile is batched into the next iteration.
  */
-final class SimulatedLoop implements IoLoop {
+final class SimulatedLoop implements IoLoop, SimulatedThread {
   /** Makes time advance even while tasks only resubmit themselves. */
   private static final long TASK_NS = 20;
 
   private static final int MAX_TASKS_PER_ITERATION = 100_000;
+
+  private static final long CPU_NS_PER_PAUSE = 1_000_000_000;
+
+  /** Code that a JVM has never run is this much slower, for this much work. */
+  private static final long UNCOMPILED_SLOWDOWN = 10;
+
+  private static final long UNCOMPILED_WORK_NS = 300_000_000;
 
   final SimulatedProcess process;
 
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final List<Runnable> iterationHooks = new CopyOnWriteArrayList<>();
 
-  /** Events from other threads. It is also the lock of itself and of {@link #firstInboxNs}. */
-  private final List<Event> inbox = new ArrayList<>();
-
-  private volatile long firstInboxNs = Long.MAX_VALUE;
-
-  // Confined to the thread that runs the loop, and to the driver between windows.
-  private final PriorityQueue<Event> events = new PriorityQueue<>();
-  private final List<Event> blockedMessages = new ArrayList<>();
+  // Confined to the thread that runs the host, and to the driver between windows.
+  private final Queue<OneShotTimer> timers = new PriorityQueue<>();
+  private final Queue<Packet> receivedPackets = new ArrayDeque<>();
+  private final List<Packet> blockedPackets = new ArrayList<>();
+  private final Queue<Packet> writtenPackets = new ArrayDeque<>();
   private final Queue<Runnable> beforeFlushTasks = new ArrayDeque<>();
   private final Queue<Runnable> flushTasks = new ArrayDeque<>();
   private @Nullable Thread runningThread;
   private long nextEventNs = Long.MAX_VALUE;
   private long localTimeNs;
+  private long sliceEndNs;
+  private long iterationCount;
   private long busyNs;
+  private long nextPauseBusyNs;
+  private long remainingUncompiledNs;
+
+  // What remains of the current iteration: first CPU time, and then time without a core.
+  private long remainingCpuNs;
+  private long remainingBlockedNs;
 
   SimulatedLoop(SimulatedProcess process) {
     this.process = process;
+    this.nextPauseBusyNs = process.getRandom().nextLong(CPU_NS_PER_PAUSE);
   }
 
   long getTimeNs() {
@@ -53,67 +66,132 @@ final class SimulatedLoop implements IoLoop {
     return busyNs;
   }
 
-  void consumeCpu(long durationNs) {
+  void consumeCpu(long nominalDurationNs) {
+    long uncompiledNs = Math.min(remainingUncompiledNs, nominalDurationNs);
+    remainingUncompiledNs -= uncompiledNs;
+    long durationNs =
+        process.host.capacity.scaleDurationNs(
+            nominalDurationNs + (UNCOMPILED_SLOWDOWN - 1) * uncompiledNs);
     localTimeNs = getTimeNs() + durationNs;
+    remainingCpuNs += durationNs;
+  }
+
+  void startUncompiledCode() {
+    remainingUncompiledNs = UNCOMPILED_WORK_NS;
+  }
+
+  /** Lengthens the current iteration without using a core. */
+  void blockFor(long durationNs) {
+    localTimeNs = getTimeNs() + durationNs;
+    remainingBlockedNs += durationNs;
+  }
+
+  @Override
+  public long getRunnableNs() {
+    if (!process.isRunning()) {
+      return Long.MAX_VALUE;
+    }
+    return remainingCpuNs > 0 || !tasks.isEmpty() ? sliceEndNs : Math.max(sliceEndNs, nextEventNs);
+  }
+
+  /** Starts or continues an iteration. */
+  @Override
+  public long runTimeSlice(long startNs, long maxDurationNs) {
+    if (remainingCpuNs == 0) {
+      runIteration(startNs);
+    }
+    long durationNs = Math.min(remainingCpuNs, maxDurationNs);
+    remainingCpuNs -= durationNs;
     busyNs += durationNs;
-  }
-
-  /** Returns when the next iteration starts, or {@link Long#MAX_VALUE}. */
-  long getNextIterationNs() {
-    return Math.max(getTimeNs(), tasks.isEmpty() ? Math.min(nextEventNs, firstInboxNs) : 0);
-  }
-
-  void addEvent(Event event) {
-    if (inEventLoop()) {
-      events.add(event);
-      nextEventNs = Math.min(nextEventNs, event.timeNs);
-    } else if (!process.isStopped()) {
-      synchronized (inbox) {
-        inbox.add(event);
-        firstInboxNs = Math.min(firstInboxNs, event.timeNs);
-      }
+    sliceEndNs = startNs + durationNs;
+    if (remainingCpuNs == 0) {
+      sliceEndNs += remainingBlockedNs;
+      remainingBlockedNs = 0;
+      sendPackets(sliceEndNs);
     }
+    return durationNs;
   }
 
-  /** Delivers, in their order, the messages that a partition held back. As TCP, it loses none. */
-  void retryBlockedMessages() {
-    blockedMessages.forEach(this::addEvent);
-    blockedMessages.clear();
-  }
-
-  /** Runs the iterations that start before {@code endNs}, by which no further message arrives. */
-  void runUntil(long endNs) {
+  private void runIteration(long startNs) {
+    CostModel costs = process.simulation.costs;
     runningThread = Thread.currentThread();
-    synchronized (inbox) {
-      inbox.forEach(this::addEvent);
-      inbox.clear();
-      firstInboxNs = Long.MAX_VALUE;
+    localTimeNs = Math.max(localTimeNs, startNs);
+    iterationCount++;
+    if (nextEventNs > sliceEndNs && tasks.isEmpty()) {
+      consumeCpu(costs.wakeUpNs());
     }
-    for (long startNs = getNextIterationNs();
-        startNs < endNs && !process.isStopped();
-        startNs = getNextIterationNs()) {
-      localTimeNs = startNs;
-      runEvents(startNs);
-      for (int count = 0; count < MAX_TASKS_PER_ITERATION && !tasks.isEmpty(); count++) {
-        consumeCpu(TASK_NS);
-        runTask(tasks.remove());
-      }
-      finishIteration();
+    if (busyNs >= nextPauseBusyNs) {
+      nextPauseBusyNs += CPU_NS_PER_PAUSE;
+      blockFor((long) (costs.meanPauseNs() * process.getRandom().nextExponential()));
     }
-    runningThread = null;
-  }
-
-  private void runEvents(long dueNs) {
-    while (!events.isEmpty() && events.element().timeNs <= dueNs) {
-      Event event = events.remove();
-      Runnable task = event.task;
-      if (!event.source.canReach(process)) {
-        blockedMessages.add(event);
-      } else if (task != null) {
+    while (!receivedPackets.isEmpty()) {
+      readPacket(receivedPackets.remove());
+    }
+    while (Event.getFirstTimeNs(timers) <= startNs) {
+      Runnable task = timers.remove().task;
+      if (task != null) {
         runTask(task);
       }
     }
-    nextEventNs = events.isEmpty() ? Long.MAX_VALUE : events.element().timeNs;
+    nextEventNs = Event.getFirstTimeNs(timers);
+    for (int count = 0; count < MAX_TASKS_PER_ITERATION && !tasks.isEmpty(); count++) {
+      consumeCpu(TASK_NS);
+      runTask(tasks.remove());
+    }
+    finishIteration();
+    runningThread = null;
+  }
+
+  void writePacket(Packet packet) {
+    consumeCpu(process.simulation.costs.socketCallNs());
+    writtenPackets.add(packet);
+  }
+
+  /** Hands the written packets to the host at {@code timeNs}. */
+  void sendPackets(long timeNs) {
+    while (!writtenPackets.isEmpty()) {
+      Packet packet = writtenPackets.remove();
+      packet.timeNs = Math.max(packet.stream.lastSendNs, timeNs + process.drawSendDelayNs());
+      packet.stream.lastSendNs = packet.timeNs;
+      process.host.schedulePacket(packet);
+    }
+  }
+
+  void receivePacket(Packet packet) {
+    if (!process.isStopped()) {
+      receivedPackets.add(packet);
+      nextEventNs = Math.min(nextEventNs, packet.timeNs);
+    }
+  }
+
+  private void readPacket(Packet packet) {
+    TcpStream stream = packet.stream;
+    if (!stream.sender.canReach(process)) {
+      blockedPackets.add(packet);
+      return;
+    }
+    if (stream.lastReadIteration != iterationCount) {
+      stream.lastReadIteration = iterationCount;
+      consumeCpu(process.simulation.costs.socketCallNs());
+    }
+    for (Packet part = packet; part != null; part = part.next) {
+      runTask(part.delivery);
+    }
+  }
+
+  /** Delivers, in their order, the packets that a partition held back. As TCP, it loses none. */
+  void retryBlockedMessages() {
+    if (!blockedPackets.isEmpty()) {
+      blockedPackets.addAll(receivedPackets);
+      receivedPackets.clear();
+      blockedPackets.forEach(this::receivePacket);
+      blockedPackets.clear();
+    }
+  }
+
+  private void addTimer(OneShotTimer timer) {
+    timers.add(timer);
+    nextEventNs = Math.min(nextEventNs, timer.timeNs);
   }
 
   private void finishIteration() {
@@ -123,7 +201,7 @@ final class SimulatedLoop implements IoLoop {
     }
   }
 
-  private void runTask(Runnable task) {
+  void runTask(Runnable task) {
     try {
       if (!process.isStopped()) {
         task.run();
@@ -155,6 +233,7 @@ final class SimulatedLoop implements IoLoop {
       try {
         task.run();
         finishIteration();
+        sendPackets(getTimeNs());
       } finally {
         runningThread = null;
       }
@@ -163,13 +242,14 @@ final class SimulatedLoop implements IoLoop {
 
   @Override
   public Timer schedule(Runnable task, long delayNs) {
-    var event = new Event(getTimeNs() + Math.clamp(delayNs, 1, Long.MAX_VALUE / 2), process, task);
+    var timer =
+        new OneShotTimer(getTimeNs() + Math.clamp(delayNs, 1, Long.MAX_VALUE / 2), process, task);
     if (inEventLoop()) {
-      addEvent(event);
+      addTimer(timer);
     } else {
-      execute(() -> addEvent(event));
+      execute(() -> addTimer(timer));
     }
-    return event;
+    return timer;
   }
 
   @Override
@@ -204,8 +284,25 @@ final class SimulatedLoop implements IoLoop {
   /** Lets a stopped process's node be collected. */
   void discardWork() {
     tasks.clear();
-    events.clear();
+    timers.clear();
+    receivedPackets.clear();
+    blockedPackets.clear();
     iterationHooks.clear();
+  }
+
+  private static final class OneShotTimer extends Event implements Timer {
+    /** Null once it is cancelled. */
+    volatile @Nullable Runnable task;
+
+    OneShotTimer(long timeNs, SimulatedProcess process, Runnable task) {
+      super(timeNs, process);
+      this.task = task;
+    }
+
+    @Override
+    public void cancel() {
+      task = null;
+    }
   }
 
   private final class PeriodicTimer implements Timer, Runnable {

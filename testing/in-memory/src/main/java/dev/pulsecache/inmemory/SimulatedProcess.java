@@ -28,7 +28,8 @@ public final class SimulatedProcess implements Clock, TransportFactory {
   private static final int SEQUENCE_BITS = 40;
 
   final Simulation simulation;
-  final SimulatedLoop loop = new SimulatedLoop(this);
+  final SimulatedHost host;
+  final SimulatedLoop loop;
   final List<InMemoryTransport> transports = new ArrayList<>();
   WriteObserver writeObserver = (_, _) -> {};
 
@@ -46,13 +47,17 @@ public final class SimulatedProcess implements Clock, TransportFactory {
   private boolean isPaused;
   private volatile boolean isStopped;
 
-  SimulatedProcess(Simulation simulation, String id, int index, SplittableRandom random) {
+  SimulatedProcess(
+      Simulation simulation, SimulatedHost host, String id, int index, SplittableRandom random) {
     this.simulation = simulation;
+    this.host = host;
     this.id = id;
     this.index = index;
     this.random = random;
     this.clockOriginNs = random.nextLong(TimeUnit.DAYS.toNanos(100));
     this.nextSequence = new AtomicLong((long) index << SEQUENCE_BITS);
+    this.loop = new SimulatedLoop(this);
+    host.addLoop(loop);
   }
 
   public String getId() {
@@ -62,6 +67,10 @@ public final class SimulatedProcess implements Clock, TransportFactory {
   /** Returns the number of processes that were created before this one. */
   public int getIndex() {
     return index;
+  }
+
+  public SimulatedHost getHost() {
+    return host;
   }
 
   public IoLoop getLoop() {
@@ -114,9 +123,14 @@ public final class SimulatedProcess implements Clock, TransportFactory {
     return START_EPOCH_MS + wallClockOffsetMs + TimeUnit.NANOSECONDS.toMillis(getTimeNs());
   }
 
-  /** Occupies the process's core. For the loop and its handlers. */
+  /** Occupies a core for {@code durationNs} at speed 1. For the loop and its handlers. */
   public void consumeCpu(long durationNs) {
     loop.consumeCpu(durationNs);
+  }
+
+  /** Slows the next work, as code is slow until the JIT compiler has compiled it. */
+  public void startUncompiledCode() {
+    loop.startUncompiledCode();
   }
 
   /** Returns the CPU time consumed so far. */
@@ -139,14 +153,13 @@ public final class SimulatedProcess implements Clock, TransportFactory {
     }
   }
 
-  /** Runs {@code task} on the loop of {@code receiver}, after the latency. Event loop only. */
+  /** Runs {@code task} on the loop of {@code receiver}, as one packet arrives. Event loop only. */
   public void sendMessage(SimulatedProcess receiver, Runnable task) {
-    receiver.loop.addEvent(new Event(drawArrivalNs(), this, task));
+    new TcpStream(this, receiver).write(task);
   }
 
-  long drawArrivalNs() {
-    long jitterNs = sendJitterNs == 0 ? 0 : random.nextLong(sendJitterNs);
-    return getTimeNs() + simulation.costs.latencyNs() + sendDelayNs + jitterNs;
+  long drawSendDelayNs() {
+    return sendDelayNs + (sendJitterNs == 0 ? 0 : random.nextLong(sendJitterNs));
   }
 
   long allocateSequence() {
@@ -167,6 +180,7 @@ public final class SimulatedProcess implements Clock, TransportFactory {
     if (!isStopped) {
       isStopped = true;
       transports.forEach(InMemoryTransport::resetLinks);
+      loop.sendPackets(getTimeNs());
       if (!loop.inEventLoop()) {
         loop.discardWork();
       }

@@ -20,9 +20,9 @@ import org.slf4j.LoggerFactory;
  * only inside the {@code run} methods.
  *
  * <p>Time advances in windows no longer than the network's latency. No message that is sent in a
- * window arrives in it, so its processes run in parallel, and the outcome depends on the seed but
- * not on the thread count (conservative synchronization). The driver's actions, such as faults, run
- * between windows.
+ * window reaches another host in it, so hosts run in parallel, and the outcome depends on the seed
+ * but not on the thread count (conservative synchronization). The driver's actions, such as faults,
+ * run between windows.
  *
  * <p>Handlers need {@code --add-opens java.base/java.lang=ALL-UNNAMED}, without which their virtual
  * threads cannot run on the simulated loops.
@@ -37,6 +37,7 @@ public final class Simulation implements AutoCloseable {
 
   private final SplittableRandom random;
   private final WindowRunner windowRunner;
+  private final List<SimulatedHost> hosts = new ArrayList<>();
   private final List<SimulatedProcess> processes = new ArrayList<>();
   private final TreeMap<Long, List<Runnable>> actionsByTimeNs = new TreeMap<>();
   private final AtomicReference<@Nullable Throwable> firstFailure = new AtomicReference<>();
@@ -48,8 +49,18 @@ public final class Simulation implements AutoCloseable {
     this.windowRunner = new WindowRunner(threadCount);
   }
 
+  public SimulatedHost createHost(HostCapacity capacity) {
+    hosts.add(new SimulatedHost(this, capacity));
+    return hosts.getLast();
+  }
+
+  /** Creates a process on a {@linkplain HostCapacity#ofDedicatedHost dedicated} host. */
   public SimulatedProcess createProcess(String id) {
-    processes.add(new SimulatedProcess(this, id, processes.size(), random.split()));
+    return createProcess(id, createHost(HostCapacity.ofDedicatedHost(1)));
+  }
+
+  public SimulatedProcess createProcess(String id, SimulatedHost host) {
+    processes.add(new SimulatedProcess(this, host, id, processes.size(), random.split()));
     return processes.getLast();
   }
 
@@ -103,15 +114,13 @@ public final class Simulation implements AutoCloseable {
   private void runWindow(long limitNs) {
     long endNs = Math.min(limitNs, timeNs + costs.latencyNs());
     long firstNs = limitNs;
-    List<SimulatedLoop> dueLoops = new ArrayList<>();
-    for (SimulatedProcess process : processes) {
-      long nextNs = process.isRunning() ? process.loop.getNextIterationNs() : Long.MAX_VALUE;
-      firstNs = Math.min(firstNs, nextNs);
-      if (nextNs < endNs) {
-        dueLoops.add(process.loop);
+    for (SimulatedHost host : hosts) {
+      firstNs = Math.min(firstNs, host.getNextWorkNs());
+      if (firstNs < endNs) {
+        windowRunner.runHosts(hosts, endNs);
+        break;
       }
     }
-    windowRunner.runLoops(dueLoops, endNs);
     timeNs = Math.max(endNs, firstNs);
   }
 

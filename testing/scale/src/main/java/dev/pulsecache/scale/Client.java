@@ -3,11 +3,14 @@ package dev.pulsecache.scale;
 import static java.util.Objects.requireNonNull;
 
 import dev.pulsecache.bench.load.ArrivalSchedule;
+import dev.pulsecache.bench.load.Failure;
+import dev.pulsecache.bench.load.LoadStatistics;
 import dev.pulsecache.bench.service.CallResult;
 import dev.pulsecache.bench.service.JsonResultCodec;
 import dev.pulsecache.checker.history.Event;
 import dev.pulsecache.checker.history.Invocation;
 import dev.pulsecache.checker.history.Recorder;
+import dev.pulsecache.inmemory.HostCapacity;
 import dev.pulsecache.inmemory.SimulatedProcess;
 import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Outcome;
@@ -22,9 +25,8 @@ import dev.pulsecache.workload.expression.Expression;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.SequencedSet;
 import java.util.SplittableRandom;
-import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,11 +40,10 @@ final class Client {
   /** A gateway's CPU time to read an HTTP request and write its reply. */
   private static final long HTTP_CPU_NS = 15_000;
 
-  // Of the requests that have ended since the driver last reset these.
-  final Histogram readLatenciesUs = new Histogram(2);
-  final Histogram writeLatenciesUs = new Histogram(2);
-  long errorCount;
+  /** A generator is never the bottleneck. */
+  private static final HostCapacity HOST_CAPACITY = HostCapacity.ofDedicatedHost(20);
 
+  private final LoadStatistics statistics;
   private final SimulatedCluster cluster;
   private final ScaledWorkload scaled;
   private final SimulatedProcess process;
@@ -51,15 +52,18 @@ final class Client {
   private final int clientCount;
   private final @Nullable Recorder recorder;
   private final long startNs;
-  private final Set<Attempt> attempts = new LinkedHashSet<>();
+  private final SequencedSet<Attempt> attempts = new LinkedHashSet<>();
   private long arrivalCount;
+  private int knownStoppedCount;
 
   /** A request of an arrival. */
   private record Request(
       List<StreamSpec.Request> remainingSpecs,
       Bindings bindings,
       Invocation invocation,
-      long dueNs) {}
+      int streamIndex,
+      long dueNs,
+      LoadStatistics.Measurement measurement) {}
 
   Client(
       SimulatedCluster cluster,
@@ -67,11 +71,15 @@ final class Client {
       int clientIndex,
       int clientCount,
       boolean hasAffinity,
+      LoadStatistics statistics,
       @Nullable Recorder recorder) {
+    this.statistics = statistics;
     this.hasAffinity = hasAffinity;
     this.cluster = cluster;
     this.scaled = scaled;
-    this.process = cluster.simulation.createProcess("client-" + clientIndex);
+    this.process =
+        cluster.simulation.createProcess(
+            "client-" + clientIndex, cluster.simulation.createHost(HOST_CAPACITY));
     this.clientIndex = clientIndex;
     this.clientCount = clientCount;
     this.recorder = recorder;
@@ -79,7 +87,8 @@ final class Client {
     var seeds = new SplittableRandom(cluster.workload.seed());
     for (StreamSpec stream : cluster.workload.streams()) {
       var schedule = new ArrivalSchedule(stream.arrival(), seeds.nextLong());
-      schedule.appendRate(scaled.getRate(stream), cluster.workload.durationS() * scaled.keyShare());
+      schedule.appendRate(
+          scaled.getRate(stream), scaled.toSimulatedNs(cluster.workload.durationS()) / 1e9);
       process.getLoop().execute(() -> startDueArrivals(stream, schedule));
     }
     process.getLoop().scheduleWithFixedDelay(this::failOverdueAttempts, TIMEOUT_CHECK_INTERVAL_NS);
@@ -104,10 +113,11 @@ final class Client {
         StreamSpec.MixEntry entry = stream.mix().drawOption(process.getRandom());
         long uid = ++arrivalCount * clientCount + clientIndex;
         startRequest(
+            stream.index(),
             entry.requests(),
             entry.drawBindings(
                 process.getRandom(),
-                schedule.getDueS() / scaled.keyShare(),
+                scaled.toScheduleNs(getTimeNs()) / 1e9,
                 schedule.getSequence(),
                 uid),
             null);
@@ -116,12 +126,23 @@ final class Client {
   }
 
   private void startRequest(
-      List<StreamSpec.Request> specs, Bindings bindings, @Nullable Node previousGateway) {
+      int streamIndex,
+      List<StreamSpec.Request> specs,
+      Bindings bindings,
+      @Nullable Node previousGateway) {
     StreamSpec.Request spec = specs.getFirst();
     var invocation =
         new Invocation(spec.endpoint(), Expression.evaluateAll(spec.arguments(), bindings));
+    var measurement =
+        statistics.startMeasurement(streamIndex, spec.endpoint(), scaled.toScheduleNs(getTimeNs()));
     sendAttempt(
-        new Request(specs.subList(1, specs.size()), bindings, invocation, getTimeNs()),
+        new Request(
+            specs.subList(1, specs.size()),
+            bindings,
+            invocation,
+            streamIndex,
+            getTimeNs(),
+            measurement),
         0,
         previousGateway);
   }
@@ -152,10 +173,16 @@ final class Client {
 
   private void failOverdueAttempts() {
     long oldestSentNs = getTimeNs() - cluster.workload.client().timeout().toNanos();
-    attempts.stream()
-        .filter(attempt -> attempt.sentNs <= oldestSentNs || attempt.gateway.process.isStopped())
-        .toList()
-        .forEach(attempt -> attempt.finish(Status.OUTCOME_UNKNOWN, new byte[0]));
+    while (!attempts.isEmpty() && attempts.getFirst().sentNs <= oldestSentNs) {
+      attempts.getFirst().handleFailure(Failure.TIMEOUT);
+    }
+    if (knownStoppedCount != cluster.getStoppedCount()) {
+      knownStoppedCount = cluster.getStoppedCount();
+      attempts.stream()
+          .filter(attempt -> attempt.gateway.process.isStopped())
+          .toList()
+          .forEach(attempt -> attempt.handleFailure(Failure.DISCONNECTED));
+    }
   }
 
   private final class Attempt {
@@ -192,34 +219,46 @@ final class Client {
     private void sendReply(Outcome outcome) {
       Status status = outcome.status();
       byte[] body = outcome.body();
-      gateway.process.sendMessage(process, () -> finish(status, body));
+      gateway.process.sendMessage(
+          process,
+          () -> {
+            switch (status) {
+              case OK -> handleReply(body);
+              case OUTCOME_UNKNOWN -> handleFailure(Failure.OUTCOME_UNKNOWN);
+              default ->
+                  handleFailure(
+                      Failures.mayHaveEffect(status) ? Failure.BAD_RESPONSE : Failure.REFUSED);
+            }
+          });
     }
 
-    void finish(Status status, byte[] body) {
+    void handleFailure(Failure failure) {
       if (!attempts.remove(this)) {
         return;
       }
       boolean isWrite = request.invocation.endpoint().isWrite();
       Workload.Client settings = cluster.workload.client();
-      if (status == Status.OK) {
-        handleReply(body, isWrite);
-      } else if (!isWrite && retryCount < settings.readRetryCount()) {
+      if (!isWrite && retryCount < settings.readRetryCount()) {
         process
             .getLoop()
             .schedule(
                 () -> sendAttempt(request, retryCount + 1, gateway),
                 settings.retryDelay().toNanos());
       } else {
-        errorCount++;
-        if (recorder != null && isWrite && Failures.mayHaveEffect(status)) {
+        request.measurement.recordFailure(failure);
+        if (recorder != null && isWrite && failure != Failure.REFUSED) {
           recorder.recordEvent(new Event.InDoubtWrite(request.invocation, sentNs));
         }
       }
     }
 
-    private void handleReply(byte[] body, boolean isWrite) {
-      (isWrite ? writeLatenciesUs : readLatenciesUs)
-          .recordValue((getTimeNs() - request.dueNs) / 1000);
+    private void handleReply(byte[] body) {
+      if (!attempts.remove(this)) {
+        return;
+      }
+      // The due time is in the schedule, and the latency is not shortened.
+      long offsetNs = scaled.toScheduleNs(request.dueNs) - request.dueNs;
+      request.measurement.recordSuccess(sentNs + offsetNs, getTimeNs() + offsetNs);
       if (recorder != null) {
         CallResult result = JsonResultCodec.decodeBody(ByteBuffer.wrap(body));
         recorder.recordEvent(
@@ -231,7 +270,7 @@ final class Client {
         process
             .getLoop()
             .schedule(
-                () -> startRequest(specs, request.bindings, gateway),
+                () -> startRequest(request.streamIndex, specs, request.bindings, gateway),
                 specs.getFirst().delay().toNanos());
       }
     }

@@ -10,6 +10,7 @@ import dev.pulsecache.workload.expression.ListValue;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
@@ -63,7 +64,7 @@ final class FaultSchedule {
           .values()
           .forEach(nodes -> restartInTurn(nodes, durationNs / nodes.size()));
     } else {
-      findTargets(fault.target())
+      findTargetsInScope(fault)
           .forEach(
               node -> simulation.scheduleAction(applyAction(fault.action(), node), durationNs));
     }
@@ -74,7 +75,7 @@ final class FaultSchedule {
     SimulatedProcess process = node.process;
     return switch (action) {
       case Fault.Crash _, Fault.DiskLoss _ -> {
-        process.stop();
+        cluster.stopNode(node);
         yield () -> restartIfStopped(node.config);
       }
       case Fault.Pause _ -> {
@@ -125,6 +126,18 @@ final class FaultSchedule {
         cluster.getNode(config.id()), () -> simulation.scheduleAction(restart, RESTART_DELAY_NS));
   }
 
+  private List<Node> findTargetsInScope(Fault fault) {
+    List<Node> targets = findTargets(fault.target());
+    if (fault.scope() == Fault.Scope.PROCESS) {
+      return targets;
+    }
+    Set<String> hosts = targets.stream().map(Node::getHost).collect(Collectors.toSet());
+    return cluster.getConfig().getProcesses().stream()
+        .map(config -> cluster.getNode(config.id()))
+        .filter(node -> hosts.contains(node.getHost()))
+        .toList();
+  }
+
   private List<Node> findTargets(Fault.Target target) {
     StoreConfig store = cluster.getConfig().store();
     return switch (target) {
@@ -139,6 +152,10 @@ final class FaultSchedule {
           List.of(cluster.findLeader(cluster.schema.getShardIndex(table, key, store.shardCount())));
       case Fault.StoreReplica(int shard, int index) ->
           List.of(cluster.getNode(store.shards().get(shard).replicas().get(index).id()));
+      case Fault.Hosts hosts ->
+          hosts.selectProcesses(cluster.getConfig().getProcesses()).stream()
+              .map(config -> cluster.getNode(config.id()))
+              .toList();
       case Fault.AllCaches _ -> List.of();
     };
   }

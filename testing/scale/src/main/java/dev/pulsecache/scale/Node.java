@@ -8,7 +8,13 @@ import dev.pulsecache.protocol.ManagerStats;
 import dev.pulsecache.runtime.ServiceNode;
 import dev.pulsecache.runtime.handler.HostedEndpoint;
 import dev.pulsecache.store.StoreNode;
-import java.util.function.IntFunction;
+import io.micrometer.core.instrument.Meter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.config.MeterFilter;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One life of a service instance or a store replica, and the traffic that it has sent. */
@@ -18,6 +24,7 @@ final class Node implements HandlerEnvironment {
   final ProcessConfig config;
   final SimulatedProcess process;
   final TrafficCounters traffic;
+  final int serviceIndex;
 
   /** Exactly one of these is set once the node has started. */
   @Nullable ServiceNode service;
@@ -30,10 +37,13 @@ final class Node implements HandlerEnvironment {
   /** Whether the load balancer's last probe succeeded. */
   boolean isHealthy = true;
 
-  Node(ProcessConfig config, SimulatedProcess process, IntFunction<Node> nodesByProcessIndex) {
+  private @Nullable MeterRegistry registry;
+
+  Node(ProcessConfig config, SimulatedProcess process, SimulatedCluster cluster) {
     this.config = config;
     this.process = process;
-    this.traffic = new TrafficCounters(this, nodesByProcessIndex);
+    this.traffic = new TrafficCounters(this, cluster);
+    this.serviceIndex = cluster.serviceNames.indexOf(getServiceName());
     process.setWriteObserver(traffic);
   }
 
@@ -51,6 +61,16 @@ final class Node implements HandlerEnvironment {
     } else if (store != null) {
       var _ = store.getStats().thenAccept(newStats -> stats = newStats);
     }
+  }
+
+  /** Returns the node's meters that have one of {@code names}, which must not change. */
+  List<Meter> listMeters(Collection<String> names) {
+    if (registry == null) {
+      registry = new SimpleMeterRegistry();
+      registry.config().meterFilter(MeterFilter.denyUnless(id -> names.contains(id.getName())));
+      (service != null ? service : Objects.requireNonNull(store)).bindTo(registry);
+    }
+    return registry.getMeters();
   }
 
   long countHandlerRuns() {

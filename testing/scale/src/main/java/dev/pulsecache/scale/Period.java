@@ -1,15 +1,13 @@
 package dev.pulsecache.scale;
 
+import dev.pulsecache.bench.load.RequestStatistics;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
-import org.HdrHistogram.Histogram;
 
-/** The totals of all nodes and clients over a period of simulated time. */
+/** The totals of all nodes and hosts over a period of simulated time. */
 final class Period {
-  final Histogram readLatenciesUs = new Histogram(2);
-  final Histogram writeLatenciesUs = new Histogram(2);
   final Map<String, Long> frameCountsByType = new TreeMap<>();
 
   /** By "sender -> receiver", both services. */
@@ -23,11 +21,21 @@ final class Period {
   final Map<String, Long> busyNsByProcess = new TreeMap<>();
   final Map<String, Long> evictionCountsByService = new TreeMap<>();
 
+  final Map<String, Long> busyNsPerCoreByHost = new TreeMap<>();
+
+  /** Includes HTTP and Raft. */
+  final Map<String, Long> sentPacketCountsByHost = new TreeMap<>();
+
+  // By the meter's name, over all nodes.
+  final Map<String, Long> counterIncreases = new TreeMap<>();
+  final Map<String, Long> gaugeValues = new TreeMap<>();
+
   /** By sender, the processes that were sent a lease. */
   private final Map<Node, BitSet> leaseReceivers = new HashMap<>();
 
   long durationNs;
-  long errorCount;
+  long electionCount;
+  long droppedPacketCount;
   long callCount;
   long frameCount;
   long leaseFrameCount;
@@ -35,8 +43,24 @@ final class Period {
   long handlerRunCount;
   long revokedResultCount;
 
-  long getSuccessCount() {
-    return readLatenciesUs.getTotalCount() + writeLatenciesUs.getTotalCount();
+  // At the end of the period.
+  long linkCount;
+  long recordCount;
+  long resultCount;
+  long lateLinkCount;
+  long maxPacketQueueNs;
+
+  /** The requests that were due in the period, once all have ended. */
+  RequestStatistics requests = new RequestStatistics();
+
+  void startSample(long sampleDurationNs) {
+    durationNs += sampleDurationNs;
+    linkCount = 0;
+    recordCount = 0;
+    resultCount = 0;
+    lateLinkCount = 0;
+    maxPacketQueueNs = 0;
+    gaugeValues.clear();
   }
 
   void addTraffic(Node node) {
@@ -51,19 +75,7 @@ final class Period {
     String prefix = node.getServiceName() + " -> ";
     traffic.callCountsByEndpoint.forEach(
         (endpoint, count) -> callCountsByEdge.merge(prefix + endpoint, count, Long::sum));
-    traffic.frameCountsByPeerService.forEach(
-        (peerService, countsByType) ->
-            countsByType.forEach(
-                (type, count) -> {
-                  frameCountsByType.merge(type.getSimpleName(), count, Long::sum);
-                  frameCountsByEdge.merge(prefix + peerService, count, Long::sum);
-                }));
-  }
-
-  void addClient(Client client) {
-    readLatenciesUs.add(client.readLatenciesUs);
-    writeLatenciesUs.add(client.writeLatenciesUs);
-    errorCount += client.errorCount;
+    traffic.addFrameCounts(frameCountsByType, frameCountsByEdge);
   }
 
   double toRate(long count) {
@@ -71,7 +83,7 @@ final class Period {
   }
 
   double divideByRequests(long count) {
-    return (double) count / Math.max(1, getSuccessCount());
+    return (double) count / Math.max(1, requests.getSuccessCount());
   }
 
   long countLeasedLinks() {

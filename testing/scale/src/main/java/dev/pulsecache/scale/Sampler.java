@@ -1,30 +1,33 @@
 package dev.pulsecache.scale;
 
+import dev.pulsecache.inmemory.SimulatedHost;
 import dev.pulsecache.inmemory.SimulatedProcess;
+import dev.pulsecache.protocol.ManagerStats;
+import io.micrometer.core.instrument.Meter;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** Runs a cluster, and moves its counters into {@link Period}s. Driver only. */
 final class Sampler {
   /** A node answers a request for statistics on its loop, so the request precedes the sample. */
   private static final Duration STATS_DELAY = Duration.ofMillis(2);
 
-  private record Totals(
-      long busyNs, long handlerRunCount, long revokedResultCount, long evictionCount) {
-    static final Totals ZERO = new Totals(0, 0, 0, 0);
-  }
+  static final String RETRY_METER = "pulse.call.retries";
+
+  private record CounterKey(Object owner, Object name) {}
 
   private final SimulatedCluster cluster;
-  private final List<Client> clients;
-  private final Map<Node, Totals> previousTotals = new HashMap<>();
+  private final List<String> meterNames;
+  private final Map<CounterKey, Long> previousTotals = new HashMap<>();
 
-  Sampler(SimulatedCluster cluster, List<Client> clients) {
+  Sampler(SimulatedCluster cluster, List<String> meterNames) {
     this.cluster = cluster;
-    this.clients = clients;
+    this.meterNames = Stream.concat(Stream.of(RETRY_METER), meterNames.stream()).toList();
   }
 
   /** Runs for {@code durationNs}, and adds what happened since the last call to {@code periods}. */
@@ -33,37 +36,66 @@ final class Sampler {
     cluster.simulation.runFor(Duration.ofNanos(durationNs - statsDelayNs));
     cluster.getNodes().forEach(Node::requestStats);
     cluster.simulation.runFor(Duration.ofNanos(statsDelayNs));
-    for (Node node : cluster.getNodes()) {
-      var totals =
-          new Totals(
-              node.process.getBusyNs(),
-              node.countHandlerRuns(),
-              node.stats == null ? 0 : node.stats.revokedResultCount(),
-              node.stats == null ? 0 : node.stats.evictionCount());
-      Totals previous = Objects.requireNonNullElse(previousTotals.put(node, totals), Totals.ZERO);
-      for (Period period : periods) {
-        period.addTraffic(node);
-        period.busyNsByProcess.merge(node.config.id(), totals.busyNs - previous.busyNs, Long::sum);
-        period.handlerRunCount += totals.handlerRunCount - previous.handlerRunCount;
-        // A replica's counts restart with each term.
-        period.evictionCountsByService.merge(
-            node.getServiceName(),
-            Math.max(0, totals.evictionCount - previous.evictionCount),
-            Long::sum);
-        period.revokedResultCount +=
-            Math.max(0, totals.revokedResultCount - previous.revokedResultCount);
-      }
-      node.traffic.reset();
-    }
+    long electionCount = measureIncrease(cluster, "elections", cluster.countElections());
     for (Period period : periods) {
-      period.durationNs += durationNs;
-      clients.forEach(period::addClient);
+      period.startSample(durationNs);
+      period.electionCount += electionCount;
     }
-    for (Client client : clients) {
-      client.readLatenciesUs.reset();
-      client.writeLatenciesUs.reset();
-      client.errorCount = 0;
+    cluster.getNodes().forEach(node -> sampleNode(node, periods));
+    cluster.getHostsByDescription().forEach((name, host) -> sampleHost(name, host, periods));
+  }
+
+  private void sampleNode(Node node, Period... periods) {
+    ManagerStats stats = node.stats;
+    long busyNs = measureIncrease(node, "busy", node.process.getBusyNs());
+    long handlerRunCount = measureIncrease(node, "runs", node.countHandlerRuns());
+    long revokedCount =
+        measureIncrease(node, "revoked", stats == null ? 0 : stats.revokedResultCount());
+    long evictionCount =
+        measureIncrease(node, "evictions", stats == null ? 0 : stats.evictionCount());
+    int linkCount = node.process.listCallees().size();
+    for (Period period : periods) {
+      period.addTraffic(node);
+      period.busyNsByProcess.merge(node.config.id(), busyNs, Long::sum);
+      period.handlerRunCount += handlerRunCount;
+      period.evictionCountsByService.merge(node.getServiceName(), evictionCount, Long::sum);
+      period.revokedResultCount += revokedCount;
+      period.linkCount += linkCount;
+      if (stats != null && !node.process.isStopped()) {
+        period.recordCount += (long) stats.entryCount() + stats.resultCount();
+        period.resultCount += stats.resultCount();
+        period.lateLinkCount += stats.lateLinkCount();
+      }
     }
+    node.traffic.reset();
+    for (Meter meter : node.listMeters(meterNames)) {
+      Meter.Id id = meter.getId();
+      long total = (long) meter.measure().iterator().next().getValue();
+      boolean isGauge = id.getType() == Meter.Type.GAUGE;
+      long value = isGauge ? total : measureIncrease(node, id, total);
+      for (Period period : periods) {
+        (isGauge ? period.gaugeValues : period.counterIncreases)
+            .merge(id.getName(), value, Long::sum);
+      }
+    }
+  }
+
+  private void sampleHost(String name, SimulatedHost host, Period... periods) {
+    long busyNs = measureIncrease(host, "busy", host.getBusyNs());
+    long dropCount = measureIncrease(host, "drops", host.getDroppedPacketCount());
+    long packetCount = measureIncrease(host, "packets", host.getSentPacketCount());
+    for (Period period : periods) {
+      period.busyNsPerCoreByHost.merge(name, busyNs / host.getCapacity().coreCount(), Long::sum);
+      period.sentPacketCountsByHost.merge(name, packetCount, Long::sum);
+      period.droppedPacketCount += dropCount;
+      period.maxPacketQueueNs = Math.max(period.maxPacketQueueNs, host.getQueueDelayNs());
+    }
+  }
+
+  /** Returns the increase of a counter since the last sample. A replica's restart in each term. */
+  private long measureIncrease(Object owner, Object name, long total) {
+    Long previous = previousTotals.put(new CounterKey(owner, name), total);
+    return Math.max(0, total - Objects.requireNonNullElse(previous, 0L));
   }
 
   /** Returns the established links by "calling service -> called service". */
@@ -78,19 +110,5 @@ final class Sampler {
       }
     }
     return counts;
-  }
-
-  long countLinks() {
-    return cluster.getNodes().stream().mapToLong(node -> node.process.listCallees().size()).sum();
-  }
-
-  /** Returns the entries and results of all running nodes. */
-  long countRecords() {
-    return cluster.getNodes().stream()
-        .filter(node -> !node.process.isStopped())
-        .mapToLong(
-            node ->
-                node.stats == null ? 0 : (long) node.stats.entryCount() + node.stats.resultCount())
-        .sum();
   }
 }

@@ -4,16 +4,16 @@ import dev.pulsecache.bench.WorkloadOptions;
 import dev.pulsecache.bench.cluster.WorkloadDeployment;
 import dev.pulsecache.bench.multihost.LoadEstimator;
 import dev.pulsecache.bench.process.CacheMode;
-import dev.pulsecache.checker.CheckReport;
+import dev.pulsecache.bench.report.ObjectiveOutcome;
 import dev.pulsecache.checker.HistoryChecker;
 import dev.pulsecache.checker.history.HistoryWriter;
 import dev.pulsecache.config.ClusterFile;
 import dev.pulsecache.config.InvalidInputException;
 import dev.pulsecache.config.ShardConfig;
 import dev.pulsecache.inmemory.CostModel;
+import dev.pulsecache.inmemory.HostCapacity;
 import dev.pulsecache.inmemory.Simulation;
 import dev.pulsecache.launcher.local.Directories;
-import dev.pulsecache.scale.ScaleReport.Summary;
 import dev.pulsecache.workload.Overrides;
 import dev.pulsecache.workload.Workload;
 import java.io.IOException;
@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -40,9 +41,8 @@ import picocli.CommandLine.Parameters;
     sortOptions = false,
     showDefaultValues = true)
 public final class ScaleCommand implements Callable<Integer> {
-  // The proportions of the measured cluster: 2,500 instances and 100 shards on 400 hosts.
+  // The proportions of the measured cluster: 2,500 instances and 100 shards.
   private static final int INSTANCES_PER_SHARD = 25;
-  private static final int PROCESSES_PER_HOST = 7;
 
   @Parameters(
       paramLabel = "FILE",
@@ -86,16 +86,18 @@ public final class ScaleCommand implements Callable<Integer> {
   @Nullable Double keyShare;
 
   @Option(
+      names = "--real-time",
+      description =
+          "Shortens only the warm-up, so that faults and the recovery from them keep their timing.")
+  boolean isRealTimeAfterWarmUp;
+
+  @Option(
       names = "--shards",
       paramLabel = "N",
       description = "Store shards. Default: one per " + INSTANCES_PER_SHARD + " service instances.")
   @Nullable Integer shardCount;
 
-  @Option(
-      names = "--hosts",
-      paramLabel = "N",
-      description = "Default: one per " + PROCESSES_PER_HOST + " processes.")
-  @Nullable Integer hostCount;
+  @Mixin HostOptions hosts = new HostOptions();
 
   @Option(
       names = "--base-config",
@@ -115,13 +117,20 @@ public final class ScaleCommand implements Callable<Integer> {
       names = "--round-trip-ms",
       paramLabel = "MS",
       description = "The round trip between any two processes.")
-  double roundTripMs = 3;
+  double roundTripMs = 2.5;
 
   @Option(names = "--idle", paramLabel = "S", description = "The time without traffic at the end.")
   int idleS = 20;
 
   @Option(names = "--no-check", description = "Does not check the replies.")
   boolean isCheckOff;
+
+  @Option(
+      names = "--meter",
+      paramLabel = "NAME",
+      description = "Adds a meter of the nodes, such as pulse.running.handlers, to the timeline.",
+      showDefaultValue = CommandLine.Help.Visibility.NEVER)
+  List<String> meterNames = new ArrayList<>();
 
   @Option(
       names = "--seed",
@@ -156,7 +165,8 @@ public final class ScaleCommand implements Callable<Integer> {
             workloadFiles,
             new Overrides(scale, Overrides.NONE.minInstanceCount(), rateFactor, durationS, warmupS),
             keyShare,
-            instanceFactor);
+            instanceFactor,
+            isRealTimeAfterWarmUp);
     Workload workload = scaled.getWorkload();
     WorkloadOptions.checkRange("--warmup", workload.warmupS(), 0, workload.durationS() - 1);
     Path directory = Files.createTempDirectory("pulse-scale");
@@ -165,14 +175,7 @@ public final class ScaleCommand implements Callable<Integer> {
       Path historyFile = directory.resolve("history");
       report = runSimulation(scaled, createClusterFile(scaled, directory), historyFile);
       if (!isCheckOff) {
-        CheckReport check = HistoryChecker.checkHistory(workload, historyFile, threadCount);
-        report =
-            report.withCheck(
-                new ScaleReport.Check(
-                    check.replyCount(),
-                    check.checkedCount(),
-                    check.getViolationCount(),
-                    check.examples()));
+        report = report.withCheck(HistoryChecker.checkHistory(workload, historyFile, threadCount));
       }
     } finally {
       Directories.deleteRecursively(directory);
@@ -193,7 +196,7 @@ public final class ScaleCommand implements Callable<Integer> {
     WorkloadOptions.checkRange("--duration", durationS, 1, Workload.MAX_DURATION_S);
     WorkloadOptions.checkRange("--key-share", keyShare, 1e-4, 1);
     WorkloadOptions.checkRange("--shards", shardCount, 1, 1024);
-    WorkloadOptions.checkRange("--hosts", hostCount, ShardConfig.REPLICA_COUNT, 65_536);
+    hosts.checkOptions();
     WorkloadOptions.checkRange("--round-trip-ms", roundTripMs, 0.01, 1000);
     WorkloadOptions.checkRange("--idle", idleS, 1, 3600);
     WorkloadOptions.checkRange("--threads", threadCount, 1, 1024);
@@ -214,10 +217,11 @@ public final class ScaleCommand implements Callable<Integer> {
                 : Math.ceilDiv(countInstances(workload), INSTANCES_PER_SHARD),
             baseConfigFile == null ? ClusterFile.of(Map.of()) : ClusterFile.read(baseConfigFile),
             List.of());
+    // Budgets fill at about the same point of the schedule.
+    double budgetShare = scaled.toSimulatedNs(workload.durationS()) / 1e9 / workload.durationS();
     long resultBytes =
-        Math.round(
-            workload.resultLimitBytes() * scaled.keyShare() / ScaledWorkload.PADDING_DIVISOR);
-    long dependencyBytes = Math.round(workload.dependencyLimitBytes() * scaled.keyShare());
+        Math.round(workload.resultLimitBytes() * budgetShare / ScaledWorkload.PADDING_DIVISOR);
+    long dependencyBytes = Math.round(workload.dependencyLimitBytes() * budgetShare);
     return deployment
         .createClusterFile(directory)
         .withField(
@@ -235,13 +239,10 @@ public final class ScaleCommand implements Callable<Integer> {
     int processCount =
         countInstances(workload)
             + counts.getConfig().store().shardCount() * ShardConfig.REPLICA_COUNT;
-    int usedHostCount =
-        hostCount != null
-            ? hostCount
-            : Math.max(ShardConfig.REPLICA_COUNT, processCount / PROCESSES_PER_HOST);
+    List<HostCapacity> capacities = hosts.createCapacities(processCount, seed);
     System.out.printf(
         "%s at scale %s: %,d processes on %,d hosts, key share %.3g%n",
-        workload.name(), scale, processCount, usedHostCount, scaled.keyShare());
+        workload.name(), scale, processCount, capacities.size(), scaled.keyShare());
     try (var simulation =
             new Simulation(
                 seed,
@@ -254,8 +255,8 @@ public final class ScaleCommand implements Callable<Integer> {
               workload,
               counts,
               LoadEstimator.estimateLoad(scaled.file(), !isCacheOff),
-              usedHostCount);
-      return new ScaleRun(scaled, cluster, history, System.out::println)
+              capacities);
+      return new ScaleRun(scaled, cluster, history, meterNames, System.out::println)
           .runWorkload(seed, hasAffinity, Duration.ofSeconds(idleS));
     }
   }
@@ -271,6 +272,17 @@ public final class ScaleCommand implements Callable<Integer> {
     System.out.printf(
         "%nIdle: %,d links, %,.0f frames/s%n",
         report.idle().linkCount(), report.idle().framesPerSecond());
+    for (ObjectiveOutcome objective : report.objectives()) {
+      System.out.printf(
+          "Objective %s %s %s, limit %s: %s%n",
+          objective.stream(),
+          objective.windowS(),
+          objective.name(),
+          objective.limit(),
+          objective.value() == null
+              ? "not measured"
+              : "%.5f, %s".formatted(objective.value(), objective.met() ? "met" : "NOT MET"));
+    }
     ScaleReport.Check check = report.check();
     if (check != null) {
       System.out.printf(

@@ -1,6 +1,9 @@
 package dev.pulsecache.scale;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import dev.pulsecache.bench.report.ObjectiveOutcome;
+import dev.pulsecache.checker.CheckReport;
+import dev.pulsecache.workload.Objective;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,75 +31,9 @@ record ScaleReport(
     Breakdown breakdown,
     Idle idle,
     List<Summary> timeline,
+    List<ObjectiveOutcome> objectives,
     @Nullable Check check) {
   private static final int BUSIEST_PROCESS_COUNT = 10;
-
-  /**
-   * The figures of a period, per successful request.
-   *
-   * @param endS the end of the period, in the workload's schedule
-   */
-  record Summary(
-      double endS,
-      double achievedRps,
-      long errorCount,
-      double readP50Ms,
-      double readP99Ms,
-      double writeP99Ms,
-      long linkCount,
-      long leasedLinkCount,
-      long cachedRecordCount,
-      double handlerRunsPerRequest,
-      double remoteCallsPerRequest,
-      double framesPerRequest,
-      double leaseFramesPerRequest,
-      double socketWritesPerRequest,
-      double writesBetweenHostsPerRequest,
-      double revokedResultsPerSecond,
-      double busyCores) {
-    static final String HEADER =
-        "  time  requests/s  errors  read p99  write p99    links  handlers   calls  frames  leases  writes  revoked/s  cores     records";
-
-    static Summary summarize(double endS, Period period, Sampler sampler) {
-      return new Summary(
-          endS,
-          period.toRate(period.getSuccessCount()),
-          period.errorCount,
-          period.readLatenciesUs.getValueAtPercentile(50) / 1e3,
-          period.readLatenciesUs.getValueAtPercentile(99) / 1e3,
-          period.writeLatenciesUs.getValueAtPercentile(99) / 1e3,
-          sampler.countLinks(),
-          period.countLeasedLinks(),
-          sampler.countRecords(),
-          period.divideByRequests(period.handlerRunCount),
-          period.divideByRequests(period.callCount),
-          period.divideByRequests(period.frameCount),
-          period.divideByRequests(period.leaseFrameCount),
-          period.divideByRequests(period.writeCount),
-          period.divideByRequests(period.getPacketCount()),
-          period.toRate(period.revokedResultCount),
-          period.toRate(period.getBusyNs()) / 1e9);
-    }
-
-    String formatRow() {
-      return "%6.1f %11.0f %7d %9.1f %10.1f %8d %9.2f %7.2f %7.2f %7.2f %7.2f %10.0f %6.1f %11d"
-          .formatted(
-              endS,
-              achievedRps,
-              errorCount,
-              readP99Ms,
-              writeP99Ms,
-              linkCount,
-              handlerRunsPerRequest,
-              remoteCallsPerRequest,
-              framesPerRequest,
-              leaseFramesPerRequest,
-              socketWritesPerRequest,
-              revokedResultsPerSecond,
-              busyCores,
-              cachedRecordCount);
-    }
-  }
 
   /** The scored period in detail. Each map is in descending order. */
   record Breakdown(
@@ -107,17 +44,21 @@ record ScaleReport(
       Map<String, Double> evictionsPerRequestByService,
       Spread framesPerHostPerSecond,
       Spread writesToOtherHostsPerHostPerSecond,
+      Spread packetsPerHostPerSecond,
+      Map<String, Double> packetsPerSecondOfBusiestHosts,
       Map<String, Double> coresOfBusiestProcesses) {
-    static Breakdown summarize(Period period, Sampler sampler) {
+    static Breakdown summarize(Period period, Map<String, Long> linkCountsByEdge) {
       return new Breakdown(
           sortDescending(period.frameCountsByType, period::divideByRequests, Integer.MAX_VALUE),
           sortDescending(period.frameCountsByEdge, period::divideByRequests, Integer.MAX_VALUE),
           sortDescending(period.callCountsByEdge, period::divideByRequests, Integer.MAX_VALUE),
-          sortDescending(sampler.countLinksByEdge(), count -> count, Integer.MAX_VALUE),
+          sortDescending(linkCountsByEdge, count -> count, Integer.MAX_VALUE),
           sortDescending(
               period.evictionCountsByService, period::divideByRequests, Integer.MAX_VALUE),
           Spread.summarize(period, period.frameCountsByHost),
           Spread.summarize(period, period.packetCountsByHost),
+          Spread.summarize(period, period.sentPacketCountsByHost),
+          sortDescending(period.sentPacketCountsByHost, period::toRate, BUSIEST_PROCESS_COUNT),
           sortDescending(
               period.busyNsByProcess,
               busyNs -> period.toRate(busyNs) / 1e9,
@@ -158,7 +99,11 @@ record ScaleReport(
         file, mapper.writerWithDefaultPrettyPrinter().writeValueAsString(this) + "\n");
   }
 
-  ScaleReport withCheck(Check newCheck) {
+  /** Adds the checker's verdict, and the saved calls, which need its count of uncached runs. */
+  ScaleReport withCheck(CheckReport result) {
+    double uncachedRunsPerRequest =
+        (double) result.countUncachedHandlerRuns(0, Integer.MAX_VALUE)
+            / Math.max(1, result.replyCount());
     return new ScaleReport(
         workload,
         scale,
@@ -170,6 +115,40 @@ record ScaleReport(
         breakdown,
         idle,
         timeline,
-        newCheck);
+        objectives.stream()
+            .map(objective -> scoreCallsSaved(objective, uncachedRunsPerRequest))
+            .toList(),
+        new Check(
+            result.replyCount(),
+            result.checkedCount(),
+            result.getViolationCount(),
+            result.examples()));
+  }
+
+  private ObjectiveOutcome scoreCallsSaved(
+      ObjectiveOutcome objective, double uncachedRunsPerRequest) {
+    Objective.Metric metric = Objective.Metric.MIN_CALLS_SAVED;
+    List<Summary> rows =
+        timeline.stream()
+            .filter(
+                row ->
+                    row.endS() > objective.windowS().getFirst()
+                        && row.startS() < objective.windowS().getLast())
+            .toList();
+    long successCount = rows.stream().mapToLong(Summary::successCount).sum();
+    if (!objective.name().equals(metric.getFieldName()) || successCount == 0) {
+      return objective;
+    }
+    double value =
+        1
+            - rows.stream().mapToDouble(Summary::handlerRunCount).sum()
+                / (successCount * uncachedRunsPerRequest);
+    return new ObjectiveOutcome(
+        objective.stream(),
+        objective.name(),
+        objective.limit(),
+        value,
+        metric.isMet(value, objective.limit()),
+        objective.windowS());
   }
 }

@@ -10,6 +10,7 @@ import dev.pulsecache.workload.Workload;
 import dev.pulsecache.workload.WorkloadFile;
 import java.math.BigDecimal;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -29,8 +30,9 @@ import org.jspecify.annotations.Nullable;
  * journal/scale-simulation.md for the error of this method.
  *
  * @param file without most of the padding of its responses and rows
+ * @param realTimeStartS the time of the schedule from which it is not shortened
  */
-record ScaledWorkload(WorkloadFile file, double keyShare) {
+record ScaledWorkload(WorkloadFile file, double keyShare, int realTimeStartS) {
   /** The padding and the budget for results are both divided by this. */
   static final int PADDING_DIVISOR = 32;
 
@@ -44,7 +46,11 @@ record ScaledWorkload(WorkloadFile file, double keyShare) {
 
   /** Reads {@code files}. With a null {@code keyShare}, merges keys only as far as needed. */
   static ScaledWorkload read(
-      List<Path> files, Overrides overrides, @Nullable Double keyShare, int instanceFactor) {
+      List<Path> files,
+      Overrides overrides,
+      @Nullable Double keyShare,
+      int instanceFactor,
+      boolean isRealTimeAfterWarmUp) {
     WorkloadFile original = WorkloadFile.read(files, overrides);
     double share =
         keyShare != null
@@ -66,7 +72,10 @@ record ScaledWorkload(WorkloadFile file, double keyShare) {
     for (Map<String, Object> endpoint : listSections(document, "endpoints")) {
       multiplyInteger(endpoint, "response_bytes", 1.0 / PADDING_DIVISOR);
     }
-    return new ScaledWorkload(WorkloadFile.parse(YamlFiles.format(document), overrides), share);
+    return new ScaledWorkload(
+        WorkloadFile.parse(YamlFiles.format(document), overrides),
+        share,
+        isRealTimeAfterWarmUp ? original.workload().warmupS() : original.workload().durationS());
   }
 
   Workload getWorkload() {
@@ -75,14 +84,36 @@ record ScaledWorkload(WorkloadFile file, double keyShare) {
 
   /** Returns the simulated time from the start of the traffic to a time of the schedule. */
   long toSimulatedNs(double scheduleTimeS) {
-    return Math.round(scheduleTimeS * keyShare * 1e9);
+    double shortenedS = Math.min(scheduleTimeS, realTimeStartS);
+    return Math.round((shortenedS * keyShare + scheduleTimeS - shortenedS) * 1e9);
+  }
+
+  /** Is the inverse of {@link #toSimulatedNs}. */
+  long toScheduleNs(long simulatedNs) {
+    long shortenedNs = Math.min(simulatedNs, toSimulatedNs(realTimeStartS));
+    return Math.round(shortenedNs / keyShare) + simulatedNs - shortenedNs;
   }
 
   /** Returns the rate of {@code stream} over simulated seconds. */
   List<RatePoint> getRate(StreamSpec stream) {
-    return stream.rate().stream()
-        .map(point -> new RatePoint(point.timeS() * keyShare, point.arrivalsPerSecond()))
+    List<RatePoint> points = new ArrayList<>();
+    for (RatePoint point : stream.rate()) {
+      if (!points.isEmpty()
+          && points.getLast().timeS() < realTimeStartS
+          && point.timeS() > realTimeStartS) {
+        points.add(interpolateRate(points.getLast(), point, realTimeStartS));
+      }
+      points.add(point);
+    }
+    return points.stream()
+        .map(point -> new RatePoint(toSimulatedNs(point.timeS()) / 1e9, point.arrivalsPerSecond()))
         .toList();
+  }
+
+  private static RatePoint interpolateRate(RatePoint from, RatePoint to, double timeS) {
+    double slope =
+        (to.arrivalsPerSecond() - from.arrivalsPerSecond()) / (to.timeS() - from.timeS());
+    return new RatePoint(timeS, from.arrivalsPerSecond() + slope * (timeS - from.timeS()));
   }
 
   private static double countArrivals(Workload workload) {
@@ -93,9 +124,8 @@ record ScaledWorkload(WorkloadFile file, double keyShare) {
         RatePoint to = stream.rate().get(index);
         double lengthS = Math.min(to.timeS(), workload.durationS()) - from.timeS();
         if (lengthS > 0) {
-          double slope =
-              (to.arrivalsPerSecond() - from.arrivalsPerSecond()) / (to.timeS() - from.timeS());
-          arrivalCount += lengthS * (from.arrivalsPerSecond() + slope * lengthS / 2);
+          RatePoint end = interpolateRate(from, to, from.timeS() + lengthS);
+          arrivalCount += lengthS * (from.arrivalsPerSecond() + end.arrivalsPerSecond()) / 2;
         }
       }
     }

@@ -11,7 +11,9 @@ import dev.pulsecache.config.ClusterFile;
 import dev.pulsecache.config.InstanceConfig;
 import dev.pulsecache.config.ProcessConfig;
 import dev.pulsecache.config.ReplicaConfig;
+import dev.pulsecache.inmemory.HostCapacity;
 import dev.pulsecache.inmemory.InMemoryLogFactory;
+import dev.pulsecache.inmemory.SimulatedHost;
 import dev.pulsecache.inmemory.SimulatedProcess;
 import dev.pulsecache.inmemory.Simulation;
 import dev.pulsecache.protocol.Manager;
@@ -19,6 +21,8 @@ import dev.pulsecache.runtime.ApplicationRegistry;
 import dev.pulsecache.runtime.ServiceNode;
 import dev.pulsecache.store.StoreNode;
 import dev.pulsecache.workload.Workload;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -27,8 +31,10 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The nodes of a workload's cluster. Driver only, unless a method says otherwise. */
 final class SimulatedCluster {
@@ -40,42 +46,71 @@ final class SimulatedCluster {
   final Workload workload;
   final WorkloadSchema schema;
 
+  /** Includes {@link Node#STORE}. */
+  final List<String> serviceNames;
+
   /** Every life of every node, by the index of its process. */
-  private final Map<Integer, Node> nodesByProcessIndex = new LinkedHashMap<>();
+  private final Int2ObjectMap<Node> nodesByProcessIndex = new Int2ObjectLinkedOpenHashMap<>();
 
   private final Map<String, Node> nodesById = new LinkedHashMap<>();
   private final InMemoryLogFactory logFactory = new InMemoryLogFactory();
+  private final Map<String, SimulatedHost> hostsByName = new LinkedHashMap<>();
+  private final Map<String, SimulatedHost> hostsByDescription = new TreeMap<>();
   private ClusterFile file;
+  private int stoppedCount;
   private List<Node> healthyGateways = List.of();
   private int nextAddedPort = FIRST_ADDED_PORT;
 
   /**
-   * Places the processes that {@code counts} asks for on {@code hostCount} hosts, by their {@code
-   * loads}, and starts them.
+   * Places the processes that {@code counts} asks for on hosts of {@code capacities}, by their
+   * {@code loads}, and starts them.
    */
   SimulatedCluster(
       Simulation simulation,
       Workload workload,
       ClusterFile counts,
       Map<String, Double> loads,
-      int hostCount) {
+      List<HostCapacity> capacities) {
     this.simulation = simulation;
     this.workload = workload;
     this.schema = new WorkloadSchema(workload);
-    List<String> hosts =
-        IntStream.range(0, hostCount)
-            .mapToObj(index -> "127.1." + index / 256 + "." + index % 256)
+    this.serviceNames =
+        Stream.concat(
+                Stream.of(Node.STORE), workload.services().stream().map(Workload.Service::name))
             .toList();
+    for (int index = 0; index < capacities.size(); index++) {
+      hostsByName.put(
+          "127.1." + index / 256 + "." + index % 256, simulation.createHost(capacities.get(index)));
+    }
+    List<String> hosts = List.copyOf(hostsByName.keySet());
     file =
         counts.withProcesses(
             new Placement(FIRST_PORT, loads)
                 .placeProcesses(counts.getConfig(), hosts, hosts, Path.of("/unused")));
     getConfig().getProcesses().forEach(this::startNode);
+    getNodes().stream()
+        .collect(
+            Collectors.groupingBy(
+                node -> node.process.getHost(),
+                Collectors.mapping(node -> node.config.id(), Collectors.joining(" "))))
+        .forEach(
+            (host, ids) ->
+                hostsByDescription.put(
+                    "speed %.2f: %s".formatted(host.getCapacity().speed(), ids), host));
     simulation.repeatAction(this::probeGateways, PROBE_INTERVAL_NS);
   }
 
   ClusterConfig getConfig() {
     return file.getConfig();
+  }
+
+  /** Returns the hosts that have processes, by their speed and the ids of their first processes. */
+  Map<String, SimulatedHost> getHostsByDescription() {
+    return hostsByDescription;
+  }
+
+  long countElections() {
+    return logFactory.countElections();
   }
 
   /** Returns every node that has ever run. */
@@ -129,10 +164,15 @@ final class SimulatedCluster {
   }
 
   void startNode(ProcessConfig config) {
-    SimulatedProcess process = simulation.createProcess(config.id());
+    SimulatedProcess process =
+        simulation.createProcess(
+            config.id(), requireNonNull(hostsByName.get(config.linkAddress().host())));
     // Real processes do not tick at the same instant.
     process.consumeCpu(process.getRandom().nextLong(Manager.TICK_INTERVAL_NS));
-    var node = new Node(config, process, index -> requireNonNull(nodesByProcessIndex.get(index)));
+    if (simulation.getTimeNs() > 0) {
+      process.startUncompiledCode();
+    }
+    var node = new Node(config, process, this);
     nodesByProcessIndex.put(process.getIndex(), node);
     nodesById.put(config.id(), node);
     var registry =
@@ -164,6 +204,16 @@ final class SimulatedCluster {
     }
   }
 
+  void stopNode(Node node) {
+    node.process.stop();
+    stoppedCount++;
+  }
+
+  /** Returns the number of calls to {@link #stopNode}. Any loop may call it. */
+  int getStoppedCount() {
+    return stoppedCount;
+  }
+
   /** Drains and stops {@code node}, as SIGTERM does, and then runs {@code onStopped}. */
   void stopGracefully(Node node, Runnable onStopped) {
     ServiceNode service = requireNonNull(node.service);
@@ -178,7 +228,7 @@ final class SimulatedCluster {
         () -> {
           if (drained.isDone() || node.process.isStopped()) {
             requireNonNull(node.service).close();
-            node.process.stop();
+            stopNode(node);
             onStopped.run();
           } else {
             stopWhenDrained(node, drained, onStopped, Manager.TICK_INTERVAL_NS);

@@ -4,16 +4,18 @@ import dev.pulsecache.inmemory.SimulatedProcess;
 import dev.pulsecache.inmemory.WriteObserver;
 import dev.pulsecache.protocol.Frame;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
+import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntFunction;
+import java.util.stream.Stream;
 
 /** What one node has sent since {@link #reset}. Confined to its loop, and to the driver. */
 final class TrafficCounters implements WriteObserver {
-  /** By the name of the callee's or the caller's service, then by frame type. */
-  final Map<String, Object2LongOpenHashMap<Class<?>>> frameCountsByPeerService = new HashMap<>();
+  private static final List<Class<?>> FRAME_TYPES = streamRecordTypes(Frame.class).toList();
+
+  /** By the index of the receiver's service, then by that of the frame type. */
+  private final int[] frameCounts;
 
   final Object2LongOpenHashMap<String> callCountsByEndpoint = new Object2LongOpenHashMap<>();
 
@@ -29,24 +31,44 @@ final class TrafficCounters implements WriteObserver {
   long packetCount;
 
   private final Node sender;
-  private final IntFunction<Node> nodesByProcessIndex;
+  private final SimulatedCluster cluster;
 
-  TrafficCounters(Node sender, IntFunction<Node> nodesByProcessIndex) {
+  TrafficCounters(Node sender, SimulatedCluster cluster) {
     this.sender = sender;
-    this.nodesByProcessIndex = nodesByProcessIndex;
+    this.cluster = cluster;
+    this.frameCounts = new int[cluster.serviceNames.size() * FRAME_TYPES.size()];
+  }
+
+  private static Stream<Class<?>> streamRecordTypes(Class<?> type) {
+    return type.isSealed()
+        ? Stream.of(type.getPermittedSubclasses()).flatMap(TrafficCounters::streamRecordTypes)
+        : Stream.of(type);
+  }
+
+  /** Adds the frames to counts by frame type, and by "sender's service -> receiver's service". */
+  void addFrameCounts(Map<String, Long> countsByType, Map<String, Long> countsByEdge) {
+    for (int index = 0; index < frameCounts.length; index++) {
+      long count = frameCounts[index];
+      if (count > 0) {
+        countsByType.merge(
+            FRAME_TYPES.get(index % FRAME_TYPES.size()).getSimpleName(), count, Long::sum);
+        countsByEdge.merge(
+            sender.getServiceName() + " -> " + cluster.serviceNames.get(index / FRAME_TYPES.size()),
+            count,
+            Long::sum);
+      }
+    }
   }
 
   @Override
   public void recordWrite(SimulatedProcess process, List<Frame> frames) {
-    Node receiver = nodesByProcessIndex.apply(process.getIndex());
+    Node receiver = cluster.getNode(process);
     writeCount++;
-    packetCount += receiver.getHost().equals(sender.getHost()) ? 0 : 1;
+    packetCount += process.getHost().equals(sender.process.getHost()) ? 0 : 1;
     frameCount += frames.size();
-    var countsByType =
-        frameCountsByPeerService.computeIfAbsent(
-            receiver.getServiceName(), _ -> new Object2LongOpenHashMap<>());
     for (Frame frame : frames) {
-      countsByType.addTo(frame.getClass(), 1);
+      frameCounts[
+          receiver.serviceIndex * FRAME_TYPES.size() + FRAME_TYPES.indexOf(frame.getClass())]++;
       if (frame instanceof Frame.Request request) {
         callCount++;
         callCountsByEndpoint.addTo(
@@ -63,7 +85,7 @@ final class TrafficCounters implements WriteObserver {
   }
 
   void reset() {
-    frameCountsByPeerService.clear();
+    Arrays.fill(frameCounts, 0);
     callCountsByEndpoint.clear();
     leaseReceivers.clear();
     frameCount = 0;

@@ -43,7 +43,7 @@ import org.jspecify.annotations.Nullable;
  * however slow the test or its machine is. Not thread-safe.
  */
 final class InMemoryCluster implements AutoCloseable {
-  private static final CostModel COSTS = new CostModel(1_000, 0, 0, 0);
+  private static final CostModel COSTS = CostModel.ofLatencyNs(1_000);
   private static final Duration STEP = Duration.ofNanos(5_000);
   private static final Duration START_DURATION = Duration.ofSeconds(5);
 

@@ -53,6 +53,7 @@ record FaultTargets(Workload workload, BenchCluster servers, ClusterInspector in
               .distinct()
               .<ProcessConfig>flatMap(service -> getInstances(service).stream())
               .toList();
+      case Fault.Hosts hosts -> hosts.selectProcesses(servers.getConfig().getProcesses());
       case Fault.AllCaches _ ->
           servers.getConfig().getProcesses().stream()
               .filter(InstanceConfig.class::isInstance)

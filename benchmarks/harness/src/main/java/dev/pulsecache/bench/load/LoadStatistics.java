@@ -1,6 +1,5 @@
 package dev.pulsecache.bench.load;
 
-import dev.pulsecache.checker.history.Event;
 import dev.pulsecache.workload.EndpointSpec;
 import dev.pulsecache.workload.Objective;
 import java.util.ArrayList;
@@ -39,7 +38,7 @@ public final class LoadStatistics {
   }
 
   /** The measurement of one request, from its due time across its attempts. */
-  final class Measurement {
+  public final class Measurement {
     private final EndpointSpec endpoint;
     private final long dueNs;
     private final RequestStatistics second;
@@ -60,16 +59,15 @@ public final class LoadStatistics {
       }
     }
 
-    void recordSuccess(Event.Reply reply) {
-      long receivedNs = reply.receivedNs();
-      second.recordSendDelay(reply.sentNs() - dueNs);
+    public void recordSuccess(long sentNs, long receivedNs) {
+      second.recordSendDelay(sentNs - dueNs);
       inFlightCount.decrementAndGet();
       second.recordSuccess(endpoint.isWrite(), receivedNs - dueNs);
       coveringObjectives.forEach(
           objective -> objective.recordSuccess(endpoint.isWrite(), dueNs, receivedNs));
     }
 
-    void recordFailure(Failure failure) {
+    public void recordFailure(Failure failure) {
       inFlightCount.decrementAndGet();
       second.recordFailure(endpoint, failure);
       coveringObjectives.forEach(
@@ -77,7 +75,7 @@ public final class LoadStatistics {
     }
   }
 
-  Measurement startMeasurement(int streamIndex, EndpointSpec endpoint, long dueNs) {
+  public Measurement startMeasurement(int streamIndex, EndpointSpec endpoint, long dueNs) {
     return new Measurement(streamIndex, endpoint, dueNs);
   }
 

@@ -159,7 +159,7 @@ final class LoadWorker {
 
     @Override
     public void handleReply(Event.Reply reply, Address gateway) {
-      measurement.recordSuccess(reply);
+      measurement.recordSuccess(reply.sentNs(), reply.receivedNs());
       recorder.recordEvent(reply);
       if (index + 1 == arrival.requests().size()) {
         finishActivity();

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAccumulator;
+import org.jspecify.annotations.Nullable;
 
 /** The outcomes of the requests that one objective covers. Thread-safe. */
 public final class ObjectiveStatistics {
@@ -39,6 +40,27 @@ public final class ObjectiveStatistics {
       gapNs = Math.min(gapNs, Math.max(other.maxGapNs, endNs - other.lastSuccessNs));
     }
     return gapNs / 1e9;
+  }
+
+  /**
+   * Returns {@code metric} for a window that ended at {@code endS}, or null if clients cannot tell.
+   */
+  public @Nullable Double measureMetric(Objective.Metric metric, int endS) {
+    return switch (metric) {
+      case READ_P50_MS -> omitZero(requests.getReadLatencyMs(50));
+      case READ_P99_MS -> omitZero(requests.getReadLatencyMs(99));
+      case WRITE_P50_MS -> omitZero(requests.getWriteLatencyMs(50));
+      case WRITE_P99_MS -> omitZero(requests.getWriteLatencyMs(99));
+      case WRITE_MAX_MS -> omitZero(requests.getWriteLatencyMs(100));
+      case MAX_ERROR_SHARE -> requests.getErrorShare();
+      case MAX_GAP_S -> getMaxGapS(endS);
+      case MIN_CALLS_SAVED, MAX_CPU_VS_UNCACHED -> null;
+    };
+  }
+
+  /** A latency of zero means that no such request succeeded. */
+  private static @Nullable Double omitZero(double latencyMs) {
+    return latencyMs == 0 ? null : latencyMs;
   }
 
   boolean coversRequest(int streamIndex, EndpointSpec endpoint, int dueS) {

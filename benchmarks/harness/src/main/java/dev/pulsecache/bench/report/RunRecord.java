@@ -118,18 +118,9 @@ public record RunRecord(
       Double value = null;
       if (startS < windowEndS && requests.getOfferedCount() > 0) {
         value =
-            switch (metric) {
-              case READ_P50_MS -> omitZero(requests.getReadLatencyMs(50));
-              case READ_P99_MS -> omitZero(requests.getReadLatencyMs(99));
-              case WRITE_P50_MS -> omitZero(requests.getWriteLatencyMs(50));
-              case WRITE_P99_MS -> omitZero(requests.getWriteLatencyMs(99));
-              case WRITE_MAX_MS -> omitZero(requests.getWriteLatencyMs(100));
-              case MAX_ERROR_SHARE -> requests.getErrorShare();
-              case MAX_GAP_S -> statistics.getMaxGapS(windowEndS);
-              case MIN_CALLS_SAVED -> null; // The check counts the calls without a cache.
-              case MAX_CPU_VS_UNCACHED ->
-                  getCpuRatio(Objects.requireNonNull(baseline), startS, windowEndS);
-            };
+            metric == Objective.Metric.MAX_CPU_VS_UNCACHED
+                ? getCpuRatio(Objects.requireNonNull(baseline), startS, windowEndS)
+                : statistics.measureMetric(metric, windowEndS);
       }
       outcomes.add(
           new ObjectiveOutcome(
@@ -153,10 +144,5 @@ public record RunRecord(
     return measurements.servers().getUsage(startS, windowEndS).getValue(Metric.CPU_TIME_NS)
         / 1e9
         / baselineCpuS;
-  }
-
-  /** A latency of zero means that no such request succeeded. */
-  private static @Nullable Double omitZero(double latencyMs) {
-    return latencyMs == 0 ? null : latencyMs;
   }
 }

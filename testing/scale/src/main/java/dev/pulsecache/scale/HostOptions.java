@@ -1,0 +1,73 @@
+package dev.pulsecache.scale;
+
+import dev.pulsecache.bench.WorkloadOptions;
+import dev.pulsecache.config.ShardConfig;
+import dev.pulsecache.inmemory.HostCapacity;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The simulated machines. The defaults are those of the measured cluster. */
+final class HostOptions {
+  private static final int PROCESSES_PER_HOST = 7;
+  private static final double MIN_SPEED = 0.9;
+  private static final double MAX_SPEED = 1.3;
+
+  /** One host in this many loses part of its CPU time to other tenants. */
+  private static final int HOSTS_PER_SLOW_HOST = 100;
+
+  private static final double SLOW_HOST_SPEED = 0.6;
+
+  @Option(
+      names = "--hosts",
+      paramLabel = "N",
+      description = "Default: one per " + PROCESSES_PER_HOST + " processes.")
+  @Nullable Integer hostCount;
+
+  @Option(
+      names = "--host-cores",
+      paramLabel = "N",
+      description = "The cores that a host's processes and packets share.")
+  int coreCount = 4;
+
+  @Option(
+      names = "--packet-rate",
+      paramLabel = "N",
+      description = "The most packets per second, each way, of a host of speed 1 with idle cores.")
+  int packetsPerSecond = 30_000;
+
+  @Option(
+      names = "--host-speed",
+      paramLabel = "F",
+      description = "Multiplies the CPU speed and the packet rate of every host.")
+  double speedFactor = 1;
+
+  void checkOptions() {
+    WorkloadOptions.checkRange("--hosts", hostCount, ShardConfig.REPLICA_COUNT, 65_536);
+    WorkloadOptions.checkRange("--host-cores", coreCount, 1, 256);
+    WorkloadOptions.checkRange("--packet-rate", packetsPerSecond, 100, 1e8);
+    WorkloadOptions.checkRange("--host-speed", speedFactor, 0.01, 1000);
+  }
+
+  /** Returns hosts of evenly spread speeds. The seed decides only their order. */
+  List<HostCapacity> createCapacities(int processCount, long seed) {
+    int count =
+        hostCount != null
+            ? hostCount
+            : Math.max(ShardConfig.REPLICA_COUNT, processCount / PROCESSES_PER_HOST);
+    List<HostCapacity> capacities = new ArrayList<>();
+    for (int index = 0; index < count; index++) {
+      double speed =
+          index < count / HOSTS_PER_SLOW_HOST
+              ? SLOW_HOST_SPEED
+              : MIN_SPEED + (MAX_SPEED - MIN_SPEED) * index / count;
+      capacities.add(
+          HostCapacity.ofVirtualMachine(coreCount, speed * speedFactor, packetsPerSecond));
+    }
+    Collections.shuffle(capacities, new SplittableRandom(seed));
+    return capacities;
+  }
+}
