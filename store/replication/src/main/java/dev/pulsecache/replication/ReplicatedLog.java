@@ -80,6 +80,11 @@ public interface ReplicatedLog extends AutoCloseable {
    */
   List<String> getReadyFollowerIds();
 
+  /** Returns whether a silent or slow leader was replaced within about the last minute. */
+  default boolean hasRecentLeaderTimeout() {
+    return false;
+  }
+
   /**
    * Sets the addresses of the members, whose ids must be unchanged. To replace a replica, stop it,
    * call this on the others, and start its id at the new address with an empty data directory.
@@ -98,7 +103,10 @@ public interface ReplicatedLog extends AutoCloseable {
   /** Returns the id of the last known leader, which is only a hint. Thread-safe. */
   @Nullable String getLeaderId();
 
-  /** Returns whether this replica has caught up, may vote and knows a leader. Thread-safe. */
+  /**
+   * Returns whether this replica has caught up, may vote, hears from a majority and knows a leader.
+   * Thread-safe.
+   */
   boolean isReady();
 
   /**

@@ -3,15 +3,16 @@ package dev.pulsecache.replication;
 import static dev.pulsecache.replication.TestGroup.createWait;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.net.URISyntaxException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -137,15 +138,17 @@ class ReplicaRecoveryTest extends GroupTestBase {
             .mapToLong(replica -> replica.stateMachine.getLeadershipTerm())
             .max()
             .orElseThrow();
+    List<Future<Long>> checks = new ArrayList<>();
     createWait()
         .during(group.leaderTimeout.multipliedBy(4))
         .failFast(
             () -> {
               for (TestReplica replica : replicas) {
                 assertThat(replica.stateMachine.getLeadershipTerm()).isIn(0L, oldTerm);
-                assertThatThrownBy(replica.callLog(ReplicatedLog::checkLeadership)::join)
-                    .hasCauseInstanceOf(NotLeaderException.class);
+                checks.add(replica.callLog(ReplicatedLog::checkLeadership));
               }
+              // The check of a leader that has kept its old term waits for a quorum.
+              assertThat(checks).noneMatch(check -> check.state() == Future.State.SUCCESS);
             })
         .until(() -> replicas.stream().noneMatch(replica -> replica.log.isReady()));
   }

@@ -58,9 +58,19 @@ class ReplicatedLogTest extends GroupTestBase {
     group.getIdsExcept(leader.id).forEach(id -> group.getReplica(id).pause());
     CompletableFuture<Boolean> failedAfterLeadership =
         leader.proposeValue("unknown").handle((_, cause) -> cause != null && !leader.isLeader());
+    CompletableFuture<Long> check = leader.callLog(ReplicatedLog::checkLeadership);
 
-    assertThatThrownBy(leader.callLog(ReplicatedLog::checkLeadership)::join)
-        .hasCauseInstanceOf(NotLeaderException.class);
+    waitUntil(() -> !leader.log.isReady());
+    assertThat(check).isNotDone();
+
+    leader
+        .callLog(
+            log -> {
+              log.stepDown(term);
+              return completedFuture(term);
+            })
+        .join();
+    assertThatThrownBy(check::join).hasCauseInstanceOf(NotLeaderException.class);
     assertThat(failedAfterLeadership.join()).isTrue();
   }
 

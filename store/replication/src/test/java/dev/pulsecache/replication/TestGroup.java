@@ -27,6 +27,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.awaitility.core.ConditionFactory;
 
@@ -41,6 +42,7 @@ public final class TestGroup implements AutoCloseable {
   private final Map<String, Member> members = new ConcurrentSkipListMap<>();
   private final Map<String, TestReplica> replicas = new ConcurrentSkipListMap<>();
   private final Set<String> isolatedIds = ConcurrentHashMap.newKeySet();
+  private final Map<String, Duration> delaysBySenderId = new ConcurrentHashMap<>();
 
   private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
 
@@ -146,6 +148,11 @@ public final class TestGroup implements AutoCloseable {
     isolatedIds.add(id);
   }
 
+  /** Delays everything that {@code id} sends from now on. */
+  void delayReplica(String id, Duration delay) {
+    delaysBySenderId.put(id, delay);
+  }
+
   /** Closes the connections that other replicas have with {@code id}. */
   void resetConnections(String id) {
     channels
@@ -241,6 +248,14 @@ public final class TestGroup implements AutoCloseable {
       if (isolatedIds.contains(localId) || (peerId != null && isolatedIds.contains(peerId))) {
         ReferenceCountUtil.release(message);
         var _ = context.close();
+      } else if (peerId != null && delaysBySenderId.containsKey(peerId)) {
+        var _ =
+            context
+                .executor()
+                .schedule(
+                    () -> context.fireChannelRead(message),
+                    delaysBySenderId.get(peerId).toNanos(),
+                    TimeUnit.NANOSECONDS);
       } else {
         context.fireChannelRead(message);
       }

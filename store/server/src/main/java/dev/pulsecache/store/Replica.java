@@ -163,13 +163,20 @@ final class Replica implements StateMachine {
     long grantCount = readLeaderGauge(term -> term.manager.getStats().grantCount());
     long nowNs = context.clock().getMonotonicNs();
     queueDelay.tick(nowNs, leaderTerm == null ? 0 : leaderTerm.reads.getDelayNs(nowNs));
-    boolean isHandoverDue =
-        log != null && preference.pollHandover(log.getReadyFollowerIds(), grantCount, nowNs);
+    if (log == null) {
+      return;
+    }
+    List<String> successorIds =
+        log.hasRecentLeaderTimeout() ? List.of() : log.getReadyFollowerIds();
+    boolean isHandoverDue = preference.pollHandover(successorIds, grantCount, nowNs);
     if (leaderTerm != null) {
       leaderTerm.manager.tick();
       if (isHandoverDue) {
         leaderTerm.beginHandover(preference.getPreferredId());
       }
+    }
+    if (onDrained != null && electedTerm != null && !log.isReady()) {
+      log.stepDown(electedTerm); // A handover needs a quorum.
     }
   }
 

@@ -198,8 +198,9 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
         && log.isReady();
   }
 
+  /** Returns whether this replica leads and hears from a majority. */
   public boolean isLeader() {
-    return replica.isLeader();
+    return replica.isLeader() && log.isReady();
   }
 
   /** Returns this replica's applied rows above {@code afterKey}, in key order. Not linearizable. */

@@ -105,7 +105,7 @@ final class PeerConnection extends ByteToMessageDecoder {
       throw new CorruptedFrameException("frame length " + length + " exceeds " + maxLength);
     }
     if (input.readableBytes() < HEADER_BYTES + length) {
-      if (peerId != null) {
+      if (peerId != null && length >= CONGESTION_BYTES.high()) {
         network.reportPartialMessage(peerId);
       }
       return;

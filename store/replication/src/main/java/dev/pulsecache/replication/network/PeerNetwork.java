@@ -48,7 +48,7 @@ public final class PeerNetwork {
 
     void onDisconnected(String peerId);
 
-    /** Part of a message has arrived, and the rest is outstanding. */
+    /** Part of a large message has arrived, and the rest is outstanding. */
     void onPartialMessage(String peerId);
 
     /** {@code message} is valid during the call. An exception closes the connection. */

@@ -1,27 +1,40 @@
 package dev.pulsecache.replication.raft;
 
+import dev.pulsecache.replication.ElectionPolicy;
 import dev.pulsecache.replication.network.PeerNetwork;
 import io.microraft.RaftNodeStatus;
 import io.microraft.RaftRole;
 import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.state.FollowerState;
+import io.microraft.impl.state.LeaderState;
 import io.microraft.model.log.BaseLogEntry;
 import io.microraft.model.message.PreVoteRequest;
+import io.microraft.model.message.PreVoteResponse;
+import io.microraft.model.message.RaftMessage;
+import io.microraft.model.message.VoteRequest;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Decides when a follower asks for pre-votes: when its leader is silent, or when the leader's
- * connection has closed and its address refuses a new one. Both are only hints. A pre-vote changes
- * nothing unless a majority has lost the leader too. Confined to the event loop.
+ * Applies the {@link ElectionPolicy} to MicroRaft, in place of its own timeouts. A follower also
+ * asks for pre-votes when the leader's connection has closed and its address refuses a new one. A
+ * pre-vote changes nothing unless a majority agrees. Confined to the event loop.
  */
 final class ElectionTrigger {
+  private static final Logger logger = LoggerFactory.getLogger(ElectionTrigger.class);
+
+  /** A response with it restarts MicroRaft's timeout, and acknowledges nothing. */
+  private static final long UNUSED_SEQUENCE_NUMBER = -1;
+
   private final String localId;
   private final Supplier<RaftNodeImpl> node;
   private final TaskRunner runner;
   private final RaftScheduler scheduler;
   private final PeerNetwork network;
-  private int silentTickCount;
+  private final ElectionPolicy policy;
 
-  /** Whether this replica may still answer one rival's pre-vote request with its own. */
+  /** Whether this replica may still answer one other candidate's pre-vote request with its own. */
   private boolean mayPreempt;
 
   ElectionTrigger(
@@ -29,26 +42,47 @@ final class ElectionTrigger {
       Supplier<RaftNodeImpl> node,
       TaskRunner runner,
       RaftScheduler scheduler,
-      PeerNetwork network) {
+      PeerNetwork network,
+      ElectionPolicy policy) {
     this.localId = localId;
     this.node = node;
     this.runner = runner;
     this.scheduler = scheduler;
     this.network = network;
+    this.policy = policy;
   }
 
-  /** Records that {@code peerId} has sent entries, a snapshot or part of a large message. */
-  void recordReplication(String peerId) {
+  void recordHeartbeat(String peerId) {
     if (isLeader(peerId)) {
-      silentTickCount = 0;
+      policy.recordHeartbeat();
+    }
+  }
+
+  void recordLargeTransfer(String peerId) {
+    policy.recordMessage(peerId);
+    if (isLeader(peerId)) {
+      policy.recordLargeTransfer();
     }
   }
 
   void handleTick() {
-    if (node.get().getLeaderEndpoint() == null || isLeader(localId)) {
-      silentTickCount = 0;
-    } else if (++silentTickCount >= RaftScheduler.LEADER_TIMEOUT_TICKS) {
+    RaftNodeImpl raft = node.get();
+    LeaderState leader = raft.state().leaderState();
+    if (leader != null && policy.shouldStepDown()) {
+      raft.toFollower(raft.state().term());
+    } else if (leader != null) {
+      for (FollowerState follower : leader.getFollowerStates().values()) {
+        follower.responseReceived(UNUSED_SEQUENCE_NUMBER, raft.getClock().millis());
+      }
+    } else if (policy.isLeaderSilent()) {
+      logger.info("{} asks for an election: the leader is silent", localId);
       requestPreVotes();
+    } else if (raft.getLeaderEndpoint() != null) {
+      raft.leaderHeartbeatReceived();
+      if (policy.isLeaderSlow()) {
+        mayPreempt = true;
+        raft.preCandidate();
+      }
     }
   }
 
@@ -67,27 +101,48 @@ final class ElectionTrigger {
     }
   }
 
+  /** Precedes MicroRaft's handler of {@code message}. Returns false if that must not run. */
+  boolean admitMessage(RaftMessage message) {
+    if (message instanceof PreVoteRequest request) {
+      if (policy.isLeaderSlow()) {
+        scheduler.expireHeartbeatTimeout();
+      }
+      return !tryPreempt(request);
+    }
+    RaftNodeImpl raft = node.get();
+    if (message instanceof PreVoteResponse response
+        && response.isGranted()
+        && policy.isLeaderSlow()) {
+      raft.leader(null);
+    } else if (message instanceof VoteRequest && raft.state().role() != RaftRole.LEADER) {
+      // The candidate's term ends the leader's in any case, so a refusal only prolongs the
+      // election.
+      scheduler.expireHeartbeatTimeout();
+    }
+    return true;
+  }
+
   /**
    * Followers notice a crash at the same instant, and would split their votes. The one with the
    * later log, or else the lower id, therefore repeats its own request in place of an answer.
    *
    * @return whether {@code request} must be dropped
    */
-  boolean tryPreempt(PreVoteRequest request) {
+  private boolean tryPreempt(PreVoteRequest request) {
     RaftNodeImpl raft = node.get();
     if (!mayPreempt || raft.state().preCandidateState() == null) {
       return false;
     }
     BaseLogEntry lastEntry = raft.state().log().lastLogOrSnapshotEntry();
     var local = new LogPosition(lastEntry.getTerm(), lastEntry.getIndex());
-    var rival = new LogPosition(request.getLastLogTerm(), request.getLastLogIndex());
+    var remote = new LogPosition(request.getLastLogTerm(), request.getLastLogIndex());
     boolean hasPriority =
-        local.equals(rival)
+        local.equals(remote)
             ? localId.compareTo(Endpoint.getIdOf(request.getSender())) < 0
-            : rival.isBefore(local);
+            : remote.isBefore(local);
     if (hasPriority) {
       mayPreempt = false;
-      raft.runPreVote();
+      raft.preCandidate();
     }
     return hasPriority;
   }
@@ -96,7 +151,7 @@ final class ElectionTrigger {
     RaftNodeImpl raft = node.get();
     if (raft.getStatus() != RaftNodeStatus.INITIAL && raft.state().role() == RaftRole.FOLLOWER) {
       mayPreempt = true;
-      scheduler.expireQuorumTimeout();
+      scheduler.expireHeartbeatTimeout();
       raft.leader(null);
       raft.runPreVote();
     }

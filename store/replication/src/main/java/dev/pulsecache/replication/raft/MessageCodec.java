@@ -36,6 +36,8 @@ final class MessageCodec {
   private static final byte RAFT = 1;
   private static final byte STATUS_REQUEST = 2;
   private static final byte STATUS_RESPONSE = 3;
+  private static final byte PING = 4;
+  private static final byte PONG = 5;
 
   private static final byte APPEND_REQUEST = 1;
   private static final byte APPEND_SUCCESS = 2;
@@ -62,6 +64,8 @@ final class MessageCodec {
         writeArray(output.writeByte(RAFT).writeLong(raft.lastLogIndex()), raft.chunk());
         encodeRaftMessage(raft.message(), output);
       }
+      case PeerMessage.Ping(long tick) -> output.writeByte(PING).writeLong(tick);
+      case PeerMessage.Pong(long tick) -> output.writeByte(PONG).writeLong(tick);
       case PeerMessage.StatusRequest(long round, long recoveryEpoch) ->
           output.writeByte(STATUS_REQUEST).writeLong(round).writeLong(recoveryEpoch);
       case PeerMessage.StatusResponse(long round, ReplicaStatus status) -> {
@@ -83,6 +87,8 @@ final class MessageCodec {
         yield new PeerMessage.Raft(
             lastLogIndex, chunk, decodeRaftMessage(new Endpoint(senderId), chunk, input));
       }
+      case PING -> new PeerMessage.Ping(input.readLong());
+      case PONG -> new PeerMessage.Pong(input.readLong());
       case STATUS_REQUEST -> new PeerMessage.StatusRequest(input.readLong(), input.readLong());
       case STATUS_RESPONSE ->
           new PeerMessage.StatusResponse(

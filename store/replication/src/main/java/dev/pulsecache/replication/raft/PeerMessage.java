@@ -13,6 +13,11 @@ sealed interface PeerMessage {
   @SuppressWarnings("ArrayRecordComponent") // Messages are neither copied nor compared.
   record Raft(long lastLogIndex, byte[] chunk, RaftMessage message) implements PeerMessage {}
 
+  /** Measures the round trip, in the sender's ticks. */
+  record Ping(long tick) implements PeerMessage {}
+
+  record Pong(long tick) implements PeerMessage {}
+
   /** Asks for the receiver's status, in a round of {@link Recovery}. */
   record StatusRequest(long round, long recoveryEpoch) implements PeerMessage {}
 

@@ -2,6 +2,7 @@ package dev.pulsecache.replication.raft;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.pulsecache.replication.ElectionPolicy;
 import dev.pulsecache.replication.Member;
 import dev.pulsecache.replication.NotLeaderException;
 import dev.pulsecache.replication.ReplicaSettings;
@@ -46,7 +47,6 @@ import org.slf4j.LoggerFactory;
 public final class RaftReplica implements ReplicatedLog {
   private static final Logger logger = LoggerFactory.getLogger(RaftReplica.class);
   private static final int MAX_UNCOMMITTED_ENTRY_COUNT = 8192;
-  private static final int RESPONSIVE_TICKS = 4;
 
   private final ReplicaSettings settings;
   private final IoLoop loop;
@@ -56,6 +56,7 @@ public final class RaftReplica implements ReplicatedLog {
   private final RaftStorage storage;
   private final LogCompactor compactor;
   private final StateMachineDriver driver;
+  private final ElectionPolicy policy;
   private final RaftTransport transport;
   private final RaftNodeImpl node;
   private final Set<CompletableFuture<?>> pendingResults = new HashSet<>();
@@ -66,6 +67,7 @@ public final class RaftReplica implements ReplicatedLog {
 
   private boolean syncing;
   private long commitIndexAtTick;
+  private volatile boolean hasQuorum;
 
   @SuppressWarnings("ArrayRecordComponent") // Proposals are neither copied nor compared.
   private record Proposal(int term, byte[] data, CompletableFuture<Boolean> isAdmitted) {}
@@ -87,6 +89,7 @@ public final class RaftReplica implements ReplicatedLog {
     storage = new RaftStorage(directory, state, runner);
     compactor = new LogCompactor(stateMachine, storage, models, settings);
     driver = new StateMachineDriver(stateMachine, this::getNode, runner, storage, compactor);
+    policy = new ElectionPolicy(settings.getPeerIds());
     transport =
         new RaftTransport(
             settings,
@@ -97,11 +100,12 @@ public final class RaftReplica implements ReplicatedLog {
             runner,
             scheduler,
             storage,
-            compactor);
+            compactor,
+            policy);
     RaftConfig config =
         RaftConfig.newBuilder()
             .setLeaderHeartbeatPeriodSecs(1)
-            .setLeaderHeartbeatTimeoutSecs(RaftScheduler.QUORUM_TIMEOUT_TICKS)
+            .setLeaderHeartbeatTimeoutSecs(RaftScheduler.HEARTBEAT_TIMEOUT_TICKS)
             .setLeaderElectionTimeoutMillis(
                 TimeUnit.SECONDS.toMillis(RaftScheduler.ELECTION_TIMEOUT_TICKS))
             .setCommitCountToTakeSnapshot(compactor.getPlaceholderInterval())
@@ -194,6 +198,11 @@ public final class RaftReplica implements ReplicatedLog {
   }
 
   @Override
+  public boolean hasRecentLeaderTimeout() {
+    return policy.getTimeoutFactor() > 1;
+  }
+
+  @Override
   public void updateMembers(List<Member> members) {
     List<Member> copy = List.copyOf(members);
     List<String> ids = copy.stream().map(Member::id).sorted().toList();
@@ -219,6 +228,7 @@ public final class RaftReplica implements ReplicatedLog {
   @Override
   public boolean isReady() {
     return transport.getGate().isRecovered()
+        && hasQuorum
         && getLeaderId() != null
         && driver.getLastApplied().term() == node.getTerm().getTerm();
   }
@@ -281,6 +291,7 @@ public final class RaftReplica implements ReplicatedLog {
   private void handleTick() throws IOException {
     commitIndexAtTick = node.state().commitIndex();
     transport.handleTick();
+    hasQuorum = policy.hasQuorum();
     compactor.compactIfDue(node.state().log(), driver.getLastApplied());
     admitProposals();
   }
@@ -311,8 +322,9 @@ public final class RaftReplica implements ReplicatedLog {
     if (report.getStatus() == RaftNodeStatus.TERMINATED) {
       runner.reportFailure(new IllegalStateException("The Raft node has terminated: " + report));
     }
+    policy.recordLeader(getLeaderId(), node.state().term());
     if (node.getLeaderEndpoint() != null) {
-      scheduler.resetElectionTimeout();
+      scheduler.resetElectionTimeout(policy.getTimeoutFactor());
     }
     driver.reportLostLeadership();
   }
@@ -383,10 +395,8 @@ public final class RaftReplica implements ReplicatedLog {
 
   private boolean isFollowerReady(LeaderState leader, Endpoint endpoint) {
     FollowerState follower = leader.getFollowerState(endpoint);
-    long silentTicks =
-        scheduler.getTickCount() - TimeUnit.MILLISECONDS.toSeconds(follower.responseTimestamp());
     return transport.isReachable(endpoint)
-        && silentTicks <= RESPONSIVE_TICKS
+        && policy.isResponsive(Endpoint.getIdOf(endpoint))
         && follower.matchIndex() >= Math.max(1, commitIndexAtTick);
   }
 

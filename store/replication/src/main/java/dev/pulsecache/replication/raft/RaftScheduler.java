@@ -1,5 +1,6 @@
 package dev.pulsecache.replication.raft;
 
+import dev.pulsecache.replication.ElectionPolicy;
 import dev.pulsecache.transport.IoLoop;
 import io.microraft.executor.RaftNodeExecutor;
 import io.microraft.impl.task.FlushTask;
@@ -16,18 +17,12 @@ import java.util.concurrent.TimeUnit;
  * MicroRaft's executor and clock. Confined to the event loop.
  *
  * <p>MicroRaft's timeouts are whole seconds, so it runs on a logical clock on which one second is
- * one tick, the heartbeat interval. Ticks that the process misses are not counted: a replica that
- * was paused or starved of CPU reads its sockets before it suspects a peer. Safety does not depend
- * on this clock.
+ * one tick, the heartbeat interval. Ticks that the process misses are not counted. Safety does not
+ * depend on this clock.
  */
 final class RaftScheduler implements RaftNodeExecutor {
-  /** The silence after which a follower stands for election; see {@link ElectionTrigger}. */
-  static final int LEADER_TIMEOUT_TICKS = 6;
-
-  /**
-   * The silence after which a leader steps down. It is longer, as followers block on their disks.
-   */
-  static final int QUORUM_TIMEOUT_TICKS = 12;
+  /** It bounds a transfer of leadership. {@link ElectionTrigger} decides when else it expires. */
+  static final int HEARTBEAT_TIMEOUT_TICKS = 12;
 
   static final int ELECTION_TIMEOUT_TICKS = 2;
 
@@ -38,7 +33,7 @@ final class RaftScheduler implements RaftNodeExecutor {
   private final TaskRunner runner;
   private final Runnable leaderSync;
   private final long tickIntervalNs;
-  private long tickCount = QUORUM_TIMEOUT_TICKS;
+  private long tickCount = HEARTBEAT_TIMEOUT_TICKS;
   private int electionTimeoutFactor = 1;
 
   /** Creates a scheduler that runs {@code leaderSync} instead of MicroRaft's blocking flush. */
@@ -46,7 +41,7 @@ final class RaftScheduler implements RaftNodeExecutor {
     this.loop = loop;
     this.runner = runner;
     this.leaderSync = leaderSync;
-    tickIntervalNs = leaderTimeout.toNanos() / LEADER_TIMEOUT_TICKS;
+    tickIntervalNs = leaderTimeout.toNanos() / ElectionPolicy.LEADER_TIMEOUT_TICKS;
   }
 
   Clock getClock() {
@@ -69,12 +64,12 @@ final class RaftScheduler implements RaftNodeExecutor {
   }
 
   /** MicroRaft refuses every vote until this timeout has passed since the last heartbeat. */
-  void expireQuorumTimeout() {
-    tickCount += QUORUM_TIMEOUT_TICKS;
+  void expireHeartbeatTimeout() {
+    tickCount += HEARTBEAT_TIMEOUT_TICKS;
   }
 
-  void resetElectionTimeout() {
-    electionTimeoutFactor = 1;
+  void resetElectionTimeout(int factor) {
+    electionTimeoutFactor = factor;
   }
 
   /** Runs {@code task} inline: this package never calls MicroRaft from one of its callbacks. */

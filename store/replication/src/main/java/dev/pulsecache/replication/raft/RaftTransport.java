@@ -2,6 +2,7 @@ package dev.pulsecache.replication.raft;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.pulsecache.replication.ElectionPolicy;
 import dev.pulsecache.replication.ReplicaSettings;
 import dev.pulsecache.replication.disk.DataDirectory;
 import dev.pulsecache.replication.disk.SnapshotFile;
@@ -9,6 +10,7 @@ import dev.pulsecache.replication.network.PeerNetwork;
 import dev.pulsecache.transport.ChannelFactory;
 import dev.pulsecache.transport.IoLoop;
 import io.microraft.RaftEndpoint;
+import io.microraft.RaftNodeStatus;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.FollowerState;
 import io.microraft.impl.state.LeaderState;
@@ -19,7 +21,6 @@ import io.microraft.model.message.AppendEntriesRequest;
 import io.microraft.model.message.AppendEntriesSuccessResponse;
 import io.microraft.model.message.InstallSnapshotRequest;
 import io.microraft.model.message.InstallSnapshotResponse;
-import io.microraft.model.message.PreVoteRequest;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.transport.Transport;
 import io.netty.buffer.ByteBuf;
@@ -38,10 +39,11 @@ import org.slf4j.LoggerFactory;
 final class RaftTransport implements Transport, PeerNetwork.Listener {
   private static final Logger logger = LoggerFactory.getLogger(RaftTransport.class);
   private static final byte[] NO_CHUNK = {};
+  private static final int MAX_REQUEST_INTERVAL_TICKS = 3;
 
   /** What this replica, as leader, last sent to a peer. */
   private static final class SendState {
-    long appendTick;
+    long requestTick;
     long chunkSequenceNumber;
     int chunkTerm;
   }
@@ -51,6 +53,7 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
   private final RaftScheduler scheduler;
   private final RaftStorage storage;
   private final LogCompactor compactor;
+  private final ElectionPolicy policy;
   private final MessageCodec codec;
   private final PeerNetwork network;
   private final RecoveryGate gate;
@@ -66,17 +69,19 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
       TaskRunner runner,
       RaftScheduler scheduler,
       RaftStorage storage,
-      LogCompactor compactor)
+      LogCompactor compactor,
+      ElectionPolicy policy)
       throws IOException {
     this.node = node;
     this.runner = runner;
     this.scheduler = scheduler;
     this.storage = storage;
     this.compactor = compactor;
+    this.policy = policy;
     codec = new MessageCodec(settings.groupId(), new RaftModels(settings));
     network = new PeerNetwork(settings, loop, channelFactory, this);
     gate = new RecoveryGate(settings, node, directory, this::sendMessage, network::formatMembers);
-    elections = new ElectionTrigger(settings.localId(), node, runner, scheduler, network);
+    elections = new ElectionTrigger(settings.localId(), node, runner, scheduler, network, policy);
     settings.getPeerIds().forEach(id -> sendStates.put(id, new SendState()));
   }
 
@@ -91,7 +96,28 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
   void handleTick() throws IOException {
     network.connectPeers();
     gate.handleTick();
+    var ping = new PeerMessage.Ping(policy.advanceTick());
     elections.handleTick();
+    for (String peerId : sendStates.keySet()) {
+      sendMessage(peerId, ping);
+      sendOverdueRequest(peerId);
+    }
+  }
+
+  /**
+   * While a request is unanswered, MicroRaft sends the next after a chain of up to eight timers. On
+   * a busy event loop that outlasts the follower's timeout.
+   */
+  private void sendOverdueRequest(String peerId) {
+    var peer = new Endpoint(peerId);
+    FollowerState follower = findFollower(peer);
+    if (follower != null
+        && network.isWritable(peerId)
+        && scheduler.getTickCount() - getSendState(peerId).requestTick
+            >= MAX_REQUEST_INTERVAL_TICKS) {
+      follower.resetRequestBackoff();
+      node.get().sendAppendEntriesRequest(peer);
+    }
   }
 
   @Override
@@ -135,7 +161,7 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
 
   @Override
   public void onPartialMessage(String peerId) {
-    elections.recordReplication(peerId);
+    elections.recordLargeTransfer(peerId);
   }
 
   @Override
@@ -144,6 +170,8 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
     runner.runTask(
         () -> {
           switch (message) {
+            case PeerMessage.Ping(long tick) -> answerPing(peerId, tick);
+            case PeerMessage.Pong(long tick) -> policy.recordPong(peerId, tick);
             case PeerMessage.Raft raft -> handleRaftMessage(raft.message(), raft.lastLogIndex());
             case PeerMessage.StatusRequest request -> gate.handleStatusRequest(peerId, request);
             case PeerMessage.StatusResponse response -> gate.handleStatusResponse(peerId, response);
@@ -151,11 +179,16 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
         });
   }
 
+  /** Until its node has started, a replica is part of no majority. */
+  private void answerPing(String peerId, long tick) {
+    if (node.get().getStatus() != RaftNodeStatus.INITIAL) {
+      sendMessage(peerId, new PeerMessage.Pong(tick));
+    }
+  }
+
   private void handleRaftMessage(RaftMessage message, long senderLastIndex) throws IOException {
-    if (!gate.isAllowed(message)
-        || (message instanceof PreVoteRequest rival
-            && gate.isRecovered()
-            && elections.tryPreempt(rival))) {
+    policy.recordMessage(Endpoint.getIdOf(message.getSender()));
+    if (!gate.isAllowed(message) || (gate.isRecovered() && !elections.admitMessage(message))) {
       return;
     }
     RaftNodeImpl raft = node.get();
@@ -176,7 +209,7 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
       raft.handle(message);
     }
     if (message instanceof AppendEntriesRequest || message instanceof InstallSnapshotRequest) {
-      elections.recordReplication(Endpoint.getIdOf(message.getSender()));
+      elections.recordHeartbeat(Endpoint.getIdOf(message.getSender()));
     }
     if (!runner.isStopped()) {
       if (follower != null && message instanceof AppendEntriesSuccessResponse) {
@@ -229,9 +262,9 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
     // MicroRaft announces every commit with an empty request, which needs no response. Followers
     // serve no reads, so they can learn of it from the next entry or heartbeat.
     boolean redundant =
-        request.getFlowControlSequenceNumber() == 0 && sent.appendTick == scheduler.getTickCount();
+        request.getFlowControlSequenceNumber() == 0 && sent.requestTick == scheduler.getTickCount();
     if (!redundant && network.isWritable(peerId)) {
-      sent.appendTick = scheduler.getTickCount();
+      sent.requestTick = scheduler.getTickCount();
       sendRaftMessage(peerId, request, NO_CHUNK);
     }
   }
@@ -243,11 +276,12 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
         || !network.isWritable(peerId)) {
       return; // MicroRaft retries, and LogCompactor replaces a placeholder by a file.
     }
+    SendState sent = getSendState(peerId);
+    sent.requestTick = scheduler.getTickCount();
     SnapshotChunk chunk = request.getSnapshotChunk();
     if (chunk == null) {
       sendRaftMessage(peerId, request, NO_CHUNK);
     } else {
-      SendState sent = getSendState(peerId);
       sent.chunkTerm = request.getTerm();
       sent.chunkSequenceNumber = request.getFlowControlSequenceNumber();
       try {

@@ -1,0 +1,169 @@
+package dev.pulsecache.replication;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when one replica gives up on a leader. It performs no I/O, and safety does not depend on
+ * it. Confined to one thread.
+ *
+ * <p>A new term costs every client its link, so it must be likely to help. Each replica pings its
+ * peers in every tick, and a follower counts a tick against the leader only if the other followers
+ * did better in it. Congestion that affects all of them, or the follower itself, replaces nobody.
+ * Ticks that a process misses are not counted, so it reads its sockets before it suspects a peer.
+ * See journal/elections-under-congestion.md.
+ */
+public final class ElectionPolicy {
+  /** The time for which a leader may be silent or slow, unless one was replaced recently. */
+  public static final int LEADER_TIMEOUT_TICKS = 6;
+
+  /** From this delay, a peer counts as silent, or a round trip as slow. */
+  private static final int DELAY_TICKS = 3;
+
+  private static final int QUORUM_TIMEOUT_TICKS = 12;
+  private static final int STEP_DOWN_TICKS = 300;
+  private static final int MAX_TIMEOUT_FACTOR = 3;
+  private static final int FACTOR_DECAY_TICKS = 600;
+
+  private static final class PeerState {
+    long lastMessageTick;
+    long lastAnsweredPingTick;
+  }
+
+  private final Map<String, PeerState> peers = new LinkedHashMap<>();
+  private long tickCount;
+  private long leaderTerm;
+
+  /** Null unless this replica follows a leader. */
+  private @Nullable PeerState leader;
+
+  private int silentTickCount;
+  private int slowTickCount;
+
+  /** The ticks since the last heartbeat in which the other followers were silent too. */
+  private int isolatedTickCount;
+
+  private int timeoutFactor = 1;
+  private long factorDecayTick;
+
+  public ElectionPolicy(List<String> peerIds) {
+    peerIds.forEach(id -> peers.put(id, new PeerState()));
+  }
+
+  /** Counts one heartbeat interval. Returns the number with which to ping every peer. */
+  public long advanceTick() {
+    if (leader != null) {
+      if (formsMajority(peer -> !peer.equals(leader) && isHeardWithin(peer, DELAY_TICKS))) {
+        silentTickCount++;
+      } else {
+        isolatedTickCount++;
+      }
+      boolean isOnlyLeaderSlow = !isResponsive(leader) && formsMajority(this::isResponsive);
+      slowTickCount = isOnlyLeaderSlow ? slowTickCount + 1 : 0;
+    }
+    if (timeoutFactor > 1 && tickCount >= factorDecayTick) {
+      setTimeoutFactor(timeoutFactor - 1);
+    }
+    return ++tickCount;
+  }
+
+  /** Records the leader that this replica knows: itself, a peer, or null. */
+  public void recordLeader(@Nullable String leaderId, long term) {
+    leader = peers.get(leaderId);
+    if (leaderId != null && term > leaderTerm) {
+      leaderTerm = term;
+      // A crash or a handover ends a term before either count has grown.
+      if (Math.max(silentTickCount, slowTickCount) > DELAY_TICKS) {
+        setTimeoutFactor(Math.min(timeoutFactor + 1, MAX_TIMEOUT_FACTOR));
+      }
+      recordLargeTransfer();
+    }
+  }
+
+  /** Records a Raft message of any type. */
+  public void recordMessage(String peerId) {
+    getPeer(peerId).lastMessageTick = tickCount;
+  }
+
+  public void recordPong(String peerId, long pingTick) {
+    recordMessage(peerId);
+    getPeer(peerId).lastAnsweredPingTick = pingTick;
+  }
+
+  /** Records an append or snapshot request of the leader. */
+  public void recordHeartbeat() {
+    silentTickCount = 0;
+    isolatedTickCount = 0;
+  }
+
+  /** Records part of a large message of the leader, behind which its other messages wait. */
+  public void recordLargeTransfer() {
+    recordHeartbeat();
+    slowTickCount = 0;
+  }
+
+  /** Returns whether to stop following the leader, and to ask for and grant pre-votes. */
+  public boolean isLeaderSilent() {
+    return leader != null && silentTickCount >= getLeaderTimeoutTicks();
+  }
+
+  /** Returns whether to ask for and grant pre-votes while still following the leader. */
+  public boolean isLeaderSlow() {
+    return leader != null && slowTickCount >= getLeaderTimeoutTicks();
+  }
+
+  /** Returns whether this replica has heard from a majority lately. */
+  public boolean hasQuorum() {
+    return formsMajority(peer -> isHeardWithin(peer, QUORUM_TIMEOUT_TICKS));
+  }
+
+  /**
+   * A leader without a quorum can commit nothing, and keeps its term in case the quorum returns.
+   */
+  public boolean shouldStepDown() {
+    return !formsMajority(peer -> isHeardWithin(peer, STEP_DOWN_TICKS));
+  }
+
+  /** Returns whether the round trip to {@code peerId} is short. */
+  public boolean isResponsive(String peerId) {
+    return isResponsive(getPeer(peerId));
+  }
+
+  private boolean isResponsive(PeerState peer) {
+    return tickCount - peer.lastAnsweredPingTick < DELAY_TICKS;
+  }
+
+  /** Returns the factor on all election timeouts: above 1 if a leader has timed out recently. */
+  public int getTimeoutFactor() {
+    return timeoutFactor;
+  }
+
+  private void setTimeoutFactor(int factor) {
+    timeoutFactor = factor;
+    factorDecayTick = tickCount + FACTOR_DECAY_TICKS;
+  }
+
+  /** After a stall of the network, connections resume at different times. */
+  private int getLeaderTimeoutTicks() {
+    boolean wasIsolated = isolatedTickCount >= LEADER_TIMEOUT_TICKS;
+    return LEADER_TIMEOUT_TICKS * (wasIsolated ? MAX_TIMEOUT_FACTOR : timeoutFactor);
+  }
+
+  private boolean isHeardWithin(PeerState peer, int maxTickCount) {
+    return tickCount - peer.lastMessageTick < maxTickCount;
+  }
+
+  /** Returns whether this replica and the peers that satisfy {@code condition} are a majority. */
+  private boolean formsMajority(Predicate<PeerState> condition) {
+    return peers.values().stream().filter(condition).count() >= peers.size() / 2;
+  }
+
+  private PeerState getPeer(String peerId) {
+    return requireNonNull(peers.get(peerId));
+  }
+}

@@ -1,0 +1,87 @@
+package dev.pulsecache.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Round trips and durations are in ticks. */
+class ElectionPolicyTest {
+  private static final int SILENT = -1;
+  private static final int NEVER = -1;
+
+  private final ElectionPolicy policy = new ElectionPolicy(List.of("leader", "follower"));
+  private long term;
+
+  @BeforeEach
+  void startTerm() {
+    policy.recordLeader("leader", ++term);
+    assertThat(countTicksUntilElection(0, 0, 10)).isEqualTo(NEVER);
+  }
+
+  @Test
+  void replacesASilentLeaderEvenIfTheOtherFollowerIsSlow() {
+    assertThat(countTicksUntilElection(SILENT, 9, 100)).isEqualTo(6);
+  }
+
+  @Test
+  void replacesASlowLeaderOnlyIfTheOtherFollowerIsFast() {
+    assertThat(countTicksUntilElection(2, 0, 100)).isEqualTo(NEVER);
+    assertThat(countTicksUntilElection(6, 6, 100)).isEqualTo(NEVER);
+    assertThat(countTicksUntilElection(6, 0, 100)).isEqualTo(7);
+  }
+
+  @Test
+  void isolatedFollowerWaitsLongerAfterTheNetworkReturns() {
+    assertThat(countTicksUntilElection(SILENT, SILENT, 150)).isEqualTo(NEVER);
+    assertThat(policy.hasQuorum()).isFalse();
+
+    assertThat(countTicksUntilElection(SILENT, 0, 100)).isEqualTo(16);
+  }
+
+  @Test
+  void timeoutGrowsWithEachReplacementAndDecays() {
+    for (int expectedTickCount : List.of(6, 12, 18, 18)) {
+      assertThat(countTicksUntilElection(SILENT, 0, 100)).isEqualTo(expectedTickCount);
+      startTerm();
+    }
+
+    assertThat(countTicksUntilElection(0, 0, 1200)).isEqualTo(NEVER);
+    assertThat(countTicksUntilElection(SILENT, 0, 100)).isEqualTo(6);
+  }
+
+  @Test
+  void crashOrHandoverLeavesTheTimeoutUnchanged() {
+    policy.recordLeader(null, term);
+    assertThat(countTicksUntilElection(SILENT, 0, 10)).isEqualTo(NEVER);
+    startTerm();
+
+    assertThat(countTicksUntilElection(SILENT, 0, 100)).isEqualTo(6);
+  }
+
+  @Test
+  void leaderStepsDownOnlyAfterALongLossOfItsQuorum() {
+    policy.recordLeader("local", ++term);
+    assertThat(countTicksUntilElection(SILENT, 9, 400)).isEqualTo(NEVER);
+    assertThat(countTicksUntilElection(SILENT, SILENT, 400)).isEqualTo(300);
+  }
+
+  private int countTicksUntilElection(
+      int leaderRoundTrip, int followerRoundTrip, int maxTickCount) {
+    for (int tickCount = 1; tickCount <= maxTickCount; tickCount++) {
+      long tick = policy.advanceTick();
+      if (policy.isLeaderSilent() || policy.isLeaderSlow() || policy.shouldStepDown()) {
+        return tickCount;
+      }
+      if (leaderRoundTrip != SILENT) {
+        policy.recordHeartbeat();
+        policy.recordPong("leader", tick - leaderRoundTrip);
+      }
+      if (followerRoundTrip != SILENT) {
+        policy.recordPong("follower", tick - followerRoundTrip);
+      }
+    }
+    return NEVER;
+  }
+}
