@@ -37,6 +37,7 @@ class ElectionTest extends GroupTestBase {
     leader.pause();
 
     group.resetConnections(leader.id);
+    group.resetConnections(leader.id); // The followers' probes.
 
     createWait()
         .during(Duration.ofMillis(1200))

@@ -155,9 +155,11 @@ public final class TestGroup implements AutoCloseable {
 
   /** Closes the connections that other replicas have with {@code id}. */
   void resetConnections(String id) {
-    channels
-        .close(channel -> id.equals(channel.attr(ChannelFactory.PEER_ID).get()))
-        .syncUninterruptibly();
+    // The group is a live view, to which each close adds a probe.
+    channels.stream()
+        .filter(channel -> id.equals(channel.attr(ChannelFactory.PEER_ID).get()))
+        .toList()
+        .forEach(channel -> channel.close().syncUninterruptibly());
   }
 
   void healPartition() {

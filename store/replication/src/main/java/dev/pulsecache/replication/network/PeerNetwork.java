@@ -103,10 +103,15 @@ public final class PeerNetwork {
   }
 
   /**
-   * Opens an idle connection to a disconnected peer, and runs {@code onFailure} if that is refused
-   * or closed before the peer is connected again.
+   * Keeps an idle connection to a disconnected peer, and runs {@code onFailure} if two in a row are
+   * refused or closed before the peer is connected again. Whatever reset the peer's connection may
+   * reset the first as well.
    */
   public void probePeer(String peerId, Runnable onFailure) {
+    openProbe(peerId, () -> openProbe(peerId, onFailure));
+  }
+
+  private void openProbe(String peerId, Runnable onFailure) {
     closeProbe(peerId);
     try {
       Channel probe = connectPeer(requireNonNull(members.get(peerId)), this::initializeProbe);
