@@ -84,6 +84,10 @@ final class ClientLink implements LinkListener {
       sendReply(requestId, WriteReply.createError(Status.UNKNOWN_ENDPOINT, message));
     } else if (attachment == null) {
       sendReply(requestId, WriteReply.createError(Status.NOT_LEADER, replica.getLeaderHint()));
+    } else if (Shard.isProbe(request)) {
+      // A read would register the link, and a successor's writes would wait for it (R10).
+      Status status = attachment.term.isServing() ? Status.OK : Status.NOT_LEADER;
+      sendReply(requestId, new WriteReply(status, new byte[0]));
     } else if (isGet || isScan) {
       attachment.term.handleRead(
           attachment.protocolLink, pacer, request, isScan, replica.queueDelay.isSheddable(request));

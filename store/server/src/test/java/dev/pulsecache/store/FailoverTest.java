@@ -8,9 +8,11 @@ import static dev.pulsecache.store.TestApplication.READER;
 import static dev.pulsecache.store.TestApplication.WRITER;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pulsecache.protocol.Status;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -66,6 +68,21 @@ class FailoverTest {
     cluster.call(READER, GET, "new");
     cluster.call(WRITER, INCREMENT, "other"); // Waits until the reader has retired its old link.
     assertThat(cluster.call(READER, GET, "key")).isOne();
+  }
+
+  @Test
+  void clientWithoutALeaseRetiresItsLinkToAPartitionedLeader() {
+    cluster = TestApplication.startCluster(directory, 1, TestApplication.LONG_LEASE);
+    cluster
+        .getInstance(WRITER)
+        .getStoreClient()
+        .createDetachedStore(StoreCluster.TIMEOUT.toNanos())
+        .get(TestApplication.COUNTERS.getKey("key"));
+
+    cluster.getNetwork().isolateProcess(cluster.awaitLeaderId(0));
+
+    assertThat(cluster.invoke(WRITER, INCREMENT, "key", Duration.ofSeconds(5)).join().status())
+        .isEqualTo(Status.OK);
   }
 
   @ParameterizedTest

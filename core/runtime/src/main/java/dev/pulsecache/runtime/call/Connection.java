@@ -166,6 +166,10 @@ final class Connection implements LinkListener {
     }
   }
 
+  void abortLink(String reason) {
+    link.close(reason);
+  }
+
   /** Closing earlier would leave the outcome of a write unknown. Retried at every tick. */
   void closeAfterWrites() {
     isPeerRemoved = true;

@@ -105,6 +105,13 @@ public final class Peer {
     }
   }
 
+  /** Closes the link although writes may be outstanding. */
+  public void abortLink(String reason) {
+    if (connection != null) {
+      connection.abortLink(reason);
+    }
+  }
+
   /**
    * Sends an uncached read that the peer may hold for long, so that its delay is no sign of a
    * stall. If one is still outstanding, this pings the link instead, which closes it if it is dead.

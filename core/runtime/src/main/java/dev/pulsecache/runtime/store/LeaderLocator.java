@@ -41,9 +41,6 @@ final class LeaderLocator {
   /** The leader behind {@link #target}, if that is a relay. */
   private @Nullable ReplicaProber unreachableLeader;
 
-  /** Its answer to an earlier probe may still arrive. */
-  private @Nullable Target previousTarget;
-
   private IoLoop.@Nullable Timer searchTimer;
   private boolean isTargetRedirecting;
   private long nextRelayNs;
@@ -175,7 +172,7 @@ final class LeaderLocator {
       waitingCalls.recordLinkFailure(new String(outcome.body(), UTF_8));
     } else if (outcome.status() == Status.NOT_LEADER) {
       probeRelayIfNeeded(source.replica, findReplica(new String(outcome.body(), UTF_8)));
-    } else if (isSearching() || (!source.isRelay && !source.equals(previousTarget))) {
+    } else if (isSearching() || !source.isRelay) {
       adoptTarget(source);
     }
   }
@@ -190,13 +187,12 @@ final class LeaderLocator {
   }
 
   private void adoptTarget(Target source) {
-    if (!source.equals(target)) {
-      previousTarget = target;
-      target = source;
-      if (source.isRelay && unreachableLeader != null) {
-        unreachableLeader.peer.closeLink(); // Its entries are then reclaimed on the relay (R17).
-      }
+    if (source.isRelay && unreachableLeader != null) {
+      unreachableLeader.peer.closeLink(); // Its entries are then reclaimed on the relay (R17).
+    } else if (target != null && !target.isRelay && !target.equals(source)) {
+      target.replica.peer.abortLink("another replica leads"); // Writes wait until it retires (R18).
     }
+    target = source;
     lastAnswerNs = getNowNs();
     endSearch();
   }
