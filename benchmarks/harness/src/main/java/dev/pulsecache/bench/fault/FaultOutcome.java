@@ -28,8 +28,17 @@ public record FaultOutcome(
 
   private static final int MAX_LISTED_TARGET_COUNT = 4;
 
-  /** The failures among the requests that were due in {@code [startS, endS)}. */
-  public record Impact(int startS, int endS, long failedRequests, double readErrorShare) {}
+  /**
+   * The failures among the requests that were due in {@code [startS, endS)}.
+   *
+   * @param errorsEndS when the errors fell to 0.1% for good; null if they never exceeded that
+   */
+  public record Impact(
+      int startS,
+      int endS,
+      @Nullable Integer errorsEndS,
+      long failedRequests,
+      double readErrorShare) {}
 
   public static FaultOutcome ofSkipped(Fault fault, String reason) {
     return of(fault, false, List.of(), null, null, reason);

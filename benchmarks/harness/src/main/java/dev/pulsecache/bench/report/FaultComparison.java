@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Compares the failed reads after each fault in two runs of one workload. */
 public record FaultComparison(BenchReport cached, BenchReport uncached) {
@@ -53,8 +54,8 @@ public record FaultComparison(BenchReport cached, BenchReport uncached) {
               Locale.ROOT,
               "%6.1f s %9s %9s  %-9s %s%n",
               row.cached.atS(),
-              formatShare(row.cached),
-              formatShare(row.uncached),
+              formatShare(row.cached.impact(), row.uncached.impact()),
+              formatShare(row.uncached.impact(), row.cached.impact()),
               compareFault(row.cached, row.uncached),
               row.cached.describeFault()));
     }
@@ -70,9 +71,16 @@ public record FaultComparison(BenchReport cached, BenchReport uncached) {
     if (cached.dropsAllCaches()) {
       return Outcome.EXEMPT;
     }
-    return cachedImpact.readErrorShare() > uncachedImpact.readErrorShare() + TOLERANCE
+    return computeShare(cachedImpact, uncachedImpact)
+            > computeShare(uncachedImpact, cachedImpact) + TOLERANCE
         ? Outcome.WORSE
         : Outcome.NO_WORSE;
+  }
+
+  /** Returns the share of failed reads of {@code impact} over the longer of the two windows. */
+  private static double computeShare(FaultOutcome.Impact impact, FaultOutcome.Impact other) {
+    int durationS = Math.max(1, impact.endS() - impact.startS());
+    return impact.readErrorShare() * durationS / Math.max(durationS, other.endS() - other.startS());
   }
 
   private List<Row> listRows() {
@@ -92,10 +100,10 @@ public record FaultComparison(BenchReport cached, BenchReport uncached) {
         .toList();
   }
 
-  private static String formatShare(FaultOutcome fault) {
-    FaultOutcome.Impact impact = fault.impact();
-    return impact == null
+  private static String formatShare(
+      FaultOutcome.@Nullable Impact impact, FaultOutcome.@Nullable Impact other) {
+    return impact == null || other == null
         ? "-"
-        : String.format(Locale.ROOT, "%.3f%%", 100 * impact.readErrorShare());
+        : String.format(Locale.ROOT, "%.3f%%", 100 * computeShare(impact, other));
   }
 }

@@ -6,9 +6,12 @@ import static dev.pulsecache.bench.report.SvgChart.LineStyle.SOLID;
 import dev.pulsecache.bench.fault.FaultOutcome;
 import java.util.Objects;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
 
 /** Formats a report as one page that needs no script and no other file. */
 public final class HtmlReport {
+  private static final int NARROW_CHART_WIDTH = 380;
+
   private record Line(
       String name,
       int colorIndex,
@@ -61,19 +64,36 @@ public final class HtmlReport {
         <title>%1$s</title>
         <style>
           body { max-width: 1100px; margin: 2em auto; padding: 0 1em; font-family: sans-serif; color: #222 }
-          pre { padding: 1em; background: #f5f6f7; line-height: 1.5; overflow-x: auto }
+          h1 { font-size: 1.5em; overflow-wrap: anywhere }
+          dl { display: grid; grid-template-columns: 8em minmax(0, 1fr); gap: .3em; padding: 1em; background: #f5f6f7 }
+          dt { font-weight: bold; white-space: pre }
+          dd { margin: 0; white-space: pre-wrap; overflow-wrap: anywhere }
+          .narrow { display: none }
+          @media (max-width: 700px) {
+            dl, .narrow { display: block }
+            dd { margin-bottom: .6em }
+            .wide { display: none }
+          }
         </style>
         <h1>%1$s: correctness %2$s</h1>
-        <pre>%3$s</pre>
-        <p>Each point covers the requests that were due in one second; a line has a gap where none of them succeeded. Shaded intervals are faults;
-        their tooltips name the processes.</p>
+        <p><strong>%5$s</strong></p>
+        <dl>%3$s</dl>
+        <p>Each point covers the requests that were due in one second; a line has a gap where none of them succeeded. Shaded intervals are the
+        faults listed above.</p>
         %4$s</html>
         """
         .formatted(
             SvgChart.escapeText(report.workload() + ", mode " + TextReport.describeMode(report)),
             report.getVerdict().getName(),
-            SvgChart.escapeText(TextReport.formatReport(report, Integer.MAX_VALUE)),
-            charts);
+            TextReport.listRows(report, Integer.MAX_VALUE).stream()
+                .map(
+                    row ->
+                        "<dt>%s<dd>%s\n"
+                            .formatted(
+                                SvgChart.escapeText(row.label()), SvgChart.escapeText(row.text())))
+                .collect(Collectors.joining()),
+            charts,
+            report.check().describeStaleness());
   }
 
   private static String renderTimeline(
@@ -100,6 +120,7 @@ public final class HtmlReport {
             fault.describeFault());
       }
     }
-    return chart.renderSvg();
+    return "<div class=wide>%s</div><div class=narrow>%s</div>"
+        .formatted(chart.renderSvg(), chart.renderSvg(NARROW_CHART_WIDTH));
   }
 }

@@ -36,8 +36,6 @@ public record RunRecord(
     @Nullable GoodputResult search,
     List<HostReport> hosts,
     List<String> failures) {
-  /** A fault's impact is measured for its duration plus this time, or at least for twice it. */
-  private static final int FAULT_RECOVERY_S = 5;
 
   /**
    * Builds the report, without the results of the check. {@code baseline} is that of the same load
@@ -51,6 +49,11 @@ public record RunRecord(
         scoreObjective(statistics, baseline, objectives);
       }
     }
+    List<PeriodReport> timeline =
+        IntStream.range(0, endS)
+            .mapToObj(second -> measurements.getPeriod(second, second + 1))
+            .toList();
+    double[] errorShares = timeline.stream().mapToDouble(PeriodReport::errorShare).toArray();
     return new BenchReport(
         workload.name(),
         mode.toString(),
@@ -65,7 +68,7 @@ public record RunRecord(
         failures,
         objectives,
         faults.stream()
-            .map(this::measureImpact)
+            .map(fault -> measureImpact(fault, errorShares))
             .sorted(
                 Comparator.comparingDouble(
                     fault -> Objects.requireNonNullElse(fault.startS(), fault.atS())))
@@ -75,9 +78,7 @@ public record RunRecord(
         measurements.getCpuCoresByProcess(scored.startS(), scored.endS()),
         measurements.getMaxPauseMsByProcess(scored.startS(), scored.endS()),
         hosts,
-        IntStream.range(0, endS)
-            .mapToObj(second -> measurements.getPeriod(second, second + 1))
-            .toList());
+        timeline);
   }
 
   private PeriodReport getScoredPeriod() {
@@ -88,18 +89,19 @@ public record RunRecord(
     return (goodput == null ? search.probes().getLast() : goodput.confirmation()).figures();
   }
 
-  private FaultOutcome measureImpact(FaultOutcome fault) {
-    Double faultStartS = fault.startS();
-    if (!fault.injected() || faultStartS == null) {
+  private FaultOutcome measureImpact(FaultOutcome fault, double[] errorShares) {
+    if (!fault.injected() || fault.startS() == null) {
       return fault;
     }
-    int startS = faultStartS.intValue();
-    int lengthS = Math.max(FAULT_RECOVERY_S, (int) Math.ceil(fault.durationS())) + FAULT_RECOVERY_S;
-    int windowEndS = Math.min(endS, startS + lengthS);
-    RequestStatistics requests = measurements.load().getWindow(startS, windowEndS);
+    var window = FaultWindow.compute(fault, faults, errorShares);
+    RequestStatistics requests = measurements.load().getWindow(window.startS(), window.endS());
     return fault.withImpact(
         new FaultOutcome.Impact(
-            startS, windowEndS, requests.getFailureCount(), requests.getReadErrorShare()));
+            window.startS(),
+            window.endS(),
+            window.errorsEndS(),
+            requests.getFailureCount(),
+            requests.getReadErrorShare()));
   }
 
   private void scoreObjective(

@@ -14,9 +14,11 @@ final class SvgChart {
   /** Distinguishable with the common color vision deficiencies. */
   static final List<String> COLORS = List.of("#0072b2", "#d55e00", "#009e73", "#cc79a7");
 
-  private static final int WIDTH = 960;
-  private static final int LEFT = 70;
-  private static final int RIGHT = WIDTH - 170;
+  private static final int DEFAULT_WIDTH = 960;
+  private static final int LEFT = 56;
+  private static final int RIGHT_MARGIN = 24;
+  private static final int LEGEND_ITEM_WIDTH = 150;
+  private static final int LEGEND_ROW_HEIGHT = 18;
   private static final int TOP = 34;
   private static final int MAX_LABELED_INTERVAL_COUNT = 20;
   private static final int MAX_MARKED_POINT_COUNT = 40;
@@ -70,6 +72,7 @@ final class SvgChart {
   private final List<Interval> intervals = new ArrayList<>();
   private final StringBuilder svg = new StringBuilder();
   private double maxX;
+  private int right;
 
   SvgChart(String title, String xLabel, boolean isLogarithmic, int plotHeight) {
     this.title = title;
@@ -103,6 +106,13 @@ final class SvgChart {
   }
 
   String renderSvg() {
+    return renderSvg(DEFAULT_WIDTH);
+  }
+
+  String renderSvg(int width) {
+    right = width - RIGHT_MARGIN;
+    int legendColumnCount = (right - LEFT) / LEGEND_ITEM_WIDTH;
+    int legendTop = bottom + 50;
     List<Point> points =
         series.stream().flatMap(line -> line.segments.stream()).flatMap(List::stream).toList();
     double maxY = points.stream().mapToDouble(Point::y).max().orElse(1);
@@ -114,14 +124,18 @@ final class SvgChart {
     svg.setLength(0);
     appendElement(
         "<svg xmlns='http://www.w3.org/2000/svg' viewBox='0 0 %d %d' role='img' font-family='sans-serif' font-size='12' fill='#333'>",
-        WIDTH, bottom + 44);
+        width, legendTop + LEGEND_ROW_HEIGHT * Math.ceilDiv(series.size(), legendColumnCount));
     appendElement("<rect width='100%%' height='100%%' fill='white'/>");
     appendElement(
         "<text x='%d' y='20' font-size='14' font-weight='bold'>%s</text>", LEFT, escapeText(title));
     appendGrid(xAxis, yAxis);
     intervals.forEach(interval -> appendInterval(interval, xAxis));
     for (int index = 0; index < series.size(); index++) {
-      appendSeries(series.get(index), TOP + 8 + 18 * index, xAxis, yAxis);
+      var legend =
+          new Point(
+              LEFT + (right - LEFT) * (double) (index % legendColumnCount) / legendColumnCount,
+              legendTop + LEGEND_ROW_HEIGHT * Math.floorDiv(index, legendColumnCount));
+      appendSeries(series.get(index), legend, xAxis, yAxis);
     }
     return svg + "</svg>\n";
   }
@@ -129,7 +143,7 @@ final class SvgChart {
   private void appendGrid(Axis xAxis, Axis yAxis) {
     var format = new DecimalFormat("#,##0.###", DecimalFormatSymbols.getInstance(Locale.ROOT));
     for (double tick : xAxis.ticks) {
-      double x = xAxis.toPixel(tick, LEFT, RIGHT);
+      double x = xAxis.toPixel(tick, LEFT, right);
       appendElement("<path d='M%.1f %dV%d' stroke='#eee'/>", x, TOP, bottom);
       appendElement(
           "<text x='%.1f' y='%d' text-anchor='middle'>%s</text>",
@@ -137,19 +151,19 @@ final class SvgChart {
     }
     for (double tick : yAxis.ticks) {
       double y = yAxis.toPixel(tick, bottom, TOP);
-      appendElement("<path d='M%d %.1fH%d' stroke='#ddd'/>", LEFT, y, RIGHT);
+      appendElement("<path d='M%d %.1fH%d' stroke='#ddd'/>", LEFT, y, right);
       appendElement(
           "<text x='%d' y='%.1f' text-anchor='end'>%s</text>",
           LEFT - 8, y + 4, format.format(tick));
     }
     appendElement(
         "<text x='%d' y='%d' text-anchor='middle'>%s</text>",
-        (LEFT + RIGHT) / 2, bottom + 34, escapeText(xLabel));
+        (LEFT + right) / 2, bottom + 34, escapeText(xLabel));
   }
 
   private void appendInterval(Interval interval, Axis xAxis) {
-    double x = xAxis.toPixel(interval.start, LEFT, RIGHT);
-    double width = Math.max(1.5, xAxis.toPixel(Math.min(interval.end, maxX), LEFT, RIGHT) - x);
+    double x = xAxis.toPixel(interval.start, LEFT, right);
+    double width = Math.max(1.5, xAxis.toPixel(Math.min(interval.end, maxX), LEFT, right) - x);
     appendElement(
         "<rect x='%.1f' y='%d' width='%.1f' height='%d' fill='#e69f00' opacity='.2'><title>%s</title></rect>",
         x, TOP, width, bottom - TOP, escapeText(interval.tooltip));
@@ -160,14 +174,14 @@ final class SvgChart {
     }
   }
 
-  private void appendSeries(Series line, int legendY, Axis xAxis, Axis yAxis) {
+  private void appendSeries(Series line, Point legend, Axis xAxis, Axis yAxis) {
     var coordinates = new StringBuilder();
     boolean hasFewPoints =
         line.segments.stream().mapToInt(List::size).sum() < MAX_MARKED_POINT_COUNT;
     for (List<Point> segment : line.segments) {
       String command = "M";
       for (Point point : segment) {
-        double x = xAxis.toPixel(point.x, LEFT, RIGHT);
+        double x = xAxis.toPixel(point.x, LEFT, right);
         double y = yAxis.toPixel(point.y, bottom, TOP);
         coordinates.append(String.format(Locale.ROOT, "%s%.1f %.1f", command, x, y));
         command = "L";
@@ -177,13 +191,14 @@ final class SvgChart {
       }
     }
     appendElement(
-        "<g fill='none' stroke='%s' stroke-width='1.5' stroke-linejoin='round' stroke-dasharray='%s'><path d='%s'/><path d='M%d %dh22'/></g>",
+        "<g fill='none' stroke='%s' stroke-width='1.5' stroke-linejoin='round' stroke-dasharray='%s'><path d='%s'/><path d='M%.0f %.0fh22'/></g>",
         line.color,
         line.style == LineStyle.DASHED ? "4 3" : "none",
         coordinates,
-        RIGHT + 14,
-        legendY);
-    appendElement("<text x='%d' y='%d'>%s</text>", RIGHT + 42, legendY + 4, escapeText(line.name));
+        legend.x,
+        legend.y);
+    appendElement(
+        "<text x='%.0f' y='%.0f'>%s</text>", legend.x + 28, legend.y + 4, escapeText(line.name));
   }
 
   @FormatMethod

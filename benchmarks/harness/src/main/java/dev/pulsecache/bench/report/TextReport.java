@@ -6,6 +6,7 @@ import dev.pulsecache.bench.fault.FaultOutcome;
 import dev.pulsecache.bench.load.Balancing;
 import java.math.BigDecimal;
 import java.math.MathContext;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -20,7 +21,9 @@ public final class TextReport {
   private static final int MAX_LISTED_PROCESS_COUNT = 4;
   private static final double MEBIBYTE = 1 << 20;
 
-  private final StringBuilder text = new StringBuilder();
+  record Row(String label, String text) {}
+
+  private final List<Row> rows = new ArrayList<>();
 
   private final int maxListedFaultCount;
 
@@ -29,18 +32,20 @@ public final class TextReport {
   }
 
   public static String formatReport(BenchReport report) {
-    return formatReport(report, MAX_LISTED_FAULT_COUNT);
+    return listRows(report, MAX_LISTED_FAULT_COUNT).stream()
+        .map(row -> "%-13s%s".formatted(row.label, row.text).stripTrailing() + "\n")
+        .collect(Collectors.joining());
   }
 
-  static String formatReport(BenchReport report, int maxListedFaultCount) {
+  static List<Row> listRows(BenchReport report, int maxListedFaultCount) {
     var output = new TextReport(maxListedFaultCount);
     output.appendFigures(report);
     output.appendHosts(report);
     report.objectives().forEach(output::appendObjective);
-    output.appendFaults(report.faults());
+    output.appendFaults(report.faults(), report.timeline().size());
     output.appendGoodput(report);
     output.appendVerdict(report);
-    return output.text.toString();
+    return output.rows;
   }
 
   private void appendFigures(BenchReport report) {
@@ -173,7 +178,7 @@ public final class TextReport {
         formatNumber(objective.limit()));
   }
 
-  private void appendFaults(List<FaultOutcome> faults) {
+  private void appendFaults(List<FaultOutcome> faults, int trafficEndS) {
     for (FaultOutcome fault : faults) {
       FaultOutcome.Impact impact = fault.impact();
       if (!fault.injected()) {
@@ -194,12 +199,13 @@ public final class TextReport {
                 ? ""
                 : String.format(
                     Locale.ROOT,
-                    "; %,d requests and %.3f%% of reads failed in [%d, %d]%s",
+                    "; %,d requests and %.3f%% of reads failed in [%d, %d]%s%s",
                     impact.failedRequests(),
                     100 * impact.readErrorShare(),
                     impact.startS(),
                     impact.endS(),
-                    overlapsOtherFault(impact, faults) ? ", with other faults" : ""));
+                    overlapsOtherFault(impact, faults) ? ", with other faults" : "",
+                    describeRecovery(fault, impact, trafficEndS)));
       }
     }
     if (!faults.isEmpty()) {
@@ -209,6 +215,19 @@ public final class TextReport {
           faults.stream().filter(FaultOutcome::injected).count(),
           faults.size());
     }
+  }
+
+  private static String describeRecovery(
+      FaultOutcome fault, FaultOutcome.Impact impact, int trafficEndS) {
+    Integer errorsEndS = impact.errorsEndS();
+    if (errorsEndS == null || fault.startS() == null) {
+      return "";
+    }
+    return errorsEndS >= trafficEndS
+        ? "; NOT RECOVERED when the traffic ended"
+        : "; recovered within "
+            + Math.max(1, (int) Math.ceil(errorsEndS - fault.startS()))
+            + " s of its start";
   }
 
   private static boolean overlapsOtherFault(FaultOutcome.Impact impact, List<FaultOutcome> faults) {
@@ -305,6 +324,7 @@ public final class TextReport {
                 .map(entry -> entry.getKey() + " " + entry.getValue())
                 .collect(Collectors.joining(", "))
             : "unknown until the check has run");
+    appendRow("Staleness", "%s", check.describeStaleness());
     check.violationExamples().forEach(example -> appendRow("Example", "%s", example));
     check.undecidedExamples().forEach(example -> appendRow("Undecided", "%s", example));
     report.failures().forEach(failure -> appendRow("Failure", "%s", failure));
@@ -320,11 +340,7 @@ public final class TextReport {
 
   @FormatMethod
   private void appendRow(String label, @FormatString String format, @Nullable Object... arguments) {
-    text.append(
-            "%-13s%s"
-                .formatted(label, String.format(Locale.ROOT, format, arguments))
-                .stripTrailing())
-        .append('\n');
+    rows.add(new Row(label, String.format(Locale.ROOT, format, arguments)));
   }
 
   /** Returns the mode, and the balancer unless it is the default. */

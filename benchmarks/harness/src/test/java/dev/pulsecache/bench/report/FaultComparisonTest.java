@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pulsecache.bench.fault.FaultOutcome;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -23,9 +24,18 @@ class FaultComparisonTest {
         .isEqualTo(expected);
   }
 
+  @Test
+  void countsALongerOutageAsWorse() {
+    FaultOutcome shorter = createFault("store-0-0", 0.5);
+    FaultOutcome longer = shorter.withImpact(new FaultOutcome.Impact(1, 41, 36, 0, 0.4));
+
+    assertThat(FaultComparison.compareFault(longer, shorter))
+        .isEqualTo(FaultComparison.Outcome.WORSE);
+  }
+
   private static FaultOutcome createFault(String target, Double readErrorShare) {
     FaultOutcome.Impact impact =
-        readErrorShare == null ? null : new FaultOutcome.Impact(1, 11, 0, readErrorShare);
+        readErrorShare == null ? null : new FaultOutcome.Impact(1, 11, null, 0, readErrorShare);
     return new FaultOutcome("crash", 1, 0, impact != null, List.of(target), 1.0, 2.0, null, impact);
   }
 }
