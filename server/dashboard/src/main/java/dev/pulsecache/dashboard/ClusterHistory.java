@@ -32,8 +32,8 @@ final class ClusterHistory {
   /** One poll in the charts. */
   record Point(
       long timeMs,
-      double rate,
-      double errorRate,
+      @Nullable Double rate,
+      @Nullable Double errorRate,
       @Nullable Double hitShare,
       @Nullable Double savedShare,
       @Nullable Double readP50Ms,
@@ -70,7 +70,8 @@ final class ClusterHistory {
   private final Map<String, Set<String>> calleesByCaller = new TreeMap<>();
 
   private final Set<String> calledServices = new HashSet<>();
-  private ClusterView view = new ClusterView(new ClusterFigures(), new ClusterFigures(), List.of());
+  private ClusterView view =
+      new ClusterView(new ClusterFigures(), new ClusterFigures(), List.of(), Set.of());
   private long timeMs;
 
   ClusterHistory(String clusterName, ClusterPoller poller) {
@@ -89,25 +90,23 @@ final class ClusterHistory {
         (caller, calls) -> calls.keySet().forEach(endpoint -> addEdge(caller, endpoint)));
     // Partial sums would look like a fall in traffic.
     if (window.isEmpty() && !monitors.stream().allMatch(ClusterHistory::isMeasured)) {
-      view = new ClusterView(new ClusterFigures(), figures, monitors);
+      view = new ClusterView(new ClusterFigures(), figures, monitors, calledServices);
       return;
     }
-    var latest = new ClusterView(figures, figures, monitors);
-    addPoint(CLUSTER, latest.summarizeCluster(calledServices));
+    var latest = new ClusterView(figures, figures, monitors, calledServices);
+    addPoint(CLUSTER, latest.summarizeCluster());
     latest.getServiceNames().forEach(name -> addPoint(name, latest.summarizeService(name)));
     window.addLast(figures);
     if (window.size() > WINDOW_POLL_COUNT) {
       window.removeFirst();
     }
-    view = new ClusterView(ClusterFigures.computeMean(window), figures, monitors);
+    view = new ClusterView(ClusterFigures.computeMean(window), figures, monitors, calledServices);
   }
 
   /** Returns the document for the whole cluster if {@code service} is empty. */
   State getState(String service) {
     ClusterView.Summary summary =
-        service.equals(CLUSTER)
-            ? view.summarizeCluster(calledServices)
-            : view.summarizeService(service);
+        service.equals(CLUSTER) ? view.summarizeCluster() : view.summarizeService(service);
     Map<String, String> reasonDescriptions = new HashMap<>();
     for (UnsavedReason reason : UnsavedReason.values()) {
       reasonDescriptions.put(

@@ -21,8 +21,10 @@ final class ClusterView {
    *
    * @param savedRunRate handler runs that hits have saved, at every level beneath them
    * @param savedShare of the handler runs that there would be without the cache
+   * @param unreachableCount entry processes that do not answer, whose clients' errors nobody counts
    */
-  record Summary(Traffic traffic, double savedRunRate, @Nullable Double savedShare) {}
+  record Summary(
+      Traffic traffic, long unreachableCount, double savedRunRate, @Nullable Double savedShare) {}
 
   record Service(
       String name,
@@ -45,10 +47,16 @@ final class ClusterView {
 
   private final ClusterFigures figures;
   private final ClusterFigures latestFigures;
+  private final Set<String> calledServices;
   private final Map<String, List<ProcessMonitor>> monitorsByService = new TreeMap<>();
 
   /** Modes come from {@code latestFigures}, and rates from {@code figures}. */
-  ClusterView(ClusterFigures figures, ClusterFigures latestFigures, List<ProcessMonitor> monitors) {
+  ClusterView(
+      ClusterFigures figures,
+      ClusterFigures latestFigures,
+      List<ProcessMonitor> monitors,
+      Set<String> calledServices) {
+    this.calledServices = calledServices;
     this.figures = figures;
     this.latestFigures = latestFigures;
     for (ProcessMonitor monitor : monitors) {
@@ -60,21 +68,28 @@ final class ClusterView {
     return monitorsByService.keySet();
   }
 
-  /** The cluster's traffic is that of its entry services, and of those that nothing calls. */
-  Summary summarizeCluster(Set<String> calledServices) {
+  Summary summarizeCluster() {
     Map<String, Figures> entryEndpoints = new TreeMap<>();
+    List<ProcessMonitor> entryMonitors = new ArrayList<>();
     monitorsByService.forEach(
         (name, monitors) -> {
-          if (monitors.getFirst().process instanceof InstanceConfig instance
-              && (instance.httpAddress() != null || !calledServices.contains(name))) {
+          if (isEntry(monitors.getFirst())) {
+            entryMonitors.addAll(monitors);
             entryEndpoints.putAll(figures.getEndpoints(name));
           }
         });
-    return createSummary(Traffic.ofRequests(entryEndpoints, figures::isWrite), figures.byEndpoint);
+    Traffic traffic =
+        hasUnknownTraffic(entryMonitors)
+            ? Traffic.UNKNOWN
+            : Traffic.ofRequests(entryEndpoints, figures::isWrite);
+    return createSummary(traffic, entryMonitors, figures.byEndpoint);
   }
 
   Summary summarizeService(String name) {
-    return createSummary(getTraffic(name), figures.getEndpoints(name));
+    return createSummary(
+        getTraffic(name),
+        monitorsByService.getOrDefault(name, List.of()),
+        figures.getEndpoints(name));
   }
 
   Figures sumProcessFigures() {
@@ -153,17 +168,40 @@ final class ClusterView {
   }
 
   private Traffic getTraffic(String service) {
+    if (hasUnknownTraffic(monitorsByService.getOrDefault(service, List.of()))) {
+      return Traffic.UNKNOWN;
+    }
     // Only callers count the requests to the store, and to a service that does not answer.
     return service.equals(Figure.STORE) || !latestFigures.byService.containsKey(service)
         ? Traffic.ofCalls(figures.getEndpoints(service), figures::isWrite)
         : Traffic.ofRequests(figures.getEndpoints(service), figures::isWrite);
   }
 
-  private static Summary createSummary(Traffic traffic, Map<String, Figures> endpoints) {
+  /** Clients reach the entry services, and those that nothing in the cluster calls. */
+  private boolean isEntry(ProcessMonitor monitor) {
+    return monitor.process instanceof InstanceConfig instance
+        && (instance.httpAddress() != null || !calledServices.contains(instance.service()));
+  }
+
+  private List<ProcessMonitor.Reading> listEntryReadings(List<ProcessMonitor> monitors) {
+    return monitors.stream().filter(this::isEntry).map(ProcessMonitor::getReading).toList();
+  }
+
+  private boolean hasUnknownTraffic(List<ProcessMonitor> monitors) {
+    List<ProcessMonitor.Reading> readings = listEntryReadings(monitors);
+    return !readings.isEmpty() && readings.stream().allMatch(reading -> reading.rates() == null);
+  }
+
+  private Summary createSummary(
+      Traffic traffic, List<ProcessMonitor> monitors, Map<String, Figures> endpoints) {
     Figures sums = ClusterFigures.sumAll(endpoints.values());
     double savedRate = sums.get("request_saved_runs_total") + sums.get("call_saved_runs_total");
     double uncachedRate = savedRate + sums.get("handler_runs_total");
-    return new Summary(traffic, savedRate, uncachedRate > 0 ? savedRate / uncachedRate : null);
+    return new Summary(
+        traffic,
+        listEntryReadings(monitors).stream().filter(ProcessMonitor.Reading::isUnreachable).count(),
+        savedRate,
+        uncachedRate > 0 ? savedRate / uncachedRate : null);
   }
 
   private static Map<String, Double> getMissRates(Figures values, String side) {

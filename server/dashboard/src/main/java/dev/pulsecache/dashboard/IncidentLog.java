@@ -123,8 +123,8 @@ final class IncidentLog {
           }
           // Only its callers count the failures of an endpoint that does not answer.
           Map<String, Figures> selection = Map.of(endpoint, values);
-          if (Traffic.ofRequests(selection, figures::isWrite).errorRate() > 0
-              || Traffic.ofCalls(selection, figures::isWrite).errorRate() > 0) {
+          if (!Traffic.ofRequests(selection, figures::isWrite).errorRates().isEmpty()
+              || !Traffic.ofCalls(selection, figures::isWrite).errorRates().isEmpty()) {
             recordCondition(Kind.REQUESTS_FAILING, "", endpoint);
           }
         });

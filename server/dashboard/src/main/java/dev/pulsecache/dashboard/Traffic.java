@@ -16,16 +16,19 @@ import org.jspecify.annotations.Nullable;
  * @param rate includes the hits in callers
  * @param hitShare of the reads
  * @param errorRates by status, the requests that an HTTP client would see as 5xx
- * @param readP50Ms like the other latencies, of the answered requests that reached an instance
+ * @param readP50Ms like the other latencies, of the requests that reached an instance
  */
 record Traffic(
-    double rate,
+    @Nullable Double rate,
     @Nullable Double hitShare,
-    double errorRate,
+    @Nullable Double errorRate,
     Map<String, Double> errorRates,
     @Nullable Double readP50Ms,
     @Nullable Double readP99Ms,
     @Nullable Double writeP99Ms) {
+  /** The traffic of processes that cannot be scraped, and whose callers are outside the cluster. */
+  static final Traffic UNKNOWN = new Traffic(null, null, null, Map.of(), null, null, null);
+
   private static final Map<String, String> ERROR_LABELS_BY_STATUS = createErrorLabels();
 
   /** Returns the traffic as the endpoints' own instances count it. */

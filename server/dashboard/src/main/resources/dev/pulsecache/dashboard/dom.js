@@ -32,13 +32,18 @@ function patchChildren(parent, expectedNodes) {
 }
 
 /**
- * Updates an element in place, so that its descendants keep their focus and scroll position. An element
- * that holds selected text is marked as paused instead.
+ * Updates an element in place, so that its descendants keep their scroll position. The focus follows its
+ * `data-key` when rows move. An element that holds selected text is marked as paused instead.
  */
 function renderChildren(id, nodes) {
   const element = getElement(id);
   const selection = getSelection();
   const isPaused = !selection.isCollapsed && selection.containsNode(element, true);
   element.classList.toggle('paused', isPaused);
-  if (!isPaused) patchChildren(element, nodes);
+  if (isPaused) return;
+  const focusedKey = element.contains(document.activeElement) && document.activeElement.dataset.key;
+  patchChildren(element, nodes);
+  if (focusedKey && document.activeElement.dataset.key !== focusedKey) {
+    (element.querySelector(`[data-key="${CSS.escape(focusedKey)}"]`) ?? element.parentElement).focus({preventScroll: true});
+  }
 }

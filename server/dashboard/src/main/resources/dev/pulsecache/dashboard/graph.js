@@ -26,6 +26,7 @@ function createNode(service, {x, y}, state, selectedName) {
     tabindex: 0,
     'aria-pressed': service.name === selectedName,
     'data-name': service.name,
+    'data-key': service.name,
   };
   return createSvg('g', attributes,
     createSvg('title', {}, `${name} (processes: ${service.processCount})`),

@@ -2,12 +2,17 @@
 
 const POLL_INTERVAL_MS = 1000;
 const POLL_TIMEOUT_MS = 15000;
+const CURSOR_STEPS_BY_KEY = {ArrowLeft: -0.02, ArrowRight: 0.02};
 
 let state = null;
-let selectedName = '';
+let selectedName = readSelectedName();
 let cursorShare = null;
 let isPointerDown = false;
 let requestCount = 0;
+
+function readSelectedName() {
+  return new URLSearchParams(location.search).get('service') ?? '';
+}
 
 function renderHeader() {
   const serviceCount = state.services.filter(service => service.name !== STORE).length;
@@ -20,11 +25,12 @@ function renderHeader() {
   if (getElement('service').value !== selectedName) getElement('service').value = selectedName;
 }
 
-/** Waits while a pointer is down, so that no row moves between a press and its release. */
+/** All but the alerts wait while a pointer is down, so that no row moves between a press and its release. */
 function renderPage() {
-  if (!state || isPointerDown) return;
-  renderHeader();
+  if (!state) return;
   renderAlerts(state);
+  if (isPointerDown) return;
+  renderHeader();
   renderHeadlines(state);
   renderCharts(state, cursorShare);
   renderGraph(state, selectedName);
@@ -40,10 +46,11 @@ async function fetchState() {
     if (!response.ok) throw new Error(body.detail);
     if (requestNumber !== requestCount) return;
     state = body;
+    if (state.summary && selectedName && !state.services.some(service => service.name === selectedName)) selectService('');
     renderPage();
     mainClasses.remove('stale');
   } catch (error) {
-    renderChildren('alerts', [createAlert('error', 'The update failed, so this page is stale:', error.message)]);
+    patchChildren(getElement('alerts'), [createAlert('error', 'The update failed, so this page is stale:', error.message)]);
     mainClasses.add('stale');
   }
 }
@@ -55,6 +62,7 @@ async function pollState() {
 
 function selectService(name) {
   selectedName = name;
+  history.replaceState(null, '', name ? `?${new URLSearchParams({service: name})}` : location.pathname);
   renderPage();
   fetchState();
 }
@@ -64,10 +72,16 @@ function toggleService(element) {
   selectService(element.dataset.name === selectedName ? '' : element.dataset.name);
 }
 
-function moveCursor(event) {
-  const box = event.type === 'pointerleave' ? null : event.target.closest('.plot')?.querySelector('svg').getBoundingClientRect();
-  cursorShare = box ? (event.clientX - box.left) / box.width : null;
+function setCursor(share) {
+  cursorShare = share === null ? null : Math.min(1, Math.max(0, share));
   if (state) renderCharts(state, cursorShare);
+}
+
+/** A finger leaves when it is lifted, so its cursor stays until the next touch. */
+function moveCursor(event) {
+  if (event.type === 'pointerleave' && event.pointerType === 'touch') return;
+  const box = event.type === 'pointerleave' ? null : event.target.closest('.plot')?.querySelector('svg').getBoundingClientRect();
+  setCursor(box ? (event.clientX - box.left) / box.width : null);
 }
 
 // Opening the list of a select element produces no pointerup.
@@ -86,4 +100,9 @@ document.addEventListener('keydown', event => {
 });
 getElement('service').addEventListener('change', event => selectService(event.target.value));
 ['pointermove', 'pointerleave'].forEach(type => getElement('charts').addEventListener(type, moveCursor));
+document.addEventListener('pointerdown', moveCursor);
+getElement('charts').addEventListener('blur', () => setCursor(null));
+getElement('charts').addEventListener('keydown', event => {
+  if (event.key in CURSOR_STEPS_BY_KEY) setCursor((cursorShare ?? 1) + CURSOR_STEPS_BY_KEY[event.key]);
+});
 pollState();

@@ -12,7 +12,6 @@ const INCIDENT_TITLES = {
   REQUESTS_FAILING: 'Requests failing',
   LEASE_OVERDUE: 'Waiting for a lease from a callee',
 };
-const STORED_LABEL = 'new, invalidated or evicted';
 
 const createAlert = (className, title, text) => createHtml('li', {class: className}, createHtml('b', {}, title), ` ${text}`);
 
@@ -30,16 +29,21 @@ function renderAlerts({incidents, endpoints}) {
     const names = endpoints.filter(endpoint => endpoint.modes.includes(mode)).map(endpoint => endpoint.name);
     if (names.length > 0) alerts.push(createAlert('low', title, formatSubjects(names)));
   }
-  renderChildren('alerts', alerts);
+  patchChildren(getElement('alerts'), alerts); // Even while text is selected.
 }
 
 function listHeadlines({summary, totals}) {
-  const {traffic, savedRunRate, savedShare} = summary ?? {traffic: {}};
+  const {traffic, unreachableCount, savedRunRate, savedShare} = summary ?? {traffic: {}};
   const getTotal = name => summary ? totals[name] ?? 0 : null;
   const formatMemory = name => summary ? formatBytes(totals[name]) : '–';
+  // Nobody counts the requests and errors of an unreachable entry process's clients.
+  const formatEntryRate = rate => rate === null || (unreachableCount > 0 && rate === 0) ? 'Unknown'
+    : `${unreachableCount > 0 ? '≥ ' : ''}${formatRate(rate)}`;
+  const errorDetail = unreachableCount > 0 ? `unreachable entry processes: ${unreachableCount}`
+    : `${formatShare(traffic.errorRate / traffic.rate)} of requests`;
   return [
-    ['Requests', formatRate(traffic.rate), `${formatShare(traffic.hitShare)} of reads hit`],
-    ['Errors', formatRate(traffic.errorRate), `${formatShare(traffic.errorRate / traffic.rate)} of requests`, traffic.errorRate > 0],
+    ['Requests', formatEntryRate(traffic.rate), `${formatShare(traffic.hitShare)} of reads hit`],
+    ['Errors', formatEntryRate(traffic.errorRate), errorDetail, traffic.errorRate > 0 || unreachableCount > 0],
     ['Read p99', formatLatency(traffic.readP99Ms), `write p99 ${formatLatency(traffic.writeP99Ms)}`],
     ['Calls saved', formatRate(savedRunRate), `${formatShare(savedShare)} of calls at all levels`],
     ['Cluster writes', formatRate(getTotal('store_writes_total')),
@@ -63,7 +67,7 @@ function renderTable(id, items, columns) {
   ]);
 }
 
-const createServiceButton = (service, label) => createHtml('button', {'data-name': service}, formatName(label));
+const createServiceButton = (service, label) => createHtml('button', {'data-name': service, 'data-key': label}, formatName(label));
 const createMeter = share => createHtml('span', {}, formatShare(share), createHtml('meter', {value: share, high: 0.9}));
 
 const TRAFFIC_COLUMNS = [
@@ -72,14 +76,20 @@ const TRAFFIC_COLUMNS = [
   ['Errors/s', ({traffic}) => createHtml('span', {class: traffic.errorRate > 0 ? 'error' : 'none'}, formatNumber(traffic.errorRate))],
 ];
 
-function createCauses({traffic, missRates}, reasonDescriptions) {
-  const createCause = (className, label, rate, title) => createHtml('span', {class: className, title}, `${label} ${formatRate(rate)}`);
-  const listLargest = rates => sortDescending(Object.entries(rates), ([, rate]) => rate).slice(0, MAX_CAUSE_COUNT);
+const listLargest = rates => sortDescending(Object.entries(rates), ([, rate]) => rate).slice(0, MAX_CAUSE_COUNT);
+const listMissReasons = ({traffic, missRates}) => listLargest(missRates).filter(([reason]) => reason !== 'error' || traffic.errorRate === 0);
+
+function createCauses(endpoint) {
+  const createCause = className => ([label, rate]) => createHtml('span', {class: className}, `${label} ${formatRate(rate)}`);
   return createHtml('span', {class: 'causes'},
-    ...listLargest(traffic.errorRates).map(([status, rate]) => createCause('error', status, rate, '')),
-    ...listLargest(missRates).filter(([reason]) => reason !== 'error' || traffic.errorRate === 0).map(([reason, rate]) =>
-      reason === 'stored' ? createCause('', STORED_LABEL, rate, 'The result was then saved')
-        : createCause('low', reason, rate, `Not saved: ${reasonDescriptions[reason] ?? reason}`)));
+    ...listLargest(endpoint.traffic.errorRates).map(createCause('error')), ...listMissReasons(endpoint).map(createCause('')));
+}
+
+/** Explains the reasons that the table shows. */
+function renderGlossary(endpoints, reasonDescriptions) {
+  const reasons = new Set(endpoints.flatMap(listMissReasons).map(([reason]) => reason).sort());
+  renderChildren('glossary', [...reasons].map(reason =>
+    createHtml('li', {}, createHtml('b', {}, reason), `: ${reasonDescriptions[reason] ?? 'unknown to this version'}`)));
 }
 
 const sumValues = rates => Object.values(rates).reduce((sum, rate) => sum + rate, 0);
@@ -92,12 +102,14 @@ function compareEndpoints(a, b) {
 function renderTables(state, selectedName) {
   const isSelected = name => !selectedName || name === selectedName;
   const listMeasured = items => state.summary ? items : [];
-  renderTable('endpoints', state.endpoints.filter(endpoint => isSelected(endpoint.service)).toSorted(compareEndpoints), [
+  const endpoints = state.endpoints.filter(endpoint => isSelected(endpoint.service)).toSorted(compareEndpoints);
+  renderGlossary(endpoints, state.reasonDescriptions);
+  renderTable('endpoints', endpoints, [
     ['Endpoint', ({service, name}) => createServiceButton(service, name)],
     ['Mode', ({modes}) => createHtml('span', {class: modes.some(mode => mode === 'off' || mode === 'shadow') ? 'low' : ''}, modes.join(', ') || '–')],
     ...TRAFFIC_COLUMNS,
     ['p99', ({traffic}) => formatLatency(traffic.readP99Ms ?? traffic.writeP99Ms)],
-    ['Why it fails or misses', endpoint => createCauses(endpoint, state.reasonDescriptions)],
+    ['Why it fails or misses', createCauses],
   ]);
   const edges = listMeasured(state.edges).filter(edge => !selectedName || isEdgeOf(edge, selectedName));
   renderTable('edges', sortDescending(edges, edge => edge.traffic.rate), [['Caller → callee', formatEdge], ...TRAFFIC_COLUMNS]);

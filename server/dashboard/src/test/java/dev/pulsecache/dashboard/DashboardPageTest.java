@@ -7,6 +7,7 @@ import dev.pulsecache.runtime.Meters;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.AutoClose;
@@ -15,6 +16,7 @@ import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.WebElement;
 import org.openqa.selenium.interactions.Actions;
+import org.openqa.selenium.interactions.PointerInput;
 
 /** Checks the page's layout and input handling, over meters that the tests define. */
 class DashboardPageTest extends BrowserTestBase {
@@ -100,6 +102,62 @@ class DashboardPageTest extends BrowserTestBase {
     WebElement node = browser.findElement(By.cssSelector(".node[data-name=prices]"));
     new Actions(browser).clickAndHold(node).pause(Duration.ofMillis(2500)).release().perform();
     assertThat(node.getDomAttribute("aria-pressed")).isEqualTo("true");
+  }
+
+  @Test
+  void showsAnUnreachableGatewayWhileTextIsSelected() throws IOException {
+    addCalls(cluster.addService("gateway"), "prices.get_price");
+    cluster.addService("prices");
+    browser.get(cluster.getUrl());
+    waitUntil(() -> assertThat(getText("totals")).contains("Errors\n0/s"));
+    browser.executeScript("getSelection().selectAllChildren(document.body)");
+
+    cluster.stopProcess("gateway-0");
+
+    waitUntil(() -> assertThat(getText("alerts")).contains("Unreachable"));
+    browser.executeScript("getSelection().removeAllRanges()");
+    waitUntil(() -> assertThat(getText("totals")).contains("Requests\nUnknown", "Errors\nUnknown"));
+    assertThat(getText("charts")).contains("errors –");
+  }
+
+  @Test
+  void keepsTheFocusAndTheFilterAndFollowsTouchAndArrowKeys() throws IOException {
+    Meters gateway = cluster.addService("gateway");
+    addCalls(gateway, "cart.get");
+    var isFailing = new AtomicBoolean();
+    gateway.addCounter(
+        "call.misses",
+        () -> isFailing.get() ? System.currentTimeMillis() : 0,
+        "endpoint",
+        "prices.get",
+        "status",
+        "failed");
+    cluster.addService("cart");
+    cluster.addService("prices");
+    browser.get(cluster.getUrl());
+    waitUntil(() -> browser.executeScript("document.querySelector('#endpoints button').focus()"));
+
+    isFailing.set(true);
+    waitUntil(() -> assertThat(getText("endpoints")).containsSubsequence("prices.get", "cart.get"));
+    assertThat(browser.switchTo().activeElement().getText()).isEqualTo("cart.get");
+    new Actions(browser).sendKeys(Keys.ENTER).perform();
+    assertThat(getText("endpoints")).doesNotContain("prices.get");
+    assertThat(browser.switchTo().activeElement().getText()).isEqualTo("cart.get");
+
+    browser.navigate().refresh();
+    waitUntil(
+        () -> assertThat(getText("endpoints")).contains("cart.get").doesNotContain("prices.get"));
+
+    new Actions(browser)
+        .setActivePointer(PointerInput.Kind.TOUCH, "finger")
+        .click(browser.findElement(By.cssSelector(".plot svg")))
+        .perform();
+    assertThat(getText("charts")).containsPattern("at \\d");
+    browser.executeScript(
+        "document.querySelector('#charts').focus(); document.activeElement.blur()");
+    assertThat(getText("charts")).doesNotContainPattern("at \\d");
+    browser.findElement(By.id("charts")).sendKeys(Keys.ARROW_LEFT);
+    assertThat(getText("charts")).containsPattern("at \\d");
   }
 
   @Test

@@ -49,6 +49,12 @@ public class LiveClusterTest extends BrowserTestBase {
       registry.addRead(
           ReadEndpoint.of("gateway.get_cart", Cart.class, Integer.class),
           (context, cart) -> context.call(getTotal, cart));
+      registry.addRead(
+          ReadEndpoint.of("gateway.sleep", Integer.class, Integer.class),
+          (_, durationMs) -> {
+            Thread.sleep(durationMs);
+            return durationMs;
+          });
       registry.addWrite(
           WriteEndpoint.of("gateway.set_price", Price.class, Integer.class),
           (context, price) -> {
@@ -85,8 +91,18 @@ public class LiveClusterTest extends BrowserTestBase {
       checkSavedCalls();
       checkHotKeys();
       checkSwitchedOffEndpoint();
+      checkTimeouts();
       checkStoreOutage();
     }
+  }
+
+  private void checkTimeouts() {
+    waitUntil(
+        () -> {
+          sendRequest("GET", "sleep?value=0").join();
+          assertThat(sendRequest("GET", "sleep?value=10000").join().statusCode()).isEqualTo(504);
+          assertThat(getCells("endpoints", "gateway.sleep").get(5)).matches("≤[\\d.]+ s");
+        });
   }
 
   private void checkSavedCalls() {

@@ -21,6 +21,7 @@ public final class LatencyHistogram {
           1_000_000L,
           2_500_000L,
           5_000_000L,
+          10_000_000L,
           60_000_000L);
 
   private static final long[] LIMITS_NS =

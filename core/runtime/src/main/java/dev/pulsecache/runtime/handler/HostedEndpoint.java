@@ -8,7 +8,6 @@ import dev.pulsecache.protocol.Clock;
 import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.runtime.admission.QueueDelayMonitor;
 import dev.pulsecache.runtime.call.CallCounters;
-import dev.pulsecache.runtime.call.Failures;
 import dev.pulsecache.runtime.call.LatencyHistogram;
 import dev.pulsecache.runtime.call.ReuseFilter;
 import dev.pulsecache.runtime.integration.EmbeddedEndpoint;
@@ -103,7 +102,10 @@ public final class HostedEndpoint {
     return overdueHandlerCount;
   }
 
-  /** Returns the durations of the writes and misses that the application answered. */
+  /**
+   * Returns the durations of the writes and misses with any outcome, so that a timeout counts as
+   * slow.
+   */
   public LatencyHistogram getMissLatencies() {
     return missLatencies;
   }
@@ -111,8 +113,6 @@ public final class HostedEndpoint {
   /** Counts a request that arrived at {@code arrivalNs} and was no hit. Event loop only. */
   void recordMiss(Outcome outcome, long arrivalNs) {
     counters.recordMiss(outcome);
-    if (Failures.isAnswer(outcome.status())) {
-      missLatencies.recordDuration(clock.getMonotonicNs() - arrivalNs);
-    }
+    missLatencies.recordDuration(clock.getMonotonicNs() - arrivalNs);
   }
 }
