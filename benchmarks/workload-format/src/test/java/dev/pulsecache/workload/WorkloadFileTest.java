@@ -19,7 +19,7 @@ class WorkloadFileTest {
 
   @Test
   void readsEveryBundledFileAndItsMergedText() throws IOException {
-    try (Stream<Path> files = Files.list(DIRECTORY)) {
+    try (Stream<Path> files = Files.walk(DIRECTORY)) {
       for (Path file : files.filter(path -> path.toString().endsWith(".yaml")).toList()) {
         Matcher overlay =
             Pattern.compile("# Overlay: pulse bench (\\S+)").matcher(Files.readString(file));

@@ -23,7 +23,7 @@ public record CostModel(
     long meanPauseNs) {
   /** Fitted to the measured virtual machines in {@code journal/collapse-simulation.md}. */
   public static final CostModel DEFAULT =
-      new CostModel(1_250_000, 25_000, 15_000, 3_000, 2_000, 6_000, 500_000, 10_000_000);
+      new CostModel(1_250_000, 35_000, 10_000, 8_000, 3_000, 28_000, 500_000, 10_000_000);
 
   public CostModel {
     if (latencyNs <= 0) {

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 
 /**
  * One direction of a host's network interface: a FIFO queue with tail drop, and the thread that
@@ -22,17 +23,21 @@ final class PacketQueue implements SimulatedThread {
 
   private final Queue<Packet> queuedPackets = new ArrayDeque<>();
 
-  /** The packets of the running time slice, each with the time at which it leaves. */
+  /** The forwarded packets, each with the time at which it leaves. */
   private final Queue<Packet> departingPackets = new ArrayDeque<>();
 
   private final Map<TcpStream, Packet> droppedPackets = new HashMap<>();
   private final HostCapacity capacity;
   private final Consumer<Packet> retransmitter;
+  private final RandomGenerator random;
+  private long stallStartNs;
+  private long stallEndNs;
   private long sliceEndNs;
   private long dropCount;
 
   /** {@code retransmitter} must pass a packet to {@link #addPacket} again at its new time. */
-  PacketQueue(HostCapacity capacity, Consumer<Packet> retransmitter) {
+  PacketQueue(HostCapacity capacity, RandomGenerator random, Consumer<Packet> retransmitter) {
+    this.random = random;
     this.capacity = capacity;
     this.retransmitter = retransmitter;
   }
@@ -68,10 +73,18 @@ final class PacketQueue implements SimulatedThread {
     do {
       Packet packet = queuedPackets.remove();
       sliceEndNs += packetNs;
-      packet.timeNs = sliceEndNs;
+      packet.timeNs = drawDepartureNs(sliceEndNs);
       departingPackets.add(packet);
     } while (!queuedPackets.isEmpty() && sliceEndNs - startNs < maxDurationNs);
     return sliceEndNs - startNs;
+  }
+
+  private long drawDepartureNs(long forwardedNs) {
+    while (capacity.meanStallNs() > 0 && stallEndNs < forwardedNs) {
+      stallStartNs = stallEndNs + (long) (2 * capacity.meanStallNs() * random.nextExponential());
+      stallEndNs = stallStartNs + (long) (capacity.meanStallNs() * random.nextExponential());
+    }
+    return forwardedNs < stallStartNs ? forwardedNs : Math.max(forwardedNs, stallEndNs);
   }
 
   long getNextDepartureNs() {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.random.RandomGenerator;
 
 /**
  * A machine: its cores and its two packet queues. One thread at a time runs it, in time order.
@@ -33,12 +34,12 @@ public final class SimulatedHost {
   private long busyNs;
   private long sentPacketCount;
 
-  SimulatedHost(Simulation simulation, HostCapacity capacity) {
+  SimulatedHost(Simulation simulation, HostCapacity capacity, RandomGenerator random) {
     this.simulation = simulation;
     this.capacity = capacity;
     this.coreIdleTimesNs = new long[capacity.coreCount()];
-    this.sendQueue = new PacketQueue(capacity, this::schedulePacket);
-    this.receiveQueue = new PacketQueue(capacity, this::schedulePacket);
+    this.sendQueue = new PacketQueue(capacity, random, this::schedulePacket);
+    this.receiveQueue = new PacketQueue(capacity, random, this::schedulePacket);
     threads.addAll(List.of(sendQueue, receiveQueue));
   }
 

@@ -50,7 +50,7 @@ public final class Simulation implements AutoCloseable {
   }
 
   public SimulatedHost createHost(HostCapacity capacity) {
-    hosts.add(new SimulatedHost(this, capacity));
+    hosts.add(new SimulatedHost(this, capacity, random.split()));
     return hosts.getLast();
   }
 

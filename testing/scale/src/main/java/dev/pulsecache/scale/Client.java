@@ -38,7 +38,7 @@ final class Client {
   private static final long TIMEOUT_CHECK_INTERVAL_NS = 20_000_000;
 
   /** A gateway's CPU time to read an HTTP request and write its reply. */
-  private static final long HTTP_CPU_NS = 15_000;
+  private static final long HTTP_CPU_NS = 40_000;
 
   /** A generator is never the bottleneck. */
   private static final HostCapacity HOST_CAPACITY = HostCapacity.ofDedicatedHost(20);

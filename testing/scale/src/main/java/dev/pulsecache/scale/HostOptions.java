@@ -13,13 +13,13 @@ import picocli.CommandLine.Option;
 /** The simulated machines. The defaults are those of the measured cluster. */
 final class HostOptions {
   private static final int PROCESSES_PER_HOST = 7;
-  private static final double MIN_SPEED = 0.9;
-  private static final double MAX_SPEED = 1.3;
+  private static final double MIN_SPEED = 0.85;
+  private static final double MAX_SPEED = 1.15;
 
   /** One host in this many loses part of its CPU time to other tenants. */
-  private static final int HOSTS_PER_SLOW_HOST = 100;
+  private static final int HOSTS_PER_SLOW_HOST = 45;
 
-  private static final double SLOW_HOST_SPEED = 0.6;
+  private static final double SLOW_HOST_SPEED = 0.65;
 
   @Option(
       names = "--hosts",
@@ -37,7 +37,7 @@ final class HostOptions {
       names = "--packet-rate",
       paramLabel = "N",
       description = "The most packets per second, each way, of a host of speed 1 with idle cores.")
-  int packetsPerSecond = 30_000;
+  int packetsPerSecond = 25_000;
 
   @Option(
       names = "--host-speed",
