@@ -29,7 +29,8 @@ public final class Attachment {
 
   /**
    * Stops new results from being cached, waits until no instance can serve an old one, and then
-   * lifts the barrier. It needs no answer from the cluster. If it is interrupted, run it again.
+   * stops enforcing the barrier. It needs no answer from the cluster. If it is interrupted, run it
+   * again.
    *
    * @param waitListener receives the duration of the wait before that begins
    */
@@ -68,7 +69,7 @@ public final class Attachment {
     Connections.executeSql(connection, LOCK_SQL);
     var store = new StoreAccess(node.getStoreClient());
     long clusterId =
-        new SourceRegistry(store)
+        new SourceRegistry(store, _ -> {})
             .registerServer(
                 queryLong(connection, "SELECT source_id FROM pulse.installation"),
                 queryLong(connection, "SELECT pulse.get_server_id()"),

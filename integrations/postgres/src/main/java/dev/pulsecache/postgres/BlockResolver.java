@@ -25,7 +25,7 @@ final class BlockResolver {
     final long firstSeenNs;
 
     /** For a shared block: an id above those of all its transactions, or 0 if none was drawn. */
-    long horizonId;
+    long transactionIdBound;
 
     Observation(long firstSeenNs) {
       this.firstSeenNs = firstSeenNs;
@@ -62,8 +62,8 @@ final class BlockResolver {
     if (block.transactionId() != Block.SHARED) {
       return hasEnded(block.systemId(), block.transactionId(), /* includesEarlier= */ false);
     }
-    if (observation.horizonId == 0) {
-      observation.horizonId =
+    if (observation.transactionIdBound == 0) {
+      observation.transactionIdBound =
           Connections.useConnection(
               dataSource,
               /* isAutoCommit= */ true,
@@ -72,7 +72,7 @@ final class BlockResolver {
                       requireNonNull(
                           Connections.queryText(connection, "SELECT pg_current_xact_id()"))));
     }
-    return hasEnded(block.systemId(), observation.horizonId, /* includesEarlier= */ true);
+    return hasEnded(block.systemId(), observation.transactionIdBound, /* includesEarlier= */ true);
   }
 
   /** Returns whether every later snapshot shows the final outcome of a transaction. */

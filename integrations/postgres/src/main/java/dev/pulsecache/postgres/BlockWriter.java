@@ -29,6 +29,13 @@ final class BlockWriter {
   private static final int MAX_SHARED_KEY_COUNT = 64;
   private static final int MAX_HISTORY_COUNT = 4096;
 
+  /**
+   * Where the blocks of a database go.
+   *
+   * @param attachmentId identifies the cluster and the server, or is empty if that is unknown
+   */
+  record Target(String attachmentId, long clusterId, long sourceId, long systemId) {}
+
   /** The recent writes of one list of keys. */
   private static final class History {
     volatile long lastWriteNs;
@@ -86,6 +93,8 @@ final class BlockWriter {
             }
           });
 
+  private volatile @Nullable Target lastTarget;
+
   BlockWriter(
       StoreAccess store,
       SourceRegistry registry,
@@ -97,18 +106,19 @@ final class BlockWriter {
     this.executor = executor;
   }
 
-  /** Returns the barrier of {@code transaction} if a shared block has its keys, or null. */
-  @Nullable CommitBarrier joinSharedBlock(Changes.Transaction transaction) {
-    History history = histories.get(transaction.keys());
-    HeldBlock block = history == null ? null : history.sharedBlock;
-    // The transaction had its id before this instant, on which BlockResolver relies.
-    return history != null && block != null && block.tryJoin(store.getMonotonicNs())
-        ? createBarrier(transaction, block, history)
+  /** Returns the last registered target if it has this identity, or null. */
+  @Nullable Target findTarget(String attachmentId) {
+    Target target = lastTarget;
+    return target != null
+            && !attachmentId.isEmpty()
+            && target.attachmentId.equals(attachmentId)
+            && registry.isRegistered(target.sourceId, target.clusterId)
+        ? target
         : null;
   }
 
-  /** Blocks the changed keys, and waits until no result derived from them is servable. */
-  CommitBarrier passBarrier(Changes changes, long deadlineNs) {
+  /** Throws {@link ServiceException} if the database is attached to another cluster. */
+  Target registerTarget(String attachmentId, Changes changes, long deadlineNs) {
     long clusterId =
         registry.registerServer(
             changes.sourceId(), changes.serverId(), changes.clusterId(), deadlineNs);
@@ -116,26 +126,35 @@ final class BlockWriter {
       throw new ServiceException(
           ServiceException.Kind.UNAVAILABLE, SourceRecord.describeOtherCluster());
     }
-    Changes.Transaction transaction = changes.transaction();
-    CommitBarrier barrier = joinSharedBlock(transaction);
-    if (barrier != null) {
-      return barrier;
-    }
+    var target = new Target(attachmentId, clusterId, changes.sourceId(), changes.systemId());
+    lastTarget = target;
+    return target;
+  }
+
+  /** Blocks the changed keys, and waits until no result derived from them is servable. */
+  CommitBarrier passBarrier(Target target, Changes.Transaction transaction, long deadlineNs) {
     History history =
         transaction.keys().size() > MAX_SHARED_KEY_COUNT
             ? new History()
             : histories.computeIfAbsent(transaction.keys(), _ -> new History());
     long nowNs = store.getMonotonicNs();
-    boolean isShared = history.countWrite(nowNs - changes.ageNs());
+    HeldBlock sharedBlock = history.sharedBlock;
+    // The transaction had its id before this instant, on which BlockResolver relies.
+    if (sharedBlock != null
+        && sharedBlock.clusterId == target.clusterId
+        && sharedBlock.tryJoin(nowNs)) {
+      return createBarrier(transaction, sharedBlock, history);
+    }
+    boolean isShared = history.countWrite(nowNs - transaction.ageNs());
     var block =
         new Block(
-            changes.sourceId(),
+            target.sourceId,
             UUID.randomUUID().toString(),
-            changes.systemId(),
+            target.systemId,
             isShared ? Block.SHARED : transaction.id());
     store.runCall(
         () -> store.createStore(deadlineNs).commitAsync(block.createInsertion(transaction.keys())));
-    var heldBlock = new HeldBlock(block, clusterId, nowNs);
+    var heldBlock = new HeldBlock(block, target.clusterId, nowNs);
     if (isShared) {
       heldBlock.referenceCount.incrementAndGet();
       var _ = executor.schedule(heldBlock::release, JOIN_WINDOW_NS, TimeUnit.NANOSECONDS);

@@ -23,6 +23,7 @@ final class Catalog {
    * @param rank 0 if it is unique, 1 if it is a foreign key, otherwise 2
    * @param isReadable whether a plain query in this session would see its value in every row
    * @param isDeterministic false if its collation can equate different bytes
+   * @param hasKnownHash whether the server hashes as {@link KeyHash} does
    */
   record Column(
       String sql,
@@ -32,7 +33,8 @@ final class Catalog {
       String collateSql,
       int rank,
       boolean isReadable,
-      boolean isDeterministic) {}
+      boolean isDeterministic,
+      boolean hasKnownHash) {}
 
   /** An operator for which equal values have equal hashes. */
   record Equality(String sql, long familyId, long leftTypeId, long rightTypeId) {}
@@ -127,7 +129,9 @@ final class Catalog {
              ELSE 2 END,
         NOT relrowsecurity AND has_schema_privilege(relnamespace, 'USAGE')
           AND has_column_privilege(attrelid, attnum, 'SELECT'),
-        NOT EXISTS (SELECT FROM pg_catalog.pg_collation WHERE oid = attcollation AND NOT collisdeterministic)
+        NOT EXISTS (SELECT FROM pg_catalog.pg_collation WHERE oid = attcollation AND NOT collisdeterministic),
+        CASE WHEN getdatabaseencoding() = 'UTF8' THEN
+          hash_array_extended(ARRAY[quote_ident(attname) COLLATE "C"], pulse.get_column_seed(table_key, attname)) END
       FROM pg_catalog.pg_class
         JOIN pulse.tracked_tables ON relation = pulse.find_tracked_ancestor(oid)
         JOIN pg_catalog.pg_attribute ON attrelid = oid AND attnum > 0 AND NOT attisdropped
@@ -139,14 +143,14 @@ final class Catalog {
   private final Map<Long, Type> types = new HashMap<>();
 
   /** Throws {@link UncacheableException} if one of {@code inputs} is not tracked. */
-  Catalog(InternalQueries queries, QueryInputs inputs, long fingerprint)
+  Catalog(InternalQueries queries, QueryInputs inputs, Session session)
       throws SQLException, UncacheableException {
     Parameter operatorIds = formatArray(inputs.operatorIds.stream());
     Parameter relationIds =
         formatArray(inputs.occurrences.stream().map(occurrence -> occurrence.getLong("relid")));
     queries.execute(
         Stream.of(UNTRACKED_FUNCTION_SQL, TYPES_SQL, EQUALITIES_SQL, RELATIONS_SQL, COLUMNS_SQL)
-            .map(sql -> queries.addSessionCheck(sql, fingerprint))
+            .map(sql -> queries.addSessionCheck(sql, session))
             .collect(Collectors.joining(";", DISABLE_JIT_SQL, "")),
         List.of(
             formatArray(inputs.functionIds.stream()),
@@ -220,7 +224,8 @@ final class Catalog {
             row.getString(7),
             row.getInt(8),
             row.getBoolean(9),
-            row.getBoolean(10));
+            row.getBoolean(10),
+            row.getLong(11) == KeyHash.hashText(row.getString(3), row.getLong(4)));
     getEntry(relations, row.getLong(1)).columnsByNumber().put(row.getLong(2), column);
   }
 

@@ -15,21 +15,19 @@ import java.util.regex.Pattern;
  * A result of {@code pulse.get_changes()}.
  *
  * @param clusterId the cluster to which the database is attached, or 0 before its first use
- * @param ageNs how long the transaction had been open
  */
 record Changes(
-    long clusterId,
-    long serverId,
-    long ageNs,
-    long sourceId,
-    long systemId,
-    Transaction transaction) {
-  /** The part that a receipt covers: a result of {@code pulse.format_changes()}. */
-  record Transaction(long id, List<Long> keys, String digest) {
-    static Transaction parse(String text) {
+    long clusterId, long serverId, long sourceId, long systemId, Transaction transaction) {
+
+  /** A result of {@code pulse.format_changes()}, and how long the transaction had been open. */
+  record Transaction(long id, List<Long> keys, String digest, long ageNs) {
+    static Transaction parse(String text, String ageUs) {
       List<Long> fields = Arrays.stream(text.split(" ", -1)).map(Long::valueOf).toList();
       return new Transaction(
-          fields.getFirst(), fields.subList(1, fields.size()), computeDigest(text));
+          fields.getFirst(),
+          fields.subList(1, fields.size()),
+          computeDigest(text),
+          TimeUnit.MICROSECONDS.toNanos(Long.parseLong(ageUs)));
     }
   }
 
@@ -47,10 +45,9 @@ record Changes(
     return new Changes(
         Long.parseLong(fields.group(1)),
         Long.parseLong(fields.group(2)),
-        TimeUnit.MICROSECONDS.toNanos(Long.parseLong(fields.group(3))),
         Long.parseLong(fields.group(4)),
         Long.parseLong(fields.group(5)),
-        Transaction.parse(fields.group(6)));
+        Transaction.parse(fields.group(6), fields.group(3)));
   }
 
   private static String computeDigest(String text) {

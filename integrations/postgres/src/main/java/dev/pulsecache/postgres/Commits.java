@@ -16,9 +16,16 @@ import java.util.function.Supplier;
  * @param deadlineNs returns the deadline of the barrier
  */
 record Commits(Supplier<BlockWriter> writer, LongSupplier deadlineNs) {
-  /** Equals {@code pulse.format_changes()}, but works without the schema. */
+  /**
+   * Returns {@code pulse.format_changes()}, the identity of the attachment, and the transaction's
+   * age in microseconds. It works without the schema.
+   */
   private static final String CHANGED_KEYS_SQL =
-      "SELECT pg_current_xact_id_if_assigned()::text || rtrim(nullif(current_setting('pulse.keys', true), ''))";
+      """
+      SELECT pg_current_xact_id_if_assigned()::text || rtrim(nullif(current_setting('pulse.keys', true), ''))
+        || ',' || split_part(current_setting('pulse.guard_id', true), ' ', 2)
+        || ',' || (date_part('epoch', clock_timestamp() - now()) * 1000000)::bigint::text
+      """;
 
   private static final String CONFIRM_SQL = "SELECT pulse.confirm_barrier(?)";
 
@@ -36,7 +43,11 @@ record Commits(Supplier<BlockWriter> writer, LongSupplier deadlineNs) {
 
   /** {@code changes} is a result of {@code pulse.get_changes()}. */
   CommitBarrier passBarrier(String changes) {
-    return writer.get().passBarrier(Changes.parse(changes), deadlineNs.getAsLong());
+    Changes parsed = Changes.parse(changes);
+    BlockWriter blockWriter = writer.get();
+    long deadline = deadlineNs.getAsLong();
+    return blockWriter.passBarrier(
+        blockWriter.registerTarget("", parsed, deadline), parsed.transaction(), deadline);
   }
 
   private Optional<CommitBarrier> confirmChanges(Connection connection, String confirmationSql)
@@ -48,14 +59,19 @@ record Commits(Supplier<BlockWriter> writer, LongSupplier deadlineNs) {
     if (changedKeys == null) {
       return Optional.empty();
     }
-    CommitBarrier barrier = writer.get().joinSharedBlock(Changes.Transaction.parse(changedKeys));
-    if (barrier == null) {
+    String[] fields = changedKeys.split(",", -1);
+    BlockWriter blockWriter = writer.get();
+    long deadline = deadlineNs.getAsLong();
+    BlockWriter.Target target = blockWriter.findTarget(fields[1]);
+    if (target == null) {
       String changes = Connections.queryText(connection, "SELECT pulse.get_changes()");
       if (changes == null) {
         return Optional.empty(); // The database is detached.
       }
-      barrier = passBarrier(changes);
+      target = blockWriter.registerTarget(fields[1], Changes.parse(changes), deadline);
     }
+    CommitBarrier barrier =
+        blockWriter.passBarrier(target, Changes.Transaction.parse(fields[0], fields[2]), deadline);
     try (PreparedStatement confirmation = connection.prepareStatement(confirmationSql)) {
       confirmation.setString(1, barrier.getReceipt());
       confirmation.execute();

@@ -1,15 +1,17 @@
 package dev.pulsecache.postgres;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.pulsecache.api.ServiceException;
+import dev.pulsecache.postgres.Connections.SqlCloseable;
+import dev.pulsecache.postgres.PostgresDriver.TransactionState;
 import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.runtime.store.StoreClient;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.concurrent.Future;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -21,8 +23,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One instance's view of one database: whether it is attached to this cluster, and whether the
- * store answers. Thread-safe.
+ * One instance's view of one database: its server, its schema version, and whether it is attached
+ * to this cluster. Thread-safe.
  *
  * <p>The instance holds a lease from the database. It drops every result derived from the database
  * when it sees that the database was detached or replaced, or has seen no confirmation for {@link
@@ -32,53 +34,69 @@ final class DatabaseMonitor implements AutoCloseable {
   static final Duration LEASE_DURATION = Duration.ofSeconds(10);
 
   private static final Logger logger = LoggerFactory.getLogger(DatabaseMonitor.class);
-  private static final long POLL_INTERVAL_MS = 1000;
-  private static final long TICK_INTERVAL_MS = 200;
+  private static final long POLL_INTERVAL_MS = 250;
+  private static final long RESOLVER_INTERVAL_MS = 1000;
+  private static final long TICK_INTERVAL_MS = 100;
+  private static final long POOL_EXHAUSTION_THRESHOLD_NS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final long NO_LEASE = Long.MIN_VALUE;
+  private static final long NOT_WAITING = Long.MAX_VALUE;
 
   final StoreAccess store;
   final BlockWriter blockWriter;
+  final SessionCache sessions;
 
   private final DataSource dataSource;
   private final SourceRegistry registry;
   private final BlockResolver resolver;
   private final ScheduledThreadPoolExecutor executor;
 
+  /**
+   * The database of the data source, or 0. Until a poll has shown it, the first one that was used.
+   */
+  private final AtomicLong sourceId = new AtomicLong();
+
+  /** Other databases, to which a routing data source has led. */
+  private final Set<Long> otherSourceIds = ConcurrentHashMap.newKeySet();
+
   /** The start of the last query that showed the database attached. */
   private final AtomicLong confirmedAtNs = new AtomicLong(NO_LEASE);
 
-  /** Set before a run may obtain grants, and cleared before all grants are dropped. */
+  /** Set after a run has obtained grants, and cleared before all grants are dropped. */
   private final AtomicBoolean mayHoldGrants = new AtomicBoolean();
 
-  private volatile @Nullable Session acceptedSession;
+  private final AtomicBoolean isPollRequested = new AtomicBoolean();
+  private volatile Session.@Nullable Database confirmedDatabase;
   private volatile @Nullable String attachmentProblem;
-  private volatile long probedAtNs;
+  private volatile long connectionRequestedAtNs = NOT_WAITING;
 
-  @GuardedBy("this")
-  private @Nullable Future<?> binding;
-
-  DatabaseMonitor(DataSource dataSource, StoreClient client) {
+  DatabaseMonitor(DataSource dataSource, Set<String> poolSettings, StoreClient client) {
     this.dataSource = dataSource;
-    // One thread for each periodic task and for binding, since each may block.
+    // One thread for each periodic task and for a requested poll, since each may block.
     this.executor =
         new ScheduledThreadPoolExecutor(
-            4,
+            5,
             Thread.ofPlatform().name("pulse-postgres-monitor").daemon().factory(),
             new ThreadPoolExecutor.DiscardPolicy());
+    this.sessions = new SessionCache(poolSettings);
     this.store = new StoreAccess(client);
-    this.registry = new SourceRegistry(store);
+    this.registry = new SourceRegistry(store, id -> sourceId.compareAndSet(0, id));
     this.resolver = new BlockResolver(dataSource, store);
     this.blockWriter = new BlockWriter(store, registry, resolver, executor);
     scheduleTask(this::pollDatabase, POLL_INTERVAL_MS);
-    scheduleTask(this::probeStore, TICK_INTERVAL_MS);
-    scheduleTask(this::checkLease, TICK_INTERVAL_MS);
+    scheduleTask(this::resolveBlocks, RESOLVER_INTERVAL_MS);
+    scheduleTask(() -> store.probeShardIfDue(sourceId.get()), TICK_INTERVAL_MS);
+    scheduleTask(this::checkTimeouts, TICK_INTERVAL_MS);
   }
 
   private void scheduleTask(Runnable task, long intervalMs) {
     Runnable guardedTask =
         () -> {
           try {
-            task.run();
+            if (store.instance.isClosed()) {
+              close();
+            } else if (sourceId.get() != 0) {
+              task.run();
+            }
           } catch (RuntimeException | Error e) { // Either would cancel every later run.
             logger.warn("A background task of the PostgreSQL tracker failed", e);
           }
@@ -87,12 +105,15 @@ final class DatabaseMonitor implements AutoCloseable {
         executor.scheduleWithFixedDelay(guardedTask, intervalMs, intervalMs, TimeUnit.MILLISECONDS);
   }
 
-  /** Returns the last accepted session, which the next one probably equals, or null. */
-  @Nullable Session beginRead() {
+  /**
+   * Returns whether no change has been seen since {@code session} was fetched. The caller holds the
+   * grant of the {@link SourceRecord}, so a change that is seen later revokes its result.
+   */
+  boolean admitRead(Session session) {
     if (!mayHoldGrants.get()) {
       mayHoldGrants.set(true);
     }
-    return acceptedSession;
+    return session.database().equals(confirmedDatabase) && sessions.hasCurrentDefaults(session);
   }
 
   /** Renews the lease after a query that started at {@code startNs} showed an accepted session. */
@@ -100,160 +121,184 @@ final class DatabaseMonitor implements AutoCloseable {
     confirmedAtNs.accumulateAndGet(startNs, Math::max);
   }
 
-  void forgetSession() {
-    acceptedSession = null;
+  /** Makes the next fetched session compare the store's record with the database again. */
+  void invalidateRegistration() {
+    registry.invalidateRecords();
   }
 
-  /** Makes the next read compare the store's record with the database again. */
-  void forgetRegistration() {
-    forgetSession();
-    registry.forgetRegistration();
-  }
-
-  /**
-   * Returns {@code session}, or its successor if the database first had to be bound to this
-   * cluster, provided that queries in it may be cached.
-   */
-  Session acceptSession(Session session, InternalQueries queries, long startNs)
-      throws SQLException, UncacheableException {
-    checkProblem(session);
-    Session current = session;
-    if (!confirmAttachment(current, startNs)) {
-      current = Session.fetch(queries);
-      checkProblem(current);
-      if (!confirmAttachment(current, startNs)) {
+  /** Returns the connection's session, provided that queries in it may be cached. */
+  Session fetchSession(InternalQueries queries) throws SQLException, UncacheableException {
+    sessions.setSession(queries.physicalConnection, null);
+    for (boolean hasPolled = false; ; hasPolled = true) {
+      long startNs = store.getMonotonicNs();
+      Session session = Session.fetch(queries);
+      sessions.checkSession(session);
+      long sessionSourceId = session.database().sourceId();
+      sourceId.compareAndSet(0, sessionSourceId);
+      if (sessionSourceId == sourceId.get()) {
+        if (confirmAttachment(session, startNs)) {
+          sessions.setSession(queries.physicalConnection, session);
+          return session;
+        }
+      } else if (hasPolled || otherSourceIds.contains(sessionSourceId)) {
+        otherSourceIds.add(sessionSourceId);
+        throw new UncacheableException(
+            UnsavedReason.UNTRACKED_SESSION,
+            "the connection leads to another database than the default one of the data source");
+      }
+      if (hasPolled || !awaitPoll()) {
         throw new UncacheableException(
             UnsavedReason.DATABASE_DETACHED, "the database is not yet attached to this cluster");
       }
     }
-    acceptedSession = current;
-    return current;
   }
 
-  private static void checkProblem(Session session) throws UncacheableException {
-    if (session.problem() != null) {
-      throw new UncacheableException(UnsavedReason.UNTRACKED_SESSION, session.problem());
+  /**
+   * Only a new connection can lead to a promoted or restored server, or have new defaults. Before
+   * its first statement shows those, this drops the results that they contradict.
+   */
+  void inspectConnection(Connection connection) throws SQLException {
+    if (confirmedAtNs.get() == NO_LEASE
+        || PostgresDriver.getTransactionState(connection) != TransactionState.IDLE
+        || !sessions.addConnection(PostgresDriver.getPhysicalConnection(connection))) {
+      return;
+    }
+    boolean wasAutoCommit = connection.getAutoCommit();
+    connection.setAutoCommit(true);
+    try (SqlCloseable _ = () -> connection.setAutoCommit(wasAutoCommit)) {
+      long startNs = store.getMonotonicNs();
+      Session session = Session.fetch(new InternalQueries(connection, 0));
+      if (!session.isStandby() && session.database().sourceId() == sourceId.get()) {
+        confirmAttachment(session, startNs);
+      }
+    } catch (SQLException | UncacheableException | ServiceException e) {
+      logger.debug("Cannot inspect a new connection", e);
     }
   }
 
-  /** Renews the lease and returns true, or tries to bind the database and returns false. */
+  /** Renews the lease and returns true, or returns false if the database must be bound first. */
   @CanIgnoreReturnValue
   private boolean confirmAttachment(Session session, long startNs) throws UncacheableException {
-    if (session.isDetached()) {
+    Session.Database database = session.database();
+    if (database.isDetached()) {
       throw reportDetached("the database is detached; run \"pulse postgres attach\"");
     }
-    long previousSourceId = registry.getSourceId();
-    if (previousSourceId != 0 && previousSourceId != session.sourceId()) {
-      revokeResults();
+    if (sessions.updateDefaults(session) && revokeResults()) {
+      logger.info(
+          "Dropped the results derived from PostgreSQL, because the default settings or the privileges of role {} have changed",
+          session.loginRole());
     }
-    long deadlineNs = store.getMonotonicNs() + StoreAccess.READ_TIMEOUT_NS;
-    long clusterId =
-        registry.registerServer(
-            session.sourceId(), session.serverId(), session.clusterId(), deadlineNs);
-    if (session.clusterId() != 0 && session.clusterId() != clusterId) {
+    long clusterId = registerServer(database);
+    if (database.clusterId() != 0 && database.clusterId() != clusterId) {
       throw reportDetached(SourceRecord.describeOtherCluster());
     }
     attachmentProblem = null;
-    long leaseMs = Math.ceilDiv(store.instance.getLeaseDurationNs(), 1_000_000);
-    if (session.clusterId() == 0 || session.leaseMs() < leaseMs) {
-      bindCluster(session.sourceId(), clusterId, leaseMs);
+    if (database.clusterId() == 0 || database.leaseMs() < getLeaseMs()) {
       return false;
     }
     renewLease(startNs);
+    confirmedDatabase = session.problem() == null ? database : null;
     return true;
   }
 
+  private long registerServer(Session.Database database) {
+    return registry.registerServer(
+        database.sourceId(),
+        database.serverId(),
+        database.clusterId(),
+        store.getMonotonicNs() + StoreAccess.READ_TIMEOUT_NS);
+  }
+
+  private long getLeaseMs() {
+    return Math.ceilDiv(store.instance.getLeaseDurationNs(), 1_000_000);
+  }
+
   private UncacheableException reportDetached(String problem) {
-    acceptedSession = null;
+    confirmedDatabase = null;
     attachmentProblem = problem;
     revokeResults();
     return new UncacheableException(UnsavedReason.DATABASE_DETACHED, problem);
   }
 
-  /** Uses another connection, since the caller's may be read-only. Only one caller waits for it. */
-  private void bindCluster(long sourceId, long clusterId, long leaseMs) {
-    Future<?> task;
-    synchronized (this) {
-      if (binding != null && !binding.isDone()) {
-        return;
-      }
-      task = executor.submit(() -> runBinding(sourceId, clusterId, leaseMs));
-      binding = task;
-    }
-    StoreAccess.awaitCompletion(task, StoreAccess.READ_TIMEOUT_NS);
+  /**
+   * Returns whether a new poll has completed. It uses another connection, since the caller's may be
+   * read-only or routed by the caller's thread. So that it gets one, only one caller waits.
+   */
+  private boolean awaitPoll() {
+    Runnable poll =
+        () -> {
+          try {
+            pollDatabase();
+          } finally {
+            isPollRequested.set(false);
+          }
+        };
+    return !isPollRequested.getAndSet(true)
+        && StoreAccess.awaitCompletion(executor.submit(poll), StoreAccess.READ_TIMEOUT_NS);
   }
 
-  private void runBinding(long sourceId, long clusterId, long leaseMs) {
+  private synchronized void pollDatabase() {
+    connectionRequestedAtNs = store.getMonotonicNs();
     try {
-      Connections.useConnection(
-          dataSource,
-          /* isAutoCommit= */ true,
-          connection -> {
-            // The sessions of a reader may be read-only by default.
-            Connections.executeSql(
-                connection,
-                "SET TRANSACTION READ WRITE; SELECT pulse.bind_cluster('%d', %d) FROM pulse.installation WHERE source_id = '%d'"
-                    .formatted(clusterId, leaseMs, sourceId));
-            return true;
-          });
+      Connections.useConnection(dataSource, /* isAutoCommit= */ true, this::pollSession);
+    } catch (SQLException | ServiceException e) {
+      logger.debug("Cannot poll the database", e);
+    }
+  }
+
+  private boolean pollSession(Connection connection) throws SQLException {
+    connectionRequestedAtNs = NOT_WAITING;
+    long startNs = store.getMonotonicNs();
+    try {
+      Session session = Session.fetch(new InternalQueries(connection, 0));
+      if (session.isStandby()) {
+        return false;
+      }
+      long previousSourceId = sourceId.getAndSet(session.database().sourceId());
+      if (previousSourceId != session.database().sourceId()) {
+        confirmedDatabase = null;
+        revokeSource(previousSourceId);
+      }
+      if (!confirmAttachment(session, startNs)) {
+        bindCluster(connection, session.database());
+      }
+      return true;
+    } catch (UncacheableException e) {
+      var _ = reportDetached(e.detail);
+      return false;
+    }
+  }
+
+  private void bindCluster(Connection connection, Session.Database database) {
+    try {
+      // The sessions of a reader may be read-only by default.
+      Connections.executeSql(
+          connection,
+          "SET TRANSACTION READ WRITE; SELECT pulse.bind_cluster('%d', %d) FROM pulse.installation WHERE source_id = '%d'"
+              .formatted(registerServer(database), getLeaseMs(), database.sourceId()));
     } catch (SQLException e) {
       logger.warn("Cannot attach the database to this cluster: {}", e.toString());
     }
   }
 
-  private void pollDatabase() {
-    long sourceId = registry.getSourceId();
-    if (sourceId == 0) {
-      return;
-    }
+  private void resolveBlocks() {
     try {
-      Connections.useConnection(dataSource, /* isAutoCommit= */ true, this::pollSession);
       if (!store.isFailing()) {
-        resolver.resolveBlocks(sourceId);
+        resolver.resolveBlocks(sourceId.get());
       }
     } catch (SQLException | ServiceException e) {
-      logger.debug("Cannot poll the database or resolve its blocks", e);
+      logger.debug("Cannot resolve the blocks of the database", e);
     }
   }
 
-  private boolean pollSession(Connection connection) throws SQLException {
-    long startNs = store.getMonotonicNs();
-    Session session;
-    try {
-      session = Session.fetch(new InternalQueries(connection, 0));
-    } catch (UncacheableException e) {
-      var _ = reportDetached(e.detail);
-      return false;
-    }
-    try {
-      return !session.isStandby() && confirmAttachment(session, startNs);
-    } catch (UncacheableException e) {
-      return false;
-    }
-  }
-
-  private void probeStore() {
-    long sourceId = registry.getSourceId();
-    boolean wasFailing = store.isFailing();
+  private void checkTimeouts() {
     long nowNs = store.getMonotonicNs();
-    if (sourceId != 0
-        && (wasFailing || nowNs - probedAtNs >= TimeUnit.MILLISECONDS.toNanos(POLL_INTERVAL_MS))) {
-      probedAtNs = nowNs;
-      store.probeShard(sourceId);
-      if (wasFailing && !store.isFailing()) {
-        logger.info("The store answers again");
-      }
-    }
-  }
-
-  private void checkLease() {
-    if (store.instance.isClosed()) {
-      close();
-      return;
+    if (connectionRequestedAtNs < nowNs - POOL_EXHAUSTION_THRESHOLD_NS) {
+      store.reportPoolExhaustion();
     }
     long confirmedNs = confirmedAtNs.get();
     if (confirmedNs != NO_LEASE
-        && store.getMonotonicNs() - confirmedNs > LEASE_DURATION.toNanos()
+        && nowNs - confirmedNs > LEASE_DURATION.toNanos()
         && revokeResults()) {
       logger.warn(
           "Dropped the results derived from PostgreSQL, which has not answered for {}",
@@ -264,19 +309,21 @@ final class DatabaseMonitor implements AutoCloseable {
   /** Runs that are in progress are not saved either. Returns whether there may have been any. */
   @CanIgnoreReturnValue
   private boolean revokeResults() {
-    if (confirmedAtNs.get() == NO_LEASE || !mayHoldGrants.getAndSet(false)) {
+    if (!mayHoldGrants.getAndSet(false)) {
       return false;
     }
-    byte[] key = SourceRecord.TABLE.getKey(registry.getSourceId()).toBytes();
-    store.instance.revokeReads(call -> Arrays.equals(call.getArgument(), key));
+    revokeSource(sourceId.get());
     return true;
+  }
+
+  private void revokeSource(long revokedSourceId) {
+    byte[] key = SourceRecord.TABLE.getKey(revokedSourceId).toBytes();
+    store.instance.revokeReads(call -> Arrays.equals(call.getArgument(), key));
   }
 
   @Nullable String findProblem() {
     String problem = attachmentProblem;
-    return problem == null && store.isFailing()
-        ? StoreAccess.createUnavailableException().getMessage()
-        : problem;
+    return problem == null && store.isFailing() ? StoreAccess.OUTAGE_MESSAGE : problem;
   }
 
   boolean isClosed() {

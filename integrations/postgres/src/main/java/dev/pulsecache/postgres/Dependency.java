@@ -1,11 +1,7 @@
 package dev.pulsecache.postgres;
 
 import dev.pulsecache.postgres.SqlLexer.Kind;
-import java.time.temporal.Temporal;
-import java.util.Collection;
-import java.util.HexFormat;
 import java.util.List;
-import java.util.UUID;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -33,16 +29,6 @@ public record Dependency(String table, @Nullable String column, List<String> val
     return new Dependency(table, null, List.of());
   }
 
-  /** Returns a dependency on the rows {@code WHERE column = value}. */
-  public static Dependency onRows(String table, String column, Object value) {
-    return onRows(table, column, value instanceof Collection<?> values ? values : List.of(value));
-  }
-
-  /** Returns a dependency on the rows {@code WHERE column IN (values)}. */
-  public static Dependency onRows(String table, String column, Collection<?> values) {
-    return new Dependency(table, column, values.stream().map(Dependency::formatLiteral).toList());
-  }
-
   /** Returns a query that has exactly this dependency, with one placeholder for the values. */
   String formatQuery() {
     return column == null
@@ -55,17 +41,5 @@ public record Dependency(String table, @Nullable String column, List<String> val
     return values.stream()
         .map(value -> '"' + value.replace("\\", "\\\\").replace("\"", "\\\"") + '"')
         .collect(Collectors.joining(",", "{", "}"));
-  }
-
-  private static String formatLiteral(Object value) {
-    return switch (value) {
-      case byte[] bytes -> "\\x" + HexFormat.of().formatHex(bytes);
-      case Enum<?> constant -> constant.name();
-      case CharSequence _, Number _, Boolean _, UUID _, Temporal _ -> value.toString();
-      // The text of another object would name rows that the query does not read.
-      default ->
-          throw new IllegalArgumentException(
-              "a dependency value cannot be a " + value.getClass().getName() + "; pass its text");
-    };
   }
 }

@@ -20,8 +20,10 @@ final class InternalQueries {
   private static final String SAVEPOINT = "SAVEPOINT pulse;";
   private static final String ROLLBACK = "ROLLBACK TO pulse;RELEASE pulse";
 
-  /** Sent by {@code pulse.verify_session}. */
+  /** Sent by {@code pulse.check_session}. */
   private static final String SESSION_CHANGED_STATE = "01PC1";
+
+  final Object physicalConnection;
 
   private final Connection connection;
   private final int timeoutSeconds;
@@ -39,6 +41,7 @@ final class InternalQueries {
       throw new SQLException("the transaction has failed", "25P02");
     }
     this.connection = connection;
+    this.physicalConnection = PostgresDriver.getPhysicalConnection(connection);
     this.timeoutSeconds = timeoutSeconds;
     this.isAutoCommit = connection.getAutoCommit() && state == TransactionState.IDLE;
   }
@@ -48,15 +51,18 @@ final class InternalQueries {
     return isAutoCommit;
   }
 
-  /** Returns a query with the rows of {@code query}, for {@link #checkSession}. */
-  String addSessionCheck(String query, long fingerprint) {
+  /**
+   * Returns a query with the rows of {@code query}, for {@link #checkSession}. The planner would
+   * omit a check in {@code WHERE} from a query that it proves to be empty.
+   */
+  String addSessionCheck(String query, Session session) {
     return "SELECT * FROM ("
         + query
-        + ") AS pulse_query WHERE (SELECT pulse.verify_session('"
-        + fingerprint
+        + ") AS pulse_query OFFSET (SELECT pulse.check_session('"
+        + session.hash()
         + "', "
         + isAutoCommit
-        + "))";
+        + ", installation) FROM pulse.installation)";
   }
 
   /** Throws if a query of {@link #addSessionCheck} ran in a session other than the expected one. */

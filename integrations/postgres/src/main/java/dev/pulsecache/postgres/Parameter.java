@@ -150,7 +150,7 @@ interface Parameter {
 
     @Override
     public @Nullable Object value() {
-      return arguments.getFirst();
+      return setter.getName().equals("setNull") ? null : arguments.getFirst();
     }
   }
 }

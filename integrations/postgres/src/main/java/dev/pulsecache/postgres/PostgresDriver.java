@@ -5,6 +5,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
 import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,30 +19,52 @@ final class PostgresDriver {
     FAILED
   }
 
-  /** {@code BaseConnection.getTransactionState} of the driver that was used last. */
-  private static volatile @Nullable Method stateGetter;
+  /** The class {@code BaseConnection} of one driver. */
+  private record ConnectionClass(Class<?> type, Method stateGetter, Method readOnlyGetter) {}
+
+  private static volatile @Nullable ConnectionClass lastUsedClass;
 
   private PostgresDriver() {}
 
   /** Unlike {@code getAutoCommit}, this also sees a {@code BEGIN} that was sent as text. */
   static TransactionState getTransactionState(Connection connection) throws SQLException {
-    Method getter = stateGetter;
-    if (getter == null || !connection.isWrapperFor(getter.getDeclaringClass())) {
+    return TransactionState.valueOf(
+        String.valueOf(callConnectionGetter(connection, ConnectionClass::stateGetter)));
+  }
+
+  /** Unlike {@code isReadOnly}, this is false if {@code readOnlyMode} ignores that flag. */
+  static boolean beginsReadOnly(Connection connection) throws SQLException {
+    return Objects.equals(callConnectionGetter(connection, ConnectionClass::readOnlyGetter), true);
+  }
+
+  /** Returns the object that a pool wraps anew for each borrower. */
+  static Object getPhysicalConnection(Connection connection) throws SQLException {
+    return connection.unwrap(getConnectionClass(connection).type);
+  }
+
+  private static @Nullable Object callConnectionGetter(
+      Connection connection, Function<ConnectionClass, Method> selector) throws SQLException {
+    ConnectionClass connectionClass = getConnectionClass(connection);
+    return JdbcProxy.invokeMethod(
+        connection.unwrap(connectionClass.type), selector.apply(connectionClass), new Object[0]);
+  }
+
+  private static ConnectionClass getConnectionClass(Connection connection) throws SQLException {
+    ConnectionClass connectionClass = lastUsedClass;
+    if (connectionClass == null || !connection.isWrapperFor(connectionClass.type)) {
       // Pools wrap connections and statements, but not this object.
       ClassLoader loader = connection.createSQLXML().getClass().getClassLoader();
       try {
-        getter =
-            Class.forName("org.postgresql.core.BaseConnection", false, loader)
-                .getMethod("getTransactionState");
+        Class<?> type = Class.forName("org.postgresql.core.BaseConnection", false, loader);
+        connectionClass =
+            new ConnectionClass(
+                type, type.getMethod("getTransactionState"), type.getMethod("hintReadOnly"));
       } catch (ReflectiveOperationException e) {
         throw new SQLException("the connection is not from the PostgreSQL JDBC driver", e);
       }
-      stateGetter = getter;
+      lastUsedClass = connectionClass;
     }
-    Object state =
-        JdbcProxy.invokeMethod(
-            connection.unwrap(getter.getDeclaringClass()), getter, new Object[0]);
-    return TransactionState.valueOf(String.valueOf(state));
+    return connectionClass;
   }
 
   /** Returns the {@code DETAIL} of a server's message, or null. */

@@ -13,6 +13,7 @@ import dev.pulsecache.runtime.store.StoreClient;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -39,6 +40,7 @@ public final class PostgresTracker implements AutoCloseable {
   private static final int MAX_LOGGED_DETAIL_COUNT = 1000;
 
   private final DataSource dataSource;
+  private final Set<String> poolSettings;
   private final QueryAnalyzer analyzer = new QueryAnalyzer();
   private final Map<StoreClient, DatabaseMonitor> monitors = new ConcurrentHashMap<>();
   private final Set<String> loggedDetails = ConcurrentHashMap.newKeySet();
@@ -46,7 +48,21 @@ public final class PostgresTracker implements AutoCloseable {
 
   /** Opens no connection. {@code dataSource} should be a pool of connections to the primary. */
   public PostgresTracker(DataSource dataSource) {
+    this(dataSource, Set.of());
+  }
+
+  /**
+   * Like {@link #PostgresTracker(DataSource)}, for a pool that changes settings of its sessions.
+   *
+   * @param poolSettings names such as {@code role}, {@code search_path} or {@code timezone}. Each
+   *     must be constant, or be determined by the request, under which the result is cached.
+   */
+  public PostgresTracker(DataSource dataSource, Set<String> poolSettings) {
     this.dataSource = dataSource;
+    this.poolSettings =
+        poolSettings.stream()
+            .map(name -> name.toLowerCase(Locale.ROOT))
+            .collect(Collectors.toUnmodifiableSet());
   }
 
   /** Runs {@code query} in auto-commit mode. The handler's result depends on what it reads. */
@@ -122,7 +138,8 @@ public final class PostgresTracker implements AutoCloseable {
     try {
       long fingerprint =
           createQueryTracker(context, new InternalQueries(connection, 0), query)
-              .obtainGrants(/* isExternal= */ true);
+              .obtainGrants(/* isExternal= */ true)
+              .fingerprint();
       return new ExternalDeclaration.Tracked(Long.toString(fingerprint));
     } catch (UncacheableException e) {
       return reportFailure(context, e);
@@ -211,6 +228,14 @@ public final class PostgresTracker implements AutoCloseable {
     }
   }
 
+  void inspectConnection(Connection connection) throws SQLException {
+    for (DatabaseMonitor monitor : monitors.values()) {
+      if (!monitor.isClosed()) {
+        monitor.inspectConnection(connection);
+      }
+    }
+  }
+
   private DatabaseMonitor getMonitor(StoreClient client) {
     DatabaseMonitor monitor = monitors.get(client);
     return monitor != null ? monitor : createMonitor(client);
@@ -221,7 +246,8 @@ public final class PostgresTracker implements AutoCloseable {
       throw new IllegalStateException("the PostgresTracker is closed");
     }
     monitors.values().removeIf(DatabaseMonitor::isClosed);
-    return monitors.computeIfAbsent(client, _ -> new DatabaseMonitor(dataSource, client));
+    return monitors.computeIfAbsent(
+        client, _ -> new DatabaseMonitor(dataSource, poolSettings, client));
   }
 
   /**
@@ -248,6 +274,7 @@ public final class PostgresTracker implements AutoCloseable {
         dataSource,
         /* isAutoCommit= */ false,
         connection -> {
+          inspectConnection(connection);
           T result = transaction.apply(connection);
           if (PostgresDriver.getTransactionState(connection) == TransactionState.FAILED) {
             throw new SQLException(

@@ -55,8 +55,8 @@ final class QueryAnalyzer {
     return plans.getIfPresent(key);
   }
 
-  /** The session must have shown {@code key.fingerprint} just before. */
-  ReadPlan analyzeQuery(InternalQueries queries, QueryText query, PlanKey key)
+  /** The connection must have shown {@code session} just before. */
+  ReadPlan analyzeQuery(InternalQueries queries, QueryText query, PlanKey key, Session session)
       throws SQLException, UncacheableException {
     long parameterBytes = query.parameters().stream().mapToLong(Parameter::estimateBytes).sum();
     if (parameterBytes > MAX_PARAMETER_BYTES) {
@@ -66,7 +66,7 @@ final class QueryAnalyzer {
     }
     ReadPlan plan;
     try {
-      plan = createPlan(queries, fetchTree(queries, query, key.fingerprint), key);
+      plan = createPlan(queries, fetchTree(queries, query, session), key, session);
     } catch (UncacheableException e) {
       if (e.reason == UnsavedReason.UNTRACKED_SESSION) {
         throw e; // Not a property of the query.
@@ -82,11 +82,11 @@ final class QueryAnalyzer {
     return plan;
   }
 
-  private static TreeNode fetchTree(InternalQueries queries, QueryText query, long fingerprint)
+  private static TreeNode fetchTree(InternalQueries queries, QueryText query, Session session)
       throws SQLException, UncacheableException {
     // With LIMIT 0, nothing is executed.
     String sql =
-        queries.addSessionCheck("SELECT pulse.begin_analysis()", fingerprint)
+        queries.addSessionCheck("SELECT pulse.begin_analysis()", session)
             + ";SELECT FROM (%s) AS %s LIMIT 0 /* %d */"
                 .formatted(query.template(), ALIAS, analysisCount.incrementAndGet());
     try {
@@ -107,10 +107,11 @@ final class QueryAnalyzer {
         UnsavedReason.UNTRACKED_SESSION, "the server sent no query tree");
   }
 
-  private static ReadPlan createPlan(InternalQueries queries, TreeNode tree, PlanKey key)
+  private static ReadPlan createPlan(
+      InternalQueries queries, TreeNode tree, PlanKey key, Session session)
       throws SQLException, UncacheableException {
     var inputs = new QueryInputs(tree);
-    var catalog = new Catalog(queries, inputs, key.fingerprint);
+    var catalog = new Catalog(queries, inputs, session);
     Predicate<Long> canBeRelativeTime = typeId -> catalog.getType(typeId).canBeRelativeTime();
     if (inputs.parsedTypeIds.stream().anyMatch(canBeRelativeTime)) {
       throw new UncacheableException(

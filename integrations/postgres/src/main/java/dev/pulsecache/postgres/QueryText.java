@@ -1,5 +1,6 @@
 package dev.pulsecache.postgres;
 
+import com.github.benmanes.caffeine.cache.LoadingCache;
 import dev.pulsecache.postgres.SqlLexer.Kind;
 import dev.pulsecache.postgres.SqlLexer.Token;
 import dev.pulsecache.protocol.UnsavedReason;
@@ -46,34 +47,58 @@ record QueryText(
   private static final Pattern RELATIVE_TIME =
       Pattern.compile("(?i)(?<![a-z])(now|today|tomorrow|yesterday)(?![a-z])");
 
+  /** A placeholder of the template: a constant, or else the parameter with a one-based index. */
+  private record Slot(@Nullable Parameter literal, int index) {}
+
+  /** What all executions of one text share. */
+  private record ParsedText(
+      String body, String template, List<Slot> slots, boolean mayNameRelativeTime) {}
+
+  private static final LoadingCache<String, ParsedText> preparedTexts =
+      SqlLexer.createTextCache(sql -> parseText(sql, Placeholders.QUESTION_MARKS));
+
   /** {@code boundParameters} are by one-based index. */
   static QueryText parse(
       String sql, Placeholders placeholders, Map<Integer, ? extends Parameter> boundParameters)
       throws UncacheableException {
+    ParsedText text =
+        placeholders == Placeholders.QUESTION_MARKS
+            ? preparedTexts.get(sql)
+            : parseText(sql, placeholders);
+    List<Parameter> parameters = new ArrayList<>(text.slots.size());
+    for (Slot slot : text.slots) {
+      parameters.add(
+          slot.literal != null ? slot.literal : getParameter(boundParameters, slot.index));
+    }
+    return new QueryText(text.body, text.template, parameters, text.mayNameRelativeTime);
+  }
+
+  private static ParsedText parseText(String sql, Placeholders placeholders) {
     List<Token> tokens = SqlLexer.listTokens(sql);
     while (!tokens.isEmpty() && tokens.getLast().is(";")) {
       tokens.removeLast();
     }
     var template = new StringBuilder();
-    List<Parameter> parameters = new ArrayList<>();
+    List<Slot> slots = new ArrayList<>();
     boolean mayNameRelativeTime = false;
     boolean isInList = false;
     List<String> clauses = new ArrayList<>(List.of(""));
     int questionMarkCount = 0;
     var previous = new Token(Kind.SYMBOL, "", 0, 0);
     for (Token token : tokens) {
-      Parameter parameter = null;
+      Slot slot = null;
       if (token.is("?") && placeholders == Placeholders.QUESTION_MARKS) {
-        parameter = getParameter(boundParameters, ++questionMarkCount);
+        slot = new Slot(null, ++questionMarkCount);
       } else if (token.kind() == Kind.NUMBERED_PARAMETER && placeholders == Placeholders.NUMBERS) {
-        parameter = getParameter(boundParameters, Integer.parseInt(token.text().substring(1)));
+        slot = new Slot(null, Integer.parseInt(token.text().substring(1)));
       } else if (FILTER_CLAUSES.contains(clauses.getLast())
           && (isInList || TOKENS_BEFORE_VALUE.contains(previous.text()))) {
-        parameter = parseLiteral(token);
+        Parameter literal = parseLiteral(token);
+        slot = literal == null ? null : new Slot(literal, 0);
       }
       template.append(sql, previous.end(), token.start());
-      if (parameter != null) {
-        parameters.add(parameter);
+      if (slot != null) {
+        slots.add(slot);
         template.append(" ? ");
       } else {
         template.append(token.is("?") ? "??" : sql.substring(token.start(), token.end()));
@@ -85,8 +110,8 @@ record QueryText(
       updateClauses(clauses, token);
       previous = token;
     }
-    return new QueryText(
-        sql.substring(0, previous.end()), template.toString(), parameters, mayNameRelativeTime);
+    return new ParsedText(
+        sql.substring(0, previous.end()), template.toString(), slots, mayNameRelativeTime);
   }
 
   /** {@code clauses} has the keyword of the current clause at each depth of parentheses. */

@@ -1,18 +1,18 @@
 package dev.pulsecache.postgres;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pulsecache.api.CallFuture;
 import dev.pulsecache.api.ServiceException;
 import dev.pulsecache.api.StoreReader;
-import dev.pulsecache.postgres.InternalQueries.RowReader;
 import dev.pulsecache.postgres.QueryAnalyzer.PlanKey;
 import dev.pulsecache.postgres.ReadPlan.Fragment;
 import dev.pulsecache.postgres.ReadPlan.RowSet;
 import dev.pulsecache.postgres.ReadPlan.TableKey;
+import dev.pulsecache.postgres.ReadPlan.Value;
 import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.runtime.store.ExternalKeys;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -23,21 +23,17 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Obtains the grants for one execution of a query, before the query takes its snapshot.
  *
  * <p>Every step reads the database only under the grants of the steps before it. The schema key
- * comes first, so DDL either shows in the session's fingerprint or invalidates the result. The keys
- * of joined rows are then read from rows that are granted already. If one of those changes, so that
+ * comes first, so DDL either fails the query's session check or invalidates the result. The keys of
+ * joined rows are then read from rows that are granted already. If one of those changes, so that
  * the query needs other keys, the result is invalid anyway. Not thread-safe.
  */
 final class QueryTracker {
   private static final long SCHEMA_KEY = 0;
-
-  /** One row of a key query. {@code key} is null for NULL, which equals nothing. */
-  private record Value(@Nullable Long key, @Nullable String text) {}
 
   private final DatabaseMonitor monitor;
   private final QueryAnalyzer analyzer;
@@ -45,6 +41,7 @@ final class QueryTracker {
   private final InternalQueries queries;
   private final QueryText query;
   private final Map<Integer, List<Value>> valuesByRowSet = new HashMap<>();
+  private final long startNs;
 
   QueryTracker(
       DatabaseMonitor monitor,
@@ -57,21 +54,24 @@ final class QueryTracker {
     this.store = store;
     this.queries = queries;
     this.query = query;
+    this.startNs = monitor.store.getMonotonicNs();
   }
 
-  /** Returns the fingerprint of the session in which the grants protect the query. */
-  @CanIgnoreReturnValue
-  long obtainGrants(boolean isExternal) throws UncacheableException {
+  /** Returns the session in which the grants protect the query. */
+  Session obtainGrants(boolean isExternal) throws UncacheableException {
     try {
-      if (monitor.store.isFailing()) {
-        throw StoreAccess.createUnavailableException();
-      }
+      monitor.store.checkReadable();
       return obtainGrantsInSession(isExternal);
     } catch (ServiceException | IllegalStateException e) { // The latter if the run has ended.
       throw new UncacheableException(
           UnsavedReason.STORE_UNAVAILABLE, String.valueOf(e.getMessage()));
+    } catch (UncacheableException e) {
+      if (e.reason == UnsavedReason.UNTRACKED_SESSION) {
+        invalidateSession();
+      }
+      throw e;
     } catch (SQLException e) {
-      monitor.forgetSession(); // The plan that failed may be that of an earlier schema.
+      invalidateSession(); // The plan that failed may be that of an earlier schema.
       throw new UncacheableException(
           UnsavedReason.UNTRACKED_STATEMENT,
           "deriving the dependencies failed with SQLSTATE "
@@ -81,62 +81,77 @@ final class QueryTracker {
     }
   }
 
-  /** Assumes the last session, so that one round trip both checks it and returns the first keys. */
-  private long obtainGrantsInSession(boolean isExternal) throws SQLException, UncacheableException {
-    long startNs = monitor.store.getMonotonicNs();
+  /** Obtains the grants, and returns the SQL to run in place of the query. */
+  String prepareQuery() throws UncacheableException {
+    return queries.addSessionCheck(query.body(), obtainGrants(/* isExternal= */ false));
+  }
+
+  /** Throws unless the SQL of {@link #prepareQuery} has run in the expected session. */
+  void confirmSession(Statement statement) throws SQLException, UncacheableException {
+    InternalQueries.checkSession(statement);
+    monitor.renewLease(startNs);
+  }
+
+  /** Makes the next query on this connection fetch the session. */
+  void invalidateSession() {
+    monitor.sessions.setSession(queries.physicalConnection, null);
+  }
+
+  /** Assumes the connection's last session, unless there is a sign of a change. */
+  private Session obtainGrantsInSession(boolean isExternal)
+      throws SQLException, UncacheableException {
     List<String> parameterTypes = query.describeParameterTypes();
-    Session session = monitor.beginRead();
-    if (session == null) {
-      session = monitor.acceptSession(Session.fetch(queries), queries, startNs);
-    }
+    Session session = isExternal ? null : monitor.sessions.findSession(queries.physicalConnection);
     for (int attempt = 0; attempt < 3; attempt++) {
-      SourceRecord sourceRecord = obtainSourceGrants(session.sourceId());
+      boolean isFetched = false;
+      if (session == null) {
+        session = monitor.fetchSession(queries);
+        isFetched = true;
+      }
+      Session.Database database = session.database();
+      CallFuture<Optional<SourceRecord>> sourceRecord =
+          store.getAsync(SourceRecord.TABLE.getKey(database.sourceId()));
+      CallFuture<?> schema =
+          store.getAsync(ExternalKeys.KEYS.getKey(database.sourceId(), SCHEMA_KEY));
+      // DDL revokes the grant of the schema key.
+      boolean wereGrantsHeld = monitor.store.joinReads(List.of(sourceRecord, schema));
+      monitor.store.instance.labelRead(schema, () -> "PostgreSQL schema");
+
       var key = new PlanKey(query.template(), parameterTypes, isExternal, session.fingerprint());
       ReadPlan plan = analyzer.findPlan(key);
-      Session actual = fetchSessionAndValues(plan);
-      if (!actual.equals(session)) {
-        session = monitor.acceptSession(actual, queries, startNs);
-        var _ = monitor.beginRead();
-        continue;
+      boolean isAdmitted = monitor.admitRead(session);
+      if (!sourceRecord
+          .join()
+          .equals(Optional.of(new SourceRecord(database.clusterId(), database.serverId())))) {
+        monitor.invalidateRegistration();
+      } else if (isAdmitted
+          && (isFetched || (wereGrantsHeld && plan instanceof ReadPlan.Tracked))) {
+        obtainPlanGrants(
+            plan != null ? plan : analyzer.analyzeQuery(queries, query, key, session), session);
+        return session;
       }
-      if (!new SourceRecord(session.clusterId(), session.serverId()).equals(sourceRecord)) {
-        monitor.forgetRegistration();
-        break;
-      }
-      monitor.renewLease(startNs);
-      obtainPlanGrants(
-          plan != null ? plan : analyzer.analyzeQuery(queries, query, key), session, plan != null);
-      return session.fingerprint();
+      session = null;
     }
     throw new UncacheableException(
         UnsavedReason.UNTRACKED_SESSION, "the server, schema or session has just changed");
   }
 
-  private @Nullable SourceRecord obtainSourceGrants(long sourceId) {
-    CallFuture<Optional<SourceRecord>> sourceRecord =
-        store.getAsync(SourceRecord.TABLE.getKey(sourceId));
-    CallFuture<?> schema = store.getAsync(ExternalKeys.KEYS.getKey(sourceId, SCHEMA_KEY));
-    monitor.store.joinReads(List.of(sourceRecord, schema));
-    monitor.store.instance.labelRead(schema, () -> "PostgreSQL schema");
-    return sourceRecord.join().orElse(null);
-  }
-
-  private Session fetchSessionAndValues(@Nullable ReadPlan plan)
-      throws SQLException, UncacheableException {
-    valuesByRowSet.clear();
-    List<Session> sessions = new ArrayList<>();
-    RowReader sessionReader = row -> sessions.add(Session.readRow(row));
-    String sql = Session.formatQuery(queries);
-    if (plan instanceof ReadPlan.Tracked tracked && !tracked.keyQueries().isEmpty()) {
-      Fragment keyQuery = tracked.keyQueries().getFirst();
-      queries.execute(
-          sql + ";" + keyQuery.sql(),
-          keyQuery.selectParameters(query),
-          List.of(sessionReader, this::addValue));
-    } else {
-      queries.execute(sql, List.of(), List.of(sessionReader));
+  /** Returns false if the server has to compute the keys of a stage. */
+  private boolean hashParameters(ReadPlan.Tracked plan, int stage) {
+    Map<Integer, List<Value>> hashedValues = new HashMap<>();
+    for (int index = 0; index < plan.rowSets().size(); index++) {
+      RowSet rowSet = plan.rowSets().get(index);
+      if (rowSet.stage() == stage) {
+        ParameterKeys keys = rowSet.parameterKeys();
+        List<Value> values = keys == null ? null : keys.hashValues(query.parameters());
+        if (values == null) {
+          return false;
+        }
+        hashedValues.put(index, values);
+      }
     }
-    return sessions.getFirst();
+    valuesByRowSet.putAll(hashedValues);
+    return true;
   }
 
   private void addValue(ResultSet row) throws SQLException {
@@ -145,7 +160,7 @@ final class QueryTracker {
         .add(new Value(row.getObject(2, Long.class), row.getString(3)));
   }
 
-  private void obtainPlanGrants(ReadPlan readPlan, Session session, boolean hasFirstValues)
+  private void obtainPlanGrants(ReadPlan readPlan, Session session)
       throws SQLException, UncacheableException {
     ReadPlan.Tracked plan =
         switch (readPlan) {
@@ -159,13 +174,14 @@ final class QueryTracker {
     }
     Map<Long, Supplier<String>> labelsByKey = new LinkedHashMap<>();
     plan.wholeTables().forEach(table -> addWholeTable(labelsByKey, table));
+    long sourceId = session.database().sourceId();
     Set<Integer> overflowedRowSets = new HashSet<>();
     for (int stage = 0; stage < plan.keyQueries().size(); stage++) {
-      if (stage > 0 || !hasFirstValues) {
-        obtainKeyGrants(session.sourceId(), labelsByKey);
+      if (!hashParameters(plan, stage)) {
+        obtainKeyGrants(sourceId, labelsByKey);
         Fragment keyQuery = plan.keyQueries().get(stage);
         queries.execute(
-            queries.addSessionCheck(keyQuery.sql(), session.fingerprint()),
+            queries.addSessionCheck(keyQuery.sql(), session),
             keyQuery.selectParameters(query),
             List.of(this::addValue));
       }
@@ -184,7 +200,7 @@ final class QueryTracker {
         }
       }
     }
-    obtainKeyGrants(session.sourceId(), labelsByKey);
+    obtainKeyGrants(sourceId, labelsByKey);
   }
 
   private static void addWholeTable(Map<Long, Supplier<String>> labelsByKey, TableKey table) {
@@ -196,9 +212,10 @@ final class QueryTracker {
     TableKey table = rowSet.table();
     labelsByKey.put(~table.key(), () -> "table " + table.name() + ", bulk changes");
     for (Value value : values) {
-      if (value.key != null) {
+      if (value.key() != null) {
         labelsByKey.put(
-            value.key, () -> "table " + table.name() + ", " + rowSet.column() + " = " + value.text);
+            value.key(),
+            () -> "table " + table.name() + ", " + rowSet.column() + " = " + value.text());
       }
     }
   }

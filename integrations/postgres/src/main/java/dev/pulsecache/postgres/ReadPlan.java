@@ -3,6 +3,7 @@ package dev.pulsecache.postgres;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** How to find the keys on which the executions of one query template depend. Immutable. */
 sealed interface ReadPlan {
@@ -36,8 +37,17 @@ sealed interface ReadPlan {
    * @param stage the index of the key query that returns the values. Stage 0 reads no table. Each
    *     later one reads rows for which the earlier ones obtained grants.
    * @param driverIndex the row set from which the values come, or -1 if they are parameters
+   * @param parameterKeys null if only the server can compute the keys
    */
-  record RowSet(TableKey table, String column, int stage, int driverIndex) {}
+  record RowSet(
+      TableKey table,
+      String column,
+      int stage,
+      int driverIndex,
+      @Nullable ParameterKeys parameterKeys) {}
+
+  /** One value of a row set. {@code key} is null for NULL, which equals nothing. */
+  record Value(@Nullable Long key, @Nullable String text) {}
 
   /** SQL whose placeholders stand for the template's parameters at these zero-based indexes. */
   record Fragment(String sql, List<Integer> parameterIndexes) {

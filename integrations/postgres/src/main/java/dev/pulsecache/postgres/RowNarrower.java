@@ -33,17 +33,17 @@ import org.jspecify.annotations.Nullable;
  */
 final class RowNarrower {
   private static final int MAX_STAGE = 5;
-  private static final long TEXT_TYPE_ID = 25;
 
   /** The values of {@code funcformat} for explicit and implicit casts. */
   private static final Set<String> CAST_FORMATS = Set.of("1", "2");
 
-  /** {@code values} is a query with one column. */
+  /** {@code values} is a query with one column, which evaluates {@code expressions}. */
   private record Choice(
       TreeNode occurrence,
       Column column,
       Equality equality,
       Fragment values,
+      List<TreeNode> expressions,
       int stage,
       @Nullable Choice driver) {}
 
@@ -88,7 +88,8 @@ final class RowNarrower {
               new TableKey(relation.name(), relation.tableKey()),
               choice.column.sql(),
               choice.stage,
-              choice.driver == null ? -1 : occurrences.indexOf(choice.driver.occurrence)));
+              choice.driver == null ? -1 : occurrences.indexOf(choice.driver.occurrence),
+              ParameterKeys.create(choice.column, choice.expressions)));
     }
     return rowSets;
   }
@@ -125,7 +126,8 @@ final class RowNarrower {
     }
     // The hash of name ignores the collation, and that of char(n) may include the padding.
     if (!column.isDeterministic()
-        && (equality.leftTypeId() != TEXT_TYPE_ID || equality.rightTypeId() != TEXT_TYPE_ID)) {
+        && (equality.leftTypeId() != ParameterKeys.TEXT
+            || equality.rightTypeId() != ParameterKeys.TEXT)) {
       return null;
     }
     List<Fragment> scalars = new ArrayList<>();
@@ -148,6 +150,7 @@ final class RowNarrower {
         column,
         equality,
         Fragment.join(" UNION ALL ", queries),
+        condition.operands().stream().map(Operand::expression).toList(),
         0,
         null);
   }
@@ -170,7 +173,8 @@ final class RowNarrower {
         && column.collationId() == sourceColumn.collationId()
         && RowConditions.skipRelabeling(operand.expression()).is("VAR")) {
       // By transitivity, the column equals one of the driver's own values.
-      return new Choice(occurrence, column, equality, driver.values, driver.stage, driver);
+      return new Choice(
+          occurrence, column, equality, driver.values, driver.expressions, driver.stage, driver);
     }
     if (!sourceColumn.isReadable() || !driver.column.isReadable() || driver.stage == MAX_STAGE) {
       return null;
@@ -192,6 +196,7 @@ final class RowNarrower {
         column,
         equality,
         driver.values.enclose(prefix, suffix),
+        List.of(operand.expression()),
         driver.stage + 1,
         driver);
   }
@@ -210,9 +215,7 @@ final class RowNarrower {
     TreeNode castInput = findCastInput(node);
     if (castInput != null) {
       Fragment input = formatExpression(castInput, formatLeaf);
-      return input == null
-          ? null
-          : formatCast(input, node.getLong(node.is("FUNCEXPR") ? "funcresulttype" : "resulttype"));
+      return input == null ? null : formatCast(input, getCastTypeId(node));
     }
     if (!node.is("ARRAYEXPR")) {
       return formatLeaf.apply(node);
@@ -229,7 +232,7 @@ final class RowNarrower {
   }
 
   /** Returns the input of a cast that {@code CAST} repeats exactly, or null. */
-  private static @Nullable TreeNode findCastInput(TreeNode node) {
+  static @Nullable TreeNode findCastInput(TreeNode node) {
     return switch (node.getType()) {
       case "RELABELTYPE", "COERCEVIAIO" -> node.getNode("arg");
       case "ARRAYCOERCEEXPR" -> node.getLong("resulttypmod") < 0 ? node.getNode("arg") : null;
@@ -240,6 +243,10 @@ final class RowNarrower {
               : null;
       default -> null;
     };
+  }
+
+  static long getCastTypeId(TreeNode cast) {
+    return cast.getLong(cast.is("FUNCEXPR") ? "funcresulttype" : "resulttype");
   }
 
   private @Nullable Fragment formatParameter(TreeNode node) {

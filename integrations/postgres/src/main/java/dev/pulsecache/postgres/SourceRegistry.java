@@ -4,24 +4,20 @@ import dev.pulsecache.api.Batch;
 import dev.pulsecache.api.Key;
 import dev.pulsecache.api.StoreWriter;
 import java.security.SecureRandom;
-import org.jspecify.annotations.Nullable;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongConsumer;
 
 /** Keeps the {@link SourceRecord} of a database current. Thread-safe. */
 final class SourceRegistry {
-  private record Registration(long sourceId, SourceRecord sourceRecord) {}
-
   private final StoreAccess store;
-  private volatile @Nullable Registration registration;
+  private final LongConsumer sourceListener;
+  private final Map<Long, SourceRecord> recordsBySourceId = new ConcurrentHashMap<>();
 
-  /** The last database for which the store was asked, or 0. */
-  private volatile long sourceId;
-
-  SourceRegistry(StoreAccess store) {
+  /** {@code sourceListener} receives the id of a database before the store is asked about it. */
+  SourceRegistry(StoreAccess store, LongConsumer sourceListener) {
     this.store = store;
-  }
-
-  long getSourceId() {
-    return sourceId;
+    this.sourceListener = sourceListener;
   }
 
   /**
@@ -30,15 +26,12 @@ final class SourceRegistry {
    * @param boundClusterId the id that the database holds, or 0. It decides only whether the last
    *     answer may be reused.
    */
-  long registerServer(long newSourceId, long serverId, long boundClusterId, long deadlineNs) {
-    Registration known = registration;
-    if (known != null
-        && known.sourceId == newSourceId
-        && known.sourceRecord.equals(new SourceRecord(boundClusterId, serverId))) {
+  long registerServer(long sourceId, long serverId, long boundClusterId, long deadlineNs) {
+    if (new SourceRecord(boundClusterId, serverId).equals(recordsBySourceId.get(sourceId))) {
       return boundClusterId;
     }
-    sourceId = newSourceId;
-    Key<SourceRecord> key = SourceRecord.TABLE.getKey(newSourceId);
+    sourceListener.accept(sourceId);
+    Key<SourceRecord> key = SourceRecord.TABLE.getKey(sourceId);
     StoreWriter writer = store.createStore(deadlineNs);
     while (true) {
       SourceRecord current = store.runCall(() -> writer.getAsync(key)).orElse(null);
@@ -47,15 +40,20 @@ final class SourceRegistry {
       if (expected.equals(current)
           || store.runCall(
               () -> writer.commitAsync(new Batch().expect(key, current).put(key, expected)))) {
-        registration = new Registration(newSourceId, expected);
+        recordsBySourceId.put(sourceId, expected);
         return expected.clusterId();
       }
     }
   }
 
+  boolean isRegistered(long sourceId, long clusterId) {
+    SourceRecord known = recordsBySourceId.get(sourceId);
+    return known != null && known.clusterId() == clusterId;
+  }
+
   /** Makes the next registration read the store. */
-  void forgetRegistration() {
-    registration = null;
+  void invalidateRecords() {
+    recordsBySourceId.clear();
   }
 
   /** Never 0, which stands for no cluster. */

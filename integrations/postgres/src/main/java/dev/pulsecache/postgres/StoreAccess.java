@@ -11,18 +11,29 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Waits for the store with a circuit breaker, so that an outage of the store holds no database
  * connection for long. While it is open, reads skip the store. Commits still wait for the time that
- * an election takes, and then fail at once. A probe closes it. Thread-safe.
+ * an election takes, or less if they exhaust the pool, and then fail at once. A probe closes it.
+ * Thread-safe.
  */
 final class StoreAccess {
   static final long READ_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
 
+  static final String OUTAGE_MESSAGE =
+      "the store does not answer; to commit without it, run \"pulse postgres detach\"";
+
+  private static final Logger logger = LoggerFactory.getLogger(StoreAccess.class);
   private static final long OUTAGE_THRESHOLD_NS = TimeUnit.SECONDS.toNanos(3);
+  private static final long EXHAUSTED_POOL_OUTAGE_THRESHOLD_NS =
+      TimeUnit.MILLISECONDS.toNanos(1200);
+  private static final long PROBE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
   private static final long BACKGROUND_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
   private static final long CHECK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long NOT_FAILING = Long.MAX_VALUE;
@@ -34,9 +45,18 @@ final class StoreAccess {
   /** The start of the first read that failed since the last successful probe. */
   private final AtomicLong failingSinceNs = new AtomicLong(NOT_FAILING);
 
+  /** Whether a request has failed since the last successful probe, which the log then says. */
+  private final AtomicBoolean isOutageLogged = new AtomicBoolean();
+
+  /** The value of {@link #failingSinceNs} with which the pool was last exhausted. */
+  private volatile long exhaustedOutageStartNs = NOT_FAILING;
+
+  private volatile long nextProbeNs;
+
   StoreAccess(StoreClient client) {
     this.client = client;
     this.instance = client.getExternalReads();
+    this.nextProbeNs = getMonotonicNs() + PROBE_INTERVAL_NS;
   }
 
   long getMonotonicNs() {
@@ -55,14 +75,39 @@ final class StoreAccess {
     return client.createDetachedStore(BACKGROUND_TIMEOUT_NS);
   }
 
-  /** Waits for grants, or opens the breaker and throws {@link ServiceException}. */
-  void joinReads(List<? extends CallFuture<?>> reads) {
+  /** Throws {@link ServiceException} if the breaker is open. */
+  void checkReadable() {
+    if (isFailing()) {
+      throw reportOutage();
+    }
+  }
+
+  /**
+   * Waits for grants, or opens the breaker and throws {@link ServiceException}.
+   *
+   * @return whether the instance held all of them already
+   */
+  @CanIgnoreReturnValue
+  boolean joinReads(List<? extends CallFuture<?>> reads) {
+    return joinReads(reads, this::checkReadable);
+  }
+
+  @CanIgnoreReturnValue
+  private boolean joinReads(List<? extends CallFuture<?>> reads, Runnable periodicCheck) {
     long startNs = getMonotonicNs();
     try {
-      if (!awaitCompletion(instance.observeCalls(reads), READ_TIMEOUT_NS)) {
-        throw createUnavailableException();
+      Future<?> completion = instance.observeCalls(reads);
+      while (!awaitCompletion(completion, CHECK_INTERVAL_NS)) {
+        periodicCheck.run();
+        if (getMonotonicNs() - startNs >= READ_TIMEOUT_NS) {
+          throw new ServiceException(ServiceException.Kind.UNAVAILABLE, OUTAGE_MESSAGE);
+        }
       }
-      reads.forEach(ExternalReads::joinMiss);
+      boolean wereAllHeld = true;
+      for (CallFuture<?> read : reads) {
+        wereAllHeld &= !ExternalReads.joinMiss(read);
+      }
+      return wereAllHeld;
     } catch (ServiceException e) {
       if (e.getKind() != ServiceException.Kind.OVERLOADED) {
         failingSinceNs.compareAndSet(NOT_FAILING, startNs);
@@ -78,34 +123,55 @@ final class StoreAccess {
     CallFuture<R> call = start.get();
     Future<?> completion = instance.observeCalls(List.of(call));
     while (!awaitCompletion(completion, CHECK_INTERVAL_NS)) {
+      nextProbeNs = getMonotonicNs();
       checkNoOutage();
     }
     return call.join();
   }
 
   /** Reads from the shard of {@code sourceId}, to open or close the breaker. */
-  void probeShard(long sourceId) {
+  void probeShardIfDue(long sourceId) {
+    long nowNs = getMonotonicNs();
+    if (!isFailing() && nowNs < nextProbeNs) {
+      return;
+    }
+    nextProbeNs = nowNs + PROBE_INTERVAL_NS;
     try {
-      StoreWriter store = createStore(getMonotonicNs() + READ_TIMEOUT_NS);
-      joinReads(List.of(store.getAsync(SourceRecord.TABLE.getKey(sourceId))));
+      StoreWriter store = createStore(nowNs + READ_TIMEOUT_NS);
+      joinReads(List.of(store.getAsync(SourceRecord.TABLE.getKey(sourceId))), () -> {});
     } catch (ServiceException e) {
       if (e.getKind() != ServiceException.Kind.OVERLOADED) {
         return;
       }
     }
     failingSinceNs.set(NOT_FAILING);
-  }
-
-  private void checkNoOutage() {
-    if (failingSinceNs.get() < getMonotonicNs() - OUTAGE_THRESHOLD_NS) {
-      throw createUnavailableException();
+    if (isOutageLogged.getAndSet(false)) {
+      logger.info("The store answers again");
     }
   }
 
-  static ServiceException createUnavailableException() {
-    return new ServiceException(
-        ServiceException.Kind.UNAVAILABLE,
-        "the store does not answer; to commit without it, run \"pulse postgres detach\"");
+  /** Shortens the wait of commits in the current outage, since reads need their connections. */
+  void reportPoolExhaustion() {
+    exhaustedOutageStartNs = failingSinceNs.get();
+  }
+
+  private void checkNoOutage() {
+    long startNs = failingSinceNs.get();
+    long thresholdNs =
+        startNs == exhaustedOutageStartNs
+            ? EXHAUSTED_POOL_OUTAGE_THRESHOLD_NS
+            : OUTAGE_THRESHOLD_NS;
+    if (startNs < getMonotonicNs() - thresholdNs) {
+      throw reportOutage();
+    }
+  }
+
+  private ServiceException reportOutage() {
+    if (!isOutageLogged.getAndSet(true)) {
+      logger.warn(
+          "The store does not answer, so queries are uncached and tracked commits may fail");
+    }
+    return new ServiceException(ServiceException.Kind.UNAVAILABLE, OUTAGE_MESSAGE);
   }
 
   /** Returns whether {@code future} completed, normally or not, within the timeout. */

@@ -29,6 +29,12 @@ final class TrackedConnection extends JdbcProxy {
   private @Nullable ReadContext uncacheableContext;
 
   private boolean hasChangedSettings;
+  private boolean isInspected;
+
+  /**
+   * Whether a statement may have made a transaction writable that the driver began as read-only.
+   */
+  private boolean hasRunCommand;
 
   TrackedConnection(
       PostgresTracker tracker, Connection connection, SqlScope scope, Commits commits) {
@@ -72,8 +78,10 @@ final class TrackedConnection extends JdbcProxy {
   }
 
   private void commitTransaction() throws SQLException {
-    if (connection.getAutoCommit()) {
-      connection.commit(); // The driver refuses it.
+    // The driver refuses the commit in auto-commit mode. A read-only transaction needs no barrier.
+    if (connection.getAutoCommit()
+        || (!hasRunCommand && PostgresDriver.beginsReadOnly(connection))) {
+      connection.commit();
       return;
     }
     rollBackOnFailure(
@@ -118,6 +126,15 @@ final class TrackedConnection extends JdbcProxy {
     }
   }
 
+  /** Precedes each statement. */
+  void beginStatement(StatementKind kind) throws SQLException {
+    hasRunCommand |= !kind.isQuery();
+    if (!isInspected) {
+      isInspected = true;
+      tracker.inspectConnection(connection);
+    }
+  }
+
   /**
    * The setting may come from anywhere, such as a thread's tenant, and so may not be in the key.
    */
@@ -135,8 +152,7 @@ final class TrackedConnection extends JdbcProxy {
         : context;
   }
 
-  /** Obtains the grants for {@code query}, and returns the SQL to run in its place. */
-  String trackQuery(ReadContext context, QueryText query, int timeoutSeconds)
+  QueryTracker createQueryTracker(ReadContext context, QueryText query, int timeoutSeconds)
       throws SQLException, UncacheableException {
     if (hasChangedSettings) {
       throw new UncacheableException(
@@ -146,10 +162,8 @@ final class TrackedConnection extends JdbcProxy {
     if (PostgresDriver.getTransactionState(connection) == TransactionState.FAILED) {
       throw new UncacheableException(UnsavedReason.ERROR, "the transaction has failed");
     }
-    var queries = new InternalQueries(connection, timeoutSeconds);
-    long fingerprint =
-        tracker.createQueryTracker(context, queries, query).obtainGrants(/* isExternal= */ false);
-    return queries.addSessionCheck(query.body(), fingerprint);
+    return tracker.createQueryTracker(
+        context, new InternalQueries(connection, timeoutSeconds), query);
   }
 
   @Override

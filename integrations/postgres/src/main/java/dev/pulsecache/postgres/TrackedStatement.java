@@ -115,12 +115,14 @@ final class TrackedStatement extends JdbcProxy {
             : requireNonNullElse(preparedSql, "");
     StatementKind kind = isBatch ? classifyBatch() : StatementKind.classify(sql);
     SqlAction<Object> execution = () -> requireNonNull(invokeMethod(statement, method, arguments));
+    connection.beginStatement(kind);
     switch (kind) {
       case QUERY, COMPLEX_QUERY -> {
         ReadContext context = connection.findTrackedContext();
-        String trackedSql = context == null ? null : trackQuery(context, sql, arguments.length);
-        if (trackedSql != null) {
-          return executeTracked(method, trackedSql);
+        Object result =
+            context == null ? null : executeTracked(context, method, sql, arguments.length);
+        if (result != null) {
+          return result;
         }
       }
       case COMMIT -> {
@@ -158,9 +160,9 @@ final class TrackedStatement extends JdbcProxy {
     return kind;
   }
 
-  /** Returns the SQL to run, or null if the query is not cached. */
-  private @Nullable String trackQuery(ReadContext context, String sql, int argumentCount)
-      throws SQLException {
+  /** Returns null, without running the query, if it cannot be tracked. */
+  private @Nullable Object executeTracked(
+      ReadContext context, Method method, String sql, int argumentCount) throws SQLException {
     try {
       if (statement instanceof CallableStatement
           || statement.getResultSetConcurrency() != ResultSet.CONCUR_READ_ONLY
@@ -171,25 +173,33 @@ final class TrackedStatement extends JdbcProxy {
       }
       Placeholders placeholders =
           preparedSql == null ? Placeholders.NONE : Placeholders.QUESTION_MARKS;
-      return connection.trackQuery(
-          context, QueryText.parse(sql, placeholders, parameters), statement.getQueryTimeout());
+      QueryTracker tracker =
+          connection.createQueryTracker(
+              context, QueryText.parse(sql, placeholders, parameters), statement.getQueryTimeout());
+      return executeChecked(tracker, method, tracker.prepareQuery());
     } catch (UncacheableException e) {
       markUncacheable(e.reason, e.detail);
       return null;
     }
   }
 
-  private @Nullable Object executeTracked(Method method, String sql) throws SQLException {
+  private Object executeChecked(QueryTracker tracker, Method method, String sql)
+      throws SQLException {
     Statement target = preparedSql == null ? statement : prepareSubstitute(sql);
-    Object result =
-        invokeMethod(target, method, preparedSql == null ? new Object[] {sql} : new Object[0]);
-    isResultTracked = true;
+    Object result = null;
     try {
-      InternalQueries.checkSession(target);
+      result =
+          invokeMethod(target, method, preparedSql == null ? new Object[] {sql} : new Object[0]);
+      isResultTracked = true;
+      tracker.confirmSession(target);
     } catch (UncacheableException e) {
+      tracker.invalidateSession();
       markUncacheable(e.reason, e.detail);
+    } catch (SQLException e) {
+      tracker.invalidateSession();
+      throw e;
     }
-    return result;
+    return requireNonNull(result);
   }
 
   private PreparedStatement prepareSubstitute(String sql) throws SQLException {

@@ -1,59 +1,114 @@
 -- Part 4 of 5: whether grants protect the queries of a session.
 
--- fingerprint covers everything that decides what the text of a statement means. problem is set if
--- grants that were obtained earlier would not protect the session's next query.
+-- In version 2, get_session had fewer results.
+DO $$
+BEGIN
+  IF to_regproc('pulse.verify_session') IS NOT NULL THEN
+    DROP FUNCTION pulse.get_session, pulse.verify_session;
+  END IF;
+END $$;
+
+-- The settings on which a result can depend. A query over the names would cost several times as much.
+DO $$
+DECLARE
+  names CONSTANT text[] := '{role, search_path, row_security, transform_null_equals, array_nulls,
+    standard_conforming_strings, timezone, datestyle, intervalstyle, bytea_output, lc_monetary,
+    lc_numeric, lc_time, default_text_search_config}';
+BEGIN
+  EXECUTE format(
+    'CREATE OR REPLACE FUNCTION pulse.list_setting_names() RETURNS text[] LANGUAGE sql IMMUTABLE RETURN %L::text[];'
+    'CREATE OR REPLACE FUNCTION pulse.list_settings() RETURNS text[] LANGUAGE sql STABLE '
+    'RETURN ARRAY[current_user::text COLLATE "default", %s]',
+    names, (SELECT string_agg(format('current_setting(%L)', name), ', ') FROM unnest(names[2:]) AS name));
+END $$;
+
+-- Changes with the server, the attachment, the schema and the settings.
+CREATE OR REPLACE FUNCTION pulse.hash_session(installation pulse.installation) RETURNS bigint
+LANGUAGE sql STABLE
+RETURN hash_array_extended(pulse.list_settings(), hash_array_extended(current_schemas(false),
+  hashfloat8extended(date_part('epoch', pg_postmaster_start_time()),
+    hashtextextended(installation.schema_version::text, coalesce(installation.cluster_id, 0)))));
+
+CREATE OR REPLACE FUNCTION pulse.has_temporary_objects() RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN EXISTS (SELECT FROM pg_depend
+    WHERE refclassid = 'pg_namespace'::regclass AND refobjid = pg_my_temp_schema());
+END $$;
+
+-- Returns why grants that were obtained earlier would not protect the session's query, or NULL.
+CREATE OR REPLACE FUNCTION pulse.find_session_problem(is_auto_commit boolean) RETURNS text
+LANGUAGE sql STABLE
+RETURN CASE
+  WHEN pg_is_in_recovery() THEN 'the server is a standby'
+  WHEN pg_current_xact_id_if_assigned() IS NOT NULL THEN 'the transaction has uncommitted changes'
+  WHEN NOT is_auto_commit AND current_setting('transaction_isolation') IN ('repeatable read', 'serializable')
+    THEN 'the transaction takes its snapshot before the grants'
+  WHEN pg_my_temp_schema() <> 0 AND pulse.has_temporary_objects() THEN 'the session has temporary objects'
+  END;
+
+-- fingerprint covers everything that decides what the text of a statement means. defaults has
+-- "NAME=VALUE" for each setting as RESET would leave it, and for the privileges of that role.
 CREATE OR REPLACE FUNCTION pulse.get_session(is_auto_commit boolean,
-  OUT source_id bigint, OUT server_id bigint, OUT cluster_id bigint, OUT is_detached boolean,
-  OUT lease_ms bigint, OUT fingerprint bigint, OUT problem text)
+  OUT source_id bigint, OUT server_id bigint, OUT cluster_id bigint, OUT schema_version xid8,
+  OUT is_detached boolean, OUT lease_ms bigint, OUT fingerprint bigint, OUT session_hash bigint,
+  OUT changed_settings text[], OUT defaults text[], OUT problem text)
 LANGUAGE plpgsql STABLE AS $$
 DECLARE
   installation pulse.installation;
+  settings text[] := pulse.list_settings();
 BEGIN
+  -- Taking a new lock makes the session drop catalog entries that DDL has outdated. A transaction
+  -- that holds all its locks already would not. This function releases its lock again.
+  PERFORM pg_relation_is_updatable('pulse.commit_guard', false);
   SELECT * INTO STRICT installation FROM pulse.installation;
   source_id := installation.source_id;
   server_id := pulse.get_server_id();
   cluster_id := installation.cluster_id;
+  schema_version := installation.schema_version;
   is_detached := installation.is_detached;
   lease_ms := installation.lease_ms;
   fingerprint := hashtextextended(concat_ws(' ', source_id, server_id, cluster_id,
-    installation.schema_version, quote_ident(current_user), current_schemas(false),
+    schema_version, quote_ident(current_user), current_schemas(false),
     current_setting('row_security'), current_setting('transform_null_equals')), 0);
-  -- Taking a new lock makes the session drop catalog entries that DDL has outdated. A transaction
-  -- that holds all its locks already would not. This function releases its lock again.
-  PERFORM pg_relation_is_updatable('pulse.commit_guard', false);
+  session_hash := pulse.hash_session(installation);
+  problem := coalesce(pulse.find_session_problem(is_auto_commit), CASE
+    WHEN current_setting('standard_conforming_strings') = 'off' THEN 'standard_conforming_strings is off'
+    WHEN (SELECT count(*) < 3 FROM pg_event_trigger WHERE evtenabled = 'A'
+            AND evtname IN ('pulse_ddl_start', 'pulse_ddl_end', 'pulse_ddl_drop'))
+      THEN 'DDL is not tracked; run "pulse postgres install" as a superuser'
+    WHEN NOT EXISTS (SELECT FROM pulse.tracked_tables) THEN 'no table is tracked; run "pulse postgres track"'
+    END);
 
-  IF pg_is_in_recovery() THEN
-    problem := 'the server is a standby';
-  ELSIF pg_current_xact_id_if_assigned() IS NOT NULL THEN
-    problem := 'the transaction has uncommitted changes';
-  ELSIF NOT is_auto_commit
-      AND current_setting('transaction_isolation') IN ('repeatable read', 'serializable') THEN
-    problem := 'the transaction takes its snapshot before the grants';
-  ELSIF current_setting('standard_conforming_strings') = 'off' THEN
-    problem := 'standard_conforming_strings is off';
-  ELSIF pg_my_temp_schema() <> 0 AND EXISTS (SELECT FROM pg_depend
-      WHERE refclassid = 'pg_namespace'::regclass AND refobjid = pg_my_temp_schema()) THEN
-    problem := 'the session has temporary objects';
-  ELSIF (SELECT count(*) < 3 FROM pg_event_trigger WHERE evtenabled = 'A'
-           AND evtname IN ('pulse_ddl_start', 'pulse_ddl_end', 'pulse_ddl_drop')) THEN
-    problem := 'DDL is not tracked; run "pulse postgres install" as a superuser';
-  ELSIF NOT EXISTS (SELECT FROM pulse.tracked_tables) THEN
-    problem := 'no table is tracked; run "pulse postgres track"';
-  END IF;
+  -- pg_settings is slow, and omits the role. The exception undoes the reset.
+  BEGIN
+    PERFORM set_config(name, NULL, true)
+      FROM unnest('{session_authorization}' || pulse.list_setting_names()) AS name;
+    SELECT coalesce(array_agg(name) FILTER (WHERE setting <> default_setting), '{}'),
+        array_agg(name || '=' || default_setting)
+      INTO changed_settings, defaults
+      FROM unnest(pulse.list_setting_names(), settings, pulse.list_settings())
+        AS entry(name, setting, default_setting);
+    defaults := defaults || ('privileges=' || CASE WHEN current_setting('is_superuser') = 'on' THEN 0
+      ELSE (SELECT sum(hashoid(oid)) FROM pg_roles WHERE pg_has_role(oid, 'USAGE')) END);
+    RAISE SQLSTATE 'PC001';
+  EXCEPTION WHEN SQLSTATE 'PC001' THEN
+    NULL;
+  END;
 END $$;
 
--- Part of the tracked query itself, because a pooler may send each statement to another server.
--- An INFO message reaches the client whatever client_min_messages says.
-CREATE OR REPLACE FUNCTION pulse.verify_session(expected_fingerprint bigint, is_auto_commit boolean)
-RETURNS boolean LANGUAGE plpgsql STABLE PARALLEL RESTRICTED AS $$
-DECLARE
-  session record := pulse.get_session(is_auto_commit);
+-- The OFFSET of a tracked query, which is always 0. It is part of the query, because a pooler may
+-- send each statement to another server. An INFO message ignores client_min_messages.
+CREATE OR REPLACE FUNCTION pulse.check_session(
+  expected_hash bigint, is_auto_commit boolean, installation pulse.installation)
+RETURNS bigint LANGUAGE plpgsql STABLE PARALLEL RESTRICTED AS $$
 BEGIN
-  IF session.problem IS NOT NULL OR session.fingerprint <> expected_fingerprint THEN
-    RAISE INFO '%', coalesce(session.problem, 'the server, schema or session changed before the query ran')
+  IF pulse.find_session_problem(is_auto_commit) IS NOT NULL
+      OR pulse.hash_session(installation) <> expected_hash THEN
+    RAISE INFO '%', coalesce(pulse.find_session_problem(is_auto_commit),
+        'the server, schema or session changed before the query ran')
       USING ERRCODE = '01PC1';
   END IF;
-  RETURN true;
+  RETURN 0;
 END $$;
 
 -- Makes the server send the rewritten tree of each further statement of this transaction.

@@ -3,17 +3,20 @@
 -- A transaction's state is in transaction-local settings, which follow savepoints and, unlike a
 -- shared table, cause no serialization failures:
 --   pulse.keys      the changed keys, each between spaces
---   pulse.guard_id  identifies the pending commit check, so that RESET ALL cannot hide changes
+--   pulse.guard_id  identifies the pending commit check, so that RESET ALL cannot hide changes.
+--                   While the database is attached, a second word identifies the cluster and server.
 --   pulse.receipt   the cluster whose barrier the changes have passed, and their digest
 
 CREATE OR REPLACE FUNCTION pulse.queue_commit_check() RETURNS void LANGUAGE plpgsql
-SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_seqscan = off AS $$
+SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET jit = off AS $$
 DECLARE
   guard_row tid;
 BEGIN
   SET CONSTRAINTS pulse.check_commit DEFERRED;
   INSERT INTO pulse.commit_guard
-    VALUES (set_config('pulse.guard_id', gen_random_uuid()::text, true))
+    VALUES (set_config('pulse.guard_id', gen_random_uuid()::text || coalesce(
+      (SELECT ' ' || hashfloat8extended(date_part('epoch', pg_postmaster_start_time()), cluster_id)::text
+       FROM pulse.installation), ''), true))
     RETURNING ctid INTO guard_row;
   DELETE FROM pulse.commit_guard WHERE ctid = guard_row;
 END $$;

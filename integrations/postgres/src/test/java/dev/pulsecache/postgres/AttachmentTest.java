@@ -5,6 +5,7 @@ import static dev.pulsecache.store.StoreCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.zaxxer.hikari.HikariDataSource;
 import dev.pulsecache.api.ServiceException;
 import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.runtime.ServiceNode;
@@ -13,6 +14,10 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.postgresql.ds.PGSimpleDataSource;
@@ -81,11 +86,7 @@ final class AttachmentTest extends TrackerTestBase {
   void readsGoUncachedAndCommitsFailFastWithoutQuorum() {
     cacheQuery(createPriceQuery(1));
     commitSql("UPDATE prices SET cents = 7 WHERE id = 2");
-    // A surviving leader would rightly give grants until its own lease ends.
-    String leaderId = cluster.awaitLeaderId(0);
-    List<String> replicaIds =
-        List.of(leaderId, leaderId.equals("store-0-0") ? "store-0-1" : "store-0-0");
-    replicaIds.forEach(cluster::stopProcess);
+    List<String> replicaIds = stopMajority();
 
     // Both would otherwise wait for the request's deadline, which is that of the test.
     assertUncacheable(createPriceQuery(2), "7", UnsavedReason.STORE_UNAVAILABLE);
@@ -94,9 +95,54 @@ final class AttachmentTest extends TrackerTestBase {
         .hasMessageContaining("pulse postgres detach");
     assertThat(tracker.findProblem()).isPresent();
 
-    replicaIds.forEach(cluster::startProcess);
+    restartReplicas(replicaIds);
     assertThat(cacheQuery(createPriceQuery(1))).isEqualTo("100");
     waitUntil(() -> tracker.findProblem().isEmpty());
     assertFresh(createPriceQuery(1), "100", UPDATE, "5");
+  }
+
+  /** The pool's timeout is shorter than the time for which commits otherwise await an election. */
+  @Test
+  void commitsReleaseExhaustedPoolWithoutQuorum() throws Exception {
+    try (var pool = new HikariDataSource();
+        var pooledTracker = new PostgresTracker(pool);
+        var executor = Executors.newSingleThreadExecutor()) {
+      pool.setJdbcUrl(server.getUrl());
+      pool.setMaximumPoolSize(1);
+      pool.setConnectionTimeout(2900);
+      ServiceNode node = cluster.getInstance(WRITER);
+      pooledTracker.runTransaction(node, session -> executeSql(session, UPDATE));
+      var hasConnection = new CompletableFuture<String>();
+      List<String> replicaIds = stopMajority();
+
+      try (AutoCloseable _ = () -> restartReplicas(replicaIds)) {
+        Future<?> commit =
+            executor.submit(
+                () ->
+                    pooledTracker.runTransaction(
+                        node,
+                        session ->
+                            hasConnection.complete(executeSql(session, "DELETE FROM prices"))));
+        hasConnection.get(1, TimeUnit.MINUTES);
+        try (Connection reader = pool.getConnection()) {
+          assertThat(executeSql(reader, createPriceQuery(1).sql())).isEqualTo("5");
+        }
+        assertThatThrownBy(commit::get).hasMessageContaining("the store does not answer");
+      }
+    }
+  }
+
+  /** A surviving leader would rightly give grants until its own lease ends. */
+  private static List<String> stopMajority() {
+    String leaderId = cluster.awaitLeaderId(0);
+    List<String> replicaIds =
+        List.of(leaderId, leaderId.equals("store-0-0") ? "store-0-1" : "store-0-0");
+    replicaIds.forEach(cluster::stopProcess);
+    return replicaIds;
+  }
+
+  private static void restartReplicas(List<String> replicaIds) {
+    replicaIds.forEach(cluster::startProcess);
+    replicaIds.forEach(id -> waitUntil(cluster.getReplica(id)::isReady));
   }
 }

@@ -23,6 +23,7 @@ import javax.sql.DataSource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.ds.PGSimpleDataSource;
 import org.postgresql.jdbc.PgConnection;
 
@@ -220,8 +221,10 @@ final class ConnectionTest extends TrackerTestBase {
     }
   }
 
-  @Test
-  void promotionInvalidatesEverything() throws Exception {
+  /** An uncached read must not see the new server before the results of the old one are gone. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void promotionInvalidatesEverything(boolean hasUncachedRead) throws Exception {
     cacheQuery(createPriceQuery(1));
     var url = new AtomicReference<>(server.getUrl());
     try (PostgresServer standby = server.startStandby();
@@ -233,6 +236,14 @@ final class ConnectionTest extends TrackerTestBase {
       assertThat(cluster.callUntilCached(READER, SCRIPT, script)).isEqualTo("5");
 
       url.set(standby.getUrl());
+      if (hasUncachedRead) {
+        try (Connection session =
+            failoverTracker.wrapConnection(
+                standby.openConnection(), cluster.getInstance(READER), () -> null)) {
+          assertThat(executeSql(session, SELECT)).isEqualTo("100");
+          assertThat(cluster.call(READER, SCRIPT, script)).isEqualTo("100");
+        }
+      }
       waitUntil(() -> cluster.call(READER, SCRIPT, script).equals("100"));
     }
   }

@@ -11,6 +11,9 @@ import dev.pulsecache.runtime.ServiceNode;
 import dev.pulsecache.runtime.diagnostics.CallExplanation;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -308,6 +311,33 @@ final class DerivationTest extends TrackerTestBase {
   }
 
   @Test
+  void hashesKeysAsTheServerDoes() throws SQLException {
+    var random = new Random(0);
+    for (int length = 0; length < 64; length++) {
+      long seed = length == 1 ? 0 : random.nextLong();
+      long number = random.nextLong() >> length;
+      var uuid = new UUID(random.nextLong(), random.nextLong());
+      String text =
+          new String(random.ints(length, 1, length % 2 == 0 ? 0x80 : 0x900).toArray(), 0, length);
+      Map<Object, Long> hashesByValue =
+          Map.of(
+              number,
+              KeyHash.hashInteger(number, seed),
+              uuid,
+              KeyHash.hashUuid(uuid, seed),
+              text,
+              KeyHash.hashText(text, seed));
+      for (Map.Entry<Object, Long> entry : hashesByValue.entrySet()) {
+        assertThat(
+                Connections.queryText(
+                    connection, "SELECT hash_array_extended(ARRAY[?], ?)", entry.getKey(), seed))
+            .as("%s", entry.getKey())
+            .isEqualTo(entry.getValue().toString());
+      }
+    }
+  }
+
+  @Test
   void analysisCompilesNoQuery() throws SQLException {
     executeSql(connection, "BEGIN; SET jit = on; SELECT pulse.begin_analysis()");
 
@@ -322,7 +352,7 @@ final class DerivationTest extends TrackerTestBase {
               tracker.declareExternalStatement(
                   context, "SELECT name FROM offers WHERE id = $1", List.of("11"));
               tracker.declareExternalDependencies(
-                  context, List.of(Dependency.onRows("prices", "category", "\"a\\")));
+                  context, List.of(new Dependency("prices", "category", List.of("\"a\\"))));
               return "";
             });
     for (String write :

@@ -22,6 +22,7 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -83,7 +84,10 @@ abstract class TrackerTestBase {
   @BeforeAll
   static void startServers(@TempDir Path directory) throws IOException {
     server = PostgresServer.start();
-    tracker = new PostgresTracker(createDataSource(server.getUrl()));
+    tracker =
+        new PostgresTracker(
+            createDataSource(server.getUrl()),
+            Set.of("role", "search_path", "TimeZone", "DateStyle"));
     cluster =
         new StoreCluster(
             directory,

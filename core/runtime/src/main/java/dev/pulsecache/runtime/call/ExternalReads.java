@@ -72,11 +72,13 @@ public final class ExternalReads {
     return completion;
   }
 
-  /** Joins a read unless it was a hit, whose decoded value would replace its label. */
-  public static void joinMiss(CallFuture<?> future) {
+  /** Joins a read and returns true, unless it was a hit, whose value would replace its label. */
+  public static boolean joinMiss(CallFuture<?> future) {
     if (future instanceof Call<?> call) {
       call.join();
+      return true;
     }
+    return false;
   }
 
   /** Revokes every result derived from the reads that match {@code filter}, without waiting. */

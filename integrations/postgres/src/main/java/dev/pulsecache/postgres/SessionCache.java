@@ -1,0 +1,83 @@
+package dev.pulsecache.postgres;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.pulsecache.protocol.UnsavedReason;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The session that each physical connection showed last. A query assumes it, and checks it in its
+ * own statement. Thread-safe.
+ */
+final class SessionCache {
+  private final Set<String> poolSettings;
+  private final Cache<Object, Optional<Session>> sessionsByConnection =
+      Caffeine.newBuilder().weakKeys().executor(Runnable::run).build();
+  private final Map<String, List<String>> defaultsByLoginRole = new ConcurrentHashMap<>();
+
+  SessionCache(Set<String> poolSettings) {
+    this.poolSettings = poolSettings;
+  }
+
+  /** Returns whether the connection is new. */
+  boolean addConnection(Object physicalConnection) {
+    return sessionsByConnection.asMap().putIfAbsent(physicalConnection, Optional.empty()) == null;
+  }
+
+  @Nullable Session findSession(Object physicalConnection) {
+    return sessionsByConnection
+        .asMap()
+        .getOrDefault(physicalConnection, Optional.empty())
+        .orElse(null);
+  }
+
+  void setSession(Object physicalConnection, @Nullable Session session) {
+    sessionsByConnection.put(physicalConnection, Optional.ofNullable(session));
+  }
+
+  /**
+   * Throws unless queries of {@code session} may be cached. A setting that differs from its default
+   * may come from anywhere, such as a thread's tenant, and a hit would not reach the pool that sets
+   * it.
+   */
+  void checkSession(Session session) throws UncacheableException {
+    if (session.problem() != null) {
+      throw new UncacheableException(UnsavedReason.UNTRACKED_SESSION, session.problem());
+    }
+    for (String name : session.changedSettings()) {
+      if (!poolSettings.contains(name)) {
+        throw new UncacheableException(
+            UnsavedReason.UNTRACKED_SESSION,
+            "the pool or an earlier borrower has set "
+                + name
+                + "; set it in the JDBC URL, or declare it as a pool setting if it is constant or the request determines it");
+      }
+    }
+  }
+
+  /** Returns whether the defaults of an earlier session with that login role were different. */
+  boolean updateDefaults(Session session) {
+    List<String> previous = defaultsByLoginRole.put(session.loginRole(), session.defaults());
+    return previous != null && !areEquivalent(previous, session.defaults());
+  }
+
+  boolean hasCurrentDefaults(Session session) {
+    return areEquivalent(
+        defaultsByLoginRole.getOrDefault(session.loginRole(), List.of()), session.defaults());
+  }
+
+  private boolean areEquivalent(List<String> first, List<String> second) {
+    return first.equals(second) || omitPoolSettings(first).equals(omitPoolSettings(second));
+  }
+
+  private List<String> omitPoolSettings(List<String> defaults) {
+    return defaults.stream()
+        .filter(entry -> !poolSettings.contains(entry.substring(0, entry.indexOf('='))))
+        .toList();
+  }
+}

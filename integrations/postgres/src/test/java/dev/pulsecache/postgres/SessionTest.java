@@ -1,0 +1,148 @@
+package dev.pulsecache.postgres;
+
+import static dev.pulsecache.postgres.TestSql.executeSql;
+import static dev.pulsecache.store.StoreCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.zaxxer.hikari.HikariDataSource;
+import dev.pulsecache.protocol.Status;
+import dev.pulsecache.protocol.UnsavedReason;
+import dev.pulsecache.store.StoreCluster;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Settings and roles that change beneath the tracker, on the connections of a pool. */
+final class SessionTest extends TrackerTestBase {
+  private static final String INTERVAL_SQL =
+      "SELECT cents * interval '1 day' FROM prices WHERE id = 1";
+
+  @AutoClose private final HikariDataSource pool = new HikariDataSource();
+  @AutoClose private final PostgresTracker pooledTracker = new PostgresTracker(pool);
+
+  @BeforeAll
+  static void createRoles() throws SQLException {
+    try (Connection admin = server.openConnection()) {
+      executeSql(admin, "CREATE ROLE readers; CREATE ROLE app LOGIN IN ROLE readers");
+    }
+  }
+
+  @BeforeEach
+  void configurePool() throws SQLException {
+    executeSql(
+        connection, "GRANT USAGE ON SCHEMA public TO PUBLIC; GRANT ALL ON prices TO readers");
+    pool.setJdbcUrl(server.getUrl().replace("user=postgres", "user=app"));
+    pool.setMaximumPoolSize(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SET ROLE app",
+        "SET SESSION AUTHORIZATION app",
+        "SET search_path = public",
+        "SET TimeZone = 'Asia/Tokyo'",
+        "BEGIN; SET LOCAL ROLE app"
+      })
+  void doesNotCacheSessionThatThePoolChanged(String setupSql) throws SQLException {
+    int script = addSessionScript("SELECT cents FROM prices WHERE id = 1");
+    cluster.callUntilCached(READER, SCRIPT, script);
+    cluster.getInstance(READER).clearCache(_ -> true).join();
+    executeSql(connection, setupSql);
+    String stateSql = "SELECT (session_user, pulse.list_settings())";
+    String state = executeSql(connection, stateSql);
+
+    for (int count = 0; count < 3; count++) {
+      assertUncacheable(SCRIPT, script, UnsavedReason.UNTRACKED_SESSION);
+    }
+    assertThat(executeSql(connection, stateSql)).isEqualTo(state);
+  }
+
+  /** Without a policy, the planner proves that the role sees no row. */
+  @Test
+  void checksSessionOfQueryThatIsProvablyEmpty() throws SQLException {
+    commitSql("ALTER TABLE prices ENABLE ROW LEVEL SECURITY");
+    cluster.callUntilCached(
+        READER, SCRIPT, addSessionScript("SELECT cents FROM prices WHERE id = 1"));
+    executeSql(connection, "SET ROLE app");
+
+    assertUncacheable(
+        SCRIPT,
+        addSessionScript("SELECT cents FROM prices WHERE id = 2"),
+        UnsavedReason.UNTRACKED_SESSION);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SYSTEM", "ROLE app", "DATABASE postgres"})
+  void dropsResultsWhenDefaultsChange(String target) throws Exception {
+    int script = addPoolScript(INTERVAL_SQL);
+    waitUntil(() -> cluster.callUntilCached(READER, SCRIPT, script).equals("100 days"));
+
+    try (AutoCloseable _ = () -> changeDefaults("ALTER " + target + " RESET IntervalStyle")) {
+      changeDefaults("ALTER " + target + " SET IntervalStyle = iso_8601");
+
+      waitUntil(() -> cluster.call(READER, SCRIPT, script).equals("P100D"));
+      waitUntil(() -> cluster.callUntilCached(READER, SCRIPT, script).equals("P100D"));
+    }
+  }
+
+  private void changeDefaults(String sql) throws SQLException {
+    executeSql(connection, sql);
+    executeSql(connection, "SELECT pg_reload_conf()");
+    pool.getHikariPoolMXBean().softEvictConnections();
+  }
+
+  @Test
+  void dropsResultsWhenRoleLosesPrivileges() throws Exception {
+    int script = addPoolScript(INTERVAL_SQL);
+    cluster.callUntilCached(READER, SCRIPT, script);
+
+    try (AutoCloseable _ = () -> executeSql(connection, "GRANT readers TO app")) {
+      executeSql(connection, "REVOKE readers FROM app");
+
+      waitUntil(
+          () ->
+              cluster.invoke(READER, SCRIPT, script, StoreCluster.TIMEOUT).join().status()
+                  != Status.OK);
+    }
+  }
+
+  @Test
+  void readsSecondDatabaseUncachedAndCommitsThere() throws SQLException {
+    int script = addPoolScript(INTERVAL_SQL);
+    cluster.callUntilCached(READER, SCRIPT, script);
+    executeSql(connection, "CREATE DATABASE second");
+    try (Connection second =
+        DriverManager.getConnection(server.getUrl().replace("/postgres?", "/second?"))) {
+      executeSql(second, "CREATE TABLE shops (id int)");
+      PostgresSchema.trackTable(second, "shops", List.of());
+      int secondScript =
+          addScript(
+              context -> executeSql(pooledTracker.wrapConnection(second, context), "TABLE shops"));
+
+      executeSql(
+          pooledTracker.wrapConnection(second, cluster.getInstance(READER), () -> null),
+          "INSERT INTO shops VALUES (7)");
+
+      assertUncacheable(SCRIPT, secondScript, UnsavedReason.UNTRACKED_SESSION);
+      assertThat(cluster.call(READER, SCRIPT, secondScript)).isEqualTo("7");
+      cluster.callUntilCached(READER, SCRIPT, script);
+    }
+  }
+
+  private int addSessionScript(String sql) {
+    return addScript(context -> executeSql(pooledTracker.wrapConnection(connection, context), sql));
+  }
+
+  private int addPoolScript(String sql) {
+    return addScript(
+        context -> pooledTracker.runQuery(context, session -> executeSql(session, sql)));
+  }
+}
