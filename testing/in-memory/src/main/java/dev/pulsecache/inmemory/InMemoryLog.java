@@ -2,6 +2,7 @@ package dev.pulsecache.inmemory;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.pulsecache.replication.ElectionPolicy;
 import dev.pulsecache.replication.Member;
 import dev.pulsecache.replication.NotLeaderException;
 import dev.pulsecache.replication.ReplicaSettings;
@@ -15,13 +16,12 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A Raft replica with pre-votes and the timeouts of the real one. Its messages pass through the
+ * A Raft replica with pre-votes and the real {@link ElectionPolicy}. Its messages pass through the
  * hosts' queues, so congestion causes elections. An append request carries the leader's whole log
  * by reference, so there is no log matching and no snapshot. Its disk survives every crash.
  */
 final class InMemoryLog implements ReplicatedLog {
-  private static final int LEADER_TIMEOUT_TICKS = 6;
-  private static final int QUORUM_TIMEOUT_TICKS = 12;
+
   private static final int ELECTION_TIMEOUT_TICKS = 2;
   private static final int MAX_ELECTION_TIMEOUT_FACTOR = 16;
 
@@ -45,6 +45,7 @@ final class InMemoryLog implements ReplicatedLog {
   private final List<String> peerIds;
   private final long tickIntervalNs;
   private final StateMachine stateMachine;
+  private final ElectionPolicy policy;
 
   /** The newest life of each member. It changes only between windows. */
   private final Map<String, InMemoryLog> replicasById;
@@ -64,8 +65,9 @@ final class InMemoryLog implements ReplicatedLog {
   private @Nullable Ballot ballot;
   private boolean isLeadershipReported;
   private boolean hasLed;
-  private int silentTickCount;
+
   private int electionTimeoutFactor = 1;
+  private long electionDeadlineNs;
 
   InMemoryLog(
       ReplicaSettings settings,
@@ -74,7 +76,8 @@ final class InMemoryLog implements ReplicatedLog {
       StateMachine stateMachine) {
     this.id = settings.localId();
     this.peerIds = settings.getPeerIds();
-    this.tickIntervalNs = settings.leaderTimeout().toNanos() / LEADER_TIMEOUT_TICKS;
+    this.tickIntervalNs = settings.leaderTimeout().toNanos() / ElectionPolicy.LEADER_TIMEOUT_TICKS;
+    this.policy = new ElectionPolicy(peerIds);
     this.replicasById = replicasById;
     this.process = process;
     this.stateMachine = stateMachine;
@@ -87,6 +90,7 @@ final class InMemoryLog implements ReplicatedLog {
     } else if (settings.members().getFirst().id().equals(id)) {
       process.loop.execute(() -> startBallot(BallotType.PRE_VOTE));
     }
+    restartElectionTimeout();
     process.loop.scheduleWithFixedDelay(this::handleTick, tickIntervalNs);
   }
 
@@ -99,14 +103,22 @@ final class InMemoryLog implements ReplicatedLog {
   }
 
   private void handleTick() {
-    if (leadership != null) {
+    if (termination.isDone()) {
+      return;
+    }
+    long tick = policy.advanceTick();
+    for (String peerId : peerIds) {
+      sendMessage(peerId, peer -> peer.sendResponse(this, () -> policy.recordPong(peerId, tick)));
+    }
+    if (leadership != null && policy.shouldStepDown()) {
+      becomeFollower();
+    } else if (leadership != null) {
       leadership.sendHeartbeats();
-      if (leadership.countSilentTicks() >= QUORUM_TIMEOUT_TICKS) {
-        becomeFollower();
-      }
-    } else if (ballot == null
-        && !termination.isDone()
-        && (++silentTickCount >= LEADER_TIMEOUT_TICKS || hasLeaderExited())) {
+    } else if (policy.isLeaderSilent() || hasLeaderExited()) {
+      setLeader(null);
+      startBallot(BallotType.PRE_VOTE);
+    } else if (policy.isLeaderSlow()
+        || (leaderId == null && process.getTimeNs() >= electionDeadlineNs)) {
       startBallot(BallotType.PRE_VOTE);
     }
   }
@@ -131,10 +143,28 @@ final class InMemoryLog implements ReplicatedLog {
             () -> {
               if (!peer.termination.isDone()) {
                 peer.process.consumeCpu(messageNs);
+                peer.policy.recordMessage(id);
                 peer.adoptTerm(senderTerm);
                 handler.accept(peer);
               }
             });
+  }
+
+  /** Answers one life of a peer. */
+  private void sendResponse(InMemoryLog requester, Runnable handler) {
+    sendMessage(
+        requester.id,
+        receiver -> {
+          if (receiver.equals(requester)) {
+            handler.run();
+          }
+        });
+  }
+
+  private void restartElectionTimeout() {
+    double timeoutTicks =
+        ELECTION_TIMEOUT_TICKS * electionTimeoutFactor * process.getRandom().nextDouble(1, 1.5);
+    electionDeadlineNs = process.getTimeNs() + (long) (timeoutTicks * tickIntervalNs);
   }
 
   private void adoptTerm(long newTerm) {
@@ -148,9 +178,9 @@ final class InMemoryLog implements ReplicatedLog {
   private void becomeFollower() {
     Leadership ended = leadership;
     leadership = null;
-    leaderId = null;
     ballot = null;
-    silentTickCount = 0;
+    setLeader(null);
+    restartElectionTimeout();
     if (isLeadershipReported) {
       isLeadershipReported = false;
       stateMachine.onLeadershipStopped(term);
@@ -167,7 +197,6 @@ final class InMemoryLog implements ReplicatedLog {
     }
     var started = new Ballot(type);
     ballot = started;
-    leaderId = null;
     long candidateTerm = term;
     LogNode candidateLog = lastEntry;
     for (String peerId : peerIds) {
@@ -175,20 +204,18 @@ final class InMemoryLog implements ReplicatedLog {
           peerId,
           peer -> {
             boolean isGranted = peer.handleVoteRequest(type, id, candidateTerm, candidateLog);
-            peer.sendMessage(id, candidate -> candidate.handleVoteResponse(started, isGranted));
+            peer.sendResponse(
+                this,
+                () -> {
+                  if (isGranted) {
+                    handleVote(started);
+                  }
+                });
           });
     }
-    double timeoutTicks =
-        ELECTION_TIMEOUT_TICKS * electionTimeoutFactor * process.getRandom().nextDouble(1, 1.5);
+    restartElectionTimeout();
     electionTimeoutFactor = Math.min(2 * electionTimeoutFactor, MAX_ELECTION_TIMEOUT_FACTOR);
-    process.loop.schedule(
-        () -> {
-          if (started.equals(ballot)) {
-            startBallot(BallotType.PRE_VOTE);
-          }
-        },
-        (long) (timeoutTicks * tickIntervalNs));
-    handleVoteResponse(started, true);
+    handleVote(started);
   }
 
   private boolean handleVoteRequest(
@@ -197,7 +224,7 @@ final class InMemoryLog implements ReplicatedLog {
       return false;
     }
     if (type == BallotType.PRE_VOTE) {
-      return leaderId == null;
+      return leaderId == null || policy.isLeaderSlow();
     }
     if (votedId == null) {
       votedId = candidateId;
@@ -205,8 +232,8 @@ final class InMemoryLog implements ReplicatedLog {
     return candidateId.equals(votedId);
   }
 
-  private void handleVoteResponse(Ballot answered, boolean isGranted) {
-    if (!isGranted || !answered.equals(ballot) || ++answered.voteCount <= peerIds.size() / 2) {
+  private void handleVote(Ballot answered) {
+    if (!answered.equals(ballot) || ++answered.voteCount <= peerIds.size() / 2) {
       return;
     }
     if (answered.type == BallotType.PRE_VOTE) {
@@ -231,11 +258,13 @@ final class InMemoryLog implements ReplicatedLog {
                 });
   }
 
-  private void setLeader(String newLeaderId) {
+  private void setLeader(@Nullable String newLeaderId) {
     leaderId = newLeaderId;
-    ballot = null;
-    silentTickCount = 0;
-    electionTimeoutFactor = 1;
+    policy.recordLeader(newLeaderId, term);
+    if (newLeaderId != null) {
+      electionTimeoutFactor = policy.getTimeoutFactor();
+      ballot = policy.isLeaderSlow() ? ballot : null;
+    }
   }
 
   /** Sends the log to a follower, and runs {@code onAccepted} when it has confirmed that. */
@@ -247,13 +276,7 @@ final class InMemoryLog implements ReplicatedLog {
         followerId,
         follower -> {
           boolean isAccepted = follower.handleAppendRequest(id, leaderTerm, leaderLog, commitIndex);
-          follower.sendMessage(
-              id,
-              leader -> {
-                if (isAccepted && equals(leader)) {
-                  onAccepted.run();
-                }
-              });
+          follower.sendResponse(this, isAccepted ? onAccepted : () -> {});
         });
   }
 
@@ -263,6 +286,7 @@ final class InMemoryLog implements ReplicatedLog {
       return false;
     }
     setLeader(senderId);
+    policy.recordHeartbeat();
     if (lastEntry.isBefore(leaderLog)) {
       lastEntry = leaderLog;
       process.loop.blockFor(process.simulation.costs.diskSyncNs());
@@ -350,7 +374,7 @@ final class InMemoryLog implements ReplicatedLog {
 
   @Override
   public List<String> getReadyFollowerIds() {
-    return leadership == null ? List.of() : leadership.getReadyFollowerIds();
+    return leadership == null ? List.of() : peerIds.stream().filter(policy::isResponsive).toList();
   }
 
   /** Replicas find each other by id, so addresses do not matter. */
@@ -364,7 +388,12 @@ final class InMemoryLog implements ReplicatedLog {
 
   @Override
   public boolean isReady() {
-    return leaderId != null;
+    return leaderId != null && policy.hasQuorum();
+  }
+
+  @Override
+  public boolean hasRecentLeaderTimeout() {
+    return policy.getTimeoutFactor() > 1;
   }
 
   @Override

@@ -6,7 +6,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.ToLongFunction;
 
 /**
  * One term of a leading {@link InMemoryLog}. Each proposal and leadership check is a numbered
@@ -14,7 +13,6 @@ import java.util.function.ToLongFunction;
  * one request in flight, apart from heartbeats.
  */
 final class Leadership {
-  private static final int RESPONSIVE_TICKS = 4;
 
   private record Round(
       long number, long lastIndex, boolean isCheck, CompletableFuture<Long> future) {}
@@ -23,7 +21,6 @@ final class Leadership {
     final String id;
     long sentRound;
     long confirmedRound;
-    long responseTick;
 
     Follower(String id) {
       this.id = id;
@@ -35,7 +32,7 @@ final class Leadership {
   private final List<Follower> followers;
   private final Queue<Round> rounds = new ArrayDeque<>();
   private long lastRound;
-  private long tickCount;
+
   private boolean isFlushRequested;
   private boolean hasEnded;
 
@@ -61,23 +58,8 @@ final class Leadership {
   }
 
   void sendHeartbeats() {
-    tickCount++;
+
     followers.forEach(this::sendAppendRequest);
-  }
-
-  /** Returns the ticks since a majority last responded. */
-  long countSilentTicks() {
-    return tickCount - getQuorumValue(follower -> follower.responseTick, tickCount);
-  }
-
-  List<String> getReadyFollowerIds() {
-    return followers.stream()
-        .filter(
-            follower ->
-                follower.confirmedRound > 0
-                    && tickCount - follower.responseTick <= RESPONSIVE_TICKS)
-        .map(follower -> follower.id)
-        .toList();
   }
 
   void failRounds() {
@@ -97,13 +79,13 @@ final class Leadership {
         follower.id,
         () -> {
           follower.confirmedRound = Math.max(follower.confirmedRound, round);
-          follower.responseTick = tickCount;
+
           advanceRounds();
         });
   }
 
   private void advanceRounds() {
-    long quorumRound = getQuorumValue(follower -> follower.confirmedRound, lastRound);
+    long quorumRound = getQuorumRound();
     while (!hasEnded && !rounds.isEmpty() && rounds.element().number <= quorumRound) {
       Round round = rounds.remove();
       log.applyEntries(round.lastIndex);
@@ -118,12 +100,12 @@ final class Leadership {
     }
   }
 
-  /** Returns the highest value that a majority of the members has reached. */
-  private long getQuorumValue(ToLongFunction<Follower> getter, long leaderValue) {
-    long[] values = new long[followers.size() + 1];
+  /** Returns the last round that a majority of the members has confirmed. */
+  private long getQuorumRound() {
+    long[] numbers = new long[followers.size() + 1];
     Arrays.setAll(
-        values, index -> index == 0 ? leaderValue : getter.applyAsLong(followers.get(index - 1)));
-    Arrays.sort(values);
-    return values[values.length / 2];
+        numbers, index -> index == 0 ? lastRound : followers.get(index - 1).confirmedRound);
+    Arrays.sort(numbers);
+    return numbers[numbers.length / 2];
   }
 }
