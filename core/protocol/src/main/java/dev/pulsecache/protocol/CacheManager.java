@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CacheManager extends Manager {
   /** An entry service with fewer links keeps its leases while it is idle; they cost little. */
-  private static final int MIN_SUSPENDED_LINK_COUNT = 32;
+  private static final int MIN_IDLE_LINK_COUNT = 32;
 
   private static final Outcome NO_RESENDER =
       new Outcome.Unsaved(Status.UNAVAILABLE, NO_BYTES, UnsavedReason.ERROR);
@@ -46,9 +46,10 @@ public final class CacheManager extends Manager {
   private final long[] minRounds = new long[Deadlines.HEIGHT_COUNT];
   private Consumer<Resend> resender = resend -> resend.listener().accept(NO_RESENDER);
   private @Nullable Runnable onDrained;
+  private int pendingClearCount;
   private boolean isIdle;
-  private boolean isSuspended;
-  private long resumedNs = Long.MIN_VALUE;
+  private boolean haveLeasesEnded;
+  private long restartedNs = Long.MIN_VALUE;
 
   /**
    * Creates a manager. {@code incarnationId} is a random number, from which it numbers its links.
@@ -129,39 +130,40 @@ public final class CacheManager extends Manager {
    * a lease. If this returns true, {@code listener} later gets the servable result, or null.
    */
   public boolean awaitRenewal(CallKey key, Consumer<@Nullable CachedResponse> listener) {
-    resumeLeases();
+    restartLeases();
     CachedResponse result = grantor.results.find(key);
-    return result != null && !hasFailed() && renewalWaiters.tryAdd(result, resumedNs, listener);
+    return result != null && !hasFailed() && renewalWaiters.tryAdd(result, restartedNs, listener);
   }
 
   /** R19. */
-  void resumeLeases() {
-    if (isSuspended) {
-      isSuspended = false;
-      resumedNs = clock.getMonotonicNs();
+  void restartLeases() {
+    if (haveLeasesEnded) {
+      haveLeasesEnded = false;
+      restartedNs = clock.getMonotonicNs();
       Deadlines.markUsed(leaseLimits.timesNs);
-      runStep(() -> holder.links.values().forEach(link -> link.resumeLease(resumedNs)));
+      runStep(() -> holder.links.values().forEach(link -> link.restartLease(restartedNs)));
     }
   }
 
   @Override
   void onLeaseRequested() {
-    resumeLeases();
+    restartLeases();
   }
 
   /** R19: an idle manager whose callers need no lease needs none either. */
-  private void suspendLeasesIfIdle(long nowNs) {
-    boolean wasUsed = leaseLimits.pollUsed();
+  private void endLeasesIfIdle(long nowNs) {
+    // A migration needs the leases of the new links (R6).
+    boolean wasUsed = leaseLimits.pollUsed() || !migrations.isEmpty();
     if (wasUsed) {
-      resumeLeases();
+      restartLeases();
     }
     isIdle = idleTimer.pollTimeout(wasUsed, nowNs) || (isIdle && !wasUsed);
     if (isIdle
-        && !isSuspended
-        && (holder.links.size() >= MIN_SUSPENDED_LINK_COUNT || !grantor.links.isEmpty())
+        && !haveLeasesEnded
+        && (holder.links.size() >= MIN_IDLE_LINK_COUNT || !grantor.links.isEmpty())
         && grantor.links.values().stream().noneMatch(GrantorLink::isLeased)) {
-      isSuspended = true;
-      holder.links.values().forEach(HolderLink::suspendLease);
+      haveLeasesEnded = true;
+      holder.links.values().forEach(HolderLink::endIdleLease);
     }
   }
 
@@ -177,8 +179,9 @@ public final class CacheManager extends Manager {
     return new ReadSet(clearCount.get());
   }
 
-  int getClearCount() {
-    return clearCount.get();
+  /** Returns whether a clear has named entries by their present link, so that none may move. */
+  boolean isClearing() {
+    return pendingClearCount > 0;
   }
 
   /** R1: saves a handler's output as a result if everything that it consumed is still valid. */
@@ -256,8 +259,9 @@ public final class CacheManager extends Manager {
       } else if (!entry.isValid()) {
         return UnsavedReason.INVALIDATED;
       }
-      if (!holder.getLink(entry.slot).lease.coversLimit(entry.height, leaseLimitNs)) {
-        return UnsavedReason.LEASE_BEHIND; // R6
+      if (holder.entries.isSuspended(entry.slot)
+          || !holder.getLink(entry.slot).lease.coversLimit(entry.height, leaseLimitNs)) {
+        return UnsavedReason.LEASE_BEHIND; // R6, R20
       }
     }
     return null;
@@ -274,7 +278,9 @@ public final class CacheManager extends Manager {
 
   private void scheduleClear(Predicate<CallKey> filter, Runnable onCleared) {
     clearCount.incrementAndGet();
-    grantor.revokeAll(filter);
+    pendingClearCount++;
+    var tasks = new TaskSequence(work);
+    tasks.add(grantor.createRevocationScan(filter));
     for (HolderLink link : holder.links.values()) {
       long[] grantIds =
           link.entriesByGrantId
@@ -283,20 +289,25 @@ public final class CacheManager extends Manager {
               .filter(
                   id -> filter.test(holder.entries.getHandle(link.entriesByGrantId.get(id)).key))
               .toArray();
-      link.scheduleRevocation(grantIds, RevocationTask.Mode.RELEASE);
+      tasks.add(new RevocationTask(holder, link, grantIds, RevocationTask.Mode.RELEASE));
     }
-    work.runAfterEarlierTasks(() -> runBeforeFlush(onCleared));
+    tasks.runAfterEarlierTasks(
+        () -> {
+          pendingClearCount--;
+          runBeforeFlush(onCleared);
+        });
   }
 
   /** Revokes the results that {@code observer} observes and that have had no hit. */
   public void revokeUnusedResults(ReuseObserver observer) {
     runStep(
         () ->
-            grantor.revokeAll(
-                key -> {
-                  CachedResponse result = grantor.results.find(key);
-                  return result != null && observer.equals(result.reuseObserver);
-                }));
+            work.add(
+                grantor.createRevocationScan(
+                    key -> {
+                      CachedResponse result = grantor.results.find(key);
+                      return result != null && observer.equals(result.reuseObserver);
+                    })));
   }
 
   public LeaseSettings getSettings() {
@@ -341,7 +352,7 @@ public final class CacheManager extends Manager {
 
   @Override
   void scanHolderLinks(long nowNs) {
-    suspendLeasesIfIdle(nowNs);
+    endLeasesIfIdle(nowNs);
     holder.links.values().removeIf(link -> link.tryRemove(nowNs));
     groupsByName.values().removeIf(group -> !group.tick(nowNs));
     for (HolderLink link : holder.links.values()) {

@@ -96,7 +96,7 @@ public final class CachedResponse implements Outcome {
     return runCount;
   }
 
-  /** Returns whether this response has never been invalidated or removed. */
+  /** Returns whether this response has never been invalidated or removed. It may be suspended. */
   public boolean isValid() {
     for (CachedResponse guard : guards) {
       if (!guard.hasValidStamp()) {
@@ -107,7 +107,34 @@ public final class CachedResponse implements Outcome {
   }
 
   private boolean hasValidStamp() {
-    return (int) STAMPS.getVolatile(stampPage, (int) stampOffset) == validStamp;
+    return (getStamp() & ~StampedTable.SUSPENSION_MASK) == validStamp;
+  }
+
+  private int getStamp() {
+    return (int) STAMPS.getVolatile(stampPage, (int) stampOffset);
+  }
+
+  /**
+   * Returns whether this response and its guards were valid and not suspended at one instant.
+   * Suspension is not monotonic, so several stamps show that only if nothing resumed between them.
+   */
+  boolean isActive() {
+    if (guards.length == 0) {
+      return getStamp() == validStamp;
+    }
+    long resumedCount;
+    do {
+      resumedCount = table.resumedCount.get();
+      for (CachedResponse guard : guards) {
+        if (guard.getStamp() != guard.validStamp) {
+          return false;
+        }
+      }
+      if (getStamp() != validStamp) {
+        return false;
+      }
+    } while (resumedCount != table.resumedCount.get());
+    return true;
   }
 
   public boolean isServable(Clock clock) {
@@ -116,32 +143,34 @@ public final class CachedResponse implements Outcome {
 
   /** Returns whether a lease is all that this response needs to be servable. */
   boolean isRenewable(Clock clock) {
-    return isValid() && (expiry == null || !expiry.hasPassed(clock));
+    return isActive() && (expiry == null || !expiry.hasPassed(clock));
   }
 
   /**
-   * * Returns whether every execution of the call between its save and now must have had this
-   * output. Near an expiry that is unknown, because another instance's wall clock may have passed
-   * it.
+   * Returns whether every execution of the call between {@code startNs}, when this response already
+   * existed, and now must have had this output. That is unknown after a resumption, because an
+   * input may have changed and changed back, and near an expiry, because another instance's wall
+   * clock may have passed it.
    */
-  public boolean isComparable(Clock clock) {
+  public boolean isComparable(Clock clock, long startNs) {
     return isValidUnderLease(clock)
+        && table.lastResumedNs < startNs
         && (expiry == null || clock.getEpochMs() + MAX_WALL_CLOCK_SKEW_MS < expiry.epochMs());
   }
 
   /**
-   * R8: reads the deadline, then the validity, then the clock. The manager invalidates before it
-   * applies a later lease, so a deadline that was read first is never one that an invalidated
-   * response must not use. In the other order, a thread that paused between the reads could pair an
-   * old validity with a new lease.
+   * R8: reads the deadline, then the validity, then the clock. The manager invalidates or suspends
+   * before it applies a later lease, so a deadline that was read first is never one that an
+   * invalidated response must not use. In the other order, a thread that paused between the reads
+   * could pair an old validity with a new lease.
    */
-  private boolean isValidUnderLease(Clock clock) {
+  boolean isValidUnderLease(Clock clock) {
     AtomicLongArray deadlinesNs = this.deadlinesNs;
     long deadlineNs = deadlinesNs.get(height);
     for (CachedResponse guard : guards) {
       deadlineNs = Math.min(deadlineNs, deadlinesNs.get(guard.height));
     }
-    return isValid() && clock.getMonotonicNs() < deadlineNs;
+    return isActive() && clock.getMonotonicNs() < deadlineNs;
   }
 
   /** Returns the object that the runtime derived from the body, such as its decoded form. */

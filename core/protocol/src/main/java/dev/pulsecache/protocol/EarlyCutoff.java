@@ -69,7 +69,9 @@ final class EarlyCutoff {
     RecordList dependents = holder.edges.edgesByEntry;
     int dependentCount =
         entry != NONE && holder.isIntact(entry) ? dependents.count(entry, MAX_DEPENDENTS + 1) : 0;
-    if (dependentCount == 0 || dependentCount > MAX_DEPENDENTS) {
+    if (dependentCount == 0
+        || dependentCount > MAX_DEPENDENTS
+        || holder.entries.isSuspended(entry)) {
       invalidate(link, probe.grantId());
       return;
     }

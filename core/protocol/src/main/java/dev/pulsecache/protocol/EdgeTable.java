@@ -21,6 +21,7 @@ final class EdgeTable extends RecordTable {
 
   final RecordList edgesByEntry;
 
+  private final ResponseTable<EntryState> entries;
   private final ResponseTable<ResultState> results;
   private final MemoryBudget budget;
 
@@ -28,6 +29,7 @@ final class EdgeTable extends RecordTable {
       ResponseTable<EntryState> entries, ResponseTable<ResultState> results, MemoryBudget budget) {
     super(WIDTH);
     this.edgesByEntry = new RecordList(entries, Holder.FIRST_EDGE, this, PREVIOUS, NEXT);
+    this.entries = entries;
     this.results = results;
     this.budget = budget;
   }
@@ -48,7 +50,7 @@ final class EdgeTable extends RecordTable {
 
   void detach(int edge) {
     edgesByEntry.remove(get(edge, ENTRY), edge);
-    edgesByEntry.owners().add(get(edge, ENTRY), Holder.EDGE_COUNT, -1);
+    countEdge(edge, -1);
     set(edge, PREVIOUS, DETACHED);
   }
 
@@ -65,7 +67,15 @@ final class EdgeTable extends RecordTable {
   private void attach(int edge, int entry) {
     set(edge, ENTRY, entry);
     edgesByEntry.addFirst(entry, edge);
-    edgesByEntry.owners().add(entry, Holder.EDGE_COUNT, 1);
+    countEdge(edge, 1);
+  }
+
+  private void countEdge(int edge, int delta) {
+    int entry = get(edge, ENTRY);
+    entries.add(entry, Holder.EDGE_COUNT, delta);
+    if (entries.isSuspended(entry)) {
+      results.add(get(edge, RESULT), Grantor.SUSPENDED_EDGE_COUNT, delta);
+    }
   }
 
   /** Adds a detached edge to its result's waiting edges. */

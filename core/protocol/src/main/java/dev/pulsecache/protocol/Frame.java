@@ -114,6 +114,12 @@ public sealed interface Frame {
   /** Grantor to holder: stop serving these grants (R2). */
   record Invalidate(long[] grantIds) implements Frame {}
 
+  /** Grantor to holder: stop serving these grants, but keep them and their dependents (R20). */
+  record Suspend(long[] grantIds) implements Frame {}
+
+  /** Grantor to holder: leases extend these suspended grants again (R20). */
+  record Resume(long[] grantIds) implements Frame {}
+
   /**
    * Holder to grantor: nothing derived from these invalidated grants is servable (R3).
    *

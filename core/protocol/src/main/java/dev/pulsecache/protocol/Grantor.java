@@ -34,7 +34,10 @@ final class Grantor implements ResponseTable.Owner {
   /** For statistics: the results that have become unservable with this one, itself included. */
   private static final int FAN_OUT = 6;
 
-  private static final int WIDTH = 7;
+  /** The attached edges that lead to a suspended entry (R20). */
+  static final int SUSPENDED_EDGE_COUNT = 7;
+
+  private static final int WIDTH = 8;
 
   final ResponseTable<ResultState> results;
   final GrantTable grants;
@@ -85,6 +88,7 @@ final class Grantor implements ResponseTable.Owner {
     results.set(slot, FIRST_GRANT, NONE);
     results.set(slot, FIRST_EDGE, NONE);
     results.set(slot, FIRST_WAITING_EDGE, NONE);
+    results.set(slot, SUSPENDED_EDGE_COUNT, 0);
     results.set(slot, BYTE_COUNT, (int) getResultBytes(key, edgeCount));
     results.set(slot, FAN_OUT, runCount == 0 ? 0 : 1); // A key or a guard is no handler's result.
     for (CachedResponse guard : guards) {
@@ -183,9 +187,28 @@ final class Grantor implements ResponseTable.Owner {
     }
   }
 
-  /** Schedules the revocation of every result whose key matches {@code filter}. */
-  void revokeAll(Predicate<CallKey> filter) {
-    manager.work.addScan(
+  /** R20: suspends or resumes a live result and its grants, as its edges require. */
+  void updateSuspension(int result) {
+    boolean isSuspended = results.get(result, SUSPENDED_EDGE_COUNT) > 0;
+    if (!isLive(result)
+        || !results.setSuspended(result, StampedTable.SUSPENDED_BY_INPUT, isSuspended)) {
+      return;
+    }
+    for (int grant = grantsByResult.getFirst(result);
+        grant != NONE;
+        grant = grantsByResult.getNext(grant)) {
+      GrantorLink link = getLink(grant);
+      if (!link.supportsSuspension()) {
+        revoke(result);
+        return;
+      }
+      link.enqueueSuspension(grants.getId(grant), isSuspended);
+    }
+  }
+
+  /** Returns a task that revokes every result whose key matches {@code filter}. */
+  WorkQueue.Task createRevocationScan(Predicate<CallKey> filter) {
+    return WorkQueue.createScan(
         results.getSlotLimit(),
         result -> {
           if (results.getState(result) != FREE && filter.test(results.getHandle(result).key)) {
@@ -303,8 +326,9 @@ final class Grantor implements ResponseTable.Owner {
     if (hasLapsedGrants && !isScanningTimeouts) {
       // Only a fault leads here, so a scan is cheaper than an index of grants by link and time.
       isScanningTimeouts = true;
-      manager.work.addScan(grants.getSlotLimit(), grant -> removeIfLapsed(grant, nowNs));
-      manager.work.runAfterEarlierTasks(() -> isScanningTimeouts = false);
+      var tasks = new TaskSequence(manager.work);
+      tasks.add(WorkQueue.createScan(grants.getSlotLimit(), grant -> removeIfLapsed(grant, nowNs)));
+      tasks.runAfterEarlierTasks(() -> isScanningTimeouts = false);
     }
   }
 

@@ -3,7 +3,7 @@ package dev.pulsecache.protocol;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
-/** The grantor's end of a link: it sends invalidations and leases (R2, R5, R13). */
+/** The grantor's end of a link: it sends invalidations, suspensions and leases (R2, R5, R20). */
 public final class GrantorLink extends ProtocolLink {
   /** The last lease limits sent, on the grantor's clock, and the heights of all saved responses. */
   final Deadlines sentLimits = new Deadlines();
@@ -17,6 +17,8 @@ public final class GrantorLink extends ProtocolLink {
   boolean isRegistered;
 
   private final LongArrayList pendingInvalidations = new LongArrayList();
+  private final LongArrayList pendingSuspensions = new LongArrayList();
+  private final LongArrayList pendingResumptions = new LongArrayList();
   private boolean isRetired;
   private boolean isLeased;
 
@@ -59,8 +61,8 @@ public final class GrantorLink extends ProtocolLink {
       reason = ((Outcome.Unsaved) outcome).reason();
     } else if (request.kind() != RequestKind.READ || !isLeased()) {
       reason = UnsavedReason.NOT_REQUESTED;
-    } else if (!result.isValid()) {
-      reason = UnsavedReason.INVALIDATED;
+    } else if (!result.isActive()) {
+      reason = result.isValid() ? UnsavedReason.LEASE_BEHIND : UnsavedReason.INVALIDATED;
     } else if (!manager.budget.hasDependencyCapacity(
         (1L + result.guards.length) * GrantTable.RECORD_BYTES)) {
       reason = UnsavedReason.OUT_OF_BUDGET;
@@ -148,6 +150,8 @@ public final class GrantorLink extends ProtocolLink {
   @Override
   void handleClose() {
     pendingInvalidations.clear();
+    pendingSuspensions.clear();
+    pendingResumptions.clear();
   }
 
   /** Every sample gives a safe conversion, so keep the one that gives the latest deadlines. */
@@ -178,20 +182,37 @@ public final class GrantorLink extends ProtocolLink {
   }
 
   void enqueueInvalidation(long grantId) {
+    enqueueGrantId(pendingInvalidations, grantId);
+  }
+
+  void enqueueSuspension(long grantId, boolean isSuspended) {
+    if (isSuspended && !pendingResumptions.isEmpty()) {
+      sendBatches(); // A suspension must not pass an earlier resumption.
+    }
+    enqueueGrantId(isSuspended ? pendingSuspensions : pendingResumptions, grantId);
+  }
+
+  private void enqueueGrantId(LongArrayList batch, long grantId) {
     if (!isClosed) {
-      if (pendingInvalidations.isEmpty()) {
-        manager.runBeforeFlush(this::flushInvalidations);
+      if (batch.isEmpty()) {
+        manager.runBeforeFlush(this::flushBatches);
       }
-      pendingInvalidations.add(grantId);
+      batch.add(grantId);
     }
   }
 
-  private void flushInvalidations() {
+  private void flushBatches() {
     if (isSilent && haveLimitsPassed(manager.grantor.lastTickNs)) {
       manager.grantor.timedOutGrantCount += pendingInvalidations.size(); // R7, without a scan.
       manager.grantor.removeGrants(this, pendingInvalidations.toLongArray());
     }
+    sendBatches();
+  }
+
+  private void sendBatches() {
     sendBatch(pendingInvalidations, Frame.Invalidate::new);
+    sendBatch(pendingSuspensions, Frame.Suspend::new);
+    sendBatch(pendingResumptions, Frame.Resume::new);
   }
 
   void tick(long nowNs) {
@@ -231,7 +252,8 @@ public final class GrantorLink extends ProtocolLink {
     if (isSilent) {
       return;
     }
-    flushInvalidations(); // A lease covers only what was not invalidated before it.
+    // A lease covers only what was neither invalidated nor suspended before it.
+    sendBatches();
     int heightMask = sentLimits.heightMask | 1;
     long[] deadlinesNs = new long[Integer.bitCount(heightMask)];
     long[] rounds = new long[deadlinesNs.length];
@@ -251,6 +273,11 @@ public final class GrantorLink extends ProtocolLink {
             deadlinesNs,
             rounds,
             manager.getPosition()));
+  }
+
+  /** Returns whether the holder has gone or is silent, and may still rely on a lease. */
+  boolean isLapsing() {
+    return isClosed || (isSilent && isRegistered);
   }
 
   void retire() {

@@ -39,7 +39,7 @@ final class GuardRelease {
     for (long guardId : guardIds) {
       int guard = link.entriesByGrantId.get(guardId);
       if (guard != NONE && holder.entries.getState(guard) == EntryState.RELEASING) {
-        holder.visitLiveDependents(guard, holder.edges::detach);
+        holder.visitLiveDependents(guard, holder::detachDependent);
       }
     }
     link.scheduleRevocation(guardIds.toLongArray(), RevocationTask.Mode.RELEASE);

@@ -34,6 +34,7 @@ final class Holder implements ResponseTable.Owner {
   final ResponseTable<EntryState> entries;
   final EdgeTable edges;
   final Guards guards;
+  final EntryReplacer replacer;
 
   /** Open links, and closed links that still have entries. */
   final Int2ObjectMap<HolderLink> links = new Int2ObjectLinkedOpenHashMap<>();
@@ -48,6 +49,7 @@ final class Holder implements ResponseTable.Owner {
     this.grantor = manager.grantor;
     this.entries = new ResponseTable<>(WIDTH, this, manager, EntryState.values());
     this.edges = new EdgeTable(entries, grantor.results, manager.budget);
+    this.replacer = new EntryReplacer(manager, this);
   }
 
   CachedResponse addEntry(
@@ -90,9 +92,31 @@ final class Holder implements ResponseTable.Owner {
   void moveEntry(int entry, HolderLink link, long grantId) {
     getLink(entry).entriesByGrantId.remove(getGrantId(entry));
     setGrant(entry, link, grantId);
-    link.lease.deadlines.addHeight(0);
+
     entries.getHandle(entry).deadlinesNs = link.lease.deadlines.timesNs;
+    setSuspended(entry, StampedTable.SUSPENDED_BY_LINK, false);
     migratedEntryCount++;
+  }
+
+  /**
+   * R20: sets or clears a suspension flag of {@code entry}, and suspends or resumes its dependents.
+   * This is one step, because an edge may be freed or moved between slices. Guards keep it short.
+   */
+  void setSuspended(int entry, int flag, boolean isSet) {
+    if (entries.setSuspended(entry, flag, isSet)) {
+      RecordList dependents = edges.edgesByEntry;
+      for (int edge = dependents.getFirst(entry); edge != NONE; edge = dependents.getNext(edge)) {
+        int result = edges.get(edge, EdgeTable.RESULT);
+        grantor.results.add(result, Grantor.SUSPENDED_EDGE_COUNT, isSet ? 1 : -1);
+        grantor.updateSuspension(result);
+      }
+    }
+  }
+
+  /** Removes the dependency of a live result that no longer needs it (R16). */
+  void detachDependent(int edge) {
+    edges.detach(edge);
+    grantor.updateSuspension(edges.get(edge, EdgeTable.RESULT));
   }
 
   /** Passes each edge from a result that is not revoked to {@code visitor}, which may detach it. */

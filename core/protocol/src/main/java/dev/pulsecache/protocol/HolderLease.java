@@ -1,14 +1,24 @@
 package dev.pulsecache.protocol;
 
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The lease of one link, as its holder sees it (R5, R6, R9). */
 final class HolderLease {
-  /** The time for which a migration runs in any case, as a divisor of the lease duration. */
+  /**
+   * The time for which a late link is not suspended in any case, as a divisor of the lease
+   * duration. A process that was paused reads its queued leases meanwhile.
+   */
   private static final int MIN_RECOVERY_DIVISOR = 20;
 
-  /** The part of the lease that is left for revoking, and for renewals to reach every caller. */
-  private static final int REVOCATION_MARGIN_DIVISOR = 5;
+  /** The part of the lease that is left for suspending, and for renewals to reach every caller. */
+  private static final int SUSPENSION_MARGIN_DIVISOR = 5;
+
+  /** The part of a lease for which a link may stay lapsed while a renewal is expected. */
+  private static final int MAX_LAPSE_DIVISOR = 5;
+
+  /** A link that is suspended within so many leases of rejoining is unstable. */
+  private static final int STABLE_LEASE_COUNT = 5;
 
   enum State {
     /** No read has asked for a save, or none since the link was last idle. */
@@ -16,11 +26,11 @@ final class HolderLease {
     AWAITING_LEASE,
     CURRENT,
     /** Not renewed, because the manager is idle. It holds back the lease limits (R19). */
-    SUSPENDED,
-    /** Late or closed. It holds back the lease limits while its entries migrate. */
+    IDLE,
+    /** Late or closed. It holds back the lease limits for most of its lease. */
     RECOVERING,
-    /** It holds back the lease limits until the remaining dependents are revoked. */
-    REVOKING,
+    /** It holds back the lease limits until its dependents are suspended or revoked. */
+    LEAVING,
     LATE;
 
     boolean canTransitionTo(State next) {
@@ -28,9 +38,9 @@ final class HolderLease {
         case UNLEASED -> next == AWAITING_LEASE;
         case AWAITING_LEASE, LATE -> next == CURRENT || next == LATE;
         case CURRENT -> next != AWAITING_LEASE && next != CURRENT && next != LATE;
-        case SUSPENDED -> next == CURRENT || next == REVOKING;
-        case RECOVERING -> next == CURRENT || next == REVOKING;
-        case REVOKING -> next == LATE;
+        case IDLE -> next == CURRENT || next == LEAVING;
+        case RECOVERING -> next == CURRENT || next == LEAVING;
+        case LEAVING -> next == LATE;
       };
     }
   }
@@ -42,6 +52,13 @@ final class HolderLease {
   private long stateStartNs;
   private long graceEndNs = Long.MIN_VALUE;
   private long durationNs;
+
+  /** The height-0 deadline of the last lease, which may still wait for the link's earlier tasks. */
+  private long receivedDeadlineNs = Deadlines.EXPIRED;
+
+  private long lastArrivalNs;
+  private long lastLateNs;
+  private long unstableEndNs = Long.MIN_VALUE;
   private @Nullable StorePosition position;
 
   HolderLease(Manager manager) {
@@ -57,7 +74,7 @@ final class HolderLease {
       throw new IllegalStateException("a lease cannot change from " + state + " to " + next);
     }
     stateStartNs = manager.clock.getMonotonicNs();
-    if (state == State.SUSPENDED) {
+    if (state == State.IDLE) {
       graceEndNs = stateStartNs + manager.settings.linkTimeoutNs();
     }
     state = next;
@@ -75,6 +92,7 @@ final class HolderLease {
 
   static boolean isWellFormed(Frame.Lease lease) {
     return (lease.heightMask() >>> Deadlines.HEIGHT_COUNT) == 0
+        && (lease.heightMask() & 1) == 1
         && lease.leaseDurationNs() > 0
         && lease.deadlinesNs().length == Integer.bitCount(lease.heightMask())
         && lease.rounds().length == lease.deadlinesNs().length;
@@ -93,9 +111,26 @@ final class HolderLease {
     return false;
   }
 
+  /** Call it when {@code lease} arrives. A backlog at the holder does not make a link late. */
+  void recordArrival(Frame.Lease lease, long nowNs) {
+    if (!isOnTime(nowNs)) {
+      lastLateNs = nowNs;
+    }
+    receivedDeadlineNs = Math.max(receivedDeadlineNs, lease.deadlinesNs()[0]);
+    lastArrivalNs = nowNs;
+  }
+
+  /** Returns whether leases still arrive, however late. */
+  boolean isArriving(long nowNs) {
+    return nowNs - lastArrivalNs < durationNs * 3 / 4;
+  }
+
   void extend(Frame.Lease lease) {
     durationNs = lease.leaseDurationNs();
     position = lease.position();
+    if (position != null) {
+      deadlines.addHeight(0); // R6 must hold before the first entry is reclaimed (R17).
+    }
     for (int mask = lease.heightMask(), index = 0; mask != 0; mask &= mask - 1, index++) {
       int height = Integer.numberOfTrailingZeros(mask);
       deadlines.raise(height, lease.deadlinesNs()[index], lease.rounds()[index]);
@@ -104,33 +139,58 @@ final class HolderLease {
 
   /** Returns whether the link is in R5's minimum. */
   boolean boundsLeaseLimits() {
-    return acceptsDependents() || state == State.REVOKING;
+    return acceptsDependents() || state == State.LEAVING;
   }
 
   boolean acceptsDependents() {
-    return state == State.CURRENT || state == State.SUSPENDED || state == State.RECOVERING;
+    return state == State.CURRENT || state == State.IDLE || state == State.RECOVERING;
   }
 
   /**
    * R6: returns whether a result with this lease limit may depend on an entry of {@code height}.
    */
   boolean coversLimit(int height, long leaseLimitNs) {
-    if (state == State.RECOVERING && deadlines.getNs(0) <= manager.grantor.lastTickNs) {
-      return false;
-    }
     return acceptsDependents() && deadlines.getNs(height) >= leaseLimitNs;
+  }
+
+  /** R6, for a dependent of any height. */
+  boolean coversAllLimits(int height) {
+    return coversLimit(height, manager.leaseLimits.getLatestAboveNs(height));
+  }
+
+  /** R20: returns whether R6 holds for every entry of the link and every possible dependent. */
+  boolean canResume() {
+    return IntStream.range(0, Deadlines.HEIGHT_COUNT)
+        .filter(deadlines::hasHeight)
+        .allMatch(this::coversAllLimits);
+  }
+
+  /**
+   * R20: returns whether a suspended link may enter R5's minimum again. It must have been on time
+   * for half a lease, unless it has been stable and will still be on time at its next renewal.
+   */
+  boolean tryRejoin(long nowNs) {
+    LeaseSettings settings = manager.settings;
+    double renewalShare = (double) settings.getRenewalTimeoutNs() / settings.leaseDurationNs();
+    boolean canRejoin =
+        (isOnTime(nowNs) && nowNs - lastLateNs >= durationNs / 2)
+            || (nowNs >= unstableEndNs && isOnTime(nowNs + (long) (durationNs * renewalShare)));
+    if (canRejoin) {
+      unstableEndNs = nowNs + STABLE_LEASE_COUNT * durationNs;
+    }
+    return canRejoin;
   }
 
   /** R9. The timeout scales with the grantor's lease, whose renewals may be less frequent. */
   boolean isOnTime(long nowNs) {
     LeaseSettings settings = manager.settings;
     double requiredShare = 1 - (double) settings.linkTimeoutNs() / settings.leaseDurationNs();
-    return nowNs < graceEndNs || deadlines.getNs(0) >= nowNs + (long) (durationNs * requiredShare);
+    return nowNs < graceEndNs || receivedDeadlineNs >= nowNs + (long) (durationNs * requiredShare);
   }
 
   /** Returns whether a renewal is overdue. False for a peer that never sent a lease. */
   boolean isOverdue() {
-    return state == State.RECOVERING || state == State.REVOKING || state == State.LATE;
+    return state == State.RECOVERING || state == State.LEAVING || state == State.LATE;
   }
 
   boolean isLate() {
@@ -140,18 +200,18 @@ final class HolderLease {
   }
 
   /** Returns whether holding back the lease limits any longer would stop unrelated hits. */
-  boolean hasRecoveryTimedOut(long nowNs) {
-    if (position != null) {
-      // Most results depend on every shard, so they lapse until its leader is back.
-      return nowNs - stateStartNs > manager.retentionNs;
-    }
+  boolean hasRecoveryTimedOut(long nowNs, boolean isRenewalExpected) {
     long deadlineNs = deadlines.getNs(0);
     for (int mask = deadlines.heightMask; mask != 0; mask &= mask - 1) {
       deadlineNs = Math.min(deadlineNs, deadlines.getNs(Integer.numberOfTrailingZeros(mask)));
     }
+    long marginNs =
+        isRenewalExpected
+            ? -durationNs / MAX_LAPSE_DIVISOR
+            : durationNs / SUSPENSION_MARGIN_DIVISOR;
     return nowNs >= graceEndNs
         && nowNs - stateStartNs > durationNs / MIN_RECOVERY_DIVISOR
-        && deadlineNs < nowNs + durationNs / REVOCATION_MARGIN_DIVISOR;
+        && deadlineNs < nowNs + marginNs;
   }
 
   boolean isOfLaterTerm(HolderLease other) {
@@ -164,6 +224,6 @@ final class HolderLease {
    * R17: returns whether entries may move here from {@code old}, whose deadline hits may still use.
    */
   boolean canSucceed(HolderLease old) {
-    return position != null && coversLimit(0, old.deadlines.getNs(0));
+    return position != null && coversLimit(0, old.deadlines.getNs(0)) && coversAllLimits(0);
   }
 }

@@ -1,5 +1,8 @@
 package dev.pulsecache.protocol;
 
+import static dev.pulsecache.protocol.StampedTable.SUSPENDED_BY_INPUT;
+import static dev.pulsecache.protocol.StampedTable.SUSPENDED_BY_LINK;
+
 import dev.pulsecache.protocol.HolderLease.State;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
@@ -11,13 +14,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The holder's end of a link: it installs entries, tracks the lease and acknowledges. When the link
- * is late, closed or about to close, a {@link Migration} moves what depends on it to other links.
+ * is late or closed, it suspends its entries (R20). When it is closed or about to close, a {@link
+ * Migration} moves what depends on them to other links.
  */
 public final class HolderLink extends ProtocolLink {
   private static final int RELEASE_BATCH_SIZE = 256;
 
   final HolderLease lease;
   final LinkGroup group;
+  final TaskSequence tasks;
 
   /** The id under which the grantor knows this link (R18). */
   final long publicId;
@@ -34,6 +39,7 @@ public final class HolderLink extends ProtocolLink {
   private @Nullable Migration migration;
   private boolean isGoingAway;
   private boolean isRetired;
+  private boolean hasSuspendedEntries;
 
   /** Whether the peer has sent a lease or an answer, unlike a store follower or a dead process. */
   private boolean isConfirmed;
@@ -47,6 +53,7 @@ public final class HolderLink extends ProtocolLink {
     this.holder = manager.holder;
     this.lease = new HolderLease(manager);
     this.group = group;
+    this.tasks = new TaskSequence(manager.work);
     this.idleTimer = new IdleTimer(manager);
     this.publicId = incarnationId + id;
     entriesByGrantId.defaultReturnValue(RecordTable.NONE);
@@ -58,10 +65,10 @@ public final class HolderLink extends ProtocolLink {
    */
   public RequestKind prepareRead() {
     Deadlines.markUsed(lease.deadlines.timesNs);
-    cache.resumeLeases();
+    cache.restartLeases();
     requestLease();
     State state = lease.getState();
-    return cache.isDraining || state == State.REVOKING || state == State.LATE
+    return cache.isDraining || state == State.LEAVING || state == State.LATE
         ? RequestKind.READ_UNSAVED
         : RequestKind.READ;
   }
@@ -81,7 +88,7 @@ public final class HolderLink extends ProtocolLink {
     return !isClosed
         && state != State.UNLEASED
         && state != State.AWAITING_LEASE
-        && state != State.SUSPENDED;
+        && state != State.IDLE;
   }
 
   private long getSampleIntervalNs() {
@@ -110,7 +117,7 @@ public final class HolderLink extends ProtocolLink {
       isGoingAway = true;
       manager.runStep(
           () -> {
-            cache.resumeLeases();
+            cache.restartLeases();
             flushReplies();
             startMigration();
           });
@@ -164,7 +171,13 @@ public final class HolderLink extends ProtocolLink {
       CachedResponse[] guards = findGuards(saved.guardIds());
       if (guards != null) {
         lease.deadlines.addHeight(saved.height());
-        return holder.addEntry(this, key, routingHash, saved, guards);
+        CachedResponse displaced =
+            holder.entries.suspendedCount == 0 ? null : holder.entries.find(key);
+        CachedResponse entry = holder.addEntry(this, key, routingHash, saved, guards);
+        if (displaced != null && !displaced.isActive()) {
+          var _ = holder.replacer.tryReplace(displaced, entry); // R16, without a call of its own.
+        }
+        return entry;
       }
       reason = UnsavedReason.INVALIDATED;
     }
@@ -214,13 +227,18 @@ public final class HolderLink extends ProtocolLink {
     switch (frame) {
       case Frame.Invalidate invalidate ->
           scheduleRevocation(invalidate.grantIds(), RevocationTask.Mode.INVALIDATE);
+      case Frame.Suspend suspend ->
+          scheduleSuspension(suspend.grantIds(), SUSPENDED_BY_INPUT, true);
+      case Frame.Resume resume -> scheduleSuspension(resume.grantIds(), SUSPENDED_BY_INPUT, false);
       case Frame.Guard guard -> installGuard(guard);
       case Frame.Probe probe -> cache.earlyCutoff.handleProbe(this, probe);
       case Frame.Reclaimed reclaimed when !reclaimListeners.isEmpty() ->
           reclaimListeners.remove().accept(reclaimed.grantIds());
-      case Frame.Lease renewal when HolderLease.isWellFormed(renewal) ->
-          // R5: a lease takes effect only after the invalidations that precede it.
-          manager.work.runAfterEarlierTasks(() -> applyLease(renewal));
+      case Frame.Lease renewal when HolderLease.isWellFormed(renewal) -> {
+        lease.recordArrival(renewal, nowNs);
+        // R5: a lease takes effect only after the invalidations and suspensions that precede it.
+        tasks.runAfterEarlierTasks(() -> applyLease(renewal));
+      }
       default -> rejectFrame(frame);
     }
   }
@@ -234,16 +252,17 @@ public final class HolderLink extends ProtocolLink {
     }
     lease.extend(renewal);
     confirmPeer();
-    boolean isOnTime = lease.isOnTime(manager.clock.getMonotonicNs());
+    long nowNs = manager.clock.getMonotonicNs();
     if (lease.getState() == State.AWAITING_LEASE || lease.getState() == State.LATE) {
-      lease.transitionTo(isOnTime ? State.CURRENT : State.LATE);
+      boolean isCurrent = hasSuspendedEntries ? lease.tryRejoin(nowNs) : lease.isOnTime(nowNs);
+      lease.transitionTo(isCurrent ? State.CURRENT : State.LATE);
       // The previous sample may have waited for the connection, which shortens every deadline.
       sendClockSample();
-    } else if (lease.getState() == State.RECOVERING && isOnTime) {
+    } else if (lease.getState() == State.RECOVERING && lease.isOnTime(nowNs)) {
       lease.transitionTo(State.CURRENT);
-      if (!isGoingAway) {
-        stopMigration();
-      }
+    }
+    if (hasSuspendedEntries && lease.canResume()) {
+      setEntriesSuspended(false);
     }
     group.closeSupersededLinks(this);
   }
@@ -277,12 +296,8 @@ public final class HolderLink extends ProtocolLink {
     if (isConfirmed) {
       group.searchLeader();
     }
-    startRecovery();
-  }
-
-  private void startRecovery() {
-    if (lease.getState() == State.SUSPENDED) {
-      cache.resumeLeases();
+    if (lease.getState() == State.IDLE) {
+      cache.restartLeases();
     }
     if (lease.getState() == State.CURRENT) {
       lease.transitionTo(State.RECOVERING);
@@ -291,48 +306,62 @@ public final class HolderLink extends ProtocolLink {
   }
 
   private void startMigration() {
-    if (!lease.acceptsDependents()) {
+    if (!lease.acceptsDependents() && !hasSuspendedEntries) {
       releaseEntries();
     } else if (migration == null) {
       migration = new Migration(cache, this);
     }
   }
 
-  private void stopMigration() {
+  /** Revokes what still depends on this link, which is closed or about to close. */
+  void releaseEntries() {
     if (migration != null) {
       migration.stop();
       migration = null;
     }
-  }
-
-  /** Returns whether the link will not recover, so that entries which cannot migrate are lost. */
-  boolean isEnding() {
-    return isClosed || isGoingAway;
-  }
-
-  /**
-   * R9: revokes what still depends on this link, and only then leaves it out of the lease limits.
-   */
-  void releaseEntries() {
-    stopMigration();
+    hasSuspendedEntries = false;
     long[] grantIds = entriesByGrantId.keySet().toLongArray();
-    if (!lease.acceptsDependents()) {
-      // No fence keeps such a link from gaining dependents meanwhile, so its guards revoke theirs.
-      scheduleRevocation(grantIds, RevocationTask.Mode.RELEASE);
-      return;
-    }
-    lease.transitionTo(State.REVOKING);
     scheduleRevocation(grantIds, RevocationTask.Mode.RELEASE_RESPONSES);
-    manager.work.runAfterEarlierTasks(
+    tasks.runAfterEarlierTasks(
+        () -> cache.guardReleases.add(new GuardRelease(holder, this, grantIds)));
+    if (lease.acceptsDependents()) {
+      leaveLeaseLimits();
+    }
+  }
+
+  /** R9: leaves R5's minimum once the tasks so far have suspended or revoked every dependent. */
+  private void leaveLeaseLimits() {
+    lease.transitionTo(State.LEAVING);
+    tasks.runAfterEarlierTasks(
         () -> {
-          cache.guardReleases.add(new GuardRelease(holder, this, grantIds));
           lease.transitionTo(State.LATE);
           manager.requestLeaseRenewal();
         });
   }
 
+  private void setEntriesSuspended(boolean isSuspended) {
+    hasSuspendedEntries = isSuspended;
+    scheduleSuspension(entriesByGrantId.keySet().toLongArray(), SUSPENDED_BY_LINK, isSuspended);
+  }
+
+  private void scheduleSuspension(long[] grantIds, int flag, boolean isSet) {
+    tasks.addAfterEarlierTasks(new SuspensionTask(holder, this, grantIds, flag, isSet));
+  }
+
+  /**
+   * R9: returns whether the link must stop holding back the lease limits. While its grantor is
+   * merely slow, or a new leader is granting its keys, a short lapse of all results costs less than
+   * the misses of its dependents, because reads wait for the renewal (R8).
+   */
+  private boolean isSuspensionDue(long nowNs) {
+    boolean isRenewalExpected =
+        isClosed ? group.findSuccessor(this) != null : lease.isArriving(nowNs);
+    return lease.hasRecoveryTimedOut(nowNs, isRenewalExpected)
+        || (migration != null && migration.isServiceUnavailable());
+  }
+
   void scheduleRevocation(long[] grantIds, RevocationTask.Mode mode) {
-    manager.work.add(new RevocationTask(holder, this, grantIds, mode));
+    tasks.add(new RevocationTask(holder, this, grantIds, mode));
   }
 
   /** R18: retires a closed link when possible. Returns whether it has also left its group. */
@@ -351,14 +380,15 @@ public final class HolderLink extends ProtocolLink {
     if (state == State.CURRENT && !lease.isOnTime(nowNs)) {
       manager.linkTimeoutCount++;
       group.searchLeader();
-      startRecovery();
-    } else if (state == State.RECOVERING && lease.hasRecoveryTimedOut(nowNs)) {
-      releaseEntries();
+      lease.transitionTo(State.RECOVERING);
+    } else if (state == State.RECOVERING && isSuspensionDue(nowNs)) {
+      setEntriesSuspended(true);
+      leaveLeaseLimits();
     }
     if (isClosed || migration != null) {
       manager.requestLinkScan();
     }
-    if (state == State.UNLEASED || state == State.SUSPENDED) {
+    if (state == State.UNLEASED || state == State.IDLE) {
       flushReplies();
     }
     if (!isRenewed()) {
@@ -378,24 +408,28 @@ public final class HolderLink extends ProtocolLink {
   /** R19: a link on which nothing depends needs no lease. */
   private boolean tryEndLease() {
     if (lease.getState() != State.CURRENT
+        || !cache.migrations.isEmpty()
         || entriesByGrantId.values().intStream().anyMatch(holder::hasDependents)) {
       return false;
     }
     lease.transitionTo(State.UNLEASED);
     send(new Frame.EndLease());
-    releaseEntries();
+    hasSuspendedEntries = false;
+    // The link may gain dependents again meanwhile, so its guards revoke theirs.
+    long[] grantIds = entriesByGrantId.keySet().toLongArray();
+    scheduleRevocation(grantIds, RevocationTask.Mode.RELEASE);
     return true;
   }
 
-  void suspendLease() {
-    if (lease.getState() == State.CURRENT && migration == null) {
-      lease.transitionTo(State.SUSPENDED);
+  void endIdleLease() {
+    if (lease.getState() == State.CURRENT && migration == null && !hasSuspendedEntries) {
+      lease.transitionTo(State.IDLE);
       send(new Frame.EndLease());
     }
   }
 
-  void resumeLease(long nowNs) {
-    if (lease.getState() == State.SUSPENDED) {
+  void restartLease(long nowNs) {
+    if (lease.getState() == State.IDLE) {
       lease.transitionTo(State.CURRENT);
       resetSilence(nowNs);
       sendClockSample();

@@ -18,10 +18,11 @@ final class KeyReclaimer {
   private static final int MAX_BATCH_BYTES = 256 << 10;
   private static final int MAX_PENDING_BATCH_COUNT = 32;
 
+  private final CacheManager manager;
   private final Holder holder;
   private final HolderLink link;
   private final Migration migration;
-  private final EntryReplacer replacer;
+  private final CallResender resender;
   private final LongArrayList resentIds = new LongArrayList();
 
   // The attempt on one successor.
@@ -30,13 +31,17 @@ final class KeyReclaimer {
   private int nextIndex;
   private int pendingBatchCount;
 
+  /** Whether granted keys could not move, so that another attempt must follow. */
+  private boolean isIncomplete;
+
   private boolean isDone;
 
-  KeyReclaimer(CacheManager manager, HolderLink link, Migration migration, EntryReplacer replacer) {
+  KeyReclaimer(CacheManager manager, HolderLink link, Migration migration, CallResender resender) {
+    this.manager = manager;
     this.holder = manager.holder;
     this.link = link;
     this.migration = migration;
-    this.replacer = replacer;
+    this.resender = resender;
   }
 
   boolean isDone() {
@@ -44,10 +49,10 @@ final class KeyReclaimer {
   }
 
   void advance() {
-    if (isDone || !link.isClosed) {
+    if (isDone || !link.isClosed || manager.isClearing()) {
       return;
     }
-    if (successor == null || successor.isClosed) {
+    if (successor == null || successor.isClosed || (isIncomplete && pendingBatchCount == 0)) {
       successor = link.group.findSuccessor(link);
       if (successor == null) {
         return;
@@ -55,6 +60,7 @@ final class KeyReclaimer {
       grantIds = link.entriesByGrantId.keySet().toLongArray();
       nextIndex = 0;
       pendingBatchCount = 0;
+      isIncomplete = false;
       resentIds.clear();
     }
     while (nextIndex < grantIds.length && pendingBatchCount < MAX_PENDING_BATCH_COUNT) {
@@ -62,7 +68,7 @@ final class KeyReclaimer {
     }
     if (pendingBatchCount == 0) {
       isDone = true;
-      replacer.addEntries(resentIds.toLongArray());
+      resender.addEntries(resentIds.toLongArray());
     }
   }
 
@@ -101,7 +107,9 @@ final class KeyReclaimer {
       return;
     }
     pendingBatchCount--;
-    boolean canMove = migration.isActive() && target.lease.canSucceed(link.lease);
+    boolean canMove =
+        !migration.isStopped() && !manager.isClearing() && target.lease.canSucceed(link.lease);
+    isIncomplete |= !canMove;
     var lostIds = new LongArrayList();
     for (int index = 0; index < newIds.length; index++) {
       long oldId = oldIds.getLong(index);

@@ -14,6 +14,8 @@ public record LeaseSettings(
   public static final LeaseSettings DEFAULT =
       new LeaseSettings(2_000_000_000L, 500_000_000L, 1_000_000_000L, 2_000_000_000L, 0.01);
 
+  private static final long MIN_RETENTION_NS = 30_000_000_000L;
+
   /** Returns the time after which a lease is renewed although no new round has arrived (R13). */
   long getRenewalTimeoutNs() {
     return leaseIntervalNs + leaseIntervalNs / 5;
@@ -21,7 +23,7 @@ public record LeaseSettings(
 
   /** Returns for how long a silent link stays open, and the entries of a closed one stay (R9). */
   public long getRetentionNs() {
-    return 15 * leaseDurationNs;
+    return Math.max(MIN_RETENTION_NS, 5 * leaseDurationNs);
   }
 
   /** Returns the time without a control frame after which a grantor stops renewing (R9). */

@@ -213,6 +213,7 @@ public abstract sealed class Manager permits CacheManager, OriginManager {
                 holder.links.values().stream()
                     .filter(link -> !link.isClosed && link.lease.isOverdue())
                     .count(),
+        grantor.results.suspendedCount,
         grantor.revokedResultCount,
         unchangedResultCount,
         grantor.invalidatedGrantCount,
@@ -220,6 +221,7 @@ public abstract sealed class Manager permits CacheManager, OriginManager {
         evictor.getEvictionCount(),
         linkTimeoutCount,
         holder == null ? 0 : holder.migratedEntryCount,
+        grantor.results.resumedCount.get(),
         leaseFrameCount,
         clockFrameCount);
   }

@@ -6,6 +6,7 @@ package dev.pulsecache.protocol;
  *
  * @param revokingResultCount results that wait for acknowledgements
  * @param lateLinkCount open downstream links whose lease renewal is overdue
+ * @param suspendedResultCount results that are kept unservable while a link beneath them is late
  * @param unchangedResultCount results that survived a write by early cutoff
  * @param timedOutGrantCount grants removed because their lease passed without an acknowledgement
  * @param linkTimeoutCount times that a downstream link ceased to be current by lateness
@@ -22,6 +23,7 @@ public record ManagerStats(
     int grantorLinkCount,
     int holderLinkCount,
     int lateLinkCount,
+    int suspendedResultCount,
     long revokedResultCount,
     long unchangedResultCount,
     long invalidatedGrantCount,
@@ -29,5 +31,6 @@ public record ManagerStats(
     long evictionCount,
     long linkTimeoutCount,
     long migratedEntryCount,
+    long resumedResultCount,
     long leaseFrameCount,
     long clockFrameCount) {}

@@ -3,35 +3,36 @@ package dev.pulsecache.protocol;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Moves the dependents of one link's entries to other links, so that a failure revokes only the
- * results whose inputs changed. Store keys are reclaimed in bulk, and other calls are sent again.
- * What remains when the link's lease runs out is revoked (R9).
+ * Moves the dependents of a closed or closing link to other links, so that a failure revokes only
+ * the results whose inputs changed. Store keys are reclaimed in bulk, and other calls are sent
+ * again. What has not moved is suspended near the end of the link's lease (R20), and revoked after
+ * the retention time.
  */
 final class Migration {
-  private final CacheManager manager;
+  private final Clock clock;
   private final HolderLink link;
-  private final int clearCount;
-  private final EntryReplacer replacer;
+  private final long endNs;
+  private final CallResender resender;
   private final @Nullable KeyReclaimer reclaimer;
   private boolean isStarted;
   private boolean isStopped;
 
   Migration(CacheManager manager, HolderLink link) {
-    this.manager = manager;
+    this.clock = manager.clock;
     this.link = link;
-    this.clearCount = manager.getClearCount();
-    this.replacer = new EntryReplacer(manager, link, this);
+    this.endNs = clock.getMonotonicNs() + manager.retentionNs;
+    this.resender = new CallResender(manager, link, this);
     this.reclaimer =
-        link.group.leaderRead == null ? null : new KeyReclaimer(manager, link, this, replacer);
+        link.group.leaderRead == null ? null : new KeyReclaimer(manager, link, this, resender);
     manager.migrations.add(this);
-    // Earlier invalidations and clears name the entries by their present link.
-    manager.work.runAfterEarlierTasks(this::start);
+    // Earlier invalidations name the entries by their present link.
+    link.tasks.runAfterEarlierTasks(this::start);
   }
 
   private void start() {
     isStarted = true;
     if (reclaimer == null) {
-      replacer.addEntries(link.entriesByGrantId.keySet().toLongArray());
+      resender.addEntries(link.entriesByGrantId.keySet().toLongArray());
     }
   }
 
@@ -39,13 +40,13 @@ final class Migration {
     isStopped = true;
   }
 
-  /** Returns whether entries may still move. One that a clear has named must not. */
-  boolean isActive() {
-    return !isStopped && clearCount == manager.getClearCount();
-  }
-
   boolean isStopped() {
     return isStopped;
+  }
+
+  /** Returns whether no other instance is left, so that nothing will move before the deadline. */
+  boolean isServiceUnavailable() {
+    return reclaimer == null && resender.isCalleeUnavailable();
   }
 
   /** Takes the steps that are possible now. Returns whether the next slice can take more. */
@@ -53,15 +54,12 @@ final class Migration {
     if (!isStarted || isStopped) {
       return false;
     }
-    boolean hasMoreWork = false;
-    if (isActive()) {
-      if (reclaimer != null) {
-        reclaimer.advance();
-      }
-      hasMoreWork = replacer.advance();
+    if (reclaimer != null) {
+      reclaimer.advance();
     }
-    boolean isDone = replacer.isDone() && (reclaimer == null || reclaimer.isDone());
-    if (link.isEnding() && (isDone || !isActive())) {
+    boolean hasMoreWork = resender.advance();
+    if ((resender.isDone() && (reclaimer == null || reclaimer.isDone()))
+        || clock.getMonotonicNs() >= endNs) {
       link.releaseEntries();
     }
     return hasMoreWork;

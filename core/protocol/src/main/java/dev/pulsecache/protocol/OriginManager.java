@@ -349,7 +349,7 @@ public final class OriginManager extends Manager {
     if (onHandedOver != null
         && registry.hasPredecessorLapsed()
         && registry.isIdle()
-        && grantor.links.values().stream().noneMatch(link -> link.isClosed)) {
+        && grantor.links.values().stream().noneMatch(GrantorLink::isLapsing)) {
       runBeforeFlush(onHandedOver);
       onHandedOver = null;
     }

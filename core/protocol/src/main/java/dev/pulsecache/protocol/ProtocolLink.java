@@ -52,6 +52,10 @@ public abstract sealed class ProtocolLink permits GrantorLink, HolderLink {
 
   abstract void handleClose();
 
+  final boolean supportsSuspension() {
+    return sink.getWireVersion() >= 3;
+  }
+
   final void send(Frame frame) {
     if (!manager.hasFailed()) {
       sink.send(frame);

@@ -52,15 +52,15 @@ final class RenewalWaiters {
    * Returns whether {@code listener} will be called. The wait counts from the lapse, so that the
    * waits along a call chain overlap.
    *
-   * @param resumedNs when this manager last asked for its suspended leases
+   * @param restartedNs when this manager last asked for the leases that it had ended
    */
   boolean tryAdd(
-      CachedResponse result, long resumedNs, Consumer<@Nullable CachedResponse> listener) {
+      CachedResponse result, long restartedNs, Consumer<@Nullable CachedResponse> listener) {
     long nowNs = manager.clock.getMonotonicNs();
     long timeoutNs =
         Math.max(
             manager.leaseLimits.getNs(result.height) + manager.settings.linkTimeoutNs(),
-            resumedNs + manager.settings.leaseDurationNs() / IDLE_WAIT_DIVISOR);
+            restartedNs + manager.settings.leaseDurationNs() / IDLE_WAIT_DIVISOR);
     if (isIntermittent(result.height, nowNs)
         || !result.isRenewable(manager.clock)
         || nowNs >= timeoutNs) {

@@ -8,10 +8,12 @@ package dev.pulsecache.protocol;
 final class ResendWindow {
   private static final int MAX_SIZE = 256;
   private static final long QUEUEING_LIMIT_NS = 10_000_000;
-  private static final long FAILURE_DELAY_NS = 20_000_000;
+  private static final long MIN_FAILURE_DELAY_NS = 20_000_000;
+  private static final long MAX_FAILURE_DELAY_NS = 250_000_000;
 
   private int size = 2;
   private int pendingCount;
+  private long failureDelayNs = MIN_FAILURE_DELAY_NS;
   private long minLatencyNs = Long.MAX_VALUE;
   private long resumeNs = Long.MIN_VALUE;
 
@@ -32,6 +34,7 @@ final class ResendWindow {
   }
 
   void recordAnswer(long latencyNs) {
+    failureDelayNs = MIN_FAILURE_DELAY_NS;
     minLatencyNs = Math.min(minLatencyNs, latencyNs);
     size =
         Math.clamp(size + (latencyNs < 2 * minLatencyNs + QUEUEING_LIMIT_NS ? 1 : -1), 1, MAX_SIZE);
@@ -39,6 +42,9 @@ final class ResendWindow {
 
   void recordFailure(long nowNs) {
     size = Math.max(1, size / 2);
-    resumeNs = nowNs + FAILURE_DELAY_NS;
+    if (nowNs >= resumeNs) {
+      resumeNs = nowNs + failureDelayNs;
+      failureDelayNs = Math.min(failureDelayNs + failureDelayNs / 4, MAX_FAILURE_DELAY_NS);
+    }
   }
 }

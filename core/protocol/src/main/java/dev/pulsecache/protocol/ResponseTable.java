@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** The records of all entries, or of all results, with their handles and an index by call. */
@@ -23,6 +24,13 @@ final class ResponseTable<S extends Enum<S> & RecordState<S>> extends StampedTab
 
   final Owner owner;
 
+  /** Incremented before each record resumes, so that a hit can detect a resumption (R8). */
+  final AtomicLong resumedCount = new AtomicLong();
+
+  volatile long lastResumedNs = Long.MIN_VALUE;
+  int suspendedCount;
+
+  private final Clock clock;
   private final MemoryBudget budget;
   private final Evictor evictor;
   private final List<@Nullable CachedResponse> handles = new ArrayList<>();
@@ -31,6 +39,7 @@ final class ResponseTable<S extends Enum<S> & RecordState<S>> extends StampedTab
   ResponseTable(int width, Owner owner, Manager manager, S[] states) {
     super(width, manager, states);
     this.owner = owner;
+    this.clock = manager.clock;
     this.budget = manager.budget;
     this.evictor = manager.evictor;
   }
@@ -67,6 +76,25 @@ final class ResponseTable<S extends Enum<S> & RecordState<S>> extends StampedTab
     return requireNonNull(handles.get(slot));
   }
 
+  boolean isSuspended(int slot) {
+    return getSuspensionFlags(slot) != 0;
+  }
+
+  /** Sets or clears one suspension flag. Returns whether that changes {@link #isSuspended}. */
+  boolean setSuspended(int slot, int flag, boolean isSet) {
+    boolean wasSuspended = isSuspended(slot);
+    int flags = isSet ? getSuspensionFlags(slot) | flag : getSuspensionFlags(slot) & ~flag;
+    if (wasSuspended && flags == 0) {
+      suspendedCount--;
+      lastResumedNs = clock.getMonotonicNs();
+      resumedCount.incrementAndGet();
+    } else if (!wasSuspended && isSet) {
+      suspendedCount++;
+    }
+    setSuspensionFlags(slot, flags);
+    return isSuspended(slot) != wasSuspended;
+  }
+
   /** Publishes the handle of a new record. A displaced record stays tracked without its body. */
   void publish(CachedResponse response) {
     if (response.slot == handles.size()) {
@@ -96,6 +124,7 @@ final class ResponseTable<S extends Enum<S> & RecordState<S>> extends StampedTab
     unpublish(response);
     budget.dependencyBytes -= getRecordBytes(response.key);
     handles.set(slot, null);
+    suspendedCount -= isSuspended(slot) ? 1 : 0;
     super.free(slot);
   }
 
@@ -104,7 +133,8 @@ final class ResponseTable<S extends Enum<S> & RecordState<S>> extends StampedTab
     if (response.isStored) {
       response.isStored = false;
       ReuseObserver observer = response.reuseObserver;
-      if (observer != null) {
+      // A suspended response had no hit because of a fault, which says nothing about its reuse.
+      if (observer != null && !isSuspended(response.slot)) {
         observer.recordUnusedRemoval();
       }
       index.remove(response.key, response);

@@ -1,16 +1,26 @@
 package dev.pulsecache.protocol;
 
 /**
- * Records whose first field is a stamp: a generation and a state. A slot never has the same
- * generation twice, so a stale reference to a reused slot is always recognized.
+ * Records whose first field is a stamp: a generation, suspension flags and a state. A slot never
+ * has the same generation twice, so a stale reference to a reused slot is always recognized.
  */
 @SuppressWarnings("EnumOrdinal") // A stamp holds its state's ordinal.
 class StampedTable<S extends Enum<S> & RecordState<S>> extends RecordTable {
+  /**
+   * R20: an entry that its grantor has suspended, or a result with an edge to a suspended entry.
+   */
+  static final int SUSPENDED_BY_INPUT = 1 << 3;
+
+  /** R20: an entry whose link may not be in R5's minimum. */
+  static final int SUSPENDED_BY_LINK = 1 << 4;
+
+  static final int SUSPENSION_MASK = SUSPENDED_BY_INPUT | SUSPENDED_BY_LINK;
+
   private static final int FREE_ORDINAL = 0;
   private static final int VALID_ORDINAL = 1;
   private static final int STAMP = 0;
-  private static final int STATE_BITS = 3;
-  private static final int STATE_MASK = (1 << STATE_BITS) - 1;
+  private static final int STATE_MASK = (1 << 3) - 1;
+  private static final int GENERATION_SHIFT = 5;
 
   private final Manager manager;
   private final S[] states;
@@ -35,12 +45,20 @@ class StampedTable<S extends Enum<S> & RecordState<S>> extends RecordTable {
   }
 
   final int getGeneration(int slot) {
-    return get(slot, STAMP) >>> STATE_BITS;
+    return get(slot, STAMP) >>> GENERATION_SHIFT;
   }
 
-  /** Returns the stamp that the record in {@code slot} has while it is valid. */
+  /** Returns the stamp that the record in {@code slot} has while it is valid and not suspended. */
   final int getValidStamp(int slot) {
-    return (get(slot, STAMP) & ~STATE_MASK) | VALID_ORDINAL;
+    return (getGeneration(slot) << GENERATION_SHIFT) | VALID_ORDINAL;
+  }
+
+  final int getSuspensionFlags(int slot) {
+    return get(slot, STAMP) & SUSPENSION_MASK;
+  }
+
+  final void setSuspensionFlags(int slot, int flags) {
+    setStamp(slot, (get(slot, STAMP) & ~SUSPENSION_MASK) | flags);
   }
 
   /** The only way in which a record changes its state. An illegal change stops the manager. */
@@ -55,8 +73,11 @@ class StampedTable<S extends Enum<S> & RecordState<S>> extends RecordTable {
     if (manager.transitionListener != null) {
       manager.transitionListener.accept(states[current], next);
     }
-    int generationStep = next.ordinal() == FREE_ORDINAL ? 1 << STATE_BITS : 0;
-    setStamp(slot, (stamp & ~STATE_MASK) + generationStep + next.ordinal());
+    setStamp(
+        slot,
+        next.ordinal() == FREE_ORDINAL
+            ? (getGeneration(slot) + 1) << GENERATION_SHIFT
+            : (stamp & ~STATE_MASK) | next.ordinal());
   }
 
   void setStamp(int slot, int stamp) {

@@ -79,6 +79,7 @@ public final class TableInvariants {
   }
 
   private void checkEntries(Holder holder) {
+    checkSuspendedEdges(holder);
     Int2IntOpenHashMap waitingCounts = countWaitingEdges(holder);
     for (int entry = 0; entry < holder.entries.getSlotLimit(); entry++) {
       EntryState state = holder.entries.getState(entry);
@@ -107,6 +108,31 @@ public final class TableInvariants {
           entry);
     }
     dependencyBytes += (long) holder.edges.getRecordCount() * EdgeTable.RECORD_BYTES;
+  }
+
+  private void checkSuspendedEdges(Holder holder) {
+    for (int result = 0; result < grantor.results.getSlotLimit(); result++) {
+      if (!grantor.isLive(result)) {
+        continue;
+      }
+      int edgeCount = 0;
+      for (int edge = grantor.results.get(result, Grantor.FIRST_EDGE);
+          edge != NONE;
+          edge = holder.edges.get(edge, EdgeTable.NEXT_OF_RESULT)) {
+        if (!holder.edges.isDetached(edge)
+            && holder.entries.isSuspended(holder.edges.get(edge, EdgeTable.ENTRY))) {
+          edgeCount++;
+        }
+      }
+      checkCount(
+          "suspended edges of a result",
+          grantor.results.get(result, Grantor.SUSPENDED_EDGE_COUNT),
+          edgeCount);
+      check(
+          grantor.results.isSuspended(result) == (edgeCount > 0),
+          "a result is suspended exactly if an input is",
+          result);
+    }
   }
 
   private Int2IntOpenHashMap countWaitingEdges(Holder holder) {

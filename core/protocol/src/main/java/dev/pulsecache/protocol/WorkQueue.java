@@ -13,20 +13,14 @@ final class WorkQueue {
     int run(int stepLimit);
   }
 
-  private record NumberedTask(long sequence, Task task) {}
-
-  private record Fence(long sequence, Runnable action) {}
-
-  private final ArrayDeque<NumberedTask> tasks = new ArrayDeque<>();
-  private final ArrayDeque<Fence> fences = new ArrayDeque<>();
-  private long nextSequence;
+  private final ArrayDeque<Task> tasks = new ArrayDeque<>();
 
   boolean isEmpty() {
-    return tasks.isEmpty() && fences.isEmpty();
+    return tasks.isEmpty();
   }
 
   void add(Task task) {
-    tasks.add(new NumberedTask(nextSequence++, task));
+    tasks.add(task);
   }
 
   /**
@@ -50,52 +44,30 @@ final class WorkQueue {
         });
   }
 
-  /** Adds a task that passes each slot below {@code slotLimit} to {@code visitor}. */
-  void addScan(int slotLimit, IntConsumer visitor) {
-    add(
-        new Task() {
-          private int nextSlot;
+  /** Returns a task that passes each slot below {@code slotLimit} to {@code visitor}. */
+  static Task createScan(int slotLimit, IntConsumer visitor) {
+    return new Task() {
+      private int nextSlot;
 
-          @Override
-          public int run(int stepLimit) {
-            int stepCount = Math.min(stepLimit, slotLimit - nextSlot);
-            for (int step = 0; step < stepCount; step++) {
-              visitor.accept(nextSlot++);
-            }
-            return stepCount;
-          }
-        });
-  }
-
-  /** Runs {@code action} once all earlier tasks and actions have finished, possibly at once. */
-  void runAfterEarlierTasks(Runnable action) {
-    if (isEmpty()) {
-      action.run();
-    } else {
-      fences.add(new Fence(nextSequence++, action));
-    }
+      @Override
+      public int run(int stepLimit) {
+        int stepCount = Math.min(stepLimit, slotLimit - nextSlot);
+        for (int step = 0; step < stepCount; step++) {
+          visitor.accept(nextSlot++);
+        }
+        return stepCount;
+      }
+    };
   }
 
   void runSlice(int stepLimit) {
     int remainingSteps = stepLimit;
     while (remainingSteps > 0 && !tasks.isEmpty()) {
-      remainingSteps -= tasks.element().task().run(remainingSteps);
-      NumberedTask task = tasks.remove();
+      remainingSteps -= tasks.element().run(remainingSteps);
+      Task task = tasks.remove();
       if (remainingSteps <= 0) {
         tasks.add(task);
       }
     }
-    while (!fences.isEmpty() && !hasTaskBefore(fences.element().sequence())) {
-      fences.remove().action().run();
-    }
-  }
-
-  private boolean hasTaskBefore(long sequence) {
-    for (NumberedTask task : tasks) {
-      if (task.sequence() < sequence) {
-        return true;
-      }
-    }
-    return false;
   }
 }

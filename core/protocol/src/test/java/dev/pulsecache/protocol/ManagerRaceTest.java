@@ -126,8 +126,8 @@ class ManagerRaceTest {
   }
 
   @Test
-  void lateLinkLimitsTheLeaseLimitUntilItsDependentsAreRevoked() {
-    saveResult(createKey("revoked first"), manager.findEntry(createKey("row")));
+  void lateLinkLimitsTheLeaseLimitUntilItsDependentsAreSuspended() {
+    callee.receiveInvalidation(100, 101); // The suspension waits for these.
     advanceMs(1600);
     advanceMs(200);
     manager.runPendingWork(1);
@@ -150,7 +150,8 @@ class ManagerRaceTest {
     Outcome entry = manager.findEntry(createKey("row"));
     advanceMs(600);
     assertThat(saveResult(createKey("recovering"), entry)).isInstanceOf(CachedResponse.class);
-    advanceMs(600);
+
+ advanceMs(1000);
     assertUnsaved(saveResult(createKey("other"), entry), UnsavedReason.LEASE_BEHIND);
   }
 

@@ -108,6 +108,8 @@ class MigrationTest {
     resends.getLast().listener().accept(newLink.installEntry("price", NEW_ID, 1, "120", GUARD_ID));
     invalidate(newLink, GUARD_ID);
     advanceMs(100);
+    assertThat(manager.getStats().migratedEntryCount()).isZero();
+    advanceMs(1900);
     assertThat(manager.findResult(PAGE)).isNull();
   }
 
@@ -193,7 +195,12 @@ class MigrationTest {
   @Test
   void rowIsNotReclaimedUnderAShorterLease() {
     saveRowAtOldLeader();
-    connectToNewLeader(1500);
+    // Another link holds back the lease limits, so that the shorter lease passes R6.
+    var other = new ScriptedLink(manager);
+    other.receiveLease(2000);
+    other.installEntry("other", OLD_ID, 0, "");
+    oldLink.receiveLease(2500);
+    connectToNewLeader(2000);
     assertThat(newLink.output.frames).doesNotHaveAnyElementsOfTypes(Frame.Reclaim.class);
   }
 

@@ -19,6 +19,12 @@ final class TestChain {
     ProtocolLink receiver;
     boolean isPaused;
     String closeReason;
+    int wireVersion = LATEST_WIRE_VERSION;
+
+    @Override
+    public int getWireVersion() {
+      return wireVersion;
+    }
 
     @Override
     public void send(Frame frame) {

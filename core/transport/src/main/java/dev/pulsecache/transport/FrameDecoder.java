@@ -69,6 +69,8 @@ final class FrameDecoder {
       case FrameHeader.REQUEST -> readRequest(input);
       case FrameHeader.UNSAVED_RESPONSE, FrameHeader.SAVED_RESPONSE -> readResponse(type, input);
       case FrameHeader.INVALIDATE -> new Frame.Invalidate(GrantIdCodec.readGrantIds(input));
+      case FrameHeader.SUSPEND -> new Frame.Suspend(GrantIdCodec.readGrantIds(input));
+      case FrameHeader.RESUME -> new Frame.Resume(GrantIdCodec.readGrantIds(input));
       case FrameHeader.ACK -> readAck(input);
       case FrameHeader.RELEASE -> new Frame.Release(GrantIdCodec.readGrantIds(input));
       case FrameHeader.CLOCK_SAMPLE -> new Frame.ClockSample(input.readLong());

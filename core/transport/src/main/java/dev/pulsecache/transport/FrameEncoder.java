@@ -31,6 +31,9 @@ final class FrameEncoder {
       case Frame.UnsavedResponse response -> writeUnsavedResponse(output, response);
       case Frame.Invalidate(long[] grantIds) ->
           writeBatch(output, FrameHeader.INVALIDATE, grantIds, null);
+      case Frame.Suspend(long[] grantIds) ->
+          writeBatch(output, FrameHeader.SUSPEND, grantIds, null);
+      case Frame.Resume(long[] grantIds) -> writeBatch(output, FrameHeader.RESUME, grantIds, null);
       case Frame.Ack(long[] grantIds, int[] resultCounts) ->
           writeBatch(output, FrameHeader.ACK, grantIds, resultCounts);
       case Frame.Release(long[] grantIds) ->

@@ -24,6 +24,8 @@ final class FrameHeader {
   static final int RECLAIM = 22;
   static final int RECLAIMED = 23;
   static final int END_LEASE = 24;
+  static final int SUSPEND = 25;
+  static final int RESUME = 26;
 
   private FrameHeader() {}
 

@@ -66,13 +66,14 @@ public final class Auditor {
   }
 
   /**
-   * Compares {@code fresh} with the response that was cached when its execution began, if any. An
-   * outcome that met an error or a known untracked input proves nothing, so only the deepest faulty
-   * endpoint of a chain fails. Event loop only.
+   * Compares {@code fresh} with the response that was cached when its execution began at {@code
+   * startNs}, if any. An outcome that met an error or a known untracked input proves nothing, so
+   * only the deepest faulty endpoint of a chain fails. Event loop only.
    */
-  public void compareOutcome(String endpoint, @Nullable CachedResponse cached, Outcome fresh) {
+  public void compareOutcome(
+      String endpoint, @Nullable CachedResponse cached, long startNs, Outcome fresh) {
     if (cached == null
-        || !cached.isComparable(clock)
+        || !cached.isComparable(clock, startNs)
         || !fresh.status().isCacheable()
         || (fresh instanceof Outcome.Unsaved unsaved
             && (unsaved.reason() == UnsavedReason.ERROR || !unsaved.reason().isShareable()))) {

@@ -193,10 +193,11 @@ public final class Caller {
    * Sends {@code uncachedCall}, which no handler awaits, and compares its outcome with {@code hit}.
    */
   void auditHit(Call<?> uncachedCall, CachedResponse hit) {
+    long startNs = clock.getMonotonicNs();
     sendAlone(
         uncachedCall,
         uncachedCall.kind,
-        fresh -> auditor.compareOutcome(uncachedCall.callee.name, hit, fresh));
+        fresh -> auditor.compareOutcome(uncachedCall.callee.name, hit, startNs, fresh));
   }
 
   private void resendCall(Resend resend) {

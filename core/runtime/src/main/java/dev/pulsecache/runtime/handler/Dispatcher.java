@@ -255,6 +255,7 @@ public final class Dispatcher {
         cacheUse == CacheUse.BYPASS || cacheUse == CacheUse.SHADOW
             ? manager.peekResult(frame.key())
             : null;
+    long startNs = expected == null ? 0 : clock.getMonotonicNs();
     startHandler(
         endpoint,
         frame.key(),
@@ -263,7 +264,7 @@ public final class Dispatcher {
         (status, body, readSet) -> {
           if (expected != null) {
             var output = new Outcome.Unsaved(status, body, request.getUnsavedReason(readSet));
-            auditor.compareOutcome(endpoint.getName(), expected, output);
+            auditor.compareOutcome(endpoint.getName(), expected, startNs, output);
           }
           if (auditor.hasFailed(endpoint.getName())) {
             readSet.markUnsaved(UnsavedReason.UNTRACKED_INPUT);

@@ -134,6 +134,7 @@ public final class EmbeddedRuns implements EmbeddedEndpoint {
         auditor.compareOutcome(
             endpoint.getName(),
             expected,
+            startNs,
             new Outcome.Unsaved(
                 Status.OK, output, reason == null ? UnsavedReason.NOT_REQUESTED : reason));
       }

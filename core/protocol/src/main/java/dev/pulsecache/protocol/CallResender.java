@@ -1,0 +1,186 @@
+package dev.pulsecache.protocol;
+
+import static dev.pulsecache.protocol.RecordTable.NONE;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.Set;
+
+/**
+ * R16: sends the calls of a link's entries to the processes that now serve them. If a response has
+ * the same content as the old entry, it takes over that entry's dependents. Entries with many
+ * dependents go first.
+ */
+final class CallResender {
+  /** Each pass takes the entries that have at least so many dependents. */
+  private static final int[] MIN_DEPENDENT_COUNTS = {64, 8, 2, 0};
+
+  private static final int MAX_SCAN_STEPS = 2048;
+  private static final int MAX_RETRY_DOUBLINGS = 6;
+  private static final long INITIAL_RETRY_DELAY_NS = 20_000_000;
+
+  /**
+   * After so many errors in a row, a grantor that is leaving has no successor worth waiting for.
+   */
+  private static final int MAX_CONSECUTIVE_ERROR_COUNT = 4;
+
+  private static final int MAX_CONSECUTIVE_UNAVAILABLE_COUNT = 8;
+
+  /** A write barrier is not among them, because it may be waiting for this very entry (R18). */
+  private static final Set<UnsavedReason> TRANSIENT_REASONS =
+      Set.of(
+          UnsavedReason.ERROR,
+          UnsavedReason.NOT_REQUESTED,
+          UnsavedReason.INVALIDATED,
+          UnsavedReason.LEASE_BEHIND);
+
+  private static final long SENT = -1;
+
+  private record Retry(long grantId, int attemptCount, long dueNs) {}
+
+  /** A response that awaits a later lease on its link (R6). It keeps its slot in the window. */
+  private record Candidate(long grantId, int attemptCount, CachedResponse response) {}
+
+  private final CacheManager manager;
+  private final Holder holder;
+  private final HolderLink link;
+  private final Migration migration;
+  private final ResendWindow window = new ResendWindow();
+  private final Queue<Retry> retries = new PriorityQueue<>(Comparator.comparingLong(Retry::dueNs));
+  private final List<Candidate> candidates = new ArrayList<>();
+  private long[] grantIds = {};
+  private int passIndex = MIN_DEPENDENT_COUNTS.length;
+  private int nextIndex;
+  private int consecutiveErrorCount;
+  private int consecutiveUnavailableCount;
+  private boolean wasLastCallSaved;
+
+  CallResender(CacheManager manager, HolderLink link, Migration migration) {
+    this.manager = manager;
+    this.holder = manager.holder;
+    this.link = link;
+    this.migration = migration;
+  }
+
+  /** Takes ownership of the ids of the entries to replace. Called at most once. */
+  void addEntries(long[] entryGrantIds) {
+    grantIds = entryGrantIds;
+    passIndex = 0;
+  }
+
+  boolean isDone() {
+    return (passIndex == MIN_DEPENDENT_COUNTS.length && window.isEmpty() && retries.isEmpty())
+        || (!link.isClosed && consecutiveErrorCount >= MAX_CONSECUTIVE_ERROR_COUNT);
+  }
+
+  boolean isCalleeUnavailable() {
+    return consecutiveUnavailableCount >= MAX_CONSECUTIVE_UNAVAILABLE_COUNT;
+  }
+
+  /** Sends what the window permits. Returns whether the next slice can send more. */
+  boolean advance() {
+    long nowNs = manager.clock.getMonotonicNs();
+    candidates.removeIf(this::tryFinish);
+    for (int step = 0; step < MAX_SCAN_STEPS; step++) {
+      if (!window.isOpen(nowNs)) {
+        return false;
+      } else if (isRetryDue(nowNs)) {
+        Retry retry = retries.remove();
+        resendCall(retry.grantId(), retry.attemptCount(), nowNs);
+      } else if (passIndex == MIN_DEPENDENT_COUNTS.length) {
+        return false;
+      } else if (nextIndex == grantIds.length) {
+        passIndex++;
+        nextIndex = 0;
+      } else {
+        scanEntry(nextIndex++, nowNs);
+      }
+    }
+    return true;
+  }
+
+  /** Retries follow a success, so that calls which keep failing do not starve the unsent ones. */
+  private boolean isRetryDue(long nowNs) {
+    return !retries.isEmpty()
+        && retries.element().dueNs() <= nowNs
+        && (wasLastCallSaved || passIndex == MIN_DEPENDENT_COUNTS.length);
+  }
+
+  private void scanEntry(int index, long nowNs) {
+    long grantId = grantIds[index];
+    int entry = grantId == SENT ? NONE : link.entriesByGrantId.get(grantId);
+    if (entry != NONE
+        && holder.entries.get(entry, Holder.EDGE_COUNT) >= MIN_DEPENDENT_COUNTS[passIndex]) {
+      grantIds[index] = SENT;
+      resendCall(grantId, 0, nowNs);
+    }
+  }
+
+  private void resendCall(long grantId, int attemptCount, long nowNs) {
+    int entry = findValidEntry(grantId);
+    if (entry == NONE || Guards.isGuard(holder.entries.getHandle(entry).key)) {
+      return;
+    }
+    if (holder.edges.edgesByEntry.isEmpty(entry)) {
+      holder.replacer.releaseEntry(entry); // It could otherwise gain a dependent.
+      return;
+    }
+    window.acquire();
+    manager.resend(
+        holder.entries.getHandle(entry).key,
+        holder.getRoutingHash(entry),
+        outcome -> handleOutcome(grantId, attemptCount + 1, nowNs, outcome));
+  }
+
+  private int findValidEntry(long grantId) {
+    int entry = link.entriesByGrantId.get(grantId);
+    return entry != NONE && holder.entries.getHandle(entry).isValid() ? entry : NONE;
+  }
+
+  private void handleOutcome(long grantId, int attemptCount, long sentNs, Outcome outcome) {
+    long nowNs = manager.clock.getMonotonicNs();
+    consecutiveErrorCount = outcome.status().isCacheable() ? 0 : consecutiveErrorCount + 1;
+    consecutiveUnavailableCount =
+        outcome.status() == Status.UNAVAILABLE ? consecutiveUnavailableCount + 1 : 0;
+    wasLastCallSaved = outcome instanceof CachedResponse;
+    if (outcome instanceof CachedResponse response) {
+      window.recordAnswer(nowNs - sentNs);
+      var candidate = new Candidate(grantId, attemptCount, response);
+      if (!tryFinish(candidate)) {
+        candidates.add(candidate);
+      }
+      return;
+    }
+    window.release();
+    int entry = findValidEntry(grantId);
+    if (TRANSIENT_REASONS.contains(((Outcome.Unsaved) outcome).reason())) {
+      window.recordFailure(nowNs);
+      scheduleRetry(grantId, attemptCount);
+    } else if (entry != NONE) {
+      holder.replacer.releaseEntry(entry);
+    }
+  }
+
+  /** Replaces or releases the old entry. Returns false if the response's lease is still behind. */
+  private boolean tryFinish(Candidate candidate) {
+    int entry = findValidEntry(candidate.grantId());
+    if (!migration.isStopped()
+        && entry != NONE
+        && !holder.replacer.tryReplace(holder.entries.getHandle(entry), candidate.response())) {
+      return false;
+    }
+    window.release();
+    if (findValidEntry(candidate.grantId()) != NONE) {
+      scheduleRetry(candidate.grantId(), candidate.attemptCount()); // The response became unusable.
+    }
+    return true;
+  }
+
+  private void scheduleRetry(long grantId, int attemptCount) {
+    long delayNs = INITIAL_RETRY_DELAY_NS << Math.min(attemptCount - 1, MAX_RETRY_DOUBLINGS);
+    retries.add(new Retry(grantId, attemptCount, manager.clock.getMonotonicNs() + delayNs));
+  }
+}
