@@ -191,6 +191,9 @@ public sealed interface Frame {
   /** The answer to the oldest unanswered {@link Ping}. */
   record Pong() implements Frame {}
 
+  /** Holder to grantor: the answer to its {@link Ping} (R21). */
+  record HolderPong(boolean hasCallers) implements Frame {}
+
   /** Grantor to holder: the grantor is draining. Send no more requests, and close the link. */
   record GoAway() implements Frame {}
 

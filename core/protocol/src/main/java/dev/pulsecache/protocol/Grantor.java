@@ -198,7 +198,7 @@ final class Grantor implements ResponseTable.Owner {
         grant != NONE;
         grant = grantsByResult.getNext(grant)) {
       GrantorLink link = getLink(grant);
-      if (!link.supportsSuspension()) {
+      if (!link.hasWireVersion(3)) {
         revoke(result);
         return;
       }
@@ -315,6 +315,7 @@ final class Grantor implements ResponseTable.Owner {
     boolean hasLapsedGrants = grants.hasAnyTimedOut(nowNs);
     if (shouldScanLinks) {
       links.values().removeIf(this::removeIfUnused);
+      HolderMonitor.updateOutliers(links.values(), nowNs);
       for (GrantorLink link : links.values()) {
         link.tick(nowNs);
         hasLapsedGrants |= link.grantCount > 0 && link.hasLapsed(nowNs);

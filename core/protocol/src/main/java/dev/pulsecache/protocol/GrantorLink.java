@@ -8,6 +8,8 @@ public final class GrantorLink extends ProtocolLink {
   /** The last lease limits sent, on the grantor's clock, and the heights of all saved responses. */
   final Deadlines sentLimits = new Deadlines();
 
+  final HolderMonitor monitor = new HolderMonitor(this);
+
   int grantCount;
 
   /** The id that the holder gave this link, or null before its first frame (R18). */
@@ -22,7 +24,7 @@ public final class GrantorLink extends ProtocolLink {
   private boolean isRetired;
   private boolean isLeased;
 
-  /** Whether the holder has stopped sending, so that it gets neither leases nor grants (R9). */
+  /** Whether the holder has stopped answering, so that it gets neither leases nor grants (R9). */
   private boolean isSilent;
 
   /** The samples after the one that asked for the lease. */
@@ -61,7 +63,7 @@ public final class GrantorLink extends ProtocolLink {
       reason = ((Outcome.Unsaved) outcome).reason();
     } else if (request.kind() != RequestKind.READ || !isLeased()) {
       reason = UnsavedReason.NOT_REQUESTED;
-    } else if (!result.isActive()) {
+    } else if (!result.isActive() || monitor.isOutlier()) {
       reason = result.isValid() ? UnsavedReason.LEASE_BEHIND : UnsavedReason.INVALIDATED;
     } else if (!manager.budget.hasDependencyCapacity(
         (1L + result.guards.length) * GrantTable.RECORD_BYTES)) {
@@ -129,11 +131,12 @@ public final class GrantorLink extends ProtocolLink {
       case Frame.Keep keep -> manager.grantor.awaitedResults.handleKeep(this, keep.grantId());
       case Frame.ClockSample sample -> handleClockSample(sample.timestampNs(), nowNs);
       case Frame.Identify identify when holderLinkId == null -> holderLinkId = identify.linkId();
+      case Frame.HolderPong pong -> monitor.handlePong(pong, nowNs);
       case Frame.EndLease _ -> isLeased = false;
       case Frame.Retire retire -> manager.grantor.retireLinks(retire.linkIds());
       default -> rejectFrame(frame);
     }
-    if (isSilent) {
+    if (isSilent && !monitor.isUnreachable(nowNs)) {
       manager.registerLink(this, this::endSilence);
     }
   }
@@ -182,6 +185,7 @@ public final class GrantorLink extends ProtocolLink {
   }
 
   void enqueueInvalidation(long grantId) {
+    monitor.recordInvalidation(grantId);
     enqueueGrantId(pendingInvalidations, grantId);
   }
 
@@ -216,7 +220,11 @@ public final class GrantorLink extends ProtocolLink {
   }
 
   void tick(long nowNs) {
-    if (isLeased && !isClosed && getSilenceNs(nowNs) > manager.settings.getSilenceTimeoutNs()) {
+    monitor.tick(nowNs);
+    if (isLeased
+        && !isClosed
+        && (getSilenceNs(nowNs) > manager.settings.getSilenceTimeoutNs()
+            || monitor.isUnreachable(nowNs))) {
       isSilent = true;
       if (isRegistered && haveLimitsPassed(nowNs)) {
         manager.unregisterLink(this);

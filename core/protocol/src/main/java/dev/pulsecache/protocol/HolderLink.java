@@ -230,6 +230,7 @@ public final class HolderLink extends ProtocolLink {
       case Frame.Suspend suspend ->
           scheduleSuspension(suspend.grantIds(), SUSPENDED_BY_INPUT, true);
       case Frame.Resume resume -> scheduleSuspension(resume.grantIds(), SUSPENDED_BY_INPUT, false);
+      case Frame.Ping _ -> send(new Frame.HolderPong(!manager.grantor.links.isEmpty()));
       case Frame.Guard guard -> installGuard(guard);
       case Frame.Probe probe -> cache.earlyCutoff.handleProbe(this, probe);
       case Frame.Reclaimed reclaimed when !reclaimListeners.isEmpty() ->

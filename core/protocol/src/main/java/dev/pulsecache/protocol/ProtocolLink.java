@@ -52,8 +52,8 @@ public abstract sealed class ProtocolLink permits GrantorLink, HolderLink {
 
   abstract void handleClose();
 
-  final boolean supportsSuspension() {
-    return sink.getWireVersion() >= 3;
+  final boolean hasWireVersion(int minVersion) {
+    return sink.getWireVersion() >= minVersion;
   }
 
   final void send(Frame frame) {

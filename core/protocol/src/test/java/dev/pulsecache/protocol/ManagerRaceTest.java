@@ -151,7 +151,7 @@ class ManagerRaceTest {
     advanceMs(600);
     assertThat(saveResult(createKey("recovering"), entry)).isInstanceOf(CachedResponse.class);
 
- advanceMs(1000);
+    advanceMs(1000);
     assertUnsaved(saveResult(createKey("other"), entry), UnsavedReason.LEASE_BEHIND);
   }
 

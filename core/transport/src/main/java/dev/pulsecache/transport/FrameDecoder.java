@@ -83,6 +83,7 @@ final class FrameDecoder {
       case FrameHeader.KEEP -> new Frame.Keep(input.readLong());
       case FrameHeader.PING -> new Frame.Ping();
       case FrameHeader.PONG -> new Frame.Pong();
+      case FrameHeader.HOLDER_PONG -> new Frame.HolderPong(input.readBoolean());
       case FrameHeader.GO_AWAY -> new Frame.GoAway();
       case FrameHeader.CONGESTION -> new Frame.Congestion(input.readLong(), input.readInt());
       case FrameHeader.END_LEASE -> new Frame.EndLease();

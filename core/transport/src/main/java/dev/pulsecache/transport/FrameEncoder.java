@@ -60,6 +60,8 @@ final class FrameEncoder {
           writeBatch(output, FrameHeader.RECLAIMED, grantIds, null);
       case Frame.Ping _ -> output.writeInt(FrameHeader.encode(FrameHeader.PING, 0));
       case Frame.Pong _ -> output.writeInt(FrameHeader.encode(FrameHeader.PONG, 0));
+      case Frame.HolderPong(boolean hasCallers) ->
+          output.writeInt(FrameHeader.encode(FrameHeader.HOLDER_PONG, 1)).writeBoolean(hasCallers);
       case Frame.GoAway _ -> output.writeInt(FrameHeader.encode(FrameHeader.GO_AWAY, 0));
       case Frame.Congestion(long requestId, int sourceId) ->
           output

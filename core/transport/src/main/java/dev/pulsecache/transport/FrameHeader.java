@@ -26,6 +26,7 @@ final class FrameHeader {
   static final int END_LEASE = 24;
   static final int SUSPEND = 25;
   static final int RESUME = 26;
+  static final int HOLDER_PONG = 27;
 
   private FrameHeader() {}
 

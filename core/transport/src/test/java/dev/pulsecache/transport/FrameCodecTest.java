@@ -37,6 +37,7 @@ class FrameCodecTest {
           new Frame.Request(
               Long.MAX_VALUE, RequestKind.WRITE, KEY, -1, "00-trace", new Frame.ClockSample(-7)),
           new Frame.EndLease(),
+          new Frame.HolderPong(true),
           new Frame.Suspend(new long[] {7, 8, 1L << 32}),
           new Frame.Resume(new long[] {8, 7}),
           new Frame.UnsavedResponse(3, Status.OUTCOME_UNKNOWN, new byte[0], UnsavedReason.DISABLED),

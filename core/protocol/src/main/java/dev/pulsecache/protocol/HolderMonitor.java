@@ -1,0 +1,114 @@
+package dev.pulsecache.protocol;
+
+import java.util.Collection;
+import java.util.Comparator;
+
+/**
+ * R21: measures the round trip to one holder, so that writes do not keep waiting for it.
+ *
+ * <p>A late acknowledgement may be the fault of any process above the holder, so it only causes a
+ * ping, which the holder answers itself. A healthy link is never pinged, except for comparison.
+ */
+final class HolderMonitor {
+  private static final long SLOW_ROUND_TRIP_NS = 100_000_000;
+  private static final long FAST_ROUND_TRIP_NS = SLOW_ROUND_TRIP_NS / 2;
+  private static final long NO_GRANT = -1;
+
+  private final GrantorLink link;
+  private final LeaseSettings settings;
+  private long watchedGrantId = NO_GRANT;
+  private long watchStartNs;
+  private boolean isPingOutstanding;
+  private long pingSentNs = Long.MIN_VALUE;
+  private long lastFastNs = Long.MIN_VALUE;
+  private boolean isSlow;
+  private long slowStartNs;
+  private boolean isOutlier;
+
+  HolderMonitor(GrantorLink link) {
+    this.link = link;
+    this.settings = link.manager.settings;
+  }
+
+  /**
+   * Marks the holders that have been slow for two leases, if they are few and another is fast. If
+   * many are slow, the cause is congestion or the grantor, and more misses would make it worse.
+   */
+  static void updateOutliers(Collection<GrantorLink> links, long nowNs) {
+    int slowCount = 0;
+    long lastFastNs = Long.MIN_VALUE;
+    for (GrantorLink link : links) {
+      slowCount += link.monitor.isSlow && link.isLeased() ? 1 : 0;
+      lastFastNs = Math.max(lastFastNs, link.monitor.lastFastNs);
+    }
+    if (slowCount == 0) {
+      return;
+    }
+    for (GrantorLink link : links) {
+      long leaseNs = link.manager.settings.leaseDurationNs();
+      link.monitor.isOutlier =
+          slowCount <= Math.max(1, links.size() / 8)
+              && nowNs < lastFastNs + leaseNs
+              && nowNs - link.monitor.slowStartNs >= 2 * leaseNs
+              && link.monitor.isSlow;
+    }
+    links.stream()
+        .map(link -> link.monitor)
+        .filter(monitor -> !monitor.isSlow && monitor.canPing(nowNs))
+        .min(Comparator.comparingLong(monitor -> monitor.pingSentNs))
+        .ifPresent(monitor -> monitor.sendPing(nowNs));
+  }
+
+  /** Returns whether the holder gets no new grants. */
+  boolean isOutlier() {
+    return isOutlier;
+  }
+
+  /** Returns whether frames do not seem to reach the holder, although its own may still arrive. */
+  boolean isUnreachable(long nowNs) {
+    return isPingOutstanding && nowNs - pingSentNs > settings.leaseDurationNs();
+  }
+
+  void recordInvalidation(long grantId) {
+    if (watchedGrantId == NO_GRANT) {
+      watchedGrantId = grantId;
+      watchStartNs = link.manager.clock.getMonotonicNs();
+    }
+  }
+
+  void handlePong(Frame.HolderPong pong, long nowNs) {
+    isPingOutstanding = false;
+    if (nowNs - pingSentNs < FAST_ROUND_TRIP_NS) {
+      lastFastNs = nowNs;
+    }
+    if (!isSlow) {
+      slowStartNs = pingSentNs;
+    }
+    // Without grants, a holder that has callers would prevent the saves of all of them.
+    isSlow = nowNs - pingSentNs >= SLOW_ROUND_TRIP_NS && !pong.hasCallers();
+    isOutlier &= isSlow;
+  }
+
+  void tick(long nowNs) {
+    if (link.manager.grantor.grants.find(watchedGrantId, link.id) == RecordTable.NONE) {
+      watchedGrantId = NO_GRANT;
+    }
+    boolean isAckLate = watchedGrantId != NO_GRANT && nowNs - watchStartNs >= SLOW_ROUND_TRIP_NS;
+    if ((isAckLate || isSlow) && canPing(nowNs)) {
+      sendPing(nowNs);
+    }
+  }
+
+  private boolean canPing(long nowNs) {
+    return link.isLeased()
+        && link.hasWireVersion(3)
+        && !isPingOutstanding
+        && nowNs >= pingSentNs + settings.leaseDurationNs();
+  }
+
+  private void sendPing(long nowNs) {
+    isPingOutstanding = true;
+    pingSentNs = nowNs;
+    link.send(new Frame.Ping());
+  }
+}

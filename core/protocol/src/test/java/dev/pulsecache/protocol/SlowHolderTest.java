@@ -1,0 +1,89 @@
+package dev.pulsecache.protocol;
+
+import static dev.pulsecache.protocol.TestChain.createKey;
+import static dev.pulsecache.protocol.TestChain.createRequest;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A holder that stays slow or unreachable stops delaying writes (R21). */
+class SlowHolderTest {
+  private final TestChain chain = new TestChain(TestChain.LARGE);
+  private final CacheManager holder =
+      new CacheManager(chain.clock, LeaseSettings.DEFAULT, TestChain.LARGE, 100);
+  private final TestChain.Connection connection = chain.new Connection(holder, chain.origin);
+  private final List<TestChain.Pipe> slowPipes = new ArrayList<>(List.of(connection.toGrantor));
+
+  @Test
+  void slowHolderGetsNoGrantsUntilItIsFastAgain() {
+    assertThat(readAndWrite(5)).isInstanceOf(CachedResponse.class);
+    assertThat(readAndWrite(25)).isInstanceOf(Outcome.Unsaved.class);
+
+    slowPipes.clear();
+    assertThat(readAndWrite(12)).isInstanceOf(CachedResponse.class);
+  }
+
+  @Test
+  void holdersThatAreAllSlowKeepGettingGrants() {
+    slowPipes.add(chain.serviceToOrigin.toGrantor);
+
+    assertThat(readAndWrite(30)).isInstanceOf(CachedResponse.class);
+  }
+
+  @Test
+  void slowHolderWithCallersKeepsGettingGrants() {
+    holder.openGrantorLink(new TestChain.Pipe(), "caller");
+
+    assertThat(readAndWrite(30)).isInstanceOf(CachedResponse.class);
+  }
+
+  @Test
+  void holderThatSendsButDoesNotReceiveLosesItsLease() {
+    readRow("first");
+    readRow("second");
+    connection.toHolder.isPaused = true;
+    chain.beginWrite("first");
+    for (int step = 0; step < 22; step++) {
+      advance200Ms();
+    }
+
+    var isReady = chain.beginWrite("second");
+    chain.runUntilIdle();
+    assertThat(isReady).isTrue();
+  }
+
+  /** Returns the outcome of the last read. */
+  private Outcome readAndWrite(int repetitionCount) {
+    for (int repetition = 0; repetition < repetitionCount; repetition++) {
+      readRow("row");
+      WriteBarrier barrier =
+          chain.origin.beginWrite(List.of(createKey("row").getArgument()), () -> {});
+      slowPipes.forEach(pipe -> pipe.isPaused = true);
+      advance200Ms();
+      // Frames are delivered only after a further delay in which nothing is sent.
+      chain.clock.nowNs += 100_000_000;
+      slowPipes.forEach(pipe -> pipe.isPaused = false);
+      chain.runUntilIdle();
+      barrier.release();
+    }
+    return readRow("row");
+  }
+
+  private Outcome readRow(String row) {
+    CallKey key = createKey(row);
+    connection.downstream.prepareRead();
+    chain.origin.read(
+        connection.upstream, createRequest(key), key.getArgument(), () -> new byte[1]);
+    chain.origin.runPendingWork();
+    return connection.receiveResponse(key);
+  }
+
+  private void advance200Ms() {
+    holder.tick();
+    holder.runPendingWork();
+    chain.advanceMs(200);
+    holder.runPendingWork();
+  }
+}
