@@ -31,8 +31,15 @@ final class Benchmark {
   private static final int CATALOG_PORT = 8082;
   private static final int CATALOG_ADMIN_PORT = 9002;
 
-  /** A cold workload reads each product in turn, and empties the cache before each pass. */
-  private record Workload(String name, String readPath, int readPercent, boolean isCold) {
+  /**
+   * A cold workload reads each product in turn, and empties the cache before each pass. The starter
+   * then tracks few of the misses, unless {@code mode} is {@code SHADOW}.
+   */
+  private record Workload(String name, String readPath, int readPercent, boolean isCold, String mode) {
+    Workload(String name, String readPath, int readPercent) {
+      this(name, readPath, readPercent, false, "ON");
+    }
+
     boolean isChain() {
       return readPath.equals("/offers/");
     }
@@ -40,15 +47,16 @@ final class Benchmark {
 
   private static final List<Workload> WORKLOADS =
       List.of(
-          new Workload("no annotation", "/uncached-products/", 100, false),
-          new Workload("misses only", "/products/", 100, true),
-          new Workload("writes only", "/products/", 0, false),
-          new Workload("50% reads", "/products/", 50, false),
-          new Workload("70% reads", "/products/", 70, false),
-          new Workload("85% reads", "/products/", 85, false),
-          new Workload("95% reads", "/products/", 95, false),
-          new Workload("100% reads", "/products/", 100, false),
-          new Workload("chain, 85%", "/offers/", 85, false));
+          new Workload("no annotation", "/uncached-products/", 100),
+          new Workload("misses only", "/products/", 100, true, "ON"),
+          new Workload("tracked misses", "/products/", 100, true, "SHADOW"),
+          new Workload("writes only", "/products/", 0),
+          new Workload("50% reads", "/products/", 50),
+          new Workload("70% reads", "/products/", 70),
+          new Workload("85% reads", "/products/", 85),
+          new Workload("95% reads", "/products/", 95),
+          new Workload("100% reads", "/products/", 100),
+          new Workload("chain, 85%", "/offers/", 85));
 
   private record Result(double requestsPerS, double hitRate) {}
 
@@ -101,6 +109,7 @@ final class Benchmark {
   }
 
   private Result runWorkload(Workload workload, String host, int durationS) throws Exception {
+    setMode(host, workload.mode);
     var writeCount = new LongAdder();
     var hitCount = new LongAdder();
     var readCount = new AtomicInteger();
@@ -116,8 +125,9 @@ final class Benchmark {
                 continue;
               }
               int index = readCount.getAndIncrement() % PRODUCT_COUNT;
-              if (workload.isCold && index == 0 && !host.equals(baselineHost)) {
-                clearCache(host);
+              if (workload.isCold && index == 0) {
+                setMode(host, "OFF"); // Drops the service's grants as well as its results.
+                setMode(host, workload.mode);
               }
               hitCount.add(readProduct(connection, workload, workload.isCold ? index + 1 : chooseId()) ? 1 : 0);
             }
@@ -155,11 +165,10 @@ final class Benchmark {
     return response.isHit();
   }
 
-  /** Switching a whole service off drops its grants as well as its results. */
-  private static void clearCache(String host) throws IOException {
-    for (String mode : List.of("\"OFF\"", "null")) {
+  private void setMode(String host, String mode) throws IOException {
+    if (!host.equals(baselineHost)) {
       try (var admin = new LoadConnection(host, CATALOG_ADMIN_PORT)) {
-        admin.sendRequest("POST", "/cache/modes", "{\"target\": \"catalog\", \"mode\": " + mode + "}");
+        admin.sendRequest("POST", "/cache/modes", "{\"target\": \"catalog\", \"mode\": \"" + mode + "\"}");
       }
     }
   }

@@ -14,6 +14,7 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ThreadLocalRandom;
 import org.aopalliance.intercept.MethodInvocation;
 import org.jspecify.annotations.Nullable;
 import org.springframework.http.HttpHeaders;
@@ -83,6 +84,7 @@ final class MethodCall {
     Lookup lookup = thread.callUnobserved(() -> lookUpResult(isRendered));
     if (lookup.output != null && endpoint.results.admitHit(lookup.inputs.getInitialKey())) {
       byte[] key = lookup.inputs.getInitialKey();
+      endpoint.budget.recordHit(key);
       if (!endpoint.recentCalls.containsKey(key)) {
         endpoint.recentCalls.addCall(
             key, formatArguments(), method.inputList.getInputs(), MethodRun.SAVED_STATE);
@@ -97,7 +99,7 @@ final class MethodCall {
             completion,
             /* isAudit= */ lookup.output != null);
     if (lookup.cause != null) {
-      run.scope.markUncacheable(lookup.cause);
+      run.skipTracking(lookup.cause);
     }
     Object result = run.callRecorded(invocation::proceed);
     if (lookup.cause != null) {
@@ -169,6 +171,11 @@ final class MethodCall {
     }
     var inputs = new RecordedInputs(method.inputList, source, requireNonNull(arguments));
     byte[] output = endpoint.results.findResult(inputs.getInitialKey());
+    if (output == null
+        && endpoint.results.getMode() == CacheMode.ON
+        && !endpoint.budget.shouldTrack(inputs.getInitialKey(), ThreadLocalRandom.current())) {
+      return new Lookup(inputs, MissCause.RARELY_REUSED, null);
+    }
     if (output == null && endpoint.awaitOtherRun(inputs.getInitialKey(), completion)) {
       // The other run may have added inputs to the key.
       inputs = new RecordedInputs(method.inputList, source, arguments);

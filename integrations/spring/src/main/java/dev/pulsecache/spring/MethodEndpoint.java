@@ -28,6 +28,7 @@ final class MethodEndpoint {
   final String name;
   final EmbeddedEndpoint results;
   final RecentCalls recentCalls = new RecentCalls();
+  final TrackingBudget budget = new TrackingBudget();
 
   private final List<MeterRegistry> registries;
   private final Set<String> loggedTags = ConcurrentHashMap.newKeySet();

@@ -6,6 +6,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pulsecache.bridge.ApplicationBridge;
 import dev.pulsecache.bridge.CachePolicy;
 import dev.pulsecache.bridge.UncachedReason;
+import dev.pulsecache.config.CacheMode;
 import dev.pulsecache.http.Outcomes;
 import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.runtime.integration.EmbeddedEndpoint;
@@ -76,6 +77,12 @@ final class MethodRun {
     scope.inputs = inputs;
     HttpServletRequest original = inputs.source.request();
     request = original == null ? null : new RecordingRequest(original, inputs, scope);
+  }
+
+  /** Declares before the run that it will not be saved, so its callees need not be either. */
+  void skipTracking(MissCause cause) {
+    scope.markUncacheable(cause);
+    run.getContext().markUnsaved(cause.reason());
   }
 
   /** Runs {@code task} as a part of this run. An exception ends the run. */
@@ -182,6 +189,14 @@ final class MethodRun {
     MissCause cause = scope.close();
     UnsavedReason reason = saveOutput(key, output, cause);
     endpoint.completeRun(inputs.getInitialKey(), completion, reason == null || isAudit);
+    if (!isAudit
+        && (reason == null
+            || reason == UnsavedReason.INVALIDATED
+            || reason == UnsavedReason.WRITE_IN_PROGRESS
+            || reason == UnsavedReason.OUT_OF_BUDGET)
+        && endpoint.results.getMode() == CacheMode.ON) {
+      endpoint.budget.recordTrackedRun(key);
+    }
     String status = "pulse; fwd=miss; stored";
     String state = SAVED_STATE;
     if (cause != null) {
@@ -203,8 +218,8 @@ final class MethodRun {
   /** Returns why the node did not save {@code output}, or null. The response needs no node. */
   private @Nullable UnsavedReason saveOutput(byte[] key, byte[] output, @Nullable MissCause cause) {
     try {
-      return run.finish(key, output, cause == null ? null : cause.reason())
-          .get(SAVE_TIMEOUT_MS, TimeUnit.MILLISECONDS);
+      var saving = run.finish(key, output, cause == null ? null : cause.reason());
+      return cause == null ? saving.get(SAVE_TIMEOUT_MS, TimeUnit.MILLISECONDS) : cause.reason();
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
       return UnsavedReason.ERROR;

@@ -70,6 +70,11 @@ record MissCause(String tag, String description, UnsavedReason reason) {
       new MissCause(
           "new_input", "a concurrent run added an input to its key", UnsavedReason.NOT_REQUESTED);
 
+  static final MissCause RARELY_REUSED =
+      new MissCause(
+          "rarely_reused",
+          "its recent results had too few hits to pay for their tracking",
+          UnsavedReason.NOT_REQUESTED);
   static final MissCause UNOBSERVED_STATE =
       new MissCause(
           "new_input",

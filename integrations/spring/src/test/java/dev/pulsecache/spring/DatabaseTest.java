@@ -20,6 +20,7 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import javax.sql.DataSource;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -73,6 +74,19 @@ class DatabaseTest {
     back.getBean("dataSource", HikariDataSource.class).getHikariPoolMXBean().softEvictConnections();
     assertThat(getCacheStatus(sendGet(back, "/native-price"))).doesNotContain("external_call");
     assertThat(waitForHit(back, "/native-price")).isEqualTo("100");
+  }
+
+  @Test
+  void stopsTrackingKeyUntilItIsReadMoreOftenThanWritten() {
+    var cents = new AtomicInteger(100);
+    waitUntil(
+        () -> {
+          setPrice(cents.incrementAndGet());
+          ResponseEntity<String> response = sendGet(back, "/price/often-written");
+          assertThat(response.getBody()).isEqualTo(cents.toString());
+          return getCacheStatus(response).endsWith("detail=rarely_reused");
+        });
+    assertThat(waitForHit(back, "/price/often-written")).isEqualTo(cents.toString());
   }
 
   @Test

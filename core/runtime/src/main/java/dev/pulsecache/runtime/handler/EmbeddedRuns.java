@@ -142,7 +142,7 @@ public final class EmbeddedRuns implements EmbeddedEndpoint {
         readSet.markUnsaved(UnsavedReason.UNTRACKED_INPUT);
       } else if (endpoint.mode == CacheMode.OFF) {
         readSet.markUnsaved(UnsavedReason.DISABLED);
-      } else if (isAudit || !endpoint.reuseFilter.admitMiss(key)) {
+      } else if (isAudit) {
         readSet.markUnsaved(UnsavedReason.NOT_REQUESTED);
       } else if (endpoint.mode == CacheMode.SHADOW) {
         readSet.expireAt(Expiry.NEVER_SERVABLE);

@@ -1,0 +1,72 @@
+package dev.pulsecache.spring;
+
+import java.nio.ByteBuffer;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.random.RandomGenerator;
+
+/**
+ * Decides before a run whether tracking its queries is likely to pay off. Thread-safe; a race only
+ * loses an update. See journal/spring-cost.md.
+ *
+ * <p>Each recent key has a balance, to which a hit adds 1 and from which a tracked run subtracts
+ * its cost. With a negative balance, only a random sample of the key's runs is tracked. The
+ * endpoint has a balance too, whose sign decides that of a new key.
+ */
+final class TrackingBudget {
+  private static final int RUN_COST = 2;
+  private static final int MIN_KEY_BALANCE = -2;
+  private static final int MAX_KEY_BALANCE = 16;
+  private static final int MIN_ENDPOINT_BALANCE = -256;
+  private static final int MAX_ENDPOINT_BALANCE = 8192;
+  private static final int SAMPLING_INTERVAL = 16;
+  private static final int SLOT_COUNT = 1 << 14;
+
+  private final AtomicInteger endpointBalance = new AtomicInteger(MAX_ENDPOINT_BALANCE);
+
+  /** Each has a key's fingerprint in its upper 24 bits, and its balance in the lower 8. */
+  private final AtomicIntegerArray slots = new AtomicIntegerArray(SLOT_COUNT);
+
+  /** {@code key} is a digest of at least 8 bytes. */
+  boolean shouldTrack(byte[] key, RandomGenerator random) {
+    return getBalance(key) >= 0 || random.nextInt(SAMPLING_INTERVAL) == 0;
+  }
+
+  void recordHit(byte[] key) {
+    addToBalances(key, 1);
+  }
+
+  void recordTrackedRun(byte[] key) {
+    addToBalances(key, -RUN_COST);
+  }
+
+  private int getBalance(byte[] key) {
+    int slot = slots.get(getSlotIndex(key));
+    if ((slot & ~0xff) == getFingerprint(key)) {
+      return (byte) slot;
+    }
+    return endpointBalance.get() >= 0 ? MAX_KEY_BALANCE : MIN_KEY_BALANCE;
+  }
+
+  /** Writes only changed values, so that the hits of a popular key share no written cache line. */
+  private void addToBalances(byte[] key, int amount) {
+    int balance = Math.clamp((long) getBalance(key) + amount, MIN_KEY_BALANCE, MAX_KEY_BALANCE);
+    int slot = getFingerprint(key) | (balance & 0xff);
+    if (slot != slots.get(getSlotIndex(key))) {
+      slots.set(getSlotIndex(key), slot);
+    }
+    int oldTotal = endpointBalance.get();
+    int newTotal = Math.clamp((long) oldTotal + amount, MIN_ENDPOINT_BALANCE, MAX_ENDPOINT_BALANCE);
+    if (newTotal != oldTotal) {
+      endpointBalance.set(newTotal);
+    }
+  }
+
+  private static int getSlotIndex(byte[] key) {
+    return ByteBuffer.wrap(key).getInt(0) & (SLOT_COUNT - 1);
+  }
+
+  private static int getFingerprint(byte[] key) {
+    return ByteBuffer.wrap(key).getInt(Integer.BYTES) & ~0xff;
+  }
+}
