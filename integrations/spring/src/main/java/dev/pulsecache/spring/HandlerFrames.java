@@ -8,7 +8,9 @@ import org.springframework.web.method.support.InvocableHandlerMethod;
 /** Finds out from the stack whether anything but Spring MVC will see a method's return value. */
 final class HandlerFrames {
   private static final StackWalker WALKER =
-      StackWalker.getInstance(Set.of(StackWalker.Option.DROP_METHOD_INFO), 24);
+      StackWalker.getInstance(
+          Set.of(StackWalker.Option.DROP_METHOD_INFO, StackWalker.Option.RETAIN_CLASS_REFERENCE),
+          14);
 
   /** Proxy machinery, and advice that never reads a return value. */
   private static final List<String> TRANSPARENT_PREFIXES =
@@ -22,6 +24,14 @@ final class HandlerFrames {
           "org.springframework.security.config.annotation.method.configuration.DeferringMethodInterceptor",
           "org.springframework.validation.beanvalidation.MethodValidationInterceptor");
 
+  private static final ClassValue<Boolean> IS_TRANSPARENT =
+      new ClassValue<>() {
+        @Override
+        protected Boolean computeValue(Class<?> type) {
+          return isTransparent(type.getName());
+        }
+      };
+
   private HandlerFrames() {}
 
   /** Returns whether only transparent frames separate the starter's advice from Spring MVC. */
@@ -29,11 +39,11 @@ final class HandlerFrames {
     return WALKER.walk(
         frames ->
             frames
-                .map(StackWalker.StackFrame::getClassName)
-                .dropWhile(name -> !name.startsWith("org.springframework.aop."))
-                .dropWhile(HandlerFrames::isTransparent)
+                .<Class<?>>map(StackWalker.StackFrame::getDeclaringClass)
+                .dropWhile(type -> !IS_TRANSPARENT.get(type))
+                .dropWhile(IS_TRANSPARENT::get)
                 .findFirst()
-                .filter(InvocableHandlerMethod.class.getName()::equals)
+                .filter(InvocableHandlerMethod.class::equals)
                 .isPresent());
   }
 

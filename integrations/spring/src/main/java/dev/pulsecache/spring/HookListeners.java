@@ -15,14 +15,13 @@ final class HookListeners {
       case TASK_SUBMISSION -> ScopedTask::handleSubmission;
       case TASK_START -> ScopedTask::handleStart;
       case TASK_END -> ScopedTask::handleEnd;
+      case THREAD_LOCAL_READ -> (variable, _) -> handleVariable(variable, /* isRead= */ true);
+      case THREAD_LOCAL_WRITE -> (variable, _) -> handleVariable(variable, /* isRead= */ false);
       default -> (receiver, argument) -> handleEvent(hook, receiver, argument);
     };
   }
 
   private static void handleEvent(Hook hook, @Nullable Object receiver, @Nullable Object argument) {
-    if (ThreadState.isOwnVariable(receiver)) {
-      return; // Ends the recursion through ThreadState.find().
-    }
     ThreadState state = ThreadState.find();
     if (hook == Hook.NETWORK_IO
         && mayWorkForOthers(state)
@@ -34,9 +33,7 @@ final class HookListeners {
     }
     state.ignoresEvents = true;
     try {
-      if (receiver instanceof ThreadLocal<?> variable) {
-        recordVariable(state, variable, hook == Hook.THREAD_LOCAL_READ);
-      } else if (hook == Hook.MDC_READ) {
+      if (hook == Hook.MDC_READ) {
         recordMdcRead(state, (String) argument);
       } else if (state.scope.findContext() != null) {
         recordContextRead(state.scope, hook, receiver, argument);
@@ -59,6 +56,21 @@ final class HookListeners {
         || name.equals("pulse-postgres-monitor")
         || name.equals("pulse-resolver")
         || name.startsWith("pulse-dns-"));
+  }
+
+  /** The most frequent event, so it has a listener of its own. */
+  private static void handleVariable(@Nullable Object receiver, boolean isRead) {
+    if (!ThreadState.isOwnVariable(receiver)) { // Ends the recursion through ThreadState.find().
+      ThreadState state = ThreadState.find();
+      if (state != null && !state.ignoresEvents && receiver instanceof ThreadLocal<?> variable) {
+        state.ignoresEvents = true;
+        try {
+          recordVariable(state, variable, isRead);
+        } finally {
+          state.ignoresEvents = false;
+        }
+      }
+    }
   }
 
   private static void recordVariable(ThreadState state, ThreadLocal<?> variable, boolean isRead) {

@@ -6,40 +6,30 @@ import java.lang.reflect.Proxy;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.Statement;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.springframework.aop.support.AopUtils;
 import org.springframework.util.ReflectionUtils;
 
 /**
- * Tells the {@link ThreadState} about a connection of a data source bean: that it is open, that its
- * I/O is accounted for, and whether its statements reach the tracked data source. I/O through any
- * other JDBC object counts as untracked.
+ * Tells the {@link ThreadState} that the I/O of a data source bean's connection is accounted for,
+ * and whether its statements reach the tracked data source. I/O through any other JDBC object,
+ * including a connection that was opened before the run, counts as untracked.
  */
-final class ObservedConnection {
-  private final Connection connection;
-  private final boolean isTracked;
-  private final @Nullable ThreadState owner = ThreadState.find();
-  private final AtomicBoolean isClosed = new AtomicBoolean();
-
-  private ObservedConnection(Connection connection, boolean isTracked) {
-    this.connection = connection;
-    this.isTracked = isTracked;
-    if (owner != null) {
-      owner.openConnectionCount.incrementAndGet();
-    }
-  }
-
+record ObservedConnection(Connection connection, boolean isTracked) {
   static Connection wrapConnection(Connection connection, boolean isTracked) {
-    var observed = new ObservedConnection(connection, isTracked);
-    return createProxy(Connection.class, observed::invokeConnection);
+    ThreadState thread = ThreadState.find();
+    if (thread == null) {
+      return connection;
+    }
+    thread.addConnection(connection);
+    return thread.task == null && thread.scope.findContext() == null
+        ? connection
+        : createProxy(
+            Connection.class, new ObservedConnection(connection, isTracked)::invokeConnection);
   }
 
   private @Nullable Object invokeConnection(Object proxy, Method method, Object[] arguments)
       throws Throwable {
-    if (method.getName().equals("close") && owner != null && !isClosed.getAndSet(true)) {
-      owner.openConnectionCount.decrementAndGet();
-    }
     Object result = invokeMethod(connection, method, arguments);
     return result instanceof Statement statement
         ? wrapStatement(statement, method.getReturnType(), proxy)
@@ -87,7 +77,11 @@ final class ObservedConnection {
 
   private static @Nullable Object invokeMethod(
       Object target, Method method, @Nullable Object[] arguments) throws Throwable {
-    return callDriver(() -> AopUtils.invokeJoinpointUsingReflection(target, method, arguments));
+    return callDriver(
+        () ->
+            target instanceof Proxy
+                ? Proxy.getInvocationHandler(target).invoke(target, method, arguments)
+                : AopUtils.invokeJoinpointUsingReflection(target, method, arguments));
   }
 
   /** Records every failure, since the application may catch it and return a fallback. */

@@ -25,7 +25,7 @@ record PersistenceState(List<@Nullable Object> settings, @Nullable MissCause cau
   private static final boolean HAS_HIBERNATE = isPresent("org.hibernate.Session");
 
   static PersistenceState readState(ThreadState thread) {
-    if (thread.openConnectionCount.get() > 0 || (HAS_TRANSACTIONS && Transactions.isActive())) {
+    if (thread.hasOpenConnection() || (HAS_TRANSACTIONS && Transactions.isActive())) {
       return new PersistenceState(List.of(), MissCause.OPEN_CONNECTION);
     }
     return HAS_JPA ? Sessions.readState() : EMPTY;

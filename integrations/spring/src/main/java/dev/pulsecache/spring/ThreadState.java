@@ -1,12 +1,13 @@
 package dev.pulsecache.spring;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,9 +16,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class ThreadState {
   private static final ThreadLocal<@Nullable ThreadState> CURRENT = new ThreadLocal<>();
-
-  /** A connection may be closed on another thread. */
-  final AtomicInteger openConnectionCount = new AtomicInteger();
 
   TrackingScope scope = TrackingScope.DETACHED;
 
@@ -47,6 +45,7 @@ final class ThreadState {
 
   boolean ignoresEvents;
 
+  private final List<Connection> connections = new ArrayList<>();
   private final boolean isRequest;
   private final @Nullable ThreadState previous = CURRENT.get();
   private final Set<ThreadLocal<?>> usedThreadLocals =
@@ -151,6 +150,24 @@ final class ThreadState {
       return task.call();
     } finally {
       ignoresEvents = previous;
+    }
+  }
+
+  void addConnection(Connection connection) {
+    connections.removeIf(ThreadState::isClosed);
+    connections.add(connection);
+  }
+
+  boolean hasOpenConnection() {
+    connections.removeIf(ThreadState::isClosed);
+    return !connections.isEmpty();
+  }
+
+  private static boolean isClosed(Connection connection) {
+    try {
+      return connection.isClosed();
+    } catch (SQLException _) {
+      return false;
     }
   }
 
