@@ -27,7 +27,10 @@ record DataSourcePostProcessor(
     }
     EmbeddedNode node = nodeProvider.getObject();
     boolean isTracked = beanName.equals(properties.getObject().dataSource());
-    return wrapDataSource(dataSource, node, isTracked ? node.createTracker(dataSource) : null);
+    return wrapDataSource(
+        dataSource,
+        node,
+        isTracked ? node.createTracker(dataSource, properties.getObject().poolSettings()) : null);
   }
 
   /** {@code tracker} is null for a data source of another database. */

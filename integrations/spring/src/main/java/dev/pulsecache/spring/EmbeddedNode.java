@@ -17,6 +17,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -73,8 +74,8 @@ final class EmbeddedNode implements MeterBinder, AutoCloseable {
   }
 
   /** Returns the tracker of the application's database, which is closed with this node. */
-  PostgresTracker createTracker(DataSource dataSource) {
-    var newTracker = new PostgresTracker(dataSource);
+  PostgresTracker createTracker(DataSource dataSource, Set<String> poolSettings) {
+    var newTracker = new PostgresTracker(dataSource, poolSettings);
     host.addCloseAction(newTracker::close);
     tracker = newTracker;
     return newTracker;

@@ -2,8 +2,10 @@ package dev.pulsecache.spring;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.springframework.boot.context.properties.ConfigurationProperties;
+import org.springframework.boot.context.properties.bind.DefaultValue;
 
 /**
  * The {@code pulse.*} settings. Cluster-wide settings are in the cluster file.
@@ -11,9 +13,14 @@ import org.springframework.boot.context.properties.ConfigurationProperties;
  * @param clusterFile the path of the cluster file, which is reloaded when it changes
  * @param instanceId this instance's id in that file
  * @param dataSource the bean name of the PostgreSQL primary's data source, or null to track none
+ * @param poolSettings the session settings that its pool changes, such as {@code search_path}
  */
 @ConfigurationProperties("pulse")
-record PulseProperties(String clusterFile, String instanceId, @Nullable String dataSource) {
+record PulseProperties(
+    String clusterFile,
+    String instanceId,
+    @Nullable String dataSource,
+    @DefaultValue Set<String> poolSettings) {
   PulseProperties {
     requireNonNull(clusterFile, "pulse.cluster-file is required unless pulse.enabled is false");
     requireNonNull(instanceId, "pulse.instance-id is required unless pulse.enabled is false");

@@ -11,12 +11,13 @@ import java.util.random.RandomGenerator;
  *
  * <p>Each recent key has a balance, to which a hit adds 1 and from which a tracked run subtracts
  * its cost. With a negative balance, only a random sample of the key's runs is tracked. The
- * endpoint has a balance too, whose sign decides that of a new key.
+ * endpoint has a balance too. While that is negative, a key needs more than its initial balance.
  */
 final class TrackingBudget {
   private static final int RUN_COST = 2;
   private static final int MIN_KEY_BALANCE = -2;
-  private static final int MAX_KEY_BALANCE = 16;
+  private static final int INITIAL_KEY_BALANCE = 16;
+  private static final int MAX_KEY_BALANCE = 32;
   private static final int MIN_ENDPOINT_BALANCE = -256;
   private static final int MAX_ENDPOINT_BALANCE = 8192;
   private static final int SAMPLING_INTERVAL = 16;
@@ -29,7 +30,8 @@ final class TrackingBudget {
 
   /** {@code key} is a digest of at least 8 bytes. */
   boolean shouldTrack(byte[] key, RandomGenerator random) {
-    return getBalance(key) >= 0 || random.nextInt(SAMPLING_INTERVAL) == 0;
+    int minBalance = endpointBalance.get() >= 0 ? 0 : INITIAL_KEY_BALANCE + 1;
+    return getBalance(key) >= minBalance || random.nextInt(SAMPLING_INTERVAL) == 0;
   }
 
   void recordHit(byte[] key) {
@@ -42,10 +44,7 @@ final class TrackingBudget {
 
   private int getBalance(byte[] key) {
     int slot = slots.get(getSlotIndex(key));
-    if ((slot & ~0xff) == getFingerprint(key)) {
-      return (byte) slot;
-    }
-    return endpointBalance.get() >= 0 ? MAX_KEY_BALANCE : MIN_KEY_BALANCE;
+    return (slot & ~0xff) == getFingerprint(key) ? (byte) slot : INITIAL_KEY_BALANCE;
   }
 
   /** Writes only changed values, so that the hits of a popular key share no written cache line. */

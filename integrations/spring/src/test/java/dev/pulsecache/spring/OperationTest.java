@@ -123,6 +123,22 @@ class OperationTest {
     }
   }
 
+  @Test
+  void separatesTenantsWhoseSchemaThePoolSelects() {
+    back.close();
+    TestServices.startBack(
+        "--spring.datasource.type=" + TenantDataSource.class.getName(),
+        "--pulse.pool-settings=search_path");
+    try {
+      assertThat(waitForHit(back, "/price")).isEqualTo("100");
+      assertThat(waitForHit(back, "/price", "Schema", "a")).isEqualTo("1");
+      assertThat(waitForHit(back, "/price", "Schema", "b")).isEqualTo("2");
+    } finally {
+      back.close();
+      TestServices.startBack();
+    }
+  }
+
   /** This pool hands out a connection in the state in which it came back. */
   @Test
   void staysFreshOnTomcatPoolWithoutAutoCommit() {

@@ -47,6 +47,7 @@ final class TestServices implements AutoCloseable {
           """
           CREATE ROLE application LOGIN;
           CREATE ROLE migrator LOGIN;
+          GRANT CREATE ON DATABASE postgres TO migrator;
           GRANT CREATE ON SCHEMA public TO migrator
           """);
       PostgresSchema.installSchema(connection);
