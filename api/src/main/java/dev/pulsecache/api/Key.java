@@ -28,13 +28,11 @@ public final class Key<V> {
   private final Table<V> table;
   private final byte[] bytes;
   private final int partCount;
-  private final int partitionEnd;
 
-  private Key(Table<V> table, byte[] bytes, int partCount, int partitionEnd) {
+  private Key(Table<V> table, byte[] bytes, int partCount) {
     this.table = table;
     this.bytes = bytes;
     this.partCount = partCount;
-    this.partitionEnd = partitionEnd;
   }
 
   static <V> Key<V> encode(Table<V> table, Object[] parts) {
@@ -44,19 +42,16 @@ public final class Key<V> {
     }
     ByteBuffer buffer = ByteBuffer.allocate(capacity);
     buffer.put(table.getName().getBytes(US_ASCII)).put((byte) 0);
-    int partitionEnd = buffer.position();
+
     for (int index = 0; index < parts.length; index++) {
       switch (parts[index]) {
         case Long _, Integer _, Short _, Byte _ ->
             putInteger(buffer, ((Number) parts[index]).longValue());
         default -> putString(buffer, toText(table, parts[index]));
       }
-      if (table.partitionPartCount < 0 || index < table.partitionPartCount) {
-        partitionEnd = buffer.position();
-      }
     }
     byte[] bytes = Arrays.copyOf(buffer.array(), buffer.position());
-    return new Key<>(table, bytes, parts.length, partitionEnd);
+    return new Key<>(table, bytes, parts.length);
   }
 
   /** Returns the key of {@code table} whose {@link #toBytes} is {@code bytes}. */
@@ -66,8 +61,27 @@ public final class Key<V> {
 
   /** Returns the {@link #toString} of the key whose {@link #toBytes} is {@code bytes}. */
   public static String formatEncoded(byte[] bytes) {
-    String tableName = new String(bytes, US_ASCII).split("\0", 2)[0];
+    String tableName = decodeTableName(bytes);
     return tableName + decodeParts(tableName, bytes);
+  }
+
+  /** Returns the table name of the key whose {@link #toBytes} is {@code bytes}. */
+  public static String decodeTableName(byte[] bytes) {
+    return new String(bytes, 0, findTerminator(bytes, 0), US_ASCII);
+  }
+
+  /** Returns the {@link #getPartitionHash} of an encoded key, given its table's count. */
+  public static long computePartitionHash(byte[] bytes, int partitionPartCount) {
+    int start = Math.min(findTerminator(bytes, 0) + 1, bytes.length);
+    int end = start;
+    for (int index = 0; index < partitionPartCount && end < bytes.length; index++) {
+      end =
+          1
+              + (bytes[end] == STRING_TAG
+                  ? findTerminator(bytes, end)
+                  : end + getIntegerLength(bytes[end]));
+    }
+    return PARTITION_HASHER.hashBytesToLong(bytes, start, Math.min(end, bytes.length) - start);
   }
 
   public Table<V> getTable() {
@@ -93,13 +107,12 @@ public final class Key<V> {
 
   /** Returns the hash that selects the shard. It is the same in every process and version. */
   public long getPartitionHash() {
-    int start = table.getName().length() + 1;
-    return PARTITION_HASHER.hashBytesToLong(bytes, start, partitionEnd - start);
+    return computePartitionHash(bytes, table.getPartitionPartCount());
   }
 
   /** Returns whether every key that starts with this one has the same partition hash. */
   public boolean isWithinOnePartition() {
-    return table.partitionPartCount >= 0 && partCount >= table.partitionPartCount;
+    return partCount >= table.getPartitionPartCount();
   }
 
   @Override
@@ -172,11 +185,22 @@ public final class Key<V> {
   private static long readInteger(ByteBuffer buffer, int tag) {
     boolean negative = tag <= NEGATIVE_TAG;
     long value = negative ? -1 : 0;
-    for (int length = negative ? NEGATIVE_TAG - tag : tag - NON_NEGATIVE_TAG;
-        length > 0;
-        length--) {
+    for (int length = getIntegerLength(tag); length > 0; length--) {
       value = (value << Byte.SIZE) | Byte.toUnsignedLong(buffer.get());
     }
     return value;
+  }
+
+  private static int getIntegerLength(int tag) {
+    return tag <= NEGATIVE_TAG ? NEGATIVE_TAG - tag : tag - NON_NEGATIVE_TAG;
+  }
+
+  /** Returns the index of the first zero byte from {@code start}, or the length. */
+  private static int findTerminator(byte[] bytes, int start) {
+    int index = start;
+    while (index < bytes.length && bytes[index] != 0) {
+      index++;
+    }
+    return index;
   }
 }

@@ -9,8 +9,7 @@ public final class Table<V> {
   private final String name;
   private final Codec<V> codec;
 
-  /** The number of leading key parts that select the shard, or -1 for all of them. */
-  final int partitionPartCount;
+  private final int partitionPartCount;
 
   private Table(String name, Codec<V> codec, int partitionPartCount) {
     if (!NAME.matcher(name).matches()) {
@@ -28,13 +27,14 @@ public final class Table<V> {
   }
 
   public static <V> Table<V> of(String name, Codec<V> codec) {
-    return new Table<>(name, codec, -1);
+    return new Table<>(name, codec, Integer.MAX_VALUE);
   }
 
   /**
    * Returns a copy in which the first {@code partCount} parts of a key select its shard, instead of
    * all parts. Keys with equal partition parts are on one shard even if their tables differ, so one
-   * {@link Batch} can change them atomically. Changing the count makes existing rows unreachable.
+   * {@link Batch} can change them atomically. The store records the count at the first write, and
+   * then refuses another.
    */
   public Table<V> withPartitionParts(int partCount) {
     if (partCount < 0) {
@@ -46,6 +46,11 @@ public final class Table<V> {
   /** Returns a key or a scan prefix. Each part is a string, an integer, an enum or a UUID. */
   public Key<V> getKey(Object... parts) {
     return Key.encode(this, parts);
+  }
+
+  /** Returns the argument of {@link #withPartitionParts}, or else {@link Integer#MAX_VALUE}. */
+  public int getPartitionPartCount() {
+    return partitionPartCount;
   }
 
   public String getName() {

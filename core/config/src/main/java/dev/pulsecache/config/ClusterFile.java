@@ -60,6 +60,15 @@ public final class ClusterFile {
     return of(copy);
   }
 
+  /**
+   * Returns a copy that states {@code store.initial_shards}, so that its shard count may change.
+   */
+  public ClusterFile withInitialShardCount(int shardCount) {
+    Map<String, Object> store = copyMapping(document.get("store"));
+    store.put("initial_shards", shardCount);
+    return withField("store", store);
+  }
+
   /** Returns a copy that lists exactly these processes, in place of its counts and lists. */
   public ClusterFile withProcesses(List<? extends ProcessConfig> processes) {
     Map<String, Object> services = copyMapping(document.get("services"));

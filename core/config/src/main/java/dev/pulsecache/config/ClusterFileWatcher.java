@@ -47,7 +47,10 @@ public final class ClusterFileWatcher {
     try {
       ClusterConfig changed = ClusterFile.readResolved(file).getConfig();
       checkUnchanged("name", config.name(), changed.name());
-      checkUnchanged("the shard count", config.store().shardCount(), changed.store().shardCount());
+      checkUnchanged(
+          "store.initial_shards, by default the shard count,",
+          config.store().initialShardCount(),
+          changed.store().initialShardCount());
       listener.accept(changed);
       config = changed;
       logger.info("Reloaded {}", file);

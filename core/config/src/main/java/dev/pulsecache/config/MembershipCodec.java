@@ -1,5 +1,7 @@
 package dev.pulsecache.config;
 
+import static dev.pulsecache.config.StoreConfig.MAX_SHARD_COUNT;
+
 import dev.pulsecache.config.yaml.YamlNode;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -17,7 +19,6 @@ import java.util.regex.Pattern;
 final class MembershipCodec {
   private static final Pattern NAME = Pattern.compile("\\w[\\w-]{0,127}");
   private static final int MAX_LOCAL_INSTANCE_COUNT = 10_000;
-  private static final int MAX_SHARD_COUNT = 1_024;
 
   private final SecurityConfig security;
   private final Set<String> ids = new HashSet<>();
@@ -56,9 +57,17 @@ final class MembershipCodec {
 
   StoreConfig decodeStore(YamlNode node) {
     YamlNode shardsNode = node.get("shards");
-    if (!shardsNode.isList()) {
-      return new StoreConfig(shardsNode.orDefault(1).asInt(0, MAX_SHARD_COUNT), List.of());
-    }
+    List<ShardConfig> shards = shardsNode.isList() ? decodeShards(shardsNode) : List.of();
+    int shardCount =
+        shardsNode.isList() ? shards.size() : shardsNode.orDefault(1).asInt(0, MAX_SHARD_COUNT);
+    YamlNode initialNode = node.get("initial_shards");
+    return new StoreConfig(
+        shardCount,
+        initialNode.isPresent() ? initialNode.asInt(1, MAX_SHARD_COUNT) : shardCount,
+        shards);
+  }
+
+  private List<ShardConfig> decodeShards(YamlNode shardsNode) {
     List<ShardConfig> shards = new ArrayList<>();
     for (YamlNode shard : shardsNode.asList()) {
       int index = shards.size();
@@ -70,7 +79,7 @@ final class MembershipCodec {
       }
       shards.add(new ShardConfig(index, replicas));
     }
-    return new StoreConfig(shards.size(), List.copyOf(shards));
+    return List.copyOf(shards);
   }
 
   static List<Object> encodeInstances(String service, List<? extends ProcessConfig> processes) {

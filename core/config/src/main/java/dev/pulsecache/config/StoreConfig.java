@@ -6,7 +6,10 @@ import java.util.List;
  * The replicated key-value store.
  *
  * @param shardCount zero if the cluster has no store
+ * @param initialShardCount the count with which the store was created; it numbers the partitions
  * @param shards empty if the file gives only a count; the local launcher replaces each count by a
  *     list before it starts a process
  */
-public record StoreConfig(int shardCount, List<ShardConfig> shards) {}
+public record StoreConfig(int shardCount, int initialShardCount, List<ShardConfig> shards) {
+  public static final int MAX_SHARD_COUNT = 1_024;
+}

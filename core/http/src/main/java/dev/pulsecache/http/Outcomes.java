@@ -80,7 +80,7 @@ public final class Outcomes {
       case LIMIT_EXCEEDED -> 413;
       case UNPROCESSABLE -> 422;
       case FAILED -> 500;
-      case OVERLOADED, UNAVAILABLE, NOT_LEADER, SESSION_EXPIRED -> 503;
+      case OVERLOADED, UNAVAILABLE, NOT_LEADER, SESSION_EXPIRED, WRONG_SHARD -> 503;
       case OUTCOME_UNKNOWN -> 504;
     };
   }

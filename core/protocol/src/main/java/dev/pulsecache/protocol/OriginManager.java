@@ -35,6 +35,9 @@ public final class OriginManager extends Manager {
   /** The results for which a barrier waits, so that their fan-out counts for its key. */
   private final Int2ObjectMap<byte[]> writtenKeysByResult = new Int2ObjectOpenHashMap<>();
 
+  /** See {@link #beginRevocation}. */
+  private @Nullable Predicate<byte[]> revokedKeys;
+
   private boolean isStarted;
   private boolean isClosed;
   private long lastCheckNs;
@@ -147,7 +150,7 @@ public final class OriginManager extends Manager {
       return new Outcome.Unsaved(status, body, UnsavedReason.NOT_REQUESTED);
     }
     CallKey key = resultKey.get();
-    return isBlocked(key)
+    return isBlocked(key) || isRevoked(key)
         ? new Outcome.Unsaved(status, body, UnsavedReason.WRITE_IN_PROGRESS)
         : findOrAddResult(key, status, body);
   }
@@ -157,6 +160,11 @@ public final class OriginManager extends Manager {
     return range == null
         ? !blockedKeys.find(resultKey.getArgument()).isEmpty()
         : !blockedKeys.find(range).isEmpty();
+  }
+
+  private boolean isRevoked(CallKey resultKey) {
+    return revokedKeys != null
+        && (KeyRange.fromResultKey(resultKey) != null || revokedKeys.test(resultKey.getArgument()));
   }
 
   private Outcome findOrAddResult(CallKey key, Status status, byte[] body) {
@@ -210,7 +218,9 @@ public final class OriginManager extends Manager {
   }
 
   private long reclaimKey(GrantorLink link, StorePosition position, byte[] key) {
-    return log.getState().isUnchangedSince(position, key) && blockedKeys.find(key).isEmpty()
+    return log.getState().isUnchangedSince(position, key)
+            && blockedKeys.find(key).isEmpty()
+            && (revokedKeys == null || !revokedKeys.test(key))
         ? reclaimedGrants.addGrant(link, key)
         : Frame.Reclaimed.REFUSED;
   }
@@ -266,6 +276,25 @@ public final class OriginManager extends Manager {
       hotKeys.recordBarrier(key, grantor.lastTickNs);
     }
     registry.runWhenPredecessorLapsed(barrier::satisfyPrecondition);
+  }
+
+  /**
+   * R4 for keys that cannot be listed: until {@link #endRevocation}, blocks the saves of the keys
+   * that match {@code filter} and of all scans, and revokes them. {@code onRevoked} runs when
+   * nothing derived from them is servable, and no earlier leader can serve a read.
+   */
+  public void beginRevocation(Predicate<byte[]> filter, Runnable onRevoked) {
+    revokedKeys = filter;
+    var barrier = new WriteBarrier(this, List.of(), onRevoked);
+    barrier.addPrecondition();
+    runStep(
+        () ->
+            registry.runWhenPredecessorLapsed(
+                () -> work.add(new RevocationScan(this, this::isRevoked, barrier))));
+  }
+
+  public void endRevocation() {
+    revokedKeys = null;
   }
 
   /** Returns the number of invalidations and probes of grants in this term. */

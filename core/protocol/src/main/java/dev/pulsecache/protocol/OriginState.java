@@ -75,6 +75,13 @@ public final class OriginState {
     }
   }
 
+  /** Makes every key count as changed, as when some have moved to another shard. */
+  public void recordChangeOfAllKeys() {
+    sequencesByKeyHash.clear();
+    historyStart = ++sequence;
+    term.endSequence = historyStart;
+  }
+
   /** Returns the record that restores this state in a new instance, for a snapshot. */
   public OriginRecord exportRecord() {
     return new OriginRecord(

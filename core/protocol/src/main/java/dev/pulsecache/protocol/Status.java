@@ -29,7 +29,9 @@ public enum Status {
   /** The application did not accept the values of a well-formed request. */
   UNPROCESSABLE,
   /** A key, value, batch or response is above its size limit. The request had no effect. */
-  LIMIT_EXCEEDED;
+  LIMIT_EXCEEDED,
+  /** The shard does not serve the partition. The body is its map, or empty during a move. */
+  WRONG_SHARD;
 
   /** Returns whether a response with this status may be saved. */
   public boolean isCacheable() {

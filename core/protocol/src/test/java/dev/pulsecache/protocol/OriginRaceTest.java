@@ -3,6 +3,7 @@ package dev.pulsecache.protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
@@ -170,6 +171,49 @@ class OriginRaceTest {
     reclaimRow(new StorePosition(99, 0)); // Registers the link.
     reclaimRowWithoutResult();
     assertThat(beginWrite(null)).isFalse();
+  }
+
+  @Test
+  void revocationByFilterWaitsForMatchingGrantsAndAdmitsNoMore() {
+    startServing(0);
+    reclaimRow(new StorePosition(99, 0)); // Registers the link.
+    long grantId = reclaimRowWithoutResult();
+    var isRevoked = new AtomicBoolean();
+
+    origin.beginRevocation(key -> Arrays.equals(key, KEY.getArgument()), () -> isRevoked.set(true));
+    runUntilIdle();
+    assertThat(isRevoked).isFalse();
+    holder.receive(new Frame.Release(new long[] {grantId}));
+    runUntilIdle();
+
+    assertThat(isRevoked).isTrue();
+    assertThat(readRow()).isInstanceOf(Frame.UnsavedResponse.class);
+    assertThat(reclaimRow(log.state.getPosition())).isEqualTo(Frame.Reclaimed.REFUSED);
+    origin.endRevocation();
+    assertThat(readRow()).isInstanceOf(Frame.SavedResponse.class);
+  }
+
+  @Test
+  void revocationByFilterWaitsForThePredecessor() {
+    startServing(LEASE_NS);
+    var isRevoked = new AtomicBoolean();
+
+    origin.beginRevocation(_ -> false, () -> isRevoked.set(true));
+    runUntilIdle();
+
+    assertThat(isRevoked).isFalse();
+    assertThat(readRow()).isInstanceOf(Frame.SavedResponse.class);
+  }
+
+  @Test
+  void changeOfAllKeysEndsOnlyTheEarlierHistory() {
+    startServing(0);
+    StorePosition position = log.state.getPosition();
+
+    log.state.recordChangeOfAllKeys();
+
+    assertThat(reclaimRow(position)).isEqualTo(Frame.Reclaimed.REFUSED);
+    assertThat(reclaimRow(log.state.getPosition())).isNotEqualTo(Frame.Reclaimed.REFUSED);
   }
 
   @Test

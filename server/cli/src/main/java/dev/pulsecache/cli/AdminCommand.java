@@ -50,6 +50,16 @@ abstract class AdminCommand implements Callable<Integer> {
     }
   }
 
+  /** Starts or stops shards of a local cluster. Does nothing if a cluster file was given. */
+  final void resizeLocalStore(int shardCount) throws IOException, InterruptedException {
+    if (configFile == null) {
+      try (LocalCluster cluster = LocalCluster.open(stateDirectory.path)) {
+        cluster.resizeStore(shardCount);
+        cluster.getNotices().forEach(System.out::println);
+      }
+    }
+  }
+
   /** Returns every service instance and store replica. */
   static List<ProcessConfig> resolveProcesses(ClusterConfig config) throws IOException {
     List<ProcessConfig> processes = new ArrayList<>();

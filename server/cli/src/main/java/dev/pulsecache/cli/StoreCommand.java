@@ -3,16 +3,21 @@ package dev.pulsecache.cli;
 import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.config.InvalidInputException;
 import dev.pulsecache.config.ShardConfig;
+import dev.pulsecache.config.StoreConfig;
 import dev.pulsecache.http.AdminClient;
 import dev.pulsecache.launcher.BackupRoutes;
+import dev.pulsecache.launcher.UsageRoute;
 import dev.pulsecache.runtime.NodeOptions;
 import dev.pulsecache.runtime.ServiceNode;
 import dev.pulsecache.store.Backup;
 import dev.pulsecache.store.BackupManifest;
+import dev.pulsecache.store.Reshard;
 import dev.pulsecache.store.Restore;
+import dev.pulsecache.store.ShardUsage;
 import dev.pulsecache.transport.ChannelCustomizer;
 import dev.pulsecache.transport.ChannelFactory;
 import dev.pulsecache.transport.EpollLoop;
+import dev.pulsecache.transport.IoLoop;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
@@ -20,13 +25,18 @@ import java.util.List;
 import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
     name = "store",
-    description = "Backs up or restores the built-in store of a running cluster.",
-    subcommands = {StoreCommand.BackupCommand.class, StoreCommand.RestoreCommand.class})
+    description = "Backs up, restores or reshards the built-in store of a running cluster.",
+    subcommands = {
+      StoreCommand.BackupCommand.class,
+      StoreCommand.RestoreCommand.class,
+      StoreCommand.ReshardCommand.class
+    })
 final class StoreCommand {
   private StoreCommand() {}
 
@@ -36,6 +46,15 @@ final class StoreCommand {
           "--partition-parts %s=%s: expected a count or all".formatted(table, text));
     }
     return text.equalsIgnoreCase("all") ? Integer.MAX_VALUE : Integer.parseInt(text);
+  }
+
+  private static ServiceNode startClient(IoLoop loop, ClusterConfig config) {
+    return ServiceNode.startClient(
+        loop,
+        config,
+        "store-command",
+        NodeOptions.DEFAULT.withChannelFactory(
+            ChannelFactory.create(config, ChannelCustomizer.NONE)));
   }
 
   private static List<ShardConfig> getShards(ClusterConfig config) {
@@ -58,10 +77,7 @@ final class StoreCommand {
       List<ShardConfig> shards = getShards(config);
       BackupManifest manifest =
           Backup.writeBackup(
-              directory,
-              config.name(),
-              shards.size(),
-              index -> BackupRoutes.findLeader(client, shards.get(index)));
+              directory, config, index -> BackupRoutes.findLeader(client, shards.get(index)));
       System.out.printf(
           "Saved %,d rows as of %s in %s%n", manifest.getRowCount(), manifest.time(), directory);
       return ExitCode.OK;
@@ -80,31 +96,85 @@ final class StoreCommand {
         description = "Overwrite or delete the store's rows. Without it, the store must be empty.")
     private boolean mayReplace;
 
+    @Mixin private PartCountOption partCounts = new PartCountOption();
+
     @Option(
-        names = "--partition-parts",
-        paramLabel = "TABLE=N",
-        description =
-            "A table's argument of withPartitionParts, or all. Needed for another shard count, if the backup does not show it.")
-    private Map<String, String> partitionParts = new LinkedHashMap<>();
+        names = "--repartition",
+        description = "Change the tables of --partition-parts to those counts.")
+    private boolean mayRepartition;
 
     @Override
     int execute(ClusterConfig config, AdminClient client) throws IOException {
-      var _ = getShards(config);
-      Map<String, Integer> partCounts = new LinkedHashMap<>();
-      partitionParts.forEach((table, text) -> partCounts.put(table, parsePartCount(table, text)));
-      NodeOptions options =
-          NodeOptions.DEFAULT.withChannelFactory(
-              ChannelFactory.create(config, ChannelCustomizer.NONE));
+      List<ShardUsage> usages = UsageRoute.fetchUsages(client, getShards(config));
       try (var loop = new EpollLoop("pulse-restore");
-          var node = ServiceNode.startClient(loop, config, "store-restore", options)) {
+          var node = startClient(loop, config)) {
         BackupManifest manifest =
             Restore.restoreBackup(
-                directory, node.getStoreClient().listShardClients(), mayReplace, partCounts);
+                directory,
+                node.getStoreClient().listShardClients(),
+                usages,
+                new Restore.Options(mayReplace, partCounts.parseCounts(), mayRepartition));
         System.out.printf(
             "Restored %,d rows of cluster %s as of %s%n",
             manifest.getRowCount(), manifest.clusterName(), manifest.time());
       }
       return ExitCode.OK;
+    }
+  }
+
+  @Command(
+      name = "reshard",
+      description =
+          "Changes the number of shards while the store serves. If it is interrupted, run it again.")
+  static final class ReshardCommand extends AdminCommand {
+    @Option(
+        names = "--shards",
+        required = true,
+        paramLabel = "N",
+        description =
+            "The new count. A local cluster starts or stops replicas to match. With --config, every shard must be listed and running.")
+    private int shardCount;
+
+    @Mixin private PartCountOption partCounts = new PartCountOption();
+
+    @Override
+    int execute(ClusterConfig previous, AdminClient client)
+        throws IOException, InterruptedException {
+      Map<String, Integer> declaredCounts = partCounts.parseCounts();
+      if (shardCount < 1 || shardCount > StoreConfig.MAX_SHARD_COUNT) {
+        throw new InvalidInputException(
+            "--shards is %d, expected 1 to %d".formatted(shardCount, StoreConfig.MAX_SHARD_COUNT));
+      }
+      resizeLocalStore(Math.max(shardCount, getShards(previous).size()));
+      ClusterConfig config = readConfig();
+      List<ShardConfig> shards = getShards(config);
+      if (shardCount > shards.size()) {
+        throw new InvalidInputException(
+            "--shards is %d, but store.shards lists only %d".formatted(shardCount, shards.size()));
+      }
+      try (var loop = new EpollLoop("pulse-reshard");
+          var node = startClient(loop, config)) {
+        new Reshard(node.getStoreClient().listShardClients(), System.out::println)
+            .spreadPartitions(shardCount, UsageRoute.fetchUsages(client, shards), declaredCounts);
+      }
+      resizeLocalStore(shardCount);
+      System.out.println("The shard count is " + shardCount + ".");
+      return ExitCode.OK;
+    }
+  }
+
+  static final class PartCountOption {
+    @Option(
+        names = "--partition-parts",
+        paramLabel = "TABLE=N",
+        description =
+            "A table's argument of withPartitionParts, or all. Needed only if the command asks for it.")
+    private Map<String, String> textsByTable = new LinkedHashMap<>();
+
+    Map<String, Integer> parseCounts() {
+      Map<String, Integer> counts = new LinkedHashMap<>();
+      textsByTable.forEach((table, text) -> counts.put(table, parsePartCount(table, text)));
+      return counts;
     }
   }
 }

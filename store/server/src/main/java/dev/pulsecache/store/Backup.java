@@ -3,8 +3,12 @@ package dev.pulsecache.store;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.pulsecache.api.Key;
+import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.config.InvalidInputException;
 import dev.pulsecache.runtime.store.KeyValue;
+import dev.pulsecache.runtime.store.PartitionMap;
+import dev.pulsecache.runtime.store.Shard;
 import dev.pulsecache.store.BackupManifest.ShardFile;
 import java.io.IOException;
 import java.nio.channels.Channels;
@@ -13,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
 
@@ -38,8 +43,10 @@ public final class Backup {
    * @throws InvalidInputException if {@code directory} exists
    */
   public static BackupManifest writeBackup(
-      Path directory, String clusterName, int shardCount, LeaderFinder finder)
+      Path directory, ClusterConfig config, LeaderFinder finder)
       throws IOException, InterruptedException {
+    int shardCount = config.store().shardCount();
+    int initialShardCount = config.store().initialShardCount();
     if (Files.exists(directory)) {
       throw new InvalidInputException(directory + " exists; name a new directory for the backup");
     }
@@ -47,14 +54,23 @@ public final class Backup {
     try {
       List<View> views = openViews(shardCount, finder);
       String time = Instant.now().toString();
+      List<ShardLayout> layouts =
+          IntStream.range(0, shardCount)
+              .mapToObj(index -> new ShardLayout(new Shard(index, initialShardCount)))
+              .toList();
       var manifest =
           new BackupManifest(
-              clusterName,
+              config.name(),
               time,
+              initialShardCount,
               ShardTasks.runAll(
                   shardCount,
                   index ->
-                      copyView(views.get(index), BackupManifest.getShardPath(directory, index))));
+                      copyView(
+                          views.get(index),
+                          layouts.get(index),
+                          BackupManifest.getShardPath(directory, index))));
+      checkEveryPartitionIsOwned(layouts);
       manifest.writeTo(directory);
       for (Path path :
           List.of(
@@ -97,7 +113,19 @@ public final class Backup {
     }
   }
 
-  private static ShardFile copyView(View view, Path file) throws IOException {
+  private static void checkEveryPartitionIsOwned(List<ShardLayout> layouts) throws IOException {
+    PartitionMap map = ShardLayout.mergeMaps(layouts);
+    for (ShardLayout layout : layouts) {
+      if (layout.getMap().getOwnershipHash(layout.shardIndex)
+          != map.getOwnershipHash(layout.shardIndex)) {
+        throw new IOException(
+            "partitions were just passing to shard %d; try again".formatted(layout.shardIndex));
+      }
+    }
+  }
+
+  /** The layout rows come first, and tell which other rows the shard owns. */
+  private static ShardFile copyView(View view, ShardLayout layout, Path file) throws IOException {
     try (var channel = FileChannel.open(file, CREATE_NEW, WRITE)) {
       var output = new CheckedOutputStream(Channels.newOutputStream(channel), new CRC32C());
       var writer = new SnapshotFormat.Writer(output);
@@ -106,9 +134,10 @@ public final class Backup {
       while (!rows.isEmpty()) {
         var nextRows = view.source.readRows(view.id, rows.getLast().key());
         for (KeyValue row : rows) {
-          if (!Restore.isReserved(row.key())) {
+          layout.applyRow(row);
+          if (!Restore.isReserved(Key.decodeTableName(row.key())) && !layout.isHidden(row.key())) {
             writer.writeCommand(new Command.SetRow(row));
-            rowCount++;
+            rowCount += ShardLayout.isLayoutKey(row.key()) ? 0 : 1;
           }
         }
         rows = nextRows.join();

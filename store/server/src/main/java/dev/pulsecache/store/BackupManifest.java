@@ -16,9 +16,10 @@ import java.util.Map;
  *
  * @param time when the rows were captured, in ISO 8601
  */
-public record BackupManifest(String clusterName, String time, List<ShardFile> shards) {
+public record BackupManifest(
+    String clusterName, String time, int initialShardCount, List<ShardFile> shards) {
   static final String FILE_NAME = "backup.yaml";
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
 
   /** The number of rows in a shard's file, and the CRC-32C of the whole file. */
   public record ShardFile(long rowCount, long checksum) {}
@@ -37,20 +38,35 @@ public record BackupManifest(String clusterName, String time, List<ShardFile> sh
       throw new InvalidInputException(
           "%s is not a complete backup: it has no %s".formatted(directory, FILE_NAME));
     }
-    return YamlFiles.read(List.of(file), BackupManifest::decode);
+    BackupManifest manifest = YamlFiles.read(List.of(file), BackupManifest::decode);
+    Path unlistedFile = getShardPath(directory, manifest.shards.size());
+    if (manifest.shards.isEmpty() || Files.exists(unlistedFile)) {
+      throw new InvalidInputException(
+          "%s is damaged: it does not list %s".formatted(file, unlistedFile));
+    }
+    return manifest;
   }
 
   private static BackupManifest decode(YamlNode root) {
-    var _ = root.get("format").asInt(FORMAT_VERSION, FORMAT_VERSION);
-    return new BackupManifest(
-        root.get("cluster").asString(),
-        root.get("time").asString(),
+    int version = root.get("format").asInt(1, FORMAT_VERSION);
+    List<ShardFile> shards =
         root.get("shards")
             .asList(
                 shard ->
                     new ShardFile(
                         shard.get("rows").asLong(0, Long.MAX_VALUE),
-                        shard.get("crc32c").asLong(0, Long.MAX_VALUE))));
+                        shard.get("crc32c").asLong(0, Long.MAX_VALUE)));
+    int initialShardCount = shards.size();
+    if (version > 1) {
+      initialShardCount = root.get("initial_shards").asInt(1, Short.MAX_VALUE);
+      int shardCount = root.get("shard_count").asInt(1, Short.MAX_VALUE);
+      if (shardCount != shards.size()) {
+        root.get("shards")
+            .reportError("expected %d shards, found %d".formatted(shardCount, shards.size()));
+      }
+    }
+    return new BackupManifest(
+        root.get("cluster").asString(), root.get("time").asString(), initialShardCount, shards);
   }
 
   void writeTo(Path directory) throws IOException {
@@ -58,6 +74,8 @@ public record BackupManifest(String clusterName, String time, List<ShardFile> sh
     fields.put("format", FORMAT_VERSION);
     fields.put("cluster", clusterName);
     fields.put("time", time);
+    fields.put("initial_shards", initialShardCount);
+    fields.put("shard_count", shards.size());
     fields.put(
         "shards",
         shards.stream()

@@ -29,6 +29,7 @@ final class BatchEvaluation implements FunctionRunner.Task {
 
   private final StoreContext context;
   private final ShardState state;
+  private final OwnershipCheck ownership;
   private final List<PendingWrite> writes;
   private final List<@Nullable WriteReply> knownReplies = new ArrayList<>(1);
   private final Consumer<BatchEvaluation> onEvaluated;
@@ -37,10 +38,12 @@ final class BatchEvaluation implements FunctionRunner.Task {
   BatchEvaluation(
       StoreContext context,
       ShardState state,
+      OwnershipCheck ownership,
       List<PendingWrite> writes,
       Consumer<BatchEvaluation> onEvaluated) {
     this.context = context;
     this.state = state;
+    this.ownership = ownership;
     this.writes = writes;
     this.onEvaluated = onEvaluated;
     this.evaluator = new BatchEvaluator(state, context.registry(), RowTable.MAX_HEAP_BYTES);
@@ -66,7 +69,7 @@ final class BatchEvaluation implements FunctionRunner.Task {
               Status.UNAVAILABLE,
               "update function %s has not returned within request_timeout"
                   .formatted(write.functionName)));
-    } else if (write.deadlineNs - nowNs <= 0) {
+    } else if (nowNs >= write.deadlineNs) {
       return DEADLINE_PASSED;
     } else if (write.functionName != null && context.functions().isDisabled(write.functionName)) {
       return WriteReply.createError(
@@ -74,7 +77,10 @@ final class BatchEvaluation implements FunctionRunner.Task {
           "update function %s is disabled, because earlier calls have not returned"
               .formatted(write.functionName));
     }
-    return null;
+    WriteReply refusal = ownership.checkWrite(write, evaluator::addLayoutRow);
+    return refusal == null || refusal.equals(OwnershipCheck.MOVING)
+        ? refusal
+        : evaluator.recordReply(id, refusal);
   }
 
   private boolean callsFunction(PendingWrite write) {
@@ -120,6 +126,6 @@ final class BatchEvaluation implements FunctionRunner.Task {
   @Override
   public void handleTimeout() {
     requireNonNull(functionWrite).hasTimedOut = true;
-    new BatchEvaluation(context, state, writes, onEvaluated).start();
+    new BatchEvaluation(context, state, ownership, writes, onEvaluated).start();
   }
 }

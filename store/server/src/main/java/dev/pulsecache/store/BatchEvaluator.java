@@ -76,6 +76,10 @@ final class BatchEvaluator {
     return reply;
   }
 
+  void addLayoutRow(KeyValue row) {
+    batchRows.put(new RowKey(row.key()), row);
+  }
+
   private WriteReply applyOperations(List<WriteOperation> operations) {
     Map<RowKey, KeyValue> writeRows = new HashMap<>();
     long writeBytes = 0;
@@ -113,7 +117,9 @@ final class BatchEvaluator {
                 row.key(), schema.mergeUnknownFields(readValue(key, writeRows), row.value()));
       }
       var _ = ExternalBlocks.getBlockedKeys(row); // Rejects a malformed block.
-      if (state.rows.getHeapBytes() > maxRowHeapBytes && isGrowth(row)) {
+      if (state.rows.getHeapBytes() > maxRowHeapBytes
+          && isGrowth(row)
+          && !ShardLayout.isLayoutKey(row.key())) {
         return WriteReply.createError(
             Status.OVERLOADED,
             "the shard's rows exceed %d bytes; delete rows or raise the replicas' -Xmx"

@@ -3,30 +3,34 @@ package dev.pulsecache.store;
 import dev.pulsecache.api.CallFuture;
 import dev.pulsecache.runtime.store.KeyValue;
 import dev.pulsecache.runtime.store.ShardClient;
+import dev.pulsecache.runtime.store.WriteOperation;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 
 /** Writes rows with distinct keys to one shard, in batches of which a few are in flight. */
 final class BulkWriter {
   private static final int MAX_BATCH_ROW_COUNT = 2000;
-  private static final int TARGET_BATCH_BYTES = 512 << 10;
+  private static final int TARGET_BATCH_BYTES = 256 << 10;
 
-  /** Three batches of the largest rows still fit the smallest write queue. */
   private static final int MAX_PENDING_BATCH_COUNT = 3;
 
   private final ShardClient shard;
-  private final List<KeyValue> batch = new ArrayList<>();
-  private final Queue<CallFuture<?>> pendingBatches = new ArrayDeque<>();
+  private final @Nullable KeyValue expectedRow;
+  private final List<WriteOperation> batch = new ArrayList<>();
+  private final Queue<CallFuture<Boolean>> pendingBatches = new ArrayDeque<>();
   private int batchBytes;
 
-  BulkWriter(ShardClient shard) {
+  /** A batch applies only while the shard has {@code expectedRow}, if that is given. */
+  BulkWriter(ShardClient shard, @Nullable KeyValue expectedRow) {
     this.shard = shard;
+    this.expectedRow = expectedRow;
   }
 
   void writeRow(KeyValue row) {
-    batch.add(row);
+    batch.add(new WriteOperation.Put(row));
     batchBytes += row.getEncodedBytes();
     if (batch.size() == MAX_BATCH_ROW_COUNT || batchBytes >= TARGET_BATCH_BYTES) {
       sendBatch();
@@ -38,16 +42,24 @@ final class BulkWriter {
     if (!batch.isEmpty()) {
       sendBatch();
     }
-    while (!pendingBatches.isEmpty()) {
-      pendingBatches.remove().join();
+    awaitBatches(0);
+  }
+
+  private void awaitBatches(int remainingCount) {
+    while (pendingBatches.size() > remainingCount) {
+      if (!pendingBatches.remove().join()) {
+        throw new IllegalStateException("the layout of " + shard.getShard() + " has changed");
+      }
     }
   }
 
   private void sendBatch() {
-    if (pendingBatches.size() == MAX_PENDING_BATCH_COUNT) {
-      pendingBatches.remove().join();
+    // A large batch would not fit the queue of the expected row beside another.
+    awaitBatches(batchBytes > 2 * TARGET_BATCH_BYTES ? 0 : MAX_PENDING_BATCH_COUNT - 1);
+    if (expectedRow != null) {
+      batch.addFirst(new WriteOperation.Expect(expectedRow));
     }
-    pendingBatches.add(shard.writeRowsAsync(batch));
+    pendingBatches.add(shard.commitAsync(batch));
     batch.clear();
     batchBytes = 0;
   }

@@ -6,10 +6,20 @@ import dev.pulsecache.protocol.OriginManager;
 import dev.pulsecache.protocol.OriginRead;
 import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.Status;
+import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.runtime.call.Failures;
 import dev.pulsecache.runtime.handler.ResponsePacer;
-import dev.pulsecache.runtime.store.ScanRequest;
+import dev.pulsecache.runtime.store.CallExtent;
+import dev.pulsecache.runtime.store.KeyValue;
+import dev.pulsecache.runtime.store.PartitionRange;
+import dev.pulsecache.runtime.store.RoutedArgument;
+import dev.pulsecache.runtime.store.SessionId;
+import dev.pulsecache.runtime.store.WriteId;
+import dev.pulsecache.runtime.store.WriteOperation;
 import dev.pulsecache.runtime.store.WriteRequest;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** What a replica holds only while it leads, and discards as a whole when the term ends (R10). */
@@ -32,11 +42,14 @@ final class LeaderTerm {
   final ExternalBlocks blocks;
   final ReadQueue reads;
   final WritePipeline pipeline;
+  final OwnershipCheck ownership;
+  final CompletableFuture<Boolean> closed = new CompletableFuture<>();
 
   private final StoreContext context;
   private final ShardState shardState;
   private final TermLog log;
 
+  private Consumer<KeyValue> rowListener = _ -> {};
   private State state = State.SERVING;
   private String preferredSuccessorId = "";
 
@@ -49,7 +62,39 @@ final class LeaderTerm {
             context.clock(), context.config().lease(), context.config().memory(), log);
     this.blocks = new ExternalBlocks(manager, shardState.rows);
     this.reads = new ReadQueue(context.clock());
-    this.pipeline = new WritePipeline(context, shardState, manager, log, blocks);
+    this.ownership =
+        new OwnershipCheck(
+            context.shard(), shardState.rows, operations -> submitLocalWrite(operations, _ -> {}));
+    this.pipeline =
+        new WritePipeline(context, shardState, manager, log, ownership, this::handleAppliedRow);
+  }
+
+  /**
+   * Makes an empty shard, which may have been removed and added again, start from shard 0's map.
+   */
+  void adoptRanges(List<PartitionRange> ranges) {
+    if (shardState.rows.isEmpty() && !ranges.isEmpty()) {
+      ownership.layout.mergeRanges(ranges);
+      submitLocalWrite(ownership.layout.createMapUpdate(ranges), _ -> {});
+    }
+  }
+
+  private void handleAppliedRow(KeyValue row) {
+    blocks.handleAppliedRow(row);
+    ownership.layout.applyRow(row);
+    rowListener.accept(row);
+  }
+
+  void setRowListener(Consumer<KeyValue> listener) {
+    rowListener = listener;
+  }
+
+  RowTable getRows() {
+    return shardState.rows;
+  }
+
+  long getTermId() {
+    return log.getTermId();
   }
 
   void handleRead(
@@ -58,11 +103,12 @@ final class LeaderTerm {
       Frame.Request request,
       boolean isScan,
       boolean isSheddable) {
+    RoutedArgument call = ownership.decodeArgument(request);
     var read =
         new ReadQueue.Read() {
           @Override
           public void evaluateRead() {
-            answerRead(link, pacer, request, isScan);
+            answerRead(link, pacer, request, call, isScan);
           }
 
           @Override
@@ -76,26 +122,52 @@ final class LeaderTerm {
             link.respond(request, READ_SHED);
           }
         };
-    manager.runWhenRegistered(link, () -> reads.addRead(read));
+    if (isToolScan(call, isScan)) {
+      log.checkLeadership(() -> reads.addRead(read));
+    } else {
+      manager.runWhenRegistered(link, () -> reads.addRead(read));
+    }
+  }
+
+  /**
+   * Such a read takes a quorum round in place of the lease. Its link then needs no registration,
+   * which a short-lived client would not retire, and for which a successor would wait (R10).
+   */
+  private static boolean isToolScan(RoutedArgument call, boolean isScan) {
+    return isScan && call.extent() instanceof CallExtent.Unchecked;
   }
 
   private void answerRead(
-      GrantorLink link, ResponsePacer pacer, Frame.Request request, boolean isScan) {
-    byte[] key = request.key().getArgument();
+      GrantorLink link,
+      ResponsePacer pacer,
+      Frame.Request request,
+      RoutedArgument call,
+      boolean isScan) {
+    byte[] key = call.argument();
     OriginRead source;
     try {
       source =
           isScan
-              ? new RangeScan(ScanRequest.decode(key), shardState.rows)
-              : RowRead.createGet(key, () -> shardState.rows.getValue(key), context.registry());
+              ? new RangeScan(call, ownership, shardState.rows)
+              : RowRead.createGet(
+                  key,
+                  () -> ownership.checkRead(call, key, false),
+                  () -> shardState.rows.getValue(key),
+                  context.registry());
     } catch (IllegalArgumentException e) {
       link.respond(
           request, Failures.create(Status.INVALID_REQUEST, String.valueOf(e.getMessage())));
       return;
     }
     context.metrics().recordRead();
+    if (isToolScan(call, isScan)) {
+      byte[] body = source.readBody();
+      link.respond(
+          request, new Outcome.Unsaved(source.getStatus(), body, UnsavedReason.NOT_REQUESTED));
+      return;
+    }
     if (!pacer.isBacklogged() || !ResponsePacer.isLarge(source.readBody())) {
-      startRead(link, request, source);
+      startRead(link, request, key, source);
       return;
     }
     // The read is held and not its answer, which a write could make stale before it is granted.
@@ -103,18 +175,18 @@ final class LeaderTerm {
         request,
         isAwaited -> {
           if (isAwaited) {
-            startRead(link, request, source);
+            startRead(link, request, key, source);
           } else {
             link.respond(request, Failures.TIMEOUT);
           }
         });
   }
 
-  private void startRead(GrantorLink link, Frame.Request request, OriginRead source) {
+  private void startRead(GrantorLink link, Frame.Request request, byte[] key, OriginRead source) {
     if (source instanceof RangeScan scan) {
       manager.readRange(link, request, scan);
     } else {
-      manager.read(link, request, request.key().getArgument(), source);
+      manager.read(link, request, key, source);
     }
   }
 
@@ -128,16 +200,48 @@ final class LeaderTerm {
       responder.accept(NOT_LEADER);
       return;
     }
+    RoutedArgument call = ownership.decodeArgument(request);
+    if (call.argument().length == 0) {
+      responder.accept(ownership.createRedirect()); // For a ShardCountCheck.
+      return;
+    }
     WriteRequest write;
     try {
-      write = WriteRequest.decode(request.key().getArgument());
+      write = WriteRequest.decode(call.argument());
     } catch (IllegalArgumentException e) {
       responder.accept(
           WriteReply.createError(Status.INVALID_REQUEST, String.valueOf(e.getMessage())));
       return;
     }
     long deadlineNs = context.clock().getMonotonicNs() + request.timeoutNs();
-    pipeline.submitWrite(new PendingWrite(write, deadlineNs, request.traceContext(), responder));
+    pipeline.submitWrite(
+        new PendingWrite(
+            write,
+            call.extent(),
+            call.rangeVersion(),
+            deadlineNs,
+            request.traceContext(),
+            responder));
+  }
+
+  /** The future may never complete if the term ends first. */
+  CompletableFuture<WriteReply> commitLocalWrite(List<WriteOperation> operations) {
+    var reply = new CompletableFuture<WriteReply>();
+    submitLocalWrite(operations, reply::complete);
+    return reply;
+  }
+
+  private void submitLocalWrite(List<WriteOperation> operations, Consumer<WriteReply> responder) {
+    var id =
+        new WriteId(new SessionId(UUID.randomUUID(), shardState.sessions.getGeneration()), 0, 0);
+    pipeline.submitWrite(
+        new PendingWrite(
+            new WriteRequest(id, operations),
+            new CallExtent.Unchecked(),
+            0,
+            Long.MAX_VALUE,
+            null,
+            responder));
   }
 
   /** Runs once per loop iteration, so writes that arrive together share a batch and an entry. */
@@ -168,6 +272,7 @@ final class LeaderTerm {
   }
 
   void close() {
+    closed.complete(true);
     log.close();
     pipeline.refuseUnproposedWrites(NOT_LEADER);
     manager.close();

@@ -1,5 +1,6 @@
 package dev.pulsecache.store;
 
+import dev.pulsecache.runtime.store.CallExtent;
 import dev.pulsecache.runtime.store.WriteOperation;
 import dev.pulsecache.runtime.store.WriteRequest;
 import java.util.List;
@@ -11,6 +12,8 @@ final class PendingWrite {
   private static final int OPERATION_OVERHEAD_BYTES = 400;
 
   final WriteRequest request;
+  final CallExtent extent;
+  final int rangeVersion;
   final List<RowKey> keys;
   final long sizeBytes;
   final long deadlineNs;
@@ -26,11 +29,15 @@ final class PendingWrite {
 
   PendingWrite(
       WriteRequest request,
+      CallExtent extent,
+      int rangeVersion,
       long deadlineNs,
       @Nullable String traceContext,
       Consumer<WriteReply> responder) {
     this.traceContext = traceContext;
     this.request = request;
+    this.extent = extent;
+    this.rangeVersion = rangeVersion;
     this.keys =
         request.operations().stream()
             .map(operation -> new RowKey(operation.operand().key()))

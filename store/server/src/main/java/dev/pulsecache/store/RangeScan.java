@@ -3,13 +3,16 @@ package dev.pulsecache.store;
 import dev.pulsecache.protocol.KeyRange;
 import dev.pulsecache.protocol.RangeRead;
 import dev.pulsecache.protocol.Status;
+import dev.pulsecache.runtime.store.CallExtent;
 import dev.pulsecache.runtime.store.KeyValue;
+import dev.pulsecache.runtime.store.RoutedArgument;
 import dev.pulsecache.runtime.store.ScanAnswer;
 import dev.pulsecache.runtime.store.ScanRequest;
 import dev.pulsecache.runtime.store.StoreLimits;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** Evaluates one scan, and records which part of its range the answer depends on. */
 final class RangeScan implements RangeRead {
@@ -18,11 +21,17 @@ final class RangeScan implements RangeRead {
 
   private final ScanRequest request;
   private final RowTable table;
-  private final RowRead answer = new RowRead(this::readAnswer);
+  private final Predicate<byte[]> isHidden;
+  private final RowRead answer;
   private KeyRange readRange;
 
-  RangeScan(ScanRequest request, RowTable table) {
-    this.request = request;
+  RangeScan(RoutedArgument call, OwnershipCheck ownership, RowTable table) {
+    this.request = ScanRequest.decode(call.argument());
+    this.isHidden =
+        call.extent() instanceof CallExtent.WholeShard ? ownership.layout::isHidden : _ -> false;
+    this.answer =
+        new RowRead(
+            () -> ownership.checkRead(call, request.range().getStart(), true), this::readAnswer);
     this.table = table;
     this.readRange = request.range();
   }
@@ -46,7 +55,11 @@ final class RangeScan implements RangeRead {
     List<KeyValue> rows = new ArrayList<>();
     long scanBytes = 0;
     boolean isTruncated = false;
-    Iterator<KeyValue> scan = table.scanRange(request.range(), request.isDescending()).iterator();
+    Iterator<KeyValue> scan =
+        table
+            .scanRange(request.range(), request.isDescending())
+            .filter(row -> !isHidden.test(row.key()))
+            .iterator();
     while (!isTruncated && scan.hasNext()) {
       rows.add(scan.next());
       scanBytes += rows.getLast().getEncodedBytes();

@@ -13,6 +13,7 @@ import dev.pulsecache.replication.StateMachine;
 import dev.pulsecache.runtime.admission.QueueDelayMonitor;
 import dev.pulsecache.runtime.diagnostics.AwaitedHolder;
 import dev.pulsecache.runtime.handler.ResponsePacer;
+import dev.pulsecache.runtime.store.PartitionRange;
 import dev.pulsecache.runtime.store.Shard;
 import dev.pulsecache.transport.Link;
 import dev.pulsecache.transport.LinkListener;
@@ -35,7 +36,9 @@ final class Replica implements StateMachine {
   private @Nullable ReplicatedLog log;
   private @Nullable Long electedTerm;
   private @Nullable Runnable onDrained;
-  private boolean isShardCountConfirmed;
+
+  /** The moves that shard 0 knows, or null until it has confirmed the shard count. */
+  private @Nullable List<PartitionRange> confirmedRanges;
 
   Replica(StoreContext context, LeaderPreference preference) {
     this.context = context;
@@ -67,8 +70,8 @@ final class Replica implements StateMachine {
   }
 
   /** See {@link ShardCountCheck}. */
-  void confirmShardCount() {
-    isShardCountConfirmed = true;
+  void confirmShardCount(List<PartitionRange> movedRanges) {
+    confirmedRanges = movedRanges;
     startLeadingIfElected();
   }
 
@@ -79,12 +82,13 @@ final class Replica implements StateMachine {
   }
 
   private void startLeadingIfElected() {
-    boolean mayServe = isShardCountConfirmed || state.rows.getRowCount() > 0;
+    boolean mayServe = confirmedRanges != null || !state.rows.isEmpty();
     if (log != null && electedTerm != null && leaderTerm == null && mayServe) {
       var term =
           new LeaderTerm(
               context, state, new TermLog(log, electedTerm, state.origin, context.valueVersion()));
       term.manager.setFailureListener(log::stopAfterFailure);
+      term.adoptRanges(requireNonNullElse(confirmedRanges, List.of()));
       leaderTerm = term;
       links.forEach(link -> link.attachToTerm(term));
       continueDrain();

@@ -1,187 +1,158 @@
 package dev.pulsecache.store;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.pulsecache.api.Key;
 import dev.pulsecache.api.ServiceException;
 import dev.pulsecache.config.InvalidInputException;
-import dev.pulsecache.protocol.KeyRange;
 import dev.pulsecache.runtime.store.KeyValue;
-import dev.pulsecache.runtime.store.ScanAnswer;
+import dev.pulsecache.runtime.store.PartitionMap;
 import dev.pulsecache.runtime.store.ShardClient;
-import dev.pulsecache.store.BackupManifest.ShardFile;
-import java.io.BufferedInputStream;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
-import java.util.function.Consumer;
-import java.util.zip.CRC32C;
-import java.util.zip.CheckedInputStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Makes a running store hold exactly the rows of a backup. It uses ordinary writes, so each change
  * passes the write barrier and no cached result survives that contradicts it.
  */
 public final class Restore {
-  /** These tables describe transactions and settings of one running cluster. */
-  private static final KeyRange RESERVED = KeyRange.ofPrefix("pulse.".getBytes(US_ASCII));
+  /**
+   * The operator's choices.
+   *
+   * @param mayReplace whether the store may have rows, which are then overwritten or deleted
+   * @param partCounts partition part counts by table
+   * @param mayRepartition whether {@code partCounts} may differ from those that placed the rows
+   */
+  public record Options(
+      boolean mayReplace, Map<String, Integer> partCounts, boolean mayRepartition) {}
 
-  private static final int PAGE_ROW_COUNT = 2000;
-
-  private final Path directory;
-  private final BackupManifest manifest;
+  private final BackupReader backup;
   private final List<ShardClient> shards;
+  private final PartitionMap map;
+  private final Map<String, Integer> partCounts;
 
-  private Restore(Path directory, List<ShardClient> shards) {
-    this.directory = directory;
-    this.manifest = BackupManifest.readFrom(directory);
+  private Restore(Path directory, List<ShardClient> shards, Options options) throws IOException {
+    this.backup = new BackupReader(directory);
     this.shards = shards;
+    List<ShardLayout> layouts = ShardLayout.fetchLayouts(shards);
+    this.map = ShardLayout.mergeMaps(layouts);
+    PartitionMap sourceMap = ShardLayout.mergeMaps(backup.layouts);
+    var resolver = new PartCountResolver(sourceMap, options.partCounts, options.mayRepartition);
+    backup.layouts.forEach(resolver::addRecordedCounts);
+    layouts.forEach(resolver::addRecordedCounts);
+    backup.readRows((row, shardIndex) -> resolver.addRow(row.key(), shardIndex));
+    this.partCounts = resolver.resolveCounts(!sourceMap.equals(map));
   }
 
   /**
-   * Verifies the whole backup, and only then writes it.
+   * Verifies the whole backup and that it fits, and only then writes it.
    *
-   * @param mayReplace whether the store may have rows, which are then overwritten or deleted
-   * @param partitionPartCounts by table; see {@link RowPlacement#resolveTables}
+   * @param usages by shard index
    * @throws InvalidInputException if the backup or the store is unsuitable; nothing has changed
    */
   @CanIgnoreReturnValue
   public static BackupManifest restoreBackup(
-      Path directory,
-      List<ShardClient> shards,
-      boolean mayReplace,
-      Map<String, Integer> partitionPartCounts)
+      Path directory, List<ShardClient> shards, List<ShardUsage> usages, Options options)
       throws IOException {
-    var restore = new Restore(directory, shards);
-    List<ShardFile> files = restore.manifest.shards();
-    for (int index = 0; index < files.size(); index++) {
-      verifyFile(BackupManifest.getShardPath(directory, index), files.get(index));
-    }
-    if (!mayReplace
-        && ShardTasks.runAll(shards.size(), index -> restore.scanKeys(index).hasNext())
-            .contains(true)) {
+    var restore = new Restore(directory, shards, options);
+    boolean hasRows =
+        ShardTasks.runAll(shards.size(), index -> scanRows(shards.get(index)).hasNext())
+            .contains(true);
+    if (hasRows && !options.mayReplace) {
       throw new InvalidInputException(
           "the store is not empty; --replace overwrites or deletes all of its rows");
     }
-    RowPlacement placement =
-        files.size() == shards.size() ? null : restore.findPlacement(partitionPartCounts);
+    restore.checkCapacity(usages);
+    restore.checkNoMove();
     try {
-      if (placement == null) {
-        var _ = ShardTasks.runAll(shards.size(), index -> restore.replaceShard(index, true));
-      } else {
-        var _ = ShardTasks.runAll(shards.size(), index -> restore.replaceShard(index, false));
-        restore.distributeRows(placement);
+      PartCountResolver.writeCounts(shards, restore.partCounts);
+      if (hasRows) {
+        restore.mergeRows(false); // So that no shard holds more than it does before or afterwards.
       }
+      restore.mergeRows(true);
+      restore.checkNoMove();
     } catch (IOException | ServiceException e) {
       throw new IOException(
           "The restore is incomplete; run it again with --replace. " + e.getMessage(), e);
     }
-    return restore.manifest;
+    return restore.backup.manifest;
   }
 
-  static boolean isReserved(byte[] key) {
-    return RESERVED.contains(key);
+  /** Such a table describes transactions and settings of one running cluster. */
+  static boolean isReserved(String table) {
+    return table.startsWith("pulse.");
   }
 
-  private static void verifyFile(Path file, ShardFile expected) throws IOException {
-    try (var input = new CheckedInputStream(Files.newInputStream(file), new CRC32C())) {
-      input.transferTo(OutputStream.nullOutputStream());
-      if (input.getChecksum().getValue() != expected.checksum()) {
-        throw new InvalidInputException(
-            "%s is damaged: its crc32c is %d, expected %d"
-                .formatted(file, input.getChecksum().getValue(), expected.checksum()));
+  private static RowScan scanRows(ShardClient shard) {
+    return new RowScan(shard, Restore::isReserved);
+  }
+
+  /** A table lacks a count only if the backup has the store's map. */
+  private int findShardIndex(KeyValue row, int sourceIndex) {
+    Integer partCount = partCounts.get(Key.decodeTableName(row.key()));
+    return partCount == null ? sourceIndex : map.findShardIndex(row.key(), partCount);
+  }
+
+  private void checkCapacity(List<ShardUsage> usages) throws IOException {
+    long[] heapBytes = new long[shards.size()];
+    backup.readRows(
+        (row, sourceIndex) ->
+            heapBytes[findShardIndex(row, sourceIndex)] +=
+                RowTable.ROW_OVERHEAD_BYTES
+                    + row.key().length
+                    + requireNonNull(row.value()).length);
+    for (int index = 0; index < heapBytes.length; index++) {
+      usages.get(index).checkCapacity(index, heapBytes[index]);
+    }
+  }
+
+  private void checkNoMove() throws IOException {
+    List<ShardLayout> current = ShardLayout.fetchLayouts(shards);
+    if (!ShardLayout.mergeMaps(current).equals(map)
+        || current.stream().anyMatch(layout -> layout.getMove() != null)) {
+      throw new IOException("The store is being resharded.");
+    }
+  }
+
+  private void mergeRows(boolean mayGrow) throws IOException {
+    List<ShardMerge> merges =
+        shards.stream()
+            .map(shard -> new ShardMerge(scanRows(shard), new BulkWriter(shard, null), mayGrow))
+            .toList();
+    backup.readRows(
+        (row, sourceIndex) -> merges.get(findShardIndex(row, sourceIndex)).mergeRow(row));
+    merges.forEach(ShardMerge::deleteRemainingRows);
+  }
+
+  /** Merges a shard's rows with those of the backup, so that a row in both is never absent. */
+  private record ShardMerge(RowScan storedRows, BulkWriter writer, boolean mayGrow) {
+    void mergeRow(KeyValue row) {
+      byte[] storedValue = null;
+      while (storedRows.hasNext() && Arrays.compareUnsigned(storedRows.peekKey(), row.key()) <= 0) {
+        KeyValue stored = storedRows.takeRow();
+        if (Arrays.equals(stored.key(), row.key())) {
+          storedValue = stored.value();
+        } else {
+          writer.writeRow(new KeyValue(stored.key(), null));
+        }
+      }
+      byte[] value = requireNonNull(row.value());
+      if (mayGrow
+          ? !Arrays.equals(value, storedValue)
+          : storedValue != null && value.length < storedValue.length) {
+        writer.writeRow(row);
       }
     }
-  }
 
-  private RowPlacement findPlacement(Map<String, Integer> partitionPartCounts) throws IOException {
-    var placement = new RowPlacement(manifest.shards().size());
-    for (int index = 0; index < manifest.shards().size(); index++) {
-      int shardIndex = index;
-      readRows(shardIndex, row -> placement.recordRow(row.key(), shardIndex));
-    }
-    placement.resolveTables(partitionPartCounts);
-    return placement;
-  }
-
-  /**
-   * Merges the shard's keys with those of its file, so that a row in both is never absent.
-   *
-   * @param hasFile if false, the shard is emptied
-   */
-  private boolean replaceShard(int shardIndex, boolean hasFile) throws IOException {
-    var writer = new BulkWriter(shards.get(shardIndex));
-    KeyScan storedKeys = scanKeys(shardIndex);
-    if (hasFile) {
-      readRows(
-          shardIndex,
-          row -> {
-            while (storedKeys.hasNext()
-                && Arrays.compareUnsigned(storedKeys.keys.element(), row.key()) <= 0) {
-              byte[] key = storedKeys.keys.remove();
-              if (!Arrays.equals(key, row.key())) {
-                writer.writeRow(new KeyValue(key, null));
-              }
-            }
-            writer.writeRow(row);
-          });
-    }
-    while (storedKeys.hasNext()) {
-      writer.writeRow(new KeyValue(storedKeys.keys.remove(), null));
-    }
-    writer.flushRows();
-    return true;
-  }
-
-  private void distributeRows(RowPlacement placement) throws IOException {
-    List<BulkWriter> writers = shards.stream().map(BulkWriter::new).toList();
-    for (int index = 0; index < manifest.shards().size(); index++) {
-      readRows(
-          index,
-          row -> writers.get(placement.computeShardIndex(row.key(), writers.size())).writeRow(row));
-    }
-    writers.forEach(BulkWriter::flushRows);
-  }
-
-  private void readRows(int fileIndex, Consumer<KeyValue> consumer) throws IOException {
-    Path file = BackupManifest.getShardPath(directory, fileIndex);
-    try (InputStream input = new BufferedInputStream(Files.newInputStream(file))) {
-      SnapshotFormat.readCommands(
-          input, command -> consumer.accept(((Command.SetRow) command).row()));
-    }
-  }
-
-  private KeyScan scanKeys(int shardIndex) {
-    return new KeyScan(shards.get(shardIndex));
-  }
-
-  /** The keys of a shard, in order and without the reserved tables. */
-  private static final class KeyScan {
-    final Queue<byte[]> keys = new ArrayDeque<>();
-    private final ShardClient shard;
-    private @Nullable KeyRange remainingRange = KeyRange.ALL;
-
-    KeyScan(ShardClient shard) {
-      this.shard = shard;
-    }
-
-    /** Reads pages until {@link #keys} has an element, or the shard has no more. */
-    boolean hasNext() {
-      while (keys.isEmpty() && remainingRange != null) {
-        ScanAnswer page = shard.scanRange(remainingRange, PAGE_ROW_COUNT);
-        page.rows().stream().map(KeyValue::key).filter(key -> !isReserved(key)).forEach(keys::add);
-        remainingRange =
-            page.isTruncated() ? remainingRange.startAfter(page.rows().getLast().key()) : null;
+    void deleteRemainingRows() {
+      while (storedRows.hasNext()) {
+        writer.writeRow(new KeyValue(storedRows.takeRow().key(), null));
       }
-      return !keys.isEmpty();
+      writer.flushRows();
     }
   }
 }

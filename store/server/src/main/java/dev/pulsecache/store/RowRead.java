@@ -12,16 +12,22 @@ final class RowRead implements OriginRead {
   private static final byte[] NO_BYTES = new byte[0];
 
   private final Supplier<byte @Nullable []> source;
+  private final Supplier<@Nullable WriteReply> refusalCheck;
   private Status status = Status.OK;
 
-  RowRead(Supplier<byte @Nullable []> source) {
+  RowRead(Supplier<@Nullable WriteReply> refusalCheck, Supplier<byte @Nullable []> source) {
+    this.refusalCheck = refusalCheck;
     this.source = source;
   }
 
   /** Returns the read of a row that falls back to the table's initial value. */
   static RowRead createGet(
-      byte[] key, Supplier<byte @Nullable []> storedValue, ApplicationRegistry registry) {
+      byte[] key,
+      Supplier<@Nullable WriteReply> refusalCheck,
+      Supplier<byte @Nullable []> storedValue,
+      ApplicationRegistry registry) {
     return new RowRead(
+        refusalCheck,
         () -> {
           byte[] value = storedValue.get();
           // KeyValue checks the size of the initial value.
@@ -32,14 +38,21 @@ final class RowRead implements OriginRead {
   @Override
   public byte[] readBody() {
     try {
+      WriteReply refusal = refusalCheck.get();
+      if (refusal != null) {
+        return recordFailure(refusal);
+      }
       byte[] body = source.get();
       status = body == null ? Status.NOT_FOUND : Status.OK;
       return body == null ? NO_BYTES : body;
     } catch (Exception | AssertionError | LinkageError | StackOverflowError e) {
-      WriteReply failure = FunctionFailures.describeFailure(e);
-      status = failure.status();
-      return failure.body();
+      return recordFailure(FunctionFailures.describeFailure(e));
     }
+  }
+
+  private byte[] recordFailure(WriteReply failure) {
+    status = failure.status();
+    return failure.body();
   }
 
   @Override

@@ -30,7 +30,7 @@ final class RowTable {
   /** Leaves room for the log since the last snapshot, the grants and the collector. */
   static final long MAX_HEAP_BYTES = Runtime.getRuntime().maxMemory() / 3;
 
-  private static final long ROW_OVERHEAD_BYTES = 72;
+  static final long ROW_OVERHEAD_BYTES = 72;
 
   /** Holds {@link StoredValues}. */
   private final ConcurrentNavigableMap<byte[], Object> values =
@@ -115,6 +115,16 @@ final class RowTable {
     return unpackValue(values.get(key));
   }
 
+  boolean containsPrefix(byte[] prefix) {
+    byte[] key = values.ceilingKey(prefix);
+    return key != null && hasPrefix(key, prefix);
+  }
+
+  /** Any thread may consume the stream. It has every key that is not written meanwhile. */
+  Stream<byte[]> streamKeys() {
+    return values.keySet().stream();
+  }
+
   Stream<KeyValue> scanPrefix(byte[] prefix) {
     return scanRange(KeyRange.ofPrefix(prefix), false);
   }
@@ -129,7 +139,7 @@ final class RowTable {
   }
 
   List<KeyValue> listRows(byte[] afterKey, int maxCount) {
-    return scanRange(KeyRange.ALL.startAfter(afterKey), false).limit(maxCount).toList();
+    return scanRange(ShardLayout.DATA_KEYS.startAfter(afterKey), false).limit(maxCount).toList();
   }
 
   void setRow(KeyValue row) {
@@ -149,8 +159,13 @@ final class RowTable {
     return openSnapshots.getLast();
   }
 
+  boolean isEmpty() {
+    return values.isEmpty();
+  }
+
+  /** Leaves out the layout rows. */
   int getRowCount() {
-    return values.size();
+    return values.size() - ShardLayout.KEYS.selectEntries(values).size();
   }
 
   /** Returns the total length of the keys and values. */

@@ -1,25 +1,30 @@
 package dev.pulsecache.store;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.pulsecache.config.ReplicaConfig;
 import dev.pulsecache.config.StoreConfig;
 import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Frame;
 import dev.pulsecache.protocol.RequestKind;
 import dev.pulsecache.protocol.Status;
+import dev.pulsecache.runtime.store.PartitionRange;
 import dev.pulsecache.runtime.store.Shard;
 import dev.pulsecache.transport.Link;
 import dev.pulsecache.transport.LinkListener;
 import dev.pulsecache.transport.Transport;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Asks shard 0 whether it has the same shard count. A data directory refuses another count, but a
- * shard that a higher count adds has none, and would report other shards' keys as absent. A shard
- * without data therefore serves only after this check.
+ * Asks the leader of shard 0 whether it has the same initial shard count, and which partitions have
+ * moved. A data directory knows both. A shard without data does not, and could report other shards'
+ * keys as absent, so it serves only after this check.
  */
 final class ShardCountCheck {
   private static final Logger logger = LoggerFactory.getLogger(ShardCountCheck.class);
@@ -27,12 +32,13 @@ final class ShardCountCheck {
 
   private final Transport transport;
   private final StoreConfig config;
-  private final Runnable onConfirmed;
+  private final Consumer<List<PartitionRange>> onConfirmed;
   private final Map<ReplicaConfig, Link> links = new HashMap<>();
   private boolean isClosed;
   private boolean hasLoggedMismatch;
 
-  ShardCountCheck(Transport transport, StoreConfig config, Runnable onConfirmed) {
+  ShardCountCheck(
+      Transport transport, StoreConfig config, Consumer<List<PartitionRange>> onConfirmed) {
     this.transport = transport;
     this.config = config;
     this.onConfirmed = onConfirmed;
@@ -49,8 +55,15 @@ final class ShardCountCheck {
               replica.linkAddress().host(), replica.linkAddress().port());
       Link link = transport.connect(address, replica.id(), new Query(replica));
       links.put(replica, link);
-      // A replica with the same count refuses this malformed write at once.
-      var call = new CallKey(new Shard(0, config.shardCount()).getWriteEndpoint(), new byte[0]);
+      sendQuery(link);
+    }
+  }
+
+  /** A leader with the same count answers this empty write with its map. */
+  private void sendQuery(Link link) {
+    if (link.isOpen()) {
+      var call =
+          new CallKey(new Shard(0, config.initialShardCount()).getWriteEndpoint(), new byte[0]);
       link.send(new Frame.Request(1, RequestKind.WRITE, call, RETRY_DELAY_NS, null));
     }
   }
@@ -72,16 +85,21 @@ final class ShardCountCheck {
       if (!(frame instanceof Frame.Response response)) {
         return;
       }
-      if (response.status() != Status.UNKNOWN_ENDPOINT) {
+      if (response.status() == Status.WRONG_SHARD) {
         close();
-        onConfirmed.run();
+        onConfirmed.accept(PartitionRange.decodeList(response.body()));
+        return;
+      }
+      if (response.status() != Status.UNKNOWN_ENDPOINT) {
+        Link link = requireNonNull(links.get(replica));
+        transport.getLoop().schedule(() -> sendQuery(link), RETRY_DELAY_NS);
         return;
       }
       if (!hasLoggedMismatch) {
         hasLoggedMismatch = true;
         logger.error(
-            "store.shards lists {} shards, but {} has another count",
-            config.shardCount(),
+            "store.initial_shards, by default the shard count, is {}, but {} has another",
+            config.initialShardCount(),
             replica.id());
       }
       links.values().forEach(link -> link.close("the shard counts differ"));

@@ -27,6 +27,9 @@ final class ShardState {
       for (Command command : entry.commands()) {
         applyCommand(command);
         if (command instanceof Command.SetRow(KeyValue row)) {
+          if (ShardLayout.isMapKey(row.key())) {
+            origin.recordChangeOfAllKeys();
+          }
           origin.recordChange(row.key());
           ExternalBlocks.getBlockedKeys(row).forEach(origin::recordChange);
         }

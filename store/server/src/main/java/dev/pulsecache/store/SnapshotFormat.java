@@ -7,10 +7,13 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes a snapshot as blocks of commands. A block is a length, a versioned message and the CRC32C
@@ -24,9 +27,31 @@ final class SnapshotFormat {
   private SnapshotFormat() {}
 
   static void readCommands(InputStream source, Consumer<Command> consumer) throws IOException {
-    var input = new DataInputStream(source);
-    var checksum = new CRC32C();
-    for (int blockIndex = 0; ; blockIndex++) {
+    var reader = new Reader(source);
+    for (Command command; (command = reader.readCommand()) != null; ) {
+      consumer.accept(command);
+    }
+  }
+
+  static final class Reader {
+    private final DataInputStream input;
+    private final CRC32C checksum = new CRC32C();
+    private final Queue<Command> commands = new ArrayDeque<>();
+    private int blockIndex;
+
+    Reader(InputStream input) {
+      this.input = new DataInputStream(input);
+    }
+
+    /** Returns null, once, at the end of the snapshot. */
+    @Nullable Command readCommand() throws IOException {
+      if (commands.isEmpty()) {
+        readBlock();
+      }
+      return commands.poll();
+    }
+
+    private void readBlock() throws IOException {
       int length = input.readInt();
       if (length < 0 || length > MAX_BLOCK_BYTES) {
         throw new IOException("snapshot block " + blockIndex + " has invalid length " + length);
@@ -37,12 +62,10 @@ final class SnapshotFormat {
       if (input.readInt() != (int) checksum.getValue()) {
         throw new IOException("snapshot block " + blockIndex + " has an invalid checksum");
       }
-      List<Command> commands =
-          FieldCodec.decodeMessage(message, block -> FieldCodec.readList(block, Command::readFrom));
-      if (commands.isEmpty()) {
-        return;
-      }
-      commands.forEach(consumer);
+      commands.addAll(
+          FieldCodec.decodeMessage(
+              message, block -> FieldCodec.readList(block, Command::readFrom)));
+      blockIndex++;
     }
   }
 

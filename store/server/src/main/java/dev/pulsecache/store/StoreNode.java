@@ -2,7 +2,6 @@ package dev.pulsecache.store;
 
 import dev.pulsecache.config.Address;
 import dev.pulsecache.config.ClusterConfig;
-import dev.pulsecache.config.InvalidInputException;
 import dev.pulsecache.config.ReplicaConfig;
 import dev.pulsecache.protocol.HotKey;
 import dev.pulsecache.protocol.Manager;
@@ -17,6 +16,7 @@ import dev.pulsecache.runtime.NodeOptions;
 import dev.pulsecache.runtime.admission.TimedLink;
 import dev.pulsecache.runtime.diagnostics.AwaitedHolder;
 import dev.pulsecache.runtime.store.KeyValue;
+import dev.pulsecache.runtime.store.PartitionRange;
 import dev.pulsecache.runtime.store.Shard;
 import dev.pulsecache.transport.IoLoop;
 import dev.pulsecache.transport.Link;
@@ -29,6 +29,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One replica of a store shard, on one event loop. Thread-safe. */
@@ -44,6 +45,7 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
   private final ElectionWait electionWait;
   private final ShardCountCheck shardCountCheck;
   private final StallDetector stallDetector;
+  final MoveDriver moveDriver;
   private final IoLoop.Timer tickTimer;
   private final CompletableFuture<@Nullable Void> drained = new CompletableFuture<>();
   private volatile boolean isStopping;
@@ -78,15 +80,20 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
     this.relays =
         new Relays(
             transport, replica, local.id(), config.store().shards().get(shardIndex).replicas());
+    this.moveDriver = new MoveDriver(context, options, local.id());
     this.stallDetector = new StallDetector(options.clock());
     this.tickTimer =
         loop.scheduleWithFixedDelay(() -> replica.runOrStop(this::tick), Manager.TICK_INTERVAL_NS);
     Runnable iterationHook = this::finishIteration;
     loop.addIterationHook(() -> replica.runOrStop(iterationHook));
-    Runnable confirmShardCount = () -> replica.runOrStop(replica::confirmShardCount);
+    Consumer<List<PartitionRange>> confirmShardCount =
+        ranges -> replica.runOrStop(() -> replica.confirmShardCount(ranges));
     this.shardCountCheck = new ShardCountCheck(transport, config.store(), confirmShardCount);
     loop.execute(() -> replica.runOrStop(() -> replica.attachLog(log)));
-    loop.execute(shardIndex == 0 ? confirmShardCount : shardCountCheck::startQueries);
+    loop.execute(
+        shardIndex == 0
+            ? () -> confirmShardCount.accept(List.of())
+            : shardCountCheck::startQueries);
   }
 
   /**
@@ -116,7 +123,7 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
       NodeOptions options,
       ReplicatedLog.Factory logFactory)
       throws IOException {
-    var shard = new Shard(local.shardIndex(), config.store().shardCount());
+    var shard = new Shard(local.shardIndex(), config.store().initialShardCount());
     var context =
         new StoreContext(
             loop,
@@ -147,6 +154,7 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
     context.functions().tick();
     replica.tick();
     relays.tick();
+    moveDriver.tick(replica.getLeaderTerm());
   }
 
   private LinkListener acceptLink(Link link) {
@@ -174,17 +182,11 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
         replica.id(), InetSocketAddress.createUnresolved(address.host(), address.port()));
   }
 
-  /**
-   * Applies the replica addresses of a changed cluster file.
-   *
-   * @throws InvalidInputException if the shard count differs
-   */
+  /** Applies the shards of a changed cluster file, which may have dropped this replica's. */
   public void updateConfig(ClusterConfig config) {
-    int shardCount = context.config().store().shardCount();
-    if (config.store().shards().size() != shardCount) {
-      throw new InvalidInputException(
-          "store.shards: the shard count cannot change from %d to %d"
-              .formatted(shardCount, config.store().shards().size()));
+    moveDriver.config = config;
+    if (shardIndex >= config.store().shards().size()) {
+      return;
     }
     log.updateMembers(getMembers(config));
     loop.execute(() -> relays.updateMembers(config.store().shards().get(shardIndex).replicas()));
@@ -206,6 +208,14 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
   /** Returns this replica's applied rows above {@code afterKey}, in key order. Not linearizable. */
   public CompletableFuture<List<KeyValue>> listRows(byte[] afterKey, int maxCount) {
     return loop.submit(() -> replica.getState().rows.listRows(afterKey, maxCount));
+  }
+
+  @Nullable LeaderTerm getLeaderTerm() {
+    return replica.getLeaderTerm();
+  }
+
+  public ShardUsage getUsage() {
+    return new ShardUsage(replica.getState().rows.getHeapBytes(), RowTable.MAX_HEAP_BYTES);
   }
 
   public BackupSource getBackupSource() {

@@ -15,6 +15,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,7 +47,8 @@ final class WritePipeline {
   private final ShardState state;
   private final OriginManager manager;
   private final TermLog log;
-  private final ExternalBlocks blocks;
+  private final OwnershipCheck ownership;
+  private final Consumer<KeyValue> appliedRowListener;
   private final WriteQueues queues = new WriteQueues();
   private final Set<WriteBatch> unproposedBatches = new LinkedHashSet<>();
   private final Queue<WriteBatch> readyBatches = new ArrayDeque<>();
@@ -84,8 +88,10 @@ final class WritePipeline {
       ShardState state,
       OriginManager manager,
       TermLog log,
-      ExternalBlocks blocks) {
-    this.blocks = blocks;
+      OwnershipCheck ownership,
+      Consumer<KeyValue> appliedRowListener) {
+    this.ownership = ownership;
+    this.appliedRowListener = appliedRowListener;
     this.context = context;
     this.state = state;
     this.manager = manager;
@@ -103,6 +109,18 @@ final class WritePipeline {
       context.metrics().recordRefusedWrite();
       write.responder.accept(QUEUE_FULL);
     }
+  }
+
+  /** Returns a future that completes when the accepted writes that match have their replies. */
+  CompletableFuture<?> observeWrites(Predicate<PendingWrite> filter) {
+    List<CompletableFuture<WriteReply>> replies = new ArrayList<>();
+    for (PendingWrite write : unansweredWrites.values()) {
+      if (filter.test(write)) {
+        replies.add(new CompletableFuture<>());
+        write.responder = write.responder.andThen(replies.getLast()::complete);
+      }
+    }
+    return CompletableFuture.allOf(replies.toArray(CompletableFuture<?>[]::new));
   }
 
   /** Evaluates every batch that can lock its keys, and begins its barrier. */
@@ -131,7 +149,11 @@ final class WritePipeline {
   private void startBatch(WriteBatch batch) {
     unproposedBatches.add(batch);
     new BatchEvaluation(
-            context, state, batch.writes, evaluation -> finishEvaluation(batch, evaluation))
+            context,
+            state,
+            ownership,
+            batch.writes,
+            evaluation -> finishEvaluation(batch, evaluation))
         .start();
   }
 
@@ -178,7 +200,7 @@ final class WritePipeline {
       return null;
     }
     KeyValue row = batch.changedRows.get(keyIndex);
-    return RowRead.createGet(row.key(), row::value, context.registry());
+    return RowRead.createGet(row.key(), () -> null, row::value, context.registry());
   }
 
   /** Proposes the batches that have passed their barriers, as one entry. */
@@ -216,6 +238,7 @@ final class WritePipeline {
     isEntryOutstanding = false;
     context.metrics().recordCommit(context.clock().getMonotonicNs() - proposedNs);
     for (WriteBatch batch : batches) {
+      batch.changedRows.forEach(appliedRowListener);
       int answeredCount = batch.replies.size();
       context.metrics().recordBatch(answeredCount, batch.barrier != null);
       for (int index = 0; index < answeredCount; index++) {
@@ -223,7 +246,7 @@ final class WritePipeline {
         unansweredWrites.remove(write.request.id());
         write.responder.accept(batch.replies.get(index));
       }
-      batch.changedRows.forEach(blocks::handleAppliedRow);
+
       if (batch.barrier != null) {
         appliedBarriers.add(batch.barrier);
       }

@@ -8,20 +8,26 @@ import static dev.pulsecache.store.TestApplication.GET;
 import static dev.pulsecache.store.TestApplication.INCREMENT;
 import static dev.pulsecache.store.TestApplication.READER;
 import static dev.pulsecache.store.TestApplication.WRITER;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.pulsecache.api.Key;
 import dev.pulsecache.api.Row;
 import dev.pulsecache.config.InvalidInputException;
 import dev.pulsecache.runtime.store.KeyValue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -31,6 +37,8 @@ final class BackupTest {
   private static final int SHARD_COUNT = 2;
 
   private Map<String, Integer> partitionPartCounts = Map.of();
+  private boolean mayRepartition;
+  private long maxRowBytes = Long.MAX_VALUE;
   @TempDir private Path directory;
   @AutoClose private StoreCluster cluster;
 
@@ -55,7 +63,7 @@ final class BackupTest {
     Path backup = directory.resolve("backup");
     try {
       Backup.writeBackup(
-          backup, "pulse", SHARD_COUNT, index -> new SlowSource(findLeader(index), index * 200L));
+          backup, cluster.getConfig(), index -> new SlowSource(findLeader(index), index * 200L));
     } finally {
       isStopped.set(true);
       writer.join();
@@ -111,12 +119,14 @@ final class BackupTest {
     cluster = TestApplication.startCluster(directory.resolve("new"), 3, Map.of());
     cluster.call(WRITER, INCREMENT, "replaced");
 
-    // The rows of "items" and "counters" show their counts. One row cannot rule out every other.
-    partitionPartCounts = Map.of("items", 2, "blobs", 1);
+    // The rows of "items" and "counters" show their counts. The write has recorded that of
+    // "accounts".
+    partitionPartCounts = Map.of("items", 2, "blobs", 1, "accounts", 2);
     assertThatThrownBy(() -> restoreBackup(backup, true))
-        .hasMessageContainingAll("items: declared otherwise", "accounts: not declared")
+        .hasMessageContainingAll(
+            "items: declared otherwise", "accounts: declared otherwise; recorded as [1]")
         .hasMessageNotContaining("counters");
-    partitionPartCounts = Map.of("accounts", 1, "blobs", Integer.MAX_VALUE);
+    partitionPartCounts = Map.of("blobs", Integer.MAX_VALUE);
     restoreBackup(backup, true);
 
     cluster.evaluate(READER, context -> ReleasedStoreTest.assertReleasedRows(context.getStore()));
@@ -143,6 +153,102 @@ final class BackupTest {
   }
 
   @Test
+  void refusesAManifestThatLacksShards() throws Exception {
+    Path backup = writeBackup();
+    cluster.call(WRITER, INCREMENT, "key");
+    Path manifest = backup.resolve("backup.yaml");
+    List<String> lines = Files.readAllLines(manifest);
+    List<String> truncated = lines.subList(0, lines.size() - 1);
+
+    Files.write(
+        manifest,
+        truncated.stream()
+            .filter(line -> !line.matches("(shard_count|initial_shards).*"))
+            .map(line -> line.replace("format: 2", "format: 1"))
+            .toList());
+    assertThatThrownBy(() -> restoreBackup(backup, true))
+        .hasMessageContainingAll("does not list", "shard-1");
+    Files.write(manifest, truncated);
+    Files.delete(backup.resolve("shard-1"));
+    assertThatThrownBy(() -> restoreBackup(backup, true))
+        .hasMessageContaining("expected 2 shards, found 1");
+    assertThat(cluster.call(READER, GET, "key")).isOne();
+  }
+
+  @Test
+  void refusesABackupThatDoesNotFitBeforeItWrites() throws Exception {
+    putBlob(0, 100_000);
+    Path backup = writeBackup();
+    cluster.call(WRITER, INCREMENT, "key");
+    maxRowBytes = 100_000;
+
+    assertThatThrownBy(() -> restoreBackup(backup, true))
+        .isInstanceOf(InvalidInputException.class)
+        .hasMessageContaining("-Xmx");
+    assertThat(cluster.call(READER, GET, "key")).isOne();
+  }
+
+  @Test
+  void freesMemoryBeforeItAddsRows() throws Exception {
+    cluster.close();
+    cluster = TestApplication.startCluster(directory.resolve("single"), 1, Map.of());
+    List.of(0, 1).forEach(index -> putBlob(index, 600_000));
+    putBlob(2, 1);
+    Path backup = writeBackup();
+    List.of(0, 1).forEach(index -> putBlob(index, 1));
+    List.of(2, 3).forEach(index -> putBlob(index, 600_000));
+    String leaderId = cluster.awaitLeaderId(0);
+    StoreNode leader = cluster.getReplica(leaderId);
+    long initialBytes = leader.getUsage().rowBytes();
+    var peakBytes = new AtomicLong();
+    cluster
+        .getLoop(leaderId)
+        .runUnlessStopped(
+            () ->
+                requireNonNull(leader.getLeaderTerm())
+                    .setRowListener(
+                        _ -> peakBytes.accumulateAndGet(leader.getUsage().rowBytes(), Math::max)));
+
+    restoreBackup(backup, true);
+
+    assertThat(peakBytes.get()).isBetween(1_200_000L, initialBytes);
+  }
+
+  @Test
+  void placesRowsByTheRecordedCountUnlessAskedToRepartition() throws Exception {
+    cluster.close();
+    cluster = TestApplication.startCluster(directory.resolve("single"), 1, Map.of());
+    List<Key<Long>> keys =
+        IntStream.range(0, 20).mapToObj(index -> ACCOUNTS.getKey("a", index)).toList();
+    keys.forEach(
+        key -> cluster.evaluate(WRITER, context -> context.getStore().putAsync(key, 7L).join()));
+    Path backup = writeBackup();
+    cluster.close();
+    cluster = TestApplication.startCluster(directory.resolve("new"), SHARD_COUNT, Map.of());
+    List<Key<Long>> spreadKeys =
+        keys.stream()
+            .map(key -> Key.decode(ACCOUNTS.withPartitionParts(2), key.toBytes()))
+            .toList();
+
+    restoreBackup(backup, false);
+    assertThat(getAll(keys)).containsOnly(Optional.of(7L));
+    assertThatThrownBy(() -> getAll(spreadKeys))
+        .hasMessageContaining("accounts is 2, but the store has recorded 1");
+    assertThatThrownBy(
+            () ->
+                cluster.evaluate(
+                    WRITER,
+                    context -> context.getStore().putAsync(spreadKeys.getFirst(), 8L).join()))
+        .hasMessageContaining("has recorded 1");
+
+    partitionPartCounts = Map.of("accounts", 2);
+    assertThatThrownBy(() -> restoreBackup(backup, true)).hasMessageContaining("recorded as [1]");
+    mayRepartition = true;
+    restoreBackup(backup, true);
+    assertThat(getAll(spreadKeys)).containsOnly(Optional.of(7L));
+  }
+
+  @Test
   void writesResumeWhenABackupIsAbandoned() {
     List<BackupSource> leaders = List.of(findLeader(0), findLeader(1));
     List<Long> viewIds = leaders.stream().map(leader -> leader.openView().join()).toList();
@@ -155,18 +261,29 @@ final class BackupTest {
         .hasMessageContaining("already resumed");
   }
 
+  private List<Optional<Long>> getAll(List<Key<Long>> keys) {
+    return cluster.evaluate(READER, context -> context.getStore().getAll(keys));
+  }
+
+  private void putBlob(int index, int length) {
+    cluster.evaluate(
+        WRITER,
+        context -> context.getStore().putAsync(BLOBS.getKey(index), new byte[length]).join());
+  }
+
   private Path writeBackup() throws IOException, InterruptedException {
     Path backup = directory.resolve("backup");
-    Backup.writeBackup(backup, "pulse", SHARD_COUNT, this::findLeader);
+    Backup.writeBackup(backup, cluster.getConfig(), this::findLeader);
     return backup;
   }
 
   private void restoreBackup(Path backup, boolean mayReplace) throws IOException {
     Restore.restoreBackup(
         backup,
-        cluster.getInstance(WRITER).getStoreClient().listShardClients(),
-        mayReplace,
-        partitionPartCounts);
+        cluster.listShardClients(WRITER),
+        Collections.nCopies(
+            cluster.getConfig().store().shardCount(), new ShardUsage(0, maxRowBytes)),
+        new Restore.Options(mayReplace, partitionPartCounts, mayRepartition));
   }
 
   private BackupSource findLeader(int shardIndex) {

@@ -85,6 +85,18 @@ class FailoverTest {
         .isEqualTo(Status.OK);
   }
 
+  @Test
+  void successorDoesNotWaitForAToolThatHasGone() {
+    cluster = TestApplication.startCluster(directory, 1, TestApplication.LONG_LEASE);
+    assertThat(ShardLayout.fetchLayout(cluster.listShardClients(READER).getFirst()).getMove())
+        .isNull();
+    cluster.getNetwork().isolateProcess(READER);
+
+    cluster.stopProcess(cluster.awaitLeaderId(0));
+
+    assertThat(cluster.call(WRITER, INCREMENT, "key")).isOne();
+  }
+
   @ParameterizedTest
   @EnumSource
   void resultsSurviveAndWritesResumeWithoutWaitingForTheLease(Fault fault) {

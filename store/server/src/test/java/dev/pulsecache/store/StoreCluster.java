@@ -21,6 +21,7 @@ import dev.pulsecache.runtime.ServiceNode;
 import dev.pulsecache.runtime.call.Failures;
 import dev.pulsecache.runtime.handler.HostedEndpoint;
 import dev.pulsecache.runtime.handler.Registration;
+import dev.pulsecache.runtime.store.ShardClient;
 import dev.pulsecache.transport.ChannelFactory;
 import dev.pulsecache.transport.EpollLoop;
 import dev.pulsecache.transport.IoLoop;
@@ -65,8 +66,10 @@ public final class StoreCluster implements AutoCloseable {
   private final Map<Long, Consumer<WriteContext>> tasks = new ConcurrentHashMap<>();
   private final AtomicLong taskCount = new AtomicLong();
   private final ApplicationRegistry registry;
-  private final List<?> shards;
-  private final ClusterConfig config;
+  private final Path directory;
+  private final List<Object> shards = new ArrayList<>();
+  private final Map<String, Object> fields;
+  private volatile ClusterConfig config;
 
   /** Code that runs as a write handler. */
   public interface Task<T> {
@@ -89,11 +92,10 @@ public final class StoreCluster implements AutoCloseable {
     Map<String, Object> services = new HashMap<>();
     instanceCounts.forEach(
         (name, count) -> services.put(name, Map.of("instances", describeProcesses(name, count))));
-    shards =
-        IntStream.range(0, shardCount).mapToObj(index -> describeShard(directory, index)).toList();
-    Map<String, Object> fields = new HashMap<>(settings);
+    this.directory = directory;
+    fields = new HashMap<>(settings);
     fields.put("services", services);
-    fields.put("store", Map.of("shards", shards));
+    fields.put("store", Map.of("shards", listShards(shardCount)));
     config = ClusterFile.of(fields).getConfig();
     try {
       config.getProcesses().forEach(process -> startProcess(process.id()));
@@ -112,13 +114,57 @@ public final class StoreCluster implements AutoCloseable {
     return Awaitility.await().atMost(TIMEOUT).pollInterval(Duration.ofMillis(5));
   }
 
-  ClusterConfig createConfigWithAddedShard(Path directory) {
-    List<Object> allShards = new ArrayList<>(shards);
-    allShards.add(describeShard(directory, shards.size()));
-    return ClusterFile.of(Map.of("store", Map.of("shards", allShards))).getConfig();
+  ClusterConfig createConfigWithAddedShard() {
+    return ClusterFile.of(Map.of("store", Map.of("shards", listShards(shards.size() + 1))))
+        .getConfig();
   }
 
-  private Map<String, ?> describeShard(Path directory, int shardIndex) {
+  /**
+   * Lists {@code shardCount} shards in every process's cluster file, and starts or stops replicas.
+   */
+  public void resizeStore(int shardCount) {
+    fields.put(
+        "store",
+        Map.of(
+            "shards",
+            listShards(shardCount),
+            "initial_shards",
+            config.store().initialShardCount()));
+    config = ClusterFile.of(fields).getConfig();
+    instances.values().forEach(node -> node.updateConfig(config));
+    replicas.values().forEach(node -> node.updateConfig(config));
+    loops.values().forEach(loop -> loop.runUnlessStopped(() -> {}));
+    List<String> ids = config.getProcesses().stream().map(ProcessConfig::id).toList();
+    loops.keySet().stream().filter(id -> !ids.contains(id)).forEach(this::stopProcess);
+    ids.stream().filter(id -> !loops.containsKey(id)).forEach(this::startProcess);
+    waitUntil(() -> replicas.values().stream().allMatch(StoreNode::isReady));
+  }
+
+  /** Spreads the partitions over the first {@code shardCount} shards, through an instance. */
+  public void reshardStore(String instanceId, int shardCount, Map<String, Integer> partCounts)
+      throws IOException, InterruptedException {
+    new Reshard(listShardClients(instanceId), _ -> {})
+        .spreadPartitions(shardCount, listUsages(), partCounts);
+  }
+
+  List<ShardClient> listShardClients(String instanceId) {
+    return getInstance(instanceId).getStoreClient().listShardClients();
+  }
+
+  List<ShardUsage> listUsages() {
+    return config.store().shards().stream()
+        .map(shard -> getReplica(awaitLeaderId(shard.index())).getUsage())
+        .toList();
+  }
+
+  private List<?> listShards(int shardCount) {
+    while (shards.size() < shardCount) {
+      shards.add(describeShard(shards.size()));
+    }
+    return List.copyOf(shards.subList(0, shardCount));
+  }
+
+  private Map<String, ?> describeShard(int shardIndex) {
     List<Map<String, String>> members = describeProcesses("store-" + shardIndex, 3);
     for (Map<String, String> member : members) {
       member.put("raft", allocateAddress());
@@ -205,9 +251,12 @@ public final class StoreCluster implements AutoCloseable {
   public String awaitLeaderId(int shardIndex) {
     Callable<List<String>> findLeaderIds =
         () ->
-            replicas.keySet().stream()
+            replicas.entrySet().stream()
                 .filter(
-                    id -> id.startsWith("store-" + shardIndex + "-") && getReplica(id).isLeader())
+                    entry ->
+                        entry.getKey().startsWith("store-" + shardIndex + "-")
+                            && entry.getValue().isLeader())
+                .map(Map.Entry::getKey)
                 .toList();
     return createPoller().until(findLeaderIds, ids -> ids.size() == 1).getFirst();
   }

@@ -9,6 +9,7 @@ import static dev.pulsecache.store.TestApplication.INCREMENT;
 import static dev.pulsecache.store.TestApplication.READER;
 import static dev.pulsecache.store.TestApplication.SLOW_ROWS;
 import static dev.pulsecache.store.TestApplication.WRITER;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -27,6 +28,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AutoClose;
@@ -153,6 +155,34 @@ final class StoreFaultTest {
         .withCauseInstanceOf(OutOfMemoryError.class);
     assertThat(leader.isLeader()).isFalse();
     assertThat(leader.isReady()).isFalse();
+  }
+
+  @Test
+  void exceptionInTheOriginManagerStopsTheReplica() {
+    cluster = TestApplication.startCluster(directory, 1, Map.of());
+    cluster.callUntilCached(READER, GET, "key");
+    String leaderId = cluster.awaitLeaderId(0);
+    StoreNode leader = cluster.getReplica(leaderId);
+    Predicate<byte[]> failingFilter =
+        _ -> {
+          throw new IllegalStateException("injected");
+        };
+
+    cluster
+        .getLoop(leaderId)
+        .execute(
+            () ->
+                requireNonNull(leader.getLeaderTerm())
+                    .manager
+                    .beginRevocation(failingFilter, () -> {}));
+
+    assertThat(leader.getTermination())
+        .failsWithin(TIMEOUT)
+        .withThrowableThat()
+        .withStackTraceContaining("injected");
+    assertThat(leader.isReady()).isFalse();
+    assertThat(cluster.call(WRITER, INCREMENT, "key")).isOne();
+    assertThat(cluster.call(READER, GET, "key")).isOne();
   }
 
   @Test
@@ -287,7 +317,7 @@ final class StoreFaultTest {
   @Test
   void addedShardDoesNotServe() {
     cluster = TestApplication.startCluster(directory, 1, Map.of());
-    var config = cluster.createConfigWithAddedShard(directory);
+    var config = cluster.createConfigWithAddedShard();
     List<String> addedIds = List.of("store-1-0", "store-1-1", "store-1-2");
     addedIds.forEach(id -> cluster.startProcess(id, config));
     waitUntil(() -> addedIds.stream().map(cluster::getReplica).allMatch(StoreNode::isReady));

@@ -2,6 +2,7 @@ package dev.pulsecache.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pulsecache.runtime.store.CallExtent;
 import dev.pulsecache.runtime.store.KeyValue;
 import dev.pulsecache.runtime.store.SessionId;
 import dev.pulsecache.runtime.store.WriteId;
@@ -72,6 +73,7 @@ final class WriteQueuesTest {
                 key -> new WriteOperation.Put(new KeyValue(new byte[] {(byte) key}, null)))
             .toList();
     var id = new WriteId(new SessionId(new UUID(0, 0), 0), writeCount++, 0);
-    return new PendingWrite(new WriteRequest(id, operations), 0, null, _ -> {});
+    return new PendingWrite(
+        new WriteRequest(id, operations), new CallExtent.Unchecked(), 0, 0, null, _ -> {});
   }
 }

@@ -9,7 +9,6 @@ import dev.pulsecache.api.WriteEndpoint;
 import dev.pulsecache.checker.history.Event;
 import dev.pulsecache.checker.history.RowKey;
 import dev.pulsecache.checker.history.Witness;
-import dev.pulsecache.runtime.store.Shard;
 import dev.pulsecache.workload.EndpointSpec;
 import dev.pulsecache.workload.Step;
 import dev.pulsecache.workload.TableSpec;
@@ -49,7 +48,7 @@ public final class WorkloadSchema {
   }
 
   public int getShardIndex(TableSpec table, ListValue key, int shardCount) {
-    return Shard.computeIndex(getKey(table, key), shardCount);
+    return Math.floorMod(getKey(table, key).getPartitionHash(), shardCount);
   }
 
   /** Decodes a row as the store holds it. */

@@ -57,7 +57,7 @@ public final class Failures {
       case INVALID_REQUEST, UNKNOWN_ENDPOINT, FAILED ->
           new ServiceException(ServiceException.Kind.FAILED, qualified);
       case OVERLOADED -> new ServiceException(ServiceException.Kind.OVERLOADED, qualified);
-      case UNAVAILABLE, NOT_LEADER, SESSION_EXPIRED ->
+      case UNAVAILABLE, NOT_LEADER, SESSION_EXPIRED, WRONG_SHARD ->
           new ServiceException(ServiceException.Kind.UNAVAILABLE, qualified);
       case OUTCOME_UNKNOWN ->
           new ServiceException(ServiceException.Kind.OUTCOME_UNKNOWN, qualified);
@@ -70,6 +70,7 @@ public final class Failures {
     return switch (status) {
       case NOT_LEADER -> "no leader of the shard is reachable";
       case SESSION_EXPIRED -> "the write session has expired";
+      case WRONG_SHARD -> "the partition is moving, or its shard is not listed in store.shards";
       default -> new String(body, UTF_8);
     };
   }

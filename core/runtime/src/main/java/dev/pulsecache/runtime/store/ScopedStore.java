@@ -7,21 +7,24 @@ import dev.pulsecache.api.Key;
 import dev.pulsecache.api.Page;
 import dev.pulsecache.api.Row;
 import dev.pulsecache.api.Scan;
+import dev.pulsecache.api.ServiceException;
 import dev.pulsecache.api.StoreWriter;
+import dev.pulsecache.api.Table;
 import dev.pulsecache.api.UpdateFunction;
 import dev.pulsecache.api.internal.JsonCodec;
 import dev.pulsecache.api.internal.RowSchema;
 import dev.pulsecache.runtime.call.CallScope;
 import dev.pulsecache.runtime.call.ResponseDecoder;
 import dev.pulsecache.runtime.store.StoreClient.ShardTarget;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** Translates one handler run's store operations into calls of its scope. Thread-safe. */
 final class ScopedStore implements StoreWriter {
-  /** A shard's router needs no hash: every call goes to the leader. */
-  private static final long NO_ROUTING_HASH = 0;
 
   final StoreClient client;
 
@@ -38,12 +41,23 @@ final class ScopedStore implements StoreWriter {
   }
 
   private <V> CallFuture<Optional<V>> startGet(Key<?> key, Codec<V> codec) {
-    ShardTarget target = client.getTarget(key);
+    byte[] bytes = key.toBytes();
+    CallExtent.Partition extent = computeExtent(key.getTable(), bytes);
+    ShardTarget target = findTarget(extent);
     return scope.startRead(
         target.get(),
-        target.shard().createGetCall(key.toBytes()),
-        NO_ROUTING_HASH,
+        target.shard().createGetCall(bytes),
+        extent.encode(),
         new ValueDecoder<>(codec));
+  }
+
+  private CallExtent.Partition computeExtent(Table<?> table, byte[] key) {
+    int partCount = table.getPartitionPartCount();
+    return new CallExtent.Partition(client.getMap().computePartition(key, partCount), partCount);
+  }
+
+  private ShardTarget findTarget(CallExtent.Partition extent) {
+    return client.getTarget(client.getMap().findRange(extent.partition()).shardIndex());
   }
 
   @Override
@@ -63,14 +77,45 @@ final class ScopedStore implements StoreWriter {
   }
 
   private <V> CallFuture<Page<V>> startScans(Key<V> prefix, ScanRequest request) {
-    List<CallFuture<ScanAnswer>> answers =
-        client.getScanTargets(prefix).stream().map(target -> startScan(target, request)).toList();
-    return () -> Scans.mergeAnswers(prefix, request, scope.joinAll(answers));
+    if (!prefix.isWithinOnePartition()) {
+      CallFuture<List<ScanAnswer>> answers = startShardScans(request);
+      return () -> Scans.mergeAnswers(prefix, request, answers.join());
+    }
+    CallExtent.Partition extent = computeExtent(prefix.getTable(), prefix.toBytes());
+    CallFuture<ScanAnswer> answer = startScan(findTarget(extent), extent, request);
+    return () -> Scans.mergeAnswers(prefix, request, scope.joinAll(List.of(answer)));
   }
 
-  CallFuture<ScanAnswer> startScan(ShardTarget target, ScanRequest request) {
+  /**
+   * Each shard answers only if it owns exactly what one version of the map says, so the answers
+   * cover every partition once. Otherwise the map is corrected, and all scans start again.
+   */
+  private CallFuture<List<ScanAnswer>> startShardScans(ScanRequest request) {
+    PartitionMap map = client.getMap();
+    List<CallFuture<ScanAnswer>> answers = new ArrayList<>();
+    for (int shardIndex : map.listOwners()) {
+      long hash = map.getOwnershipHash(shardIndex);
+      answers.add(
+          startScan(
+              client.getTarget(shardIndex),
+              new CallExtent.WholeShard(hash),
+              request.withOwnershipHash(hash)));
+    }
+    return () -> {
+      try {
+        return scope.joinAll(answers);
+      } catch (ServiceException e) {
+        if (map.equals(client.getMap())) {
+          throw e;
+        }
+        return startShardScans(request).join();
+      }
+    };
+  }
+
+  CallFuture<ScanAnswer> startScan(ShardTarget target, CallExtent extent, ScanRequest request) {
     return scope.startRead(
-        target.scan(), target.shard().createScanCall(request), NO_ROUTING_HASH, ScanAnswer::decode);
+        target.scan(), target.shard().createScanCall(request), extent.encode(), ScanAnswer::decode);
   }
 
   @Override
@@ -80,6 +125,7 @@ final class ScopedStore implements StoreWriter {
     return startWrite(
         key,
         List.of(new WriteOperation.Apply(operand, function.name())),
+        Map.of(),
         function.resultCodec()::decode);
   }
 
@@ -99,9 +145,18 @@ final class ScopedStore implements StoreWriter {
   }
 
   CallFuture<Boolean> startCommit(List<Batch.Operation> operations) {
+    Key<?> firstKey = operations.getFirst().key();
+    Map<String, Integer> partCounts = new HashMap<>();
+    for (Batch.Operation operation : operations) {
+      Table<?> table = operation.key().getTable();
+      if (!table.getName().equals(firstKey.getTable().getName())) {
+        partCounts.put(table.getName(), table.getPartitionPartCount());
+      }
+    }
     return startWrite(
-        operations.getFirst().key(),
+        firstKey,
         operations.stream().map(ScopedStore::encodeOperation).toList(),
+        partCounts,
         new CommitDecoder());
   }
 
@@ -111,14 +166,25 @@ final class ScopedStore implements StoreWriter {
   }
 
   private <R> CallFuture<R> startWrite(
-      Key<?> key, List<WriteOperation> operations, ResponseDecoder<R> decoder) {
-    return startWrite(client.getTarget(key), operations, decoder);
+      Key<?> key,
+      List<WriteOperation> operations,
+      Map<String, Integer> partCounts,
+      ResponseDecoder<R> decoder) {
+    CallExtent.Partition extent = computeExtent(key.getTable(), key.toBytes());
+    ShardTarget target = findTarget(extent);
+    return scope.startWrite(
+        target.write(),
+        target.shard().createWriteCall(operations, partCounts),
+        extent.encode(),
+        decoder);
   }
 
-  <R> CallFuture<R> startWrite(
-      ShardTarget target, List<WriteOperation> operations, ResponseDecoder<R> decoder) {
+  CallFuture<Boolean> startUncheckedCommit(ShardTarget target, List<WriteOperation> operations) {
     return scope.startWrite(
-        target.write(), target.shard().createWriteCall(operations), NO_ROUTING_HASH, decoder);
+        target.write(),
+        target.shard().createWriteCall(operations, Map.of()),
+        new CallExtent.Unchecked().encode(),
+        new CommitDecoder());
   }
 
   private static WriteOperation encodeOperation(Batch.Operation operation) {

@@ -9,11 +9,13 @@ import dev.pulsecache.protocol.KeyRange;
 import dev.pulsecache.protocol.RequestKind;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The endpoints of one shard. Their names include the shard's index and the shard count, so one
- * prefix is a distinct call per shard, and a replica refuses a client with another shard count.
+ * The endpoints of one shard. Their names include the shard's index and the initial shard count, so
+ * one prefix is a distinct call per shard, and a replica refuses a client with another initial
+ * count.
  */
 public final class Shard {
   /** The time for which a replica that does not serve holds a {@linkplain #isProbe probe}. */
@@ -23,23 +25,26 @@ public final class Shard {
   private static final String RELAY_PREFIX = "$relay/";
 
   private final int index;
-  private final int shardCount;
+  private final int initialShardCount;
   private final String valueEndpoint;
   private final String scanEndpoint;
   private final String writeEndpoint;
 
-  public Shard(int index, int shardCount) {
+  public Shard(int index, int initialShardCount) {
     this.index = index;
-    this.shardCount = shardCount;
-    String service = "$store-" + index + "-of-" + shardCount;
+    this.initialShardCount = initialShardCount;
+    String service = "$store-" + index + "-of-" + initialShardCount;
     this.valueEndpoint = service + ".get";
     this.scanEndpoint = service + ".scan";
     this.writeEndpoint = service + ".write";
   }
 
-  /** Returns the index of the shard that holds {@code key}. Part of the data format. */
-  public static int computeIndex(Key<?> key, int shardCount) {
-    return Math.floorMod(key.getPartitionHash(), shardCount);
+  public PartitionMap createInitialMap() {
+    return PartitionMap.createInitial(initialShardCount);
+  }
+
+  public int getIndex() {
+    return index;
   }
 
   /** Returns whether {@code request} only asks whether the replica leads. No row has its key. */
@@ -82,13 +87,16 @@ public final class Shard {
     return new CallKey(scanEndpoint, request.encode());
   }
 
-  public CallKey createWriteCall(List<WriteOperation> operations) {
-    return new CallKey(writeEndpoint, WriteRequest.encodeOperations(operations));
+  public CallKey createWriteCall(List<WriteOperation> operations, Map<String, Integer> partCounts) {
+    return new CallKey(writeEndpoint, WriteRequest.encodeOperations(operations, partCounts));
   }
 
   @Override
   public String toString() {
-    return "shard " + index + " of " + shardCount;
+    return "shard "
+        + index
+        + (index < initialShardCount ? " of " : " added to ")
+        + initialShardCount;
   }
 
   /** Returns the key or the range of a get or a scan, for diagnostics. */

@@ -5,7 +5,10 @@ import dev.pulsecache.protocol.KeyRange;
 import dev.pulsecache.runtime.store.StoreClient.ShardTarget;
 import java.util.List;
 
-/** Uncached access to the encoded rows of one shard, for tools. Thread-safe. */
+/**
+ * Uncached access to the encoded rows of one shard, whether it owns them or not. For tools.
+ * Thread-safe.
+ */
 public final class ShardClient {
   private static final long TIMEOUT_NS = 30_000_000_000L;
 
@@ -17,15 +20,19 @@ public final class ShardClient {
     this.target = target;
   }
 
-  public ScanAnswer scanRange(KeyRange range, int limit) {
-    return createStore().startScan(target, new ScanRequest(range, limit, false)).join();
+  public Shard getShard() {
+    return target.shard();
   }
 
-  /** Replaces or deletes {@code rows} atomically. They must belong on this shard. */
-  public CallFuture<?> writeRowsAsync(List<KeyValue> rows) {
-    List<WriteOperation> operations =
-        rows.stream().<WriteOperation>map(WriteOperation.Put::new).toList();
-    return createStore().startWrite(target, operations, _ -> true);
+  public ScanAnswer scanRange(KeyRange range, int limit) {
+    return createStore()
+        .startScan(target, new CallExtent.Unchecked(), new ScanRequest(range, limit, false))
+        .join();
+  }
+
+  /** Applies {@code operations} atomically. The result is false if an expectation did not hold. */
+  public CallFuture<Boolean> commitAsync(List<WriteOperation> operations) {
+    return createStore().startUncheckedCommit(target, operations);
   }
 
   private ScopedStore createStore() {

@@ -76,7 +76,7 @@ final class ShardRouter implements Router {
     @Override
     public void handleAnswer(Peer peer) {
       // An earlier attempt may answer too, but its path is no longer known.
-      if (peer.equals(getTarget().replica().peer)) {
+      if (target != null && peer.equals(target.replica().peer)) {
         locator.recordAnswer(getTarget());
       }
     }

@@ -1,6 +1,5 @@
 package dev.pulsecache.runtime.store;
 
-import dev.pulsecache.api.Key;
 import dev.pulsecache.api.ReadContext;
 import dev.pulsecache.api.StoreWriter;
 import dev.pulsecache.config.ShardConfig;
@@ -11,18 +10,22 @@ import dev.pulsecache.runtime.call.CallScope;
 import dev.pulsecache.runtime.call.Callee;
 import dev.pulsecache.runtime.call.Caller;
 import dev.pulsecache.runtime.call.ExternalReads;
-import java.util.ArrayList;
 import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
 
 /** One instance's client of the store. Thread-safe unless a method says otherwise. */
 public final class StoreClient {
-  private static final Logger logger = LoggerFactory.getLogger(StoreClient.class);
 
   private final Caller caller;
   private final Clock clock;
-  private final List<ShardTarget> targets = new ArrayList<>();
+  private final int initialShardCount;
+
+  /** Includes shards that have left the cluster file, to which calls may still be in flight. */
+  private final List<ShardTarget> targets = new CopyOnWriteArrayList<>();
+
+  private volatile int listedShardCount;
+  private volatile PartitionMap map;
 
   /** The callees of one shard. */
   record ShardTarget(Shard shard, ShardRouter router, Callee get, Callee scan, Callee write) {}
@@ -30,17 +33,31 @@ public final class StoreClient {
   public StoreClient(Caller caller, Clock clock, StoreConfig config) {
     this.caller = caller;
     this.clock = clock;
-    for (ShardConfig shardConfig : config.shards()) {
-      var shard = new Shard(shardConfig.index(), config.shardCount());
-      var router = new ShardRouter(caller, clock, shard, shardConfig.replicas());
-      targets.add(
-          new ShardTarget(
-              shard,
-              router,
-              caller.addCallee(shard.getValueEndpoint(), router),
-              caller.addCallee(shard.getScanEndpoint(), router),
-              caller.addCallee(shard.getWriteEndpoint(), router)));
-    }
+    this.initialShardCount = config.initialShardCount();
+    this.map = PartitionMap.createInitial(initialShardCount);
+    updateConfig(config);
+  }
+
+  private ShardTarget createTarget(ShardConfig config) {
+    var shard = new Shard(config.index(), initialShardCount);
+    return new ShardTarget(
+        shard,
+        new ShardRouter(caller, clock, shard, config.replicas()),
+        addCallee(shard, Shard::getValueEndpoint),
+        addCallee(shard, Shard::getScanEndpoint),
+        addCallee(shard, Shard::getWriteEndpoint));
+  }
+
+  private Callee addCallee(Shard shard, Function<Shard, String> endpoint) {
+    return caller.addCallee(
+        endpoint.apply(shard),
+        (routingHash, kind) ->
+            new PartitionRoute(
+                this,
+                targets.get(shard.getIndex()),
+                endpoint,
+                CallExtent.decode(routingHash),
+                kind));
   }
 
   /** Returns the store as one handler run sees it. */
@@ -66,29 +83,36 @@ public final class StoreClient {
     return createStore(new CallScope(caller, null, policy));
   }
 
-  /** Applies the replica addresses of a changed cluster file. Event loop only. */
+  /** Applies the shards of a changed cluster file. Event loop only. */
   public void updateConfig(StoreConfig config) {
-    if (config.shards().size() != targets.size()) {
-      logger.error(
-          "Ignoring store.shards: the shard count cannot change from {} to {}",
-          targets.size(),
-          config.shards().size());
-      return;
-    }
     for (ShardConfig shard : config.shards()) {
-      targets.get(shard.index()).router().updateReplicas(shard.replicas());
+      if (shard.index() < targets.size()) {
+        targets.get(shard.index()).router().updateReplicas(shard.replicas());
+      } else {
+        targets.add(createTarget(shard));
+      }
     }
+    listedShardCount = config.shards().size();
   }
 
   public List<ShardClient> listShardClients() {
-    return targets.stream().map(target -> new ShardClient(this, target)).toList();
+    return targets.stream()
+        .limit(listedShardCount)
+        .map(target -> new ShardClient(this, target))
+        .toList();
   }
 
-  ShardTarget getTarget(Key<?> key) {
-    return targets.get(Shard.computeIndex(key, targets.size()));
+  PartitionMap getMap() {
+    return map;
   }
 
-  List<ShardTarget> getScanTargets(Key<?> prefix) {
-    return prefix.isWithinOnePartition() ? List.of(getTarget(prefix)) : targets;
+  /** Event loop only. */
+  void mergeRanges(List<PartitionRange> ranges) {
+    map = getMap().mergeRanges(ranges);
+  }
+
+  /** Shard 0, which learns of every move, redirects the calls for a shard that was removed. */
+  ShardTarget getTarget(int shardIndex) {
+    return targets.get(shardIndex < listedShardCount ? shardIndex : 0);
   }
 }

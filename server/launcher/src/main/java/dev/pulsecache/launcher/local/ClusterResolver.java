@@ -1,5 +1,7 @@
 package dev.pulsecache.launcher.local;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.pulsecache.config.Address;
 import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.config.ClusterFile;
@@ -9,6 +11,7 @@ import dev.pulsecache.config.ProcessConfig;
 import dev.pulsecache.config.ReplicaConfig;
 import dev.pulsecache.config.ServiceConfig;
 import dev.pulsecache.config.ShardConfig;
+import dev.pulsecache.config.StoreConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
@@ -35,10 +38,24 @@ final class ClusterResolver {
     ClusterConfig config = file.getConfig();
     loadPreviousProcesses(config);
     List<ProcessConfig> processes = new ArrayList<>(config.getProcesses());
-    for (int shard = config.store().shards().size(); shard < config.store().shardCount(); shard++) {
+    processes.addAll(createReplicas(config.store().shards().size(), config.store().shardCount()));
+    for (ServiceConfig service : config.services().values()) {
+      for (int index = 0; index < service.localInstanceCount(); index++) {
+        processes.add(createInstance(service, index));
+      }
+    }
+    StoreConfig store = requireNonNullElse(previousConfig, config).store();
+    boolean isResharded = store.initialShardCount() != store.shardCount();
+    return (isResharded ? file.withInitialShardCount(store.initialShardCount()) : file)
+        .withProcesses(processes);
+  }
+
+  List<ReplicaConfig> createReplicas(int firstShardIndex, int shardCount) throws IOException {
+    List<ReplicaConfig> replicas = new ArrayList<>();
+    for (int shard = firstShardIndex; shard < shardCount; shard++) {
       for (int index = 0; index < ShardConfig.REPLICA_COUNT; index++) {
         String id = "store-" + shard + "-" + index;
-        processes.add(
+        replicas.add(
             new ReplicaConfig(
                 id,
                 shard,
@@ -50,12 +67,7 @@ final class ClusterResolver {
                     : state.getDataDirectory(id)));
       }
     }
-    for (ServiceConfig service : config.services().values()) {
-      for (int index = 0; index < service.localInstanceCount(); index++) {
-        processes.add(createInstance(service, index));
-      }
-    }
-    return file.withProcesses(processes);
+    return replicas;
   }
 
   /** Returns the state directory's cluster file as {@link #resolveCounts} found it. */
@@ -90,7 +102,7 @@ final class ClusterResolver {
     int shardCount = previous.store().shardCount();
     if (shardCount != 0 && shardCount != config.store().shardCount()) {
       throw new InvalidInputException(
-          "store.shards is %d, but the data in %s is hashed over %d; choose another state directory"
+          "store.shards is %d, but the data in %s is hashed over %d; use pulse store reshard, or choose another state directory"
               .formatted(config.store().shardCount(), state.root(), shardCount));
     }
     if (shardCount != 0 && !previous.name().equals(config.name())) {

@@ -3,10 +3,13 @@ package dev.pulsecache.launcher.local;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.config.ClusterFile;
+import dev.pulsecache.config.ClusterFileWatcher;
 import dev.pulsecache.config.InstanceConfig;
 import dev.pulsecache.config.InvalidInputException;
 import dev.pulsecache.config.ProcessConfig;
+import dev.pulsecache.config.ReplicaConfig;
 import dev.pulsecache.config.ServiceConfig;
+import dev.pulsecache.config.StoreConfig;
 import dev.pulsecache.http.AdminClient;
 import dev.pulsecache.launcher.ProcessReport;
 import java.io.IOException;
@@ -302,6 +305,49 @@ public final class LocalCluster implements AutoCloseable {
     List<InstanceConfig> current = getService(config, serviceName).instances();
     controller.startAll(config, current.stream().skip(previous.size()).toList());
     controller.drainAll(previous.stream().skip(instanceCount).map(InstanceConfig::id).toList());
+  }
+
+  /**
+   * Adds empty loopback shards to the store, or stops its last ones, which must own no partition.
+   * Their data directories stay.
+   */
+  public void resizeStore(int shardCount) throws IOException, InterruptedException {
+    List<ReplicaConfig> previous = DataLocations.listReplicas(config);
+    config = state.runLocked(_ -> writeShardCount(shardCount));
+    List<String> removedIds =
+        previous.stream()
+            .filter(replica -> replica.shardIndex() >= shardCount)
+            .map(ReplicaConfig::id)
+            .toList();
+    if (!removedIds.isEmpty()) {
+      // Until a client has reloaded the file, it may need these shards to redirect it.
+      Thread.sleep(ClusterFileWatcher.POLL_INTERVAL.multipliedBy(6));
+      controller.drainAll(removedIds);
+    }
+    startProcesses(
+        () ->
+            DataLocations.listReplicas(config).stream()
+                .filter(replica -> !previous.contains(replica) || !state.wasStarted(replica.id()))
+                .map(ProcessConfig.class::cast)
+                .toList());
+  }
+
+  private ClusterConfig writeShardCount(int shardCount) throws IOException {
+    if (!options.hosts().isEmpty()) {
+      throw new InvalidInputException(
+          "this state directory runs only the hosts %s; list the shards in every cluster file, and pass --config"
+              .formatted(options.hosts()));
+    }
+    ClusterFile file = ClusterFile.read(state.getClusterFile());
+    StoreConfig store = file.getConfig().store();
+    List<ProcessConfig> processes = new ArrayList<>(file.getConfig().getProcesses());
+    processes.removeIf(
+        process -> process instanceof ReplicaConfig replica && replica.shardIndex() >= shardCount);
+    processes.addAll(new ClusterResolver(state).createReplicas(store.shardCount(), shardCount));
+    ClusterFile resized =
+        file.withInitialShardCount(store.initialShardCount()).withProcesses(processes);
+    resized.write(state.getClusterFile());
+    return resized.getConfig();
   }
 
   /** Drains the entry services, then the other services, then the store. The data stays. */

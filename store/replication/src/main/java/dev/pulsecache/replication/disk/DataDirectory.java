@@ -12,6 +12,7 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 
@@ -26,8 +27,10 @@ public final class DataDirectory implements Closeable {
   static final String LOG_PREFIX = "log-";
   static final String SNAPSHOT_PREFIX = "snapshot-";
 
-  /** Version 2 adds to what entries may contain, so version 1 needs only a new identity file. */
-  private static final int FORMAT_VERSION = 2;
+  /**
+   * Each version adds to what entries may contain, so an older one needs only a new identity file.
+   */
+  private static final int FORMAT_VERSION = 3;
 
   private static final String QUARANTINE_PREFIX = "corrupt-";
   private static final String CHECKSUM_KEY = "crc32c=";
@@ -163,7 +166,10 @@ public final class DataDirectory implements Closeable {
     if (!content.equals(appendChecksum(storedIdentity))) {
       throw new CorruptDataException(file, "checksum mismatch");
     }
-    if (storedIdentity.equals(identity.replaceFirst("\\d+", "1"))) {
+    if (IntStream.range(1, FORMAT_VERSION)
+        .anyMatch(
+            version ->
+                storedIdentity.equals(identity.replaceFirst("\\d+", Integer.toString(version))))) {
       writeIdentity(); // From now on, a release that cannot read the entries refuses the directory.
     } else if (!storedIdentity.equals(identity)) {
       throw new IOException(

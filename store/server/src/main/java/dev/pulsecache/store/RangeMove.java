@@ -1,0 +1,264 @@
+package dev.pulsecache.store;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.pulsecache.api.Key;
+import dev.pulsecache.protocol.Status;
+import dev.pulsecache.runtime.store.ExternalKeys;
+import dev.pulsecache.runtime.store.KeyValue;
+import dev.pulsecache.runtime.store.PartitionRange;
+import dev.pulsecache.runtime.store.ShardClient;
+import dev.pulsecache.runtime.store.WriteOperation;
+import dev.pulsecache.store.OwnershipCheck.Freeze;
+import dev.pulsecache.transport.IoLoop;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt of a source shard's leader to finish the move that its layout names. Every step may
+ * be repeated by this leader or a later one. It blocks, on a thread of its own.
+ *
+ * <ol>
+ *   <li>Copy the range's rows to the destination, which hides them, and then those written
+ *       meanwhile.
+ *   <li>Revoke the range's grants and all scans. Reads continue unsaved, and so do writes.
+ *   <li>Freeze the range's writes and copy the last rows. If that is slow, unfreeze and try again.
+ *   <li>Freeze its reads too, and release it: log the next owner. From here the move only
+ *       continues.
+ *   <li>Log that owner at the destination, which now serves the range, and at shard 0.
+ *   <li>Delete the rows, and then the move.
+ * </ol>
+ *
+ * <p>The steps up to the release hold only within one term. A deposed leader cannot log the
+ * release, and each of its remote writes expects a layout row that its successor has replaced.
+ */
+final class RangeMove {
+  private static final int MAX_FROZEN_ROW_COUNT = 1000;
+  private static final int MAX_CATCH_UP_COUNT = 10;
+
+  /** The longest freeze of writes before the release, as a divisor of the lease duration. */
+  private static final int FREEZE_TIMEOUT_DIVISOR = 8;
+
+  /** The points between the steps, at which tests inject faults. */
+  enum Step {
+    IMPORT_OPENED,
+    COPIED,
+    REVOKED,
+    FROZEN,
+    RELEASED,
+    ACCEPTED,
+    DELETED
+  }
+
+  private final StoreContext context;
+  private final LeaderTerm term;
+  private final ShardLayout layout;
+  private final PartitionRange range;
+  private final List<ShardClient> shards;
+  private final Consumer<Step> stepListener;
+
+  // Confined to the event loop.
+  private Set<RowKey> writtenKeys = new HashSet<>();
+  private IoLoop.@Nullable Timer freezeTimer;
+
+  RangeMove(
+      StoreContext context,
+      LeaderTerm term,
+      PartitionRange range,
+      List<ShardClient> shards,
+      Consumer<Step> stepListener) {
+    this.context = context;
+    this.term = term;
+    this.layout = term.ownership.layout;
+    this.range = range;
+    this.shards = shards;
+    this.stepListener = stepListener;
+  }
+
+  void runAttempt(int attemptNumber) {
+    if (Math.max(range.shardIndex(), layout.shardIndex) >= shards.size()) {
+      throw new IllegalStateException("store.shards does not list both shards of the move");
+    }
+    if (layout.getMap().isOutdatedBy(range)) {
+      try {
+        copyAndRelease(new ShardLayout.Import(range, term.getTermId(), attemptNumber));
+      } finally {
+        runInTerm(
+            () -> {
+              endFreeze();
+              term.manager.endRevocation();
+              term.setRowListener(_ -> {});
+            });
+      }
+      stepListener.accept(Step.RELEASED);
+    }
+    announceRelease(shards.get(range.shardIndex()));
+    stepListener.accept(Step.ACCEPTED);
+    announceRelease(shards.getFirst());
+    var writer = new BulkWriter(shards.get(layout.shardIndex), ShardLayout.createMoveRow(range));
+    listKeys().forEach(key -> writer.writeRow(new KeyValue(key, null)));
+    writer.flushRows();
+    stepListener.accept(Step.DELETED);
+    writer.writeRow(ShardLayout.createMoveRow(null));
+    writer.flushRows();
+  }
+
+  private void copyAndRelease(ShardLayout.Import attempt) {
+    var copier = new RangeCopier(shards.get(range.shardIndex()), layout, term.getRows(), attempt);
+    stepListener.accept(Step.IMPORT_OPENED);
+    runInTerm(() -> term.setRowListener(this::recordWrittenRow));
+    copier.copyRows(listKeys());
+    catchUp(copier);
+    stepListener.accept(Step.COPIED);
+
+    var revoked = new CompletableFuture<Boolean>();
+    runInTerm(() -> term.manager.beginRevocation(this::mayBeInRange, () -> revoked.complete(true)));
+    awaitInTerm(revoked);
+    stepListener.accept(Step.REVOKED);
+    do {
+      catchUp(copier);
+      awaitInTerm(callInTerm(this::freezeWrites));
+      copyWrittenRows(copier);
+    } while (!callInTerm(this::tryFreezeReads));
+    stepListener.accept(Step.FROZEN);
+
+    Status status;
+    do {
+      status =
+          awaitInTerm(
+                  callInTerm(() -> term.commitLocalWrite(layout.createMapUpdate(List.of(range)))))
+              .status();
+    } while (status == Status.NOT_FOUND);
+    if (status != Status.OK) {
+      throw new IllegalStateException("the release ended with status " + status);
+    }
+  }
+
+  private Stream<byte[]> listKeys() {
+    return term.getRows().streamKeys().filter(this::mayBeInRange);
+  }
+
+  /** A key of a table without a count is revoked, and if it has a row, the copy fails. */
+  private boolean mayBeInRange(byte[] key) {
+    String table = Key.decodeTableName(key);
+    Integer partCount = layout.getPartCounts().get(table);
+    if (table.equals(ExternalKeys.KEYS.getName())) {
+      partCount = ExternalKeys.KEYS.getPartitionPartCount();
+    }
+    return partCount == null
+        ? !ShardLayout.isLayoutKey(key)
+        : range.contains(layout.getMap().computePartition(key, partCount));
+  }
+
+  private void recordWrittenRow(KeyValue row) {
+    if (mayBeInRange(row.key())) {
+      writtenKeys.add(new RowKey(row.key()));
+    }
+  }
+
+  private void catchUp(RangeCopier copier) {
+    int roundCount = 1;
+    while (copyWrittenRows(copier) > MAX_FROZEN_ROW_COUNT && roundCount < MAX_CATCH_UP_COUNT) {
+      roundCount++;
+    }
+  }
+
+  /** Returns their number. */
+  @CanIgnoreReturnValue
+  private int copyWrittenRows(RangeCopier copier) {
+    Set<RowKey> keys =
+        callInTerm(
+            () -> {
+              Set<RowKey> taken = writtenKeys;
+              writtenKeys = new HashSet<>();
+              return taken;
+            });
+    copier.copyRows(keys.stream().map(RowKey::bytes));
+    return keys.size();
+  }
+
+  /**
+   * Returns a future that completes when the writes that were accepted earlier have their outcome.
+   */
+  private CompletableFuture<?> freezeWrites() {
+    term.ownership.setFreeze(Freeze.WRITES);
+    freezeTimer =
+        context
+            .loop()
+            .schedule(
+                this::endFreeze,
+                context.config().lease().leaseDurationNs() / FREEZE_TIMEOUT_DIVISOR);
+    return term.pipeline.observeWrites(write -> term.ownership.isLeaving(write.extent));
+  }
+
+  /** Returns false if writes have resumed. */
+  private boolean tryFreezeReads() {
+    if (freezeTimer == null) {
+      return false;
+    }
+    freezeTimer.cancel();
+    term.ownership.setFreeze(Freeze.READS_AND_WRITES);
+    return true;
+  }
+
+  private void endFreeze() {
+    if (freezeTimer != null) {
+      freezeTimer.cancel();
+      freezeTimer = null;
+    }
+    term.ownership.setFreeze(Freeze.NONE);
+  }
+
+  private void announceRelease(ShardClient shard) {
+    List<WriteOperation> operations;
+    do {
+      ShardLayout remote = ShardLayout.fetchLayout(shard);
+      operations = new ArrayList<>(remote.createMapUpdate(List.of(range)));
+      ShardLayout.Import finished = remote.getImportsBySource().get(layout.shardIndex);
+      if (finished != null && finished.range().equals(range)) {
+        KeyValue row = finished.toRow(layout.shardIndex);
+        operations.add(new WriteOperation.Expect(row));
+        operations.add(new WriteOperation.Put(new KeyValue(row.key(), null)));
+      }
+    } while (!shard.commitAsync(operations).join());
+  }
+
+  private void runInTerm(Runnable task) {
+    var _ =
+        callInTerm(
+            () -> {
+              task.run();
+              return true;
+            });
+  }
+
+  private <T> T callInTerm(Supplier<T> task) {
+    return awaitInTerm(
+        context
+            .loop()
+            .submit(
+                () -> {
+                  checkTerm();
+                  return task.get();
+                }));
+  }
+
+  @CanIgnoreReturnValue
+  private <T> T awaitInTerm(CompletableFuture<T> future) {
+    CompletableFuture.anyOf(future, term.closed).join();
+    checkTerm();
+    return future.join();
+  }
+
+  private void checkTerm() {
+    if (term.closed.isDone()) {
+      throw new IllegalStateException("the replica no longer leads");
+    }
+  }
+}

@@ -1,0 +1,149 @@
+package dev.pulsecache.store;
+
+import dev.pulsecache.api.ServiceException;
+import dev.pulsecache.runtime.store.PartitionMap;
+import dev.pulsecache.runtime.store.PartitionRange;
+import dev.pulsecache.runtime.store.ShardClient;
+import dev.pulsecache.runtime.store.WriteOperation;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Spreads the partitions evenly over the first shards of a serving store. It only starts one {@link
+ * RangeMove} after another, so it may be killed and repeated at any time.
+ */
+public final class Reshard {
+  /** A move takes at most this part of a shard, so that few results are revoked at once. */
+  private static final int MOVES_PER_SHARD = 4;
+
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+  private static final int POLLS_PER_REPORT = 200;
+
+  private final List<ShardClient> shards;
+  private final Consumer<String> progressListener;
+
+  /** Takes every shard of the cluster file. */
+  public Reshard(List<ShardClient> shards, Consumer<String> progressListener) {
+    this.shards = shards;
+    this.progressListener = progressListener;
+  }
+
+  /**
+   * Returns when only the first {@code shardCount} shards own partitions.
+   *
+   * @param usages by shard index
+   * @param declaredCounts partition part counts, for tables that have none recorded
+   * @throws InvalidInputException if the rows do not fit or a count is unknown; nothing has changed
+   */
+  public void spreadPartitions(
+      int shardCount, List<ShardUsage> usages, Map<String, Integer> declaredCounts)
+      throws IOException, InterruptedException {
+    long totalBytes = usages.stream().mapToLong(ShardUsage::rowBytes).sum();
+    for (int index = 0; index < shardCount; index++) {
+      usages.get(index).checkCapacity(index, totalBytes / shardCount);
+    }
+    try {
+      recordPartCounts(declaredCounts);
+      while (true) {
+        List<ShardLayout> layouts = ShardLayout.fetchLayouts(shards);
+        ShardLayout moving =
+            layouts.stream().filter(layout -> layout.getMove() != null).findAny().orElse(null);
+        if (moving != null) {
+          awaitMove(shards.get(moving.shardIndex));
+          continue;
+        }
+        PartitionMap map = ShardLayout.mergeMaps(layouts);
+        PartitionRange move = planMove(map, shardCount);
+        if (move == null) {
+          return;
+        }
+        startMove(move, layouts.get(map.findRange(move.start()).shardIndex()), map);
+      }
+    } catch (IOException | ServiceException e) {
+      throw new IOException(
+          "Resharding is incomplete; run the command again. " + e.getMessage(), e);
+    }
+  }
+
+  private void recordPartCounts(Map<String, Integer> declaredCounts) throws IOException {
+    List<ShardLayout> layouts = ShardLayout.fetchLayouts(shards);
+    var resolver = new PartCountResolver(ShardLayout.mergeMaps(layouts), declaredCounts, false);
+    layouts.forEach(resolver::addRecordedCounts);
+    for (ShardLayout layout : layouts) {
+      var scan = new RowScan(shards.get(layout.shardIndex), resolver::isKnown);
+      while (scan.hasNext()) {
+        byte[] key = scan.takeRow().key();
+        if (!layout.isHidden(key)) {
+          resolver.addRow(key, layout.shardIndex);
+        }
+      }
+    }
+    PartCountResolver.writeCounts(shards, resolver.resolveCounts(true));
+  }
+
+  /** Returns a move from the shard with the largest surplus, or null if the map is balanced. */
+  static @Nullable PartitionRange planMove(PartitionMap map, int shardCount) {
+    int partitionCount = map.getRanges().getLast().end();
+    int[] surpluses = new int[Math.max(shardCount, map.listOwners().getLast() + 1)];
+    for (int index = 0; index < shardCount; index++) {
+      surpluses[index] = -((partitionCount + index) / shardCount);
+    }
+    map.getRanges().forEach(range -> surpluses[range.shardIndex()] += range.getPartitionCount());
+    List<Integer> order =
+        IntStream.range(0, surpluses.length)
+            .boxed()
+            .sorted(Comparator.comparingInt(index -> surpluses[index]))
+            .toList();
+    int source = order.getLast();
+    int destination = order.getFirst();
+    if (surpluses[source] == 0) {
+      return null;
+    }
+    PartitionRange range =
+        map.getRanges().stream()
+            .filter(owned -> owned.shardIndex() == source)
+            .max(Comparator.comparingInt(PartitionRange::getPartitionCount))
+            .orElseThrow();
+    int movedCount =
+        IntStream.of(
+                range.getPartitionCount(),
+                surpluses[source],
+                -surpluses[destination],
+                Math.ceilDiv(partitionCount, MOVES_PER_SHARD * shardCount))
+            .min()
+            .orElseThrow();
+    return new PartitionRange(
+        range.end() - movedCount, range.end(), destination, range.version() + 1);
+  }
+
+  /** Does nothing if the source's layout is not the one that the plan assumed. */
+  private void startMove(PartitionRange move, ShardLayout source, PartitionMap map) {
+    List<WriteOperation> operations = new ArrayList<>(source.createMapUpdate(List.of()));
+    operations.add(new WriteOperation.Expect(ShardLayout.createMoveRow(null)));
+    operations.add(new WriteOperation.Put(ShardLayout.createMoveRow(move)));
+    if (!source.getMap().isOutdatedBy(map.findRange(move.start()))
+        && shards.get(source.shardIndex).commitAsync(operations).join()) {
+      progressListener.accept(
+          "Moving %,d partitions from shard %d to shard %d"
+              .formatted(move.getPartitionCount(), source.shardIndex, move.shardIndex()));
+    }
+  }
+
+  private void awaitMove(ShardClient source) throws InterruptedException {
+    for (int pollCount = 1; ShardLayout.fetchLayout(source).getMove() != null; pollCount++) {
+      if (pollCount % POLLS_PER_REPORT == 0) {
+        progressListener.accept(
+            "Still moving; the leader of shard %d logs each step"
+                .formatted(source.getShard().getIndex()));
+      }
+      Thread.sleep(POLL_INTERVAL);
+    }
+  }
+}

@@ -1,0 +1,57 @@
+package dev.pulsecache.store;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import dev.pulsecache.api.Key;
+import dev.pulsecache.protocol.KeyRange;
+import dev.pulsecache.runtime.store.KeyValue;
+import dev.pulsecache.runtime.store.ScanAnswer;
+import dev.pulsecache.runtime.store.ShardClient;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The rows of a remote shard's tables, in key order, read a page at a time. */
+final class RowScan {
+  private static final int PAGE_ROW_COUNT = 2000;
+
+  private final ShardClient shard;
+  private final Predicate<String> isSkippedTable;
+  private final Queue<KeyValue> rows = new ArrayDeque<>();
+  private @Nullable KeyRange remainingRange = ShardLayout.DATA_KEYS;
+
+  RowScan(ShardClient shard) {
+    this(shard, _ -> false);
+  }
+
+  RowScan(ShardClient shard, Predicate<String> isSkippedTable) {
+    this.shard = shard;
+    this.isSkippedTable = isSkippedTable;
+  }
+
+  boolean hasNext() {
+    while (rows.isEmpty() && remainingRange != null) {
+      ScanAnswer page = shard.scanRange(remainingRange, PAGE_ROW_COUNT);
+      page.rows().stream()
+          .filter(row -> !isSkippedTable.test(Key.decodeTableName(row.key())))
+          .forEach(rows::add);
+      remainingRange = page.isTruncated() ? getRangeAfter(page.rows().getLast().key()) : null;
+    }
+    return !rows.isEmpty();
+  }
+
+  byte[] peekKey() {
+    return rows.element().key();
+  }
+
+  KeyValue takeRow() {
+    return rows.remove();
+  }
+
+  private KeyRange getRangeAfter(byte[] key) {
+    String table = Key.decodeTableName(key);
+    return KeyRange.ALL.startAfter(
+        isSkippedTable.test(table) ? (table + "\1").getBytes(US_ASCII) : key);
+  }
+}

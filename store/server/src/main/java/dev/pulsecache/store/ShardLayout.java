@@ -1,0 +1,192 @@
+package dev.pulsecache.store;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.Objects.requireNonNull;
+
+import dev.pulsecache.api.Key;
+import dev.pulsecache.protocol.KeyRange;
+import dev.pulsecache.runtime.store.FieldCodec;
+import dev.pulsecache.runtime.store.KeyValue;
+import dev.pulsecache.runtime.store.PartitionMap;
+import dev.pulsecache.runtime.store.PartitionRange;
+import dev.pulsecache.runtime.store.ScanRequest;
+import dev.pulsecache.runtime.store.Shard;
+import dev.pulsecache.runtime.store.ShardClient;
+import dev.pulsecache.runtime.store.WriteOperation;
+import io.netty.buffer.ByteBuf;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a shard's layout rows say: its partition map, its unfinished moves, and the partition part
+ * count of each table. They are logged, deduplicated and compared like any rows. Their keys start
+ * with "$", so they precede all others, and no application can name them.
+ *
+ * <p>One thread applies rows. Others may read the map and the counts.
+ */
+final class ShardLayout {
+  static final KeyRange KEYS = KeyRange.ofPrefix(new byte[] {'$'});
+  static final KeyRange DATA_KEYS = KeyRange.ALL.startAt(KEYS.getEnd());
+
+  private static final String MAP = "$map";
+  private static final String MOVE = "$move";
+  private static final String IMPORT_PREFIX = "$import-";
+  private static final String TABLE_PREFIX = "$table-";
+
+  /**
+   * One attempt to copy a range to this shard. Each batch of rows expects it, so a later attempt
+   * fences off the earlier ones.
+   */
+  record Import(PartitionRange range, long sourceTermId, int attemptNumber) {
+    static Import decode(byte[] value) {
+      return FieldCodec.decodeMessage(
+          value,
+          input -> new Import(PartitionRange.readFrom(input), input.readLong(), input.readInt()));
+    }
+
+    KeyValue toRow(int sourceIndex) {
+      return new KeyValue(
+          encodeKey(IMPORT_PREFIX + sourceIndex),
+          FieldCodec.encodeMessage(
+              output -> {
+                range.writeTo(output);
+                output.writeLong(sourceTermId).writeInt(attemptNumber);
+              }));
+    }
+  }
+
+  final int shardIndex;
+
+  private final Map<String, Integer> partCounts = new ConcurrentHashMap<>();
+  private final Map<Integer, Import> importsBySource = new HashMap<>();
+  private volatile PartitionMap map;
+  private KeyValue mapRow = new KeyValue(encodeKey(MAP), null);
+  private @Nullable PartitionRange move;
+
+  ShardLayout(Shard shard) {
+    this.shardIndex = shard.getIndex();
+    this.map = shard.createInitialMap();
+  }
+
+  static ShardLayout fetchLayout(ShardClient shard) {
+    var layout = new ShardLayout(shard.getShard());
+    shard.scanRange(KEYS, ScanRequest.NO_LIMIT).rows().forEach(layout::applyRow);
+    return layout;
+  }
+
+  static List<ShardLayout> fetchLayouts(List<ShardClient> shards) throws IOException {
+    return ShardTasks.runAll(shards.size(), index -> fetchLayout(shards.get(index)));
+  }
+
+  /**
+   * Returns the latest map that the {@code layouts} of all shards contain.
+   *
+   * @throws IOException if it names a further shard
+   */
+  static PartitionMap mergeMaps(List<ShardLayout> layouts) throws IOException {
+    PartitionMap merged = layouts.getFirst().map;
+    for (ShardLayout layout : layouts) {
+      merged = merged.mergeRanges(layout.map.getRanges());
+    }
+    int lastOwner = merged.listOwners().getLast();
+    if (lastOwner >= layouts.size()) {
+      throw new IOException(
+          "shard %d owns partitions, but store.shards does not list it".formatted(lastOwner));
+    }
+    return merged;
+  }
+
+  static boolean isLayoutKey(byte[] key) {
+    return key.length > 0 && key[0] == '$';
+  }
+
+  static boolean isMapKey(byte[] key) {
+    return isLayoutKey(key) && Key.decodeTableName(key).equals(MAP);
+  }
+
+  static KeyValue createMoveRow(@Nullable PartitionRange range) {
+    return new KeyValue(
+        encodeKey(MOVE), range == null ? null : FieldCodec.encodeMessage(range::writeTo));
+  }
+
+  static KeyValue createTableRow(String table, int partCount) {
+    return new KeyValue(
+        encodeKey(TABLE_PREFIX + table),
+        FieldCodec.encodeMessage(output -> output.writeInt(partCount)));
+  }
+
+  /** Ignores a row of an application. */
+  void applyRow(KeyValue row) {
+    if (!isLayoutKey(row.key())) {
+      return;
+    }
+    String name = Key.decodeTableName(row.key());
+    byte[] value = row.value();
+    if (name.equals(MOVE)) {
+      move = value == null ? null : FieldCodec.decodeMessage(value, PartitionRange::readFrom);
+    } else if (name.startsWith(IMPORT_PREFIX)) {
+      importsBySource.compute(
+          Integer.valueOf(name.substring(IMPORT_PREFIX.length())),
+          (_, _) -> value == null ? null : Import.decode(value));
+    } else if (name.equals(MAP)) {
+      mapRow = row;
+      mergeRanges(PartitionRange.decodeList(requireNonNull(value)));
+    } else {
+      partCounts.put(
+          name.substring(TABLE_PREFIX.length()),
+          FieldCodec.decodeMessage(requireNonNull(value), ByteBuf::readInt));
+    }
+  }
+
+  void mergeRanges(List<PartitionRange> ranges) {
+    map = getMap().mergeRanges(ranges);
+  }
+
+  /** Returns a write that logs the map with {@code ranges}, unless another has changed it first. */
+  List<WriteOperation> createMapUpdate(List<PartitionRange> ranges) {
+    return List.of(
+        new WriteOperation.Expect(mapRow),
+        new WriteOperation.Put(new KeyValue(mapRow.key(), map.mergeRanges(ranges).encode())));
+  }
+
+  PartitionMap getMap() {
+    return map;
+  }
+
+  /** Returns the range that is leaving this shard, with its next shard and version. */
+  @Nullable PartitionRange getMove() {
+    return move;
+  }
+
+  Map<Integer, Import> getImportsBySource() {
+    return importsBySource;
+  }
+
+  /**
+   * Returns the counts by table. A table that an earlier release wrote has none until it is used.
+   */
+  Map<String, Integer> getPartCounts() {
+    return partCounts;
+  }
+
+  /** Returns whether {@code key} is of a range that has not yet arrived, or has already left. */
+  boolean isHidden(byte[] key) {
+    if (move == null && importsBySource.isEmpty()) {
+      return false;
+    }
+    Integer partCount = partCounts.get(Key.decodeTableName(key));
+    return partCount != null && map.findShardIndex(key, partCount) != shardIndex;
+  }
+
+  static String formatPartCount(int partCount) {
+    return partCount == Integer.MAX_VALUE ? "all" : Integer.toString(partCount);
+  }
+
+  private static byte[] encodeKey(String name) {
+    return (name + "\0").getBytes(US_ASCII);
+  }
+}
