@@ -168,7 +168,7 @@ public final class CacheManager extends Manager {
   }
 
   /**
-   * * Returns the newest result for {@code key} in any state, for an audit. It must not be served.
+   * Returns the newest result for {@code key} in any state, for an audit. It must not be served.
    */
   public @Nullable CachedResponse peekResult(CallKey key) {
     return grantor.results.find(key);

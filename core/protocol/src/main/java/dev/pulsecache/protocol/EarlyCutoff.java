@@ -22,7 +22,7 @@ final class EarlyCutoff {
     final HolderLink link;
     final long grantId;
     int unresolvedCount;
-    boolean hasSurvivor;
+    boolean hasLiveDependent;
 
     PendingProbe(HolderLink link, long grantId, int dependentCount) {
       this.link = link;
@@ -32,8 +32,8 @@ final class EarlyCutoff {
 
     void onResolved(CachedResponse result) {
       if (result.isAllocated() && grantor.isLive(result.slot)) {
-        hasSurvivor = true;
-        policy.recordSurvivor(result.key.getEndpoint());
+        hasLiveDependent = true;
+        policy.recordUnchangedResult(result.key.getEndpoint());
       }
       if (--unresolvedCount > 0) {
         return;
@@ -42,7 +42,7 @@ final class EarlyCutoff {
       if (entry == NONE || holder.entries.getState(entry) != EntryState.PROBED) {
         return; // It has been invalidated since, and the acknowledgement is the answer.
       }
-      if (hasSurvivor) {
+      if (hasLiveDependent) {
         holder.entries.transitionTo(entry, EntryState.KEPT);
         link.send(new Frame.Keep(grantId));
       } else {

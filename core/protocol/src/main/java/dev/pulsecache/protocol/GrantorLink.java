@@ -50,7 +50,7 @@ public final class GrantorLink extends ProtocolLink {
   }
 
   /**
-   * * Answers {@code request}. If it asks for a save and {@code outcome} is a result that is still
+   * Answers {@code request}. If it asks for a save and {@code outcome} is a result that is still
    * valid, this adds a grant and enqueues the response in one step (R1).
    */
   public void respond(Frame.Request request, Outcome outcome) {

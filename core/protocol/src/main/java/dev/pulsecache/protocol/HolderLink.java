@@ -141,7 +141,7 @@ public final class HolderLink extends ProtocolLink {
   }
 
   /**
-   * * Handles the response to the call {@code key}, and installs an entry if it is saved.
+   * Handles the response to the call {@code key}, and installs an entry if it is saved.
    *
    * @param routingHash whatever is needed to route a {@link Resend} of the call
    */

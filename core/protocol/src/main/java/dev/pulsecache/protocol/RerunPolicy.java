@@ -4,12 +4,12 @@ import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 
 /**
  * Stops re-running the handlers of endpoints whose results rarely survive. An endpoint pays credit
- * for each re-run and earns it with each survivor. A refusal earns a little, so that an endpoint is
- * still tried now and then.
+ * for each re-run and earns it with each unchanged result. A refusal earns a little, so that an
+ * endpoint is still tried now and then.
  */
 final class RerunPolicy {
   private static final int RERUN_COST = 64;
-  private static final int SURVIVOR_REWARD = 4 * RERUN_COST;
+  private static final int UNCHANGED_RESULT_CREDIT = 4 * RERUN_COST;
   private static final int MAX_CREDIT = 64 * RERUN_COST;
 
   private final Object2IntOpenHashMap<String> creditsByEndpoint = new Object2IntOpenHashMap<>();
@@ -24,8 +24,9 @@ final class RerunPolicy {
     return hasCredit;
   }
 
-  void recordSurvivor(String endpoint) {
+  void recordUnchangedResult(String endpoint) {
     creditsByEndpoint.put(
-        endpoint, Math.min(MAX_CREDIT, creditsByEndpoint.getInt(endpoint) + SURVIVOR_REWARD));
+        endpoint,
+        Math.min(MAX_CREDIT, creditsByEndpoint.getInt(endpoint) + UNCHANGED_RESULT_CREDIT));
   }
 }

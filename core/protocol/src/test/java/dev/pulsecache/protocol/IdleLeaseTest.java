@@ -32,7 +32,7 @@ class IdleLeaseTest {
   }
 
   @Test
-  void writeDuringASuspensionIsSeenAfterIt() {
+  void writeWhileIdleIsSeenAfterwards() {
     chain.call("page", List.of("price"), new byte[1]);
     chain.advanceMs(IDLE_MS);
     chain.serviceToOrigin.toHolder.isPaused = true;
