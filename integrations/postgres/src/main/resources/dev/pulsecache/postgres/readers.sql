@@ -36,8 +36,9 @@ BEGIN
 END $$;
 
 -- Returns why grants that were obtained earlier would not protect the session's query, or NULL.
+-- If it were less volatile than pg_is_in_recovery, it would be planned at each use, not inlined.
 CREATE OR REPLACE FUNCTION pulse.find_session_problem(is_auto_commit boolean) RETURNS text
-LANGUAGE sql STABLE
+LANGUAGE sql VOLATILE
 RETURN CASE
   WHEN pg_is_in_recovery() THEN 'the server is a standby'
   WHEN pg_current_xact_id_if_assigned() IS NOT NULL THEN 'the transaction has uncommitted changes'

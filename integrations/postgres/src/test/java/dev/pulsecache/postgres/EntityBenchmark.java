@@ -127,11 +127,13 @@ final class EntityBenchmark {
     }
   }
 
-  /** Returns calls per second. Each round starts with an empty cache. */
+  /** Returns calls per second. */
   private double measureRate(
       StoreCluster cluster, Workload workload, boolean isTracked, int durationSeconds)
       throws Exception {
-    cluster.getInstance(INSTANCE).clearCache(_ -> true).join();
+    if (workload == Workload.MISSES) {
+      cluster.getInstance(INSTANCE).clearCache(_ -> true).join();
+    }
     var callCount = new AtomicInteger();
     long endNs = System.nanoTime() + TimeUnit.SECONDS.toNanos(durationSeconds);
     Callable<Boolean> client =
