@@ -27,6 +27,14 @@ final class ApplicationMonitor implements AutoCloseable {
   /** Shorter than the start-up of an application, so the old results go before it listens. */
   private static final long POLL_INTERVAL_MS = 20;
 
+  /**
+   * Listing the processes costs most of a poll, so only every fifth poll does. A reload begins with
+   * a start or an exit, after which every poll does for 30 s.
+   */
+  private static final int PROCESS_POLL_PERIOD = 5;
+
+  private static final int RELOAD_POLL_COUNT = 1500;
+
   private static final long PING_DELAY_NS = 500_000_000;
   private static final long PING_TIMEOUT_NS = 1_000_000_000;
   private static final long TIMER_INTERVAL_NS = 100_000_000;
@@ -46,6 +54,7 @@ final class ApplicationMonitor implements AutoCloseable {
 
   private ApplicationProcesses processes;
   private Set<String> lastPids;
+  private long unchangedPollCount;
 
   /** When the outstanding ping was sent, or null. Confined to the event loop. */
   private @Nullable Long pingSentNs;
@@ -133,6 +142,9 @@ final class ApplicationMonitor implements AutoCloseable {
       processes = new ApplicationProcesses(listeners);
       reportChange(Set.of()); // Before the inspection of every process, which is slow.
     }
+    if (++unchangedPollCount > RELOAD_POLL_COUNT && unchangedPollCount % PROCESS_POLL_PERIOD != 0) {
+      return;
+    }
     Set<String> pids = processes.pollPids();
     if (!pids.equals(lastPids)) {
       reportChange(pids);
@@ -141,6 +153,7 @@ final class ApplicationMonitor implements AutoCloseable {
 
   private void reportChange(Set<String> pids) {
     lastPids = pids;
+    unchangedPollCount = 0;
     int listenerCount = lastListeners.size();
     logger.info(
         "{} now has {} listening sockets and the pids {}; dropping the results",
