@@ -75,18 +75,8 @@ public final class TextReport {
         "%.4f%% %s",
         100 * scored.errorShare(),
         scored.errors().isEmpty() ? "" : scored.errors());
-    appendRow(
-        "Reads",
-        "p50 %.2f ms, p99 %.2f ms, max %.1f ms",
-        scored.readP50Ms(),
-        scored.readP99Ms(),
-        scored.readMaxMs());
-    appendRow(
-        "Writes",
-        "p50 %.2f ms, p99 %.2f ms, max %.1f ms",
-        scored.writeP50Ms(),
-        scored.writeP99Ms(),
-        scored.writeMaxMs());
+    appendLatencies("Reads", scored.readP50Ms(), scored.readP99Ms(), scored.readMaxMs());
+    appendLatencies("Writes", scored.writeP50Ms(), scored.writeP99Ms(), scored.writeMaxMs());
     appendRow(
         "Send delay",
         "p99 %.2f ms (in the generator; part of the latency)",
@@ -125,6 +115,14 @@ public final class TextReport {
         scored.maxDependencyBytes() / MEBIBYTE,
         scored.maxResultBytes() / MEBIBYTE,
         scored.maxResultsRevokedPerSecond());
+  }
+
+  private void appendLatencies(String label, double p50Ms, double p99Ms, double maxMs) {
+    if (maxMs == 0) {
+      appendRow(label, "no successful request");
+    } else {
+      appendRow(label, "p50 %.2f ms, p99 %.2f ms, max %.1f ms", p50Ms, p99Ms, maxMs);
+    }
   }
 
   private void appendHosts(BenchReport report) {
