@@ -27,6 +27,9 @@ public final class CacheRoutes {
   /** GET on a store replica returns a list of {@link HotKeyReport}, empty on a follower. */
   public static final String HOT_KEYS_PATH = "/cache/hot-keys";
 
+  /** GET on an instance returns a list of {@link dev.pulsecache.runtime.diagnostics.WrittenKey}. */
+  public static final String WRITTEN_KEYS_PATH = "/cache/written-keys";
+
   public static final int MAX_HOT_KEY_COUNT = 20;
 
   /** A {@link dev.pulsecache.protocol.HotKey} with its key as text. */
@@ -56,6 +59,7 @@ public final class CacheRoutes {
         });
     server.addAction(
         EXPLAIN_PATH, request -> explainCall(node, request.decodeBody(ExplainRequest.class)));
+    server.addQuery(WRITTEN_KEYS_PATH, _ -> new NodeDiagnostics(node).listWrittenKeys());
     server.addQuery(AWAITED_HOLDERS_PATH, _ -> new NodeDiagnostics(node).listAwaitedHolders());
   }
 

@@ -62,11 +62,14 @@ final class AwaitedResults {
     probedGrantCount += grantCount;
     waiters.probeDeadlineNs = manager.clock.getMonotonicNs() + PROBE_TIMEOUT_NS;
     waitersByResult.put(result, waiters);
+    Revocation revocation = grantor.results.getHandle(result).revocation;
     for (int grant = grantor.grantsByResult.getFirst(result);
         grant != NONE;
         grant = grantor.grantsByResult.getNext(grant)) {
       grantor.grants.transitionTo(grant, GrantState.PROBED);
-      grantor.getLink(grant).send(new Frame.Probe(grantor.grants.getId(grant), status, body));
+      grantor
+          .getLink(grant)
+          .send(new Frame.Probe(grantor.grants.getId(grant), status, body, revocation));
     }
   }
 

@@ -4,6 +4,7 @@ import static dev.pulsecache.protocol.CachedResponse.NO_BYTES;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -280,7 +281,7 @@ public final class CacheManager extends Manager {
     clearCount.incrementAndGet();
     pendingClearCount++;
     var tasks = new TaskSequence(work);
-    tasks.add(grantor.createRevocationScan(filter));
+    tasks.add(grantor.createRevocationScan(filter, Revocation.CLEARED));
     for (HolderLink link : holder.links.values()) {
       long[] grantIds =
           link.entriesByGrantId
@@ -289,7 +290,13 @@ public final class CacheManager extends Manager {
               .filter(
                   id -> filter.test(holder.entries.getHandle(link.entriesByGrantId.get(id)).key))
               .toArray();
-      tasks.add(new RevocationTask(holder, link, grantIds, RevocationTask.Mode.RELEASE));
+      tasks.add(
+          new RevocationTask(
+              holder,
+              link,
+              grantIds,
+              RevocationTask.Mode.RELEASE,
+              Collections.nCopies(grantIds.length, Revocation.CLEARED)));
     }
     tasks.runAfterEarlierTasks(
         () -> {
@@ -307,7 +314,13 @@ public final class CacheManager extends Manager {
                     key -> {
                       CachedResponse result = grantor.results.find(key);
                       return result != null && observer.equals(result.reuseObserver);
-                    })));
+                    },
+                    Revocation.EVICTED)));
+  }
+
+  /** Returns, for each endpoint, the written keys behind a few of its recent saves. */
+  public List<FillHistory.WriteSample> listWriteSamples() {
+    return grantor.fillHistory.listWriteSamples(clock.getMonotonicNs());
   }
 
   public LeaseSettings getSettings() {

@@ -13,6 +13,7 @@ public final class CachedResponse implements Outcome {
   static final VarHandle STAMPS = MethodHandles.arrayElementVarHandle(int[].class);
   static final byte[] NO_BYTES = new byte[0];
 
+  private static final FillCause[] FILL_CAUSES = FillCause.values();
   private static final int MAX_FREQUENCY = 3;
   private static final long MAX_WALL_CLOCK_SKEW_MS = 600_000;
 
@@ -36,6 +37,12 @@ public final class CachedResponse implements Outcome {
 
   /** Null unless the response is observed and has had no hit. Hits clear it with a benign race. */
   @Nullable ReuseObserver reuseObserver;
+
+  /** For statistics: why a result was revoked. One that is removed unrevoked was evicted. */
+  Revocation revocation = Revocation.EVICTED;
+
+  /** The ordinal of {@link #getFillCause}; a reference would enlarge the object. */
+  private byte fillCauseIndex;
 
   private final int runCount;
   private final Status status;
@@ -89,6 +96,26 @@ public final class CachedResponse implements Outcome {
   @Override
   public byte[] body() {
     return body;
+  }
+
+  /** Returns why this result had to be computed. Manager's thread only. */
+  public FillCause getFillCause() {
+    return FILL_CAUSES[fillCauseIndex];
+  }
+
+  @SuppressWarnings("EnumOrdinal") // The ordinal is stored within this class only.
+  void setFillCause(FillCause cause) {
+    fillCauseIndex = (byte) cause.ordinal();
+  }
+
+  /** A guard ends its results before they are removed, so its revocation comes first. */
+  Revocation getRevocation() {
+    for (CachedResponse guard : guards) {
+      if (!guard.isValid()) {
+        return guard.revocation;
+      }
+    }
+    return revocation;
   }
 
   /** Returns how many handlers its call would run without caches, at all levels. */
@@ -212,7 +239,10 @@ public final class CachedResponse implements Outcome {
 
   /** Returns an unpublished handle to the same record with other content. */
   CachedResponse withContent(Status newStatus, byte[] newBody) {
-    return new CachedResponse(
-        table, slot, key, newStatus, newBody, height, expiry, guards, runCount, deadlinesNs);
+    var copy =
+        new CachedResponse(
+            table, slot, key, newStatus, newBody, height, expiry, guards, runCount, deadlinesNs);
+    copy.revocation = revocation;
+    return copy;
   }
 }

@@ -3,6 +3,7 @@ package dev.pulsecache.protocol;
 import static dev.pulsecache.protocol.RecordTable.NONE;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,13 +21,13 @@ final class EarlyCutoff {
   /** One probe that awaits its answer. */
   private final class PendingProbe {
     final HolderLink link;
-    final long grantId;
+    final Frame.Probe probe;
     int unresolvedCount;
     boolean hasLiveDependent;
 
-    PendingProbe(HolderLink link, long grantId, int dependentCount) {
+    PendingProbe(HolderLink link, Frame.Probe probe, int dependentCount) {
       this.link = link;
-      this.grantId = grantId;
+      this.probe = probe;
       this.unresolvedCount = dependentCount;
     }
 
@@ -38,6 +39,7 @@ final class EarlyCutoff {
       if (--unresolvedCount > 0) {
         return;
       }
+      long grantId = probe.grantId();
       int entry = link.entriesByGrantId.get(grantId);
       if (entry == NONE || holder.entries.getState(entry) != EntryState.PROBED) {
         return; // It has been invalidated since, and the acknowledgement is the answer.
@@ -46,7 +48,7 @@ final class EarlyCutoff {
         holder.entries.transitionTo(entry, EntryState.KEPT);
         link.send(new Frame.Keep(grantId));
       } else {
-        invalidate(link, grantId);
+        invalidate(link, probe);
       }
     }
   }
@@ -72,12 +74,12 @@ final class EarlyCutoff {
     if (dependentCount == 0
         || dependentCount > MAX_DEPENDENTS
         || holder.entries.isSuspended(entry)) {
-      invalidate(link, probe.grantId());
+      invalidate(link, probe);
       return;
     }
     holder.entries.transitionTo(entry, EntryState.PROBED);
     CallKey entryKey = holder.entries.getHandle(entry).key;
-    var pending = new PendingProbe(link, probe.grantId(), dependentCount);
+    var pending = new PendingProbe(link, probe, dependentCount);
     for (int edge = dependents.getFirst(entry); edge != NONE; edge = dependents.getNext(edge)) {
       CachedResponse result = grantor.results.getHandle(holder.edges.get(edge, EdgeTable.RESULT));
       Runnable onResolved = () -> pending.onResolved(result);
@@ -94,15 +96,19 @@ final class EarlyCutoff {
                 result.key,
                 entryKey,
                 probe,
-                output -> manager.runStep(() -> handleOutput(result, output, onResolved)));
+                output ->
+                    manager.runStep(
+                        () -> handleOutput(result, output, probe.revocation(), onResolved)));
         manager.runBeforeFlush(() -> rerunExecutor.accept(rerun));
       } else {
+        grantor.setRevocation(result.slot, probe.revocation());
         grantor.awaitedResults.revoke(result.slot, onResolved);
       }
     }
   }
 
-  private void handleOutput(CachedResponse result, Outcome output, Runnable onResolved) {
+  private void handleOutput(
+      CachedResponse result, Outcome output, Revocation revocation, Runnable onResolved) {
     if (!result.isAllocated()) {
       manager.runBeforeFlush(onResolved);
     } else if (!grantor.isLive(result.slot)) {
@@ -113,6 +119,7 @@ final class EarlyCutoff {
       manager.unchangedResultCount++;
       manager.runBeforeFlush(onResolved);
     } else {
+      grantor.setRevocation(result.slot, revocation);
       grantor.results.transitionTo(result.slot, ResultState.SUPERSEDED);
       if (result.isStored) {
         grantor.results.dropBody(result);
@@ -121,7 +128,8 @@ final class EarlyCutoff {
     }
   }
 
-  private static void invalidate(HolderLink link, long grantId) {
-    link.scheduleRevocation(new long[] {grantId}, RevocationTask.Mode.INVALIDATE);
+  private static void invalidate(HolderLink link, Frame.Probe probe) {
+    link.scheduleRevocation(
+        new long[] {probe.grantId()}, RevocationTask.Mode.INVALIDATE, List.of(probe.revocation()));
   }
 }

@@ -1,5 +1,6 @@
 package dev.pulsecache.protocol;
 
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -111,8 +112,12 @@ public sealed interface Frame {
   /** Grantor to holder: a grant without content, on which later saved responses rely (R15). */
   record Guard(long grantId, int height) implements Frame {}
 
-  /** Grantor to holder: stop serving these grants (R2). */
-  record Invalidate(long[] grantIds) implements Frame {}
+  /** Grantor to holder: stop serving these grants (R2). Each has one of {@code revocations}. */
+  record Invalidate(long[] grantIds, List<Revocation> revocations) implements Frame {
+    public Invalidate(long[] grantIds) {
+      this(grantIds, Collections.nCopies(grantIds.length, Revocation.UNKNOWN));
+    }
+  }
 
   /** Grantor to holder: stop serving these grants, but keep them and their dependents (R20). */
   record Suspend(long[] grantIds) implements Frame {}
@@ -135,7 +140,11 @@ public sealed interface Frame {
   record Release(long[] grantIds) implements Frame {}
 
   /** Grantor to holder: a write is about to give this grant's call the given content (R14). */
-  record Probe(long grantId, Status status, byte[] body) implements Frame {}
+  record Probe(long grantId, Status status, byte[] body, Revocation revocation) implements Frame {
+    public Probe(long grantId, Status status, byte[] body) {
+      this(grantId, status, body, Revocation.UNKNOWN);
+    }
+  }
 
   /** Holder to grantor: what still derives from this grant also holds for the probed content. */
   record Keep(long grantId) implements Frame {}

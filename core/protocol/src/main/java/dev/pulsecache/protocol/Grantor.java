@@ -43,6 +43,7 @@ final class Grantor implements ResponseTable.Owner {
   final GrantTable grants;
   final RecordList grantsByResult;
   final AwaitedResults awaitedResults;
+  final FillHistory fillHistory;
 
   /** Open links, and closed links that still have grants. */
   final Int2ObjectMap<GrantorLink> links = new Int2ObjectLinkedOpenHashMap<>();
@@ -66,6 +67,9 @@ final class Grantor implements ResponseTable.Owner {
     this.grantsByResult =
         new RecordList(results, FIRST_GRANT, grants, GrantTable.PREVIOUS, GrantTable.NEXT);
     this.awaitedResults = new AwaitedResults(manager, this);
+    this.fillHistory =
+        new FillHistory(
+            manager instanceof CacheManager ? manager.budget.limits.dependencyBytes() : 0);
     this.lastTickNs = manager.clock.getMonotonicNs();
   }
 
@@ -107,8 +111,30 @@ final class Grantor implements ResponseTable.Owner {
             guards,
             runCount,
             manager.leaseLimits.timesNs);
+    CachedResponse previous = runCount == 0 ? null : results.find(key);
+    boolean isDuplicate = previous != null && previous.isRenewable(manager.clock);
     results.publish(result);
+    if (runCount > 0) {
+      result.setFillCause(
+          previous != null && isDuplicate
+              ? previous.getFillCause()
+              : fillHistory.recordFill(result, lastTickNs));
+    }
     return result;
+  }
+
+  @Override
+  public void onUnpublished(CachedResponse result) {
+    if (result.getRunCount() > 0) {
+      fillHistory.recordRemoval(result, manager.clock);
+    }
+  }
+
+  /** Records, for statistics, why {@code result} is about to be revoked or probed. */
+  void setRevocation(int result, Revocation revocation) {
+    if (isLive(result) && results.getState(result) != SUPERSEDED) {
+      results.getHandle(result).revocation = revocation;
+    }
   }
 
   /** Counts {@code edgeCount} edges that a live result has gained since its save (R16). */
@@ -139,7 +165,8 @@ final class Grantor implements ResponseTable.Owner {
     GrantorLink link = getLink(grant);
     grants.markInvalidated(
         grant, Math.max(lastTickNs + MIN_TIMEOUT_NS, link.sentLimits.getNs(height)));
-    link.enqueueInvalidation(grants.getId(grant));
+    Revocation revocation = results.getHandle(grants.get(grant, GrantTable.RESULT)).revocation;
+    link.enqueueInvalidation(grants.getId(grant), revocation);
     invalidatedGrantCount++;
   }
 
@@ -199,6 +226,7 @@ final class Grantor implements ResponseTable.Owner {
         grant = grantsByResult.getNext(grant)) {
       GrantorLink link = getLink(grant);
       if (!link.hasWireVersion(3)) {
+        setRevocation(result, Revocation.LINK_LOST);
         revoke(result);
         return;
       }
@@ -207,11 +235,12 @@ final class Grantor implements ResponseTable.Owner {
   }
 
   /** Returns a task that revokes every result whose key matches {@code filter}. */
-  WorkQueue.Task createRevocationScan(Predicate<CallKey> filter) {
+  WorkQueue.Task createRevocationScan(Predicate<CallKey> filter, Revocation revocation) {
     return WorkQueue.createScan(
         results.getSlotLimit(),
         result -> {
           if (results.getState(result) != FREE && filter.test(results.getHandle(result).key)) {
+            setRevocation(result, revocation);
             revoke(result);
           }
         });
@@ -286,6 +315,7 @@ final class Grantor implements ResponseTable.Owner {
 
   @Override
   public boolean tryEvict(int result) {
+    setRevocation(result, Revocation.EVICTED);
     revoke(result);
     return true;
   }

@@ -1,6 +1,8 @@
 package dev.pulsecache.protocol;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The grantor's end of a link: it sends invalidations, suspensions and leases (R2, R5, R20). */
@@ -21,6 +23,7 @@ public final class GrantorLink extends ProtocolLink {
   private final LongArrayList pendingInvalidations = new LongArrayList();
   private final LongArrayList pendingSuspensions = new LongArrayList();
   private final LongArrayList pendingResumptions = new LongArrayList();
+  private List<Revocation> pendingRevocations = new ArrayList<>();
   private boolean isRetired;
   private boolean isLeased;
 
@@ -153,6 +156,7 @@ public final class GrantorLink extends ProtocolLink {
   @Override
   void handleClose() {
     pendingInvalidations.clear();
+    pendingRevocations.clear();
     pendingSuspensions.clear();
     pendingResumptions.clear();
   }
@@ -184,8 +188,11 @@ public final class GrantorLink extends ProtocolLink {
     return sampleTimestampNs + (long) Math.floor((double) (timeNs - sampleReceivedNs) * rate);
   }
 
-  void enqueueInvalidation(long grantId) {
+  void enqueueInvalidation(long grantId, Revocation revocation) {
     monitor.recordInvalidation(grantId);
+    if (!isClosed) {
+      pendingRevocations.add(revocation);
+    }
     enqueueGrantId(pendingInvalidations, grantId);
   }
 
@@ -214,9 +221,15 @@ public final class GrantorLink extends ProtocolLink {
   }
 
   private void sendBatches() {
-    sendBatch(pendingInvalidations, Frame.Invalidate::new);
+    sendBatch(pendingInvalidations, this::createInvalidation);
     sendBatch(pendingSuspensions, Frame.Suspend::new);
     sendBatch(pendingResumptions, Frame.Resume::new);
+  }
+
+  private Frame createInvalidation(long[] grantIds) {
+    var frame = new Frame.Invalidate(grantIds, pendingRevocations);
+    pendingRevocations = new ArrayList<>();
+    return frame;
   }
 
   void tick(long nowNs) {

@@ -142,13 +142,14 @@ final class Holder implements ResponseTable.Owner {
   }
 
   /** Revokes one dependent of {@code entry}. Returns false if it has none left. */
-  boolean revokeNextDependent(int entry) {
+  boolean revokeNextDependent(int entry, Revocation revocation) {
     int edge = edges.edgesByEntry.getFirst(entry);
     if (edge == NONE) {
       return false;
     }
     int result = edges.get(edge, EdgeTable.RESULT);
     edges.detach(edge);
+    grantor.setRevocation(result, revocation);
     grantor.revoke(result);
     // R3: the entry also waits for a result that was already being revoked for another reason.
     if (grantor.isRevoking(result)) {

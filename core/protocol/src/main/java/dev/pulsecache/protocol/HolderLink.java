@@ -8,6 +8,8 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -226,7 +228,8 @@ public final class HolderLink extends ProtocolLink {
   void handleControlFrame(Frame frame, long nowNs) {
     switch (frame) {
       case Frame.Invalidate invalidate ->
-          scheduleRevocation(invalidate.grantIds(), RevocationTask.Mode.INVALIDATE);
+          scheduleRevocation(
+              invalidate.grantIds(), RevocationTask.Mode.INVALIDATE, invalidate.revocations());
       case Frame.Suspend suspend ->
           scheduleSuspension(suspend.grantIds(), SUSPENDED_BY_INPUT, true);
       case Frame.Resume resume -> scheduleSuspension(resume.grantIds(), SUSPENDED_BY_INPUT, false);
@@ -362,7 +365,11 @@ public final class HolderLink extends ProtocolLink {
   }
 
   void scheduleRevocation(long[] grantIds, RevocationTask.Mode mode) {
-    tasks.add(new RevocationTask(holder, this, grantIds, mode));
+    scheduleRevocation(grantIds, mode, Collections.nCopies(grantIds.length, Revocation.LINK_LOST));
+  }
+
+  void scheduleRevocation(long[] grantIds, RevocationTask.Mode mode, List<Revocation> revocations) {
+    tasks.add(new RevocationTask(holder, this, grantIds, mode, revocations));
   }
 
   /** R18: retires a closed link when possible. Returns whether it has also left its group. */

@@ -320,6 +320,7 @@ public final class OriginManager extends Manager {
     }
     barrier.addPrecondition();
     writtenKeysByResult.put(result.slot, writtenKey);
+    grantor.setRevocation(result.slot, Revocation.ofWrite(writtenKey));
     Runnable onResolved =
         () -> {
           if (result.isAllocated()) {

@@ -18,6 +18,9 @@ final class ResponseTable<S extends Enum<S> & RecordState<S>> extends StampedTab
   interface Owner {
     void onBodyDropped(int slot, byte[] body);
 
+    /** Reports that no lookup finds {@code response} any more. */
+    default void onUnpublished(CachedResponse response) {}
+
     /** Starts removing the record, or returns false if others depend on it. */
     boolean tryEvict(int slot);
   }
@@ -138,6 +141,7 @@ final class ResponseTable<S extends Enum<S> & RecordState<S>> extends StampedTab
         observer.recordUnusedRemoval();
       }
       index.remove(response.key, response);
+      owner.onUnpublished(response);
       budget.resultBytes -= response.body().length;
     }
   }

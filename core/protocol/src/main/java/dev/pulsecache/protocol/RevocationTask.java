@@ -3,6 +3,8 @@ package dev.pulsecache.protocol;
 import static dev.pulsecache.protocol.EntryState.DEAD;
 import static dev.pulsecache.protocol.RecordTable.NONE;
 
+import java.util.List;
+
 /** Revokes, in slices, every result that depends on some grants of one link (R2, R9). */
 final class RevocationTask implements WorkQueue.Task {
   /** What becomes of the entries themselves. */
@@ -19,13 +21,16 @@ final class RevocationTask implements WorkQueue.Task {
   private final HolderLink link;
   private final long[] grantIds;
   private final Mode mode;
+  private final List<Revocation> revocations;
   private int nextIndex;
 
-  RevocationTask(Holder holder, HolderLink link, long[] grantIds, Mode mode) {
+  RevocationTask(
+      Holder holder, HolderLink link, long[] grantIds, Mode mode, List<Revocation> revocations) {
     this.holder = holder;
     this.link = link;
     this.grantIds = grantIds;
     this.mode = mode;
+    this.revocations = revocations;
   }
 
   @Override
@@ -59,7 +64,7 @@ final class RevocationTask implements WorkQueue.Task {
     }
     // Another task may have started on this entry. Leases wait for this one, so it continues too.
     for (int stepCount = 1; stepCount <= stepLimit; stepCount++) {
-      if (!holder.revokeNextDependent(entry)) {
+      if (!holder.revokeNextDependent(entry, revocations.get(nextIndex).toDependent())) {
         holder.removeIfUnused(entry);
         nextIndex++;
         return stepCount;

@@ -33,25 +33,36 @@ public enum UnsavedReason {
   /** Grants do not protect the database session, such as one on a standby. */
   UNTRACKED_SESSION,
   /** The database is detached, belongs to another cluster, or lacks the current schema. */
-  DATABASE_DETACHED;
+  DATABASE_DETACHED,
+  /** A sidecar's path is not cacheable. This and the following are new in wire version 3. */
+  ROUTE,
+  /** A sidecar's response has no tracked input, and its path is not constant. */
+  NO_TRACKED_INPUT,
+  /** A sidecar sees no process of its application, so a reload would go unnoticed. */
+  UNOBSERVABLE_APPLICATION,
+  /** An HTTP request has credentials, and the response does not permit a shared cache. */
+  CREDENTIALS,
+  /** An HTTP request has {@code Cache-Control: no-store} or {@code no-cache}. */
+  REQUEST_DIRECTIVE,
+  /**
+   * An HTTP response has {@code no-store}, {@code no-cache}, {@code private} or {@code Vary: *}.
+   */
+  RESPONSE_DIRECTIVE,
+  SET_COOKIE,
+  STALE_ON_ARRIVAL,
+  /** An HTTP status code is cacheable only with an explicit lifetime. */
+  STATUS_CODE;
 
   /** Returns whether several callers may share an outcome with this reason. */
   public boolean isShareable() {
     return this != NONDETERMINISTIC && !isUntrackedInput();
   }
 
-  /** Returns whether this is {@link #UNTRACKED_INPUT} or a more specific form of it. */
+  /**
+   * Returns whether this is {@link #UNTRACKED_INPUT} or one of its specific forms, which end the
+   * enum.
+   */
   public boolean isUntrackedInput() {
-    return switch (this) {
-      case UNTRACKED_INPUT,
-          STORE_UNAVAILABLE,
-          UNTRACKED_TABLE,
-          UNTRACKED_FUNCTION,
-          UNTRACKED_STATEMENT,
-          UNTRACKED_SESSION,
-          DATABASE_DETACHED ->
-          true;
-      default -> false;
-    };
+    return this == UNTRACKED_INPUT || compareTo(STORE_UNAVAILABLE) >= 0;
   }
 }

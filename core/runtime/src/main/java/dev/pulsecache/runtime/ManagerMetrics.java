@@ -56,6 +56,8 @@ public final class ManagerMetrics implements MeterBinder {
     meters.addGauge("upstream.links", read(ManagerStats::grantorLinkCount));
     meters.addGauge("downstream.links", read(ManagerStats::holderLinkCount));
     meters.addGauge("late.links", read(ManagerStats::lateLinkCount));
+    meters.addGauge("suspended.results", read(ManagerStats::suspendedResultCount));
+    meters.addCounter("resumed.results", read(ManagerStats::resumedResultCount));
     meters.addCounter("revoked.results", read(ManagerStats::revokedResultCount));
     meters.addCounter("unchanged.results", read(ManagerStats::unchangedResultCount));
     meters.addCounter("invalidated.grants", read(ManagerStats::invalidatedGrantCount));

@@ -3,13 +3,16 @@ package dev.pulsecache.runtime;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.pulsecache.config.CacheMode;
+import dev.pulsecache.protocol.CachedResponse;
 import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Diagnostics;
+import dev.pulsecache.protocol.FillCause;
 import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.runtime.call.ExternalReads;
 import dev.pulsecache.runtime.diagnostics.AwaitedHolder;
 import dev.pulsecache.runtime.diagnostics.CallExplanation;
+import dev.pulsecache.runtime.diagnostics.WrittenKey;
 import dev.pulsecache.runtime.handler.HostedEndpoint;
 import dev.pulsecache.transport.IoLoop;
 import java.util.Base64;
@@ -32,6 +35,10 @@ public final class NodeDiagnostics {
 
   public List<AwaitedHolder> listAwaitedHolders() {
     return loop.submit(() -> AwaitedHolder.listHolders(node.manager, CallKey::getEndpoint)).join();
+  }
+
+  public List<WrittenKey> listWrittenKeys() {
+    return WrittenKey.countSamples(loop.submit(node.manager::listWriteSamples).join());
   }
 
   /** Describes a read. If it is not cached, this executes it to find out why. */
@@ -72,7 +79,8 @@ public final class NodeDiagnostics {
     if (!(future.join() instanceof Outcome.Unsaved unsaved)) {
       return endpoint.getMode() == CacheMode.SHADOW || node.manager.findResult(key) == null
           ? "tracked but not served: shadow mode or a passed expiry, here or below"
-          : "cached now; it had not been requested since its last invalidation or eviction";
+          : "cached now; it was not, because "
+              + describeCause(((CachedResponse) future.join()).getFillCause());
     }
     return "not cached: "
         + (unsaved.status().isCacheable()
@@ -99,6 +107,29 @@ public final class NodeDiagnostics {
       case UNTRACKED_STATEMENT -> "a SQL statement, here or below, is not a trackable query";
       case UNTRACKED_SESSION -> "a database session, here or below, is not protected by grants";
       case DATABASE_DETACHED -> "a database, here or below, is not attached to this cluster";
+      case ROUTE -> "the sidecar lists the path as neither cacheable nor constant";
+      case NO_TRACKED_INPUT -> "the sidecar saw no input, and the path is not constant";
+      case UNOBSERVABLE_APPLICATION -> "the sidecar cannot see its application's processes";
+      case CREDENTIALS -> "the request has credentials, and the response states no lifetime";
+      case REQUEST_DIRECTIVE -> "the request's Cache-Control prohibits it";
+      case RESPONSE_DIRECTIVE -> "the response's Cache-Control or Vary prohibits it";
+      case SET_COOKIE -> "the response sets a cookie";
+      case STALE_ON_ARRIVAL -> "the response's lifetime has passed or is malformed";
+      case STATUS_CODE -> "the response's status code needs an explicit lifetime";
+    };
+  }
+
+  public static String describeCause(FillCause cause) {
+    return switch (cause) {
+      case UNKNOWN -> "an instance of an earlier version invalidated it";
+      case NEW -> "this instance remembers no earlier result of the call";
+      case WRITTEN -> "a write changed a key that it had read, here or below";
+      case EXPIRED -> "its expiry had passed";
+      case EVICTED -> "this instance had dropped it for lack of memory or of reuse";
+      case DEPENDENCY_EVICTED -> "a callee or a store leader had evicted what it depends on";
+      case SHADOW -> "it is tracked but never served, because of shadow mode here or below";
+      case CLEARED -> "a mode change, a reload or a drain had cleared it, here or below";
+      case LINK_LOST -> "the link to a dependency was late, closed or idle, here or below";
     };
   }
 }

@@ -1,6 +1,7 @@
 package dev.pulsecache.runtime;
 
 import dev.pulsecache.config.CacheMode;
+import dev.pulsecache.protocol.FillCause;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.runtime.admission.AdmissionController;
@@ -63,6 +64,14 @@ final class NodeMetrics {
         meters.addGauge(
             "overdue.handlers", endpoint::getOverdueHandlerCount, "endpoint", endpoint.getName());
         addCallCounters("request", endpoint.getName(), endpoint.getCounters());
+        for (FillCause cause : FillCause.values()) {
+          addLazyCounter(
+              "request.fills",
+              () -> endpoint.getCounters().getFillCount(cause),
+              endpoint.getName(),
+              "reason",
+              cause);
+        }
         addModeGauges(endpoint);
         addLatencyBuckets(endpoint);
       }

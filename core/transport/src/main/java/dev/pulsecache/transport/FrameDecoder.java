@@ -68,7 +68,7 @@ final class FrameDecoder {
     return switch (type) {
       case FrameHeader.REQUEST -> readRequest(input);
       case FrameHeader.UNSAVED_RESPONSE, FrameHeader.SAVED_RESPONSE -> readResponse(type, input);
-      case FrameHeader.INVALIDATE -> new Frame.Invalidate(GrantIdCodec.readGrantIds(input));
+      case FrameHeader.INVALIDATE -> readInvalidation(input);
       case FrameHeader.SUSPEND -> new Frame.Suspend(GrantIdCodec.readGrantIds(input));
       case FrameHeader.RESUME -> new Frame.Resume(GrantIdCodec.readGrantIds(input));
       case FrameHeader.ACK -> readAck(input);
@@ -77,7 +77,10 @@ final class FrameDecoder {
       case FrameHeader.LEASE -> readLease(input);
       case FrameHeader.PROBE ->
           new Frame.Probe(
-              input.readLong(), readEnum(input, "status", STATUSES), readPayload(input));
+              input.readLong(),
+              readEnum(input, "status", STATUSES),
+              readPayload(input),
+              RevocationCodec.readRevocations(input, 1).getFirst());
       case FrameHeader.GUARD ->
           new Frame.Guard(input.readLong(), readBoundedVarint(input, "height", MAX_HEIGHT));
       case FrameHeader.KEEP -> new Frame.Keep(input.readLong());
@@ -148,6 +151,11 @@ final class FrameDecoder {
 
   private static long readServiceTime(ByteBuf input) {
     return input.isReadable() ? readVarint(input) : Frame.Response.UNKNOWN_SERVICE_TIME;
+  }
+
+  private static Frame readInvalidation(ByteBuf input) {
+    long[] grantIds = GrantIdCodec.readGrantIds(input);
+    return new Frame.Invalidate(grantIds, RevocationCodec.readRevocations(input, grantIds.length));
   }
 
   private static Frame readAck(ByteBuf input) {

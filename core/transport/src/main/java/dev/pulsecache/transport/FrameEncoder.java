@@ -9,15 +9,23 @@ import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Expiry;
 import dev.pulsecache.protocol.Frame;
 import dev.pulsecache.protocol.FrameSink;
+import dev.pulsecache.protocol.Revocation;
 import dev.pulsecache.protocol.StorePosition;
+import dev.pulsecache.protocol.UnsavedReason;
 import io.netty.buffer.ByteBuf;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes the frames of one direction of one link. The inverse of {@link FrameDecoder}. */
 @SuppressWarnings("EnumOrdinal") // Ordinals are wire codes; FrameCodecTest pins them.
 final class FrameEncoder {
+  /** Writes what follows a range of a batch's ids in their frame. */
+  private interface TrailerWriter {
+    void writeTrailer(int startIndex, int endIndex);
+  }
+
   private final Map<String, Integer> endpointNumbers = new HashMap<>();
 
   /** Only a grantor's frames differ between versions, so a holder may encode before it is set. */
@@ -29,13 +37,26 @@ final class FrameEncoder {
       case Frame.Request request -> writeRequest(output, request);
       case Frame.SavedResponse response -> writeSavedResponse(output, response);
       case Frame.UnsavedResponse response -> writeUnsavedResponse(output, response);
-      case Frame.Invalidate(long[] grantIds) ->
-          writeBatch(output, FrameHeader.INVALIDATE, grantIds, null);
+      case Frame.Invalidate(long[] grantIds, List<Revocation> revocations) ->
+          writeBatch(
+              output,
+              FrameHeader.INVALIDATE,
+              grantIds,
+              (startIndex, endIndex) ->
+                  writeRevocations(output, revocations.subList(startIndex, endIndex)));
       case Frame.Suspend(long[] grantIds) ->
           writeBatch(output, FrameHeader.SUSPEND, grantIds, null);
       case Frame.Resume(long[] grantIds) -> writeBatch(output, FrameHeader.RESUME, grantIds, null);
       case Frame.Ack(long[] grantIds, int[] resultCounts) ->
-          writeBatch(output, FrameHeader.ACK, grantIds, resultCounts);
+          writeBatch(
+              output,
+              FrameHeader.ACK,
+              grantIds,
+              (startIndex, endIndex) -> {
+                for (int index = startIndex; index < endIndex; index++) {
+                  writeVarint(output, resultCounts[index]);
+                }
+              });
       case Frame.Release(long[] grantIds) ->
           writeBatch(output, FrameHeader.RELEASE, grantIds, null);
       case Frame.ClockSample(long timestampNs) ->
@@ -105,7 +126,9 @@ final class FrameEncoder {
   private void writeUnsavedResponse(ByteBuf output, Frame.UnsavedResponse response) {
     int headerIndex = startFrame(output);
     writeResponseFields(output, response);
-    writeVarint(output, response.reason().ordinal());
+    boolean isKnown =
+        wireVersion >= 3 || response.reason().compareTo(UnsavedReason.DATABASE_DETACHED) <= 0;
+    writeVarint(output, (isKnown ? response.reason() : UnsavedReason.UNTRACKED_INPUT).ordinal());
     writeServiceTime(output, response);
     finishFrame(output, headerIndex, FrameHeader.UNSAVED_RESPONSE);
   }
@@ -139,25 +162,32 @@ final class FrameEncoder {
   }
 
   private static void writeBatch(
-      ByteBuf output, int type, long[] grantIds, int @Nullable [] resultCounts) {
+      ByteBuf output, int type, long[] grantIds, @Nullable TrailerWriter trailerWriter) {
     int startIndex = 0;
     do {
       int endIndex = Math.min(grantIds.length, startIndex + WireLimits.MAX_GRANT_IDS_PER_FRAME);
       int headerIndex = startFrame(output);
       GrantIdCodec.writeGrantIds(output, grantIds, startIndex, endIndex);
-      for (int index = startIndex; resultCounts != null && index < endIndex; index++) {
-        writeVarint(output, resultCounts[index]);
+      if (trailerWriter != null) {
+        trailerWriter.writeTrailer(startIndex, endIndex);
       }
       finishFrame(output, headerIndex, type);
       startIndex = endIndex;
     } while (startIndex < grantIds.length);
   }
 
-  private static void writeProbe(ByteBuf output, Frame.Probe probe) {
+  private void writeRevocations(ByteBuf output, List<Revocation> revocations) {
+    if (wireVersion >= 3) {
+      RevocationCodec.writeRevocations(output, revocations);
+    }
+  }
+
+  private void writeProbe(ByteBuf output, Frame.Probe probe) {
     int headerIndex = startFrame(output);
     output.writeLong(probe.grantId());
     writeVarint(output, probe.status().ordinal());
     writePayload(output, probe.body());
+    writeRevocations(output, List.of(probe.revocation()));
     finishFrame(output, headerIndex, FrameHeader.PROBE);
   }
 

@@ -54,7 +54,7 @@ public final class RetainedBodies {
   }
 
   /** Returns whether more than half of the limit is used. */
-  public synchronized boolean isScarce() {
+  public synchronized boolean isAboveHalfOfLimit() {
     return usedBytes > limitBytes / 2;
   }
 

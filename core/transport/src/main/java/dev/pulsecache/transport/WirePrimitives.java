@@ -76,7 +76,7 @@ final class WirePrimitives {
     output.writeBytes(bytes);
   }
 
-  private static byte[] readBytes(ByteBuf input, String field, int limit) {
+  static byte[] readBytes(ByteBuf input, String field, int limit) {
     int length = readBoundedVarint(input, field, limit);
     byte[] bytes = new byte[checkLimit(field, length, input.readableBytes())];
     input.readBytes(bytes);

@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Expiry;
+import dev.pulsecache.protocol.FillCause;
 import dev.pulsecache.protocol.Frame;
 import dev.pulsecache.protocol.RequestKind;
+import dev.pulsecache.protocol.Revocation;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.protocol.StorePosition;
 import dev.pulsecache.protocol.UnsavedReason;
@@ -31,6 +33,7 @@ class FrameCodecTest {
     Long.MIN_VALUE, Long.MAX_VALUE, -1, 0, 0x7FFF_FFFF, 1L << 31
   };
   private static final CallKey KEY = new CallKey("cart.größe", new byte[] {1, 2});
+  private static final Revocation WRITE = new Revocation(FillCause.WRITTEN, new byte[] {7, 0});
   private static final List<Frame> FRAMES =
       List.of(
           new Frame.Request(1, RequestKind.READ, KEY, 5_000_000_000L, null),
@@ -49,6 +52,8 @@ class FrameCodecTest {
           new Frame.SavedResponse(7, Status.OK, new byte[0], 1, 0, null, new long[0], 1, 1L << 33),
           new Frame.Guard(3, 2),
           new Frame.Invalidate(EXTREME_VALUES),
+          new Frame.Invalidate(new long[] {1, 2, 3}, List.of(WRITE, WRITE, Revocation.UNKNOWN)),
+          new Frame.Probe(5, Status.OK, new byte[0], WRITE),
           new Frame.Ack(new long[0]),
           new Frame.Ack(new long[] {3, 4}, new int[] {0, Integer.MAX_VALUE}),
           new Frame.Release(new long[] {9, 3, (1L << 32) | 3}),
@@ -96,6 +101,21 @@ class FrameCodecTest {
   }
 
   @Test
+  void omitsRevocationsAndLaterReasonsForWireVersion2() {
+    var encoder = new FrameEncoder();
+    encoder.wireVersion = 2;
+    ByteBuf output = Unpooled.buffer();
+
+    encoder.encode(new Frame.Invalidate(new long[] {1}, List.of(WRITE)), output);
+    encoder.encode(new Frame.Probe(1, Status.OK, new byte[0], WRITE), output);
+    encoder.encode(
+        new Frame.UnsavedResponse(1, Status.OK, new byte[0], UnsavedReason.ROUTE), output);
+
+    assertThat(ByteBufUtil.hexDump(output))
+        .isEqualTo("040000020104" + "0900000a00000000000000010000" + "0200000401000002");
+  }
+
+  @Test
   void internsEndpointsUpToTheLimitAndSendsTheRestInFull() {
     int endpointCount = WireLimits.MAX_INTERNED_ENDPOINTS + 10;
     List<Frame> requests =
@@ -124,6 +144,9 @@ class FrameCodecTest {
   /** Reordering these constants changes the wire format and needs a new wire version. */
   @Test
   void enumOrdinalsMatchTheSpecification() {
+    assertThat(Arrays.toString(FillCause.values()))
+        .startsWith(
+            "[UNKNOWN, NEW, WRITTEN, EXPIRED, EVICTED, DEPENDENCY_EVICTED, SHADOW, CLEARED, LINK_LOST");
     assertThat(Arrays.toString(RequestKind.values()))
         .startsWith("[READ, READ_UNSAVED, READ_UNCACHED, WRITE");
     assertThat(Arrays.toString(Status.values()))

@@ -1,5 +1,6 @@
 package dev.pulsecache.bridge;
 
+import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.runtime.handler.HandlerContext;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
@@ -25,7 +26,7 @@ public final class CachePolicy {
   private final CacheDirectives directives;
   private final @Nullable Instant expiryTime;
   private final boolean hasPulseExpiry;
-  private final @Nullable UncachedReason uncachedReason;
+  private final @Nullable UnsavedReason unsavedReason;
 
   /** {@code requestTime} is when the request was sent. */
   public CachePolicy(int statusCode, HttpHeaders headers, Instant requestTime) {
@@ -35,12 +36,12 @@ public final class CachePolicy {
     directives = new CacheDirectives(values);
     expiryTime = Freshness.findExpiryTime(headers, directives, requestTime);
     hasPulseExpiry = headers.contains(Freshness.EXPIRY_HEADER);
-    uncachedReason = findUncachedReason(statusCode, headers);
+    unsavedReason = findUnsavedReason(statusCode, headers);
   }
 
   /** Returns why the response must not be cached, or null. */
-  public @Nullable UncachedReason getUncachedReason() {
-    return uncachedReason;
+  public @Nullable UnsavedReason getUnsavedReason() {
+    return unsavedReason;
   }
 
   public @Nullable Instant getExpiryTime() {
@@ -61,8 +62,8 @@ public final class CachePolicy {
 
   /** Marks the result of {@code context} as unsaved or expiring, as the response requires. */
   public void restrictCaching(HandlerContext context) {
-    if (uncachedReason != null) {
-      context.getScope().markUnsaved(uncachedReason.getUnsavedReason());
+    if (unsavedReason != null) {
+      context.getScope().markUnsaved(unsavedReason);
     } else if (expiryTime != null) {
       context.expireAt(expiryTime);
     }
@@ -79,20 +80,20 @@ public final class CachePolicy {
     headers.set("Cache-Control", "no-store");
   }
 
-  private @Nullable UncachedReason findUncachedReason(int statusCode, HttpHeaders headers) {
+  private @Nullable UnsavedReason findUnsavedReason(int statusCode, HttpHeaders headers) {
     boolean isCacheableByDefault = DEFAULT_CACHEABLE_STATUS_CODES.contains(statusCode);
     if (headers.contains(HttpHeaderNames.SET_COOKIE)) {
-      return UncachedReason.SET_COOKIE;
+      return UnsavedReason.SET_COOKIE;
     } else if (directives.containsAny("no-store", "no-cache", "private")
         || headers.containsValue(HttpHeaderNames.VARY, "*", false)) {
-      return UncachedReason.RESPONSE_DIRECTIVE;
+      return UnsavedReason.RESPONSE_DIRECTIVE;
     } else if (!isCacheableByDefault && statusCode >= 400) {
-      return UncachedReason.ERROR_STATUS_CODE;
+      return UnsavedReason.ERROR;
     } else if (!isCacheableByDefault
         && (!isExplicitlyCacheable() || directives.containsAny("must-understand"))) {
-      return UncachedReason.STATUS_CODE;
+      return UnsavedReason.STATUS_CODE;
     } else if (expiryTime != null && !expiryTime.isAfter(Instant.now())) {
-      return UncachedReason.EXPIRED;
+      return UnsavedReason.STALE_ON_ARRIVAL;
     }
     return null;
   }

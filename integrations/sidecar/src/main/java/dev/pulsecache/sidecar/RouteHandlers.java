@@ -6,23 +6,19 @@ import dev.pulsecache.bridge.CacheDirectives;
 import dev.pulsecache.bridge.CachePolicy;
 import dev.pulsecache.bridge.Messages;
 import dev.pulsecache.bridge.RequestContexts.RequestContext;
-import dev.pulsecache.bridge.UncachedReason;
 import dev.pulsecache.config.ServiceConfig;
 import dev.pulsecache.config.SidecarConfig;
+import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.runtime.ServiceNode;
 import dev.pulsecache.runtime.call.Failures;
 import dev.pulsecache.runtime.handler.HandlerContext;
 import dev.pulsecache.sidecar.api.HttpMessage;
-import io.micrometer.core.instrument.FunctionCounter;
-import io.micrometer.core.instrument.MeterRegistry;
-import io.micrometer.core.instrument.binder.MeterBinder;
 import io.netty.handler.codec.http.HttpResponse;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.EnumMap;
 import java.util.Locale;
-import java.util.Map;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,7 +27,7 @@ import org.slf4j.LoggerFactory;
  * The handlers of the two endpoints. A response is cached only if the route, the request, the
  * tracked inputs and the response's own {@link CachePolicy} all permit it. Thread-safe.
  */
-final class RouteHandlers implements MeterBinder {
+final class RouteHandlers {
   private static final Logger logger = LoggerFactory.getLogger(RouteHandlers.class);
 
   private final ServiceNode node;
@@ -41,8 +37,7 @@ final class RouteHandlers implements MeterBinder {
   private final PathPatterns cacheablePaths;
   private final PathPatterns constantPaths;
   private final ConstantTargets constantTargets;
-  private final Map<UncachedReason, AtomicLong> uncachedCounts =
-      new EnumMap<>(UncachedReason.class);
+  private final Set<UnsavedReason> loggedReasons = ConcurrentHashMap.newKeySet();
 
   RouteHandlers(
       ServiceNode node,
@@ -57,9 +52,6 @@ final class RouteHandlers implements MeterBinder {
     this.application = application;
     this.cacheablePaths = new PathPatterns(settings.cacheablePaths());
     this.constantPaths = new PathPatterns(settings.constantPaths());
-    for (UncachedReason reason : UncachedReason.values()) {
-      uncachedCounts.put(reason, new AtomicLong());
-    }
   }
 
   boolean isCacheableTarget(String target) {
@@ -72,7 +64,7 @@ final class RouteHandlers implements MeterBinder {
     boolean isConstant = constantPaths.matchesTarget(request.getTarget());
     if (!isConstant && !cacheablePaths.matchesTarget(request.getTarget())) {
       // Marked first, so that the calls of this request ask for no save.
-      markUncached(handlerContext, request, UncachedReason.ROUTE);
+      markUncached(handlerContext, request, UnsavedReason.ROUTE);
       return application.forwardRequest(context, request, _ -> {});
     }
     if (isConstant) {
@@ -121,7 +113,7 @@ final class RouteHandlers implements MeterBinder {
       boolean hasKnownInputs) {
     var policy = new CachePolicy(response.status().code(), response.headers(), requestTime);
     var directives = new CacheDirectives(request.getHeaderValues("Cache-Control"));
-    UncachedReason reason = findUncachedReason(request, directives, policy, hasKnownInputs);
+    UnsavedReason reason = findUnsavedReason(request, directives, policy, hasKnownInputs);
     if (reason != null) {
       markUncached(context, request, reason);
     } else {
@@ -140,48 +132,33 @@ final class RouteHandlers implements MeterBinder {
     CachePolicy.prohibitDownstreamCaching(response.headers());
   }
 
-  private @Nullable UncachedReason findUncachedReason(
+  private @Nullable UnsavedReason findUnsavedReason(
       HttpMessage request, CacheDirectives directives, CachePolicy policy, boolean hasKnownInputs) {
-    if (policy.getUncachedReason() != null) {
-      return policy.getUncachedReason();
+    if (policy.getUnsavedReason() != null) {
+      return policy.getUnsavedReason();
     } else if (!monitor.isObservable()) {
-      return UncachedReason.UNOBSERVABLE_APPLICATION;
+      return UnsavedReason.UNOBSERVABLE_APPLICATION;
     } else if (!hasKnownInputs) {
-      return UncachedReason.NO_TRACKED_INPUT;
+      return UnsavedReason.NO_TRACKED_INPUT;
     } else if (directives.containsAny("no-store", "no-cache")) {
-      return UncachedReason.REQUEST_DIRECTIVE;
+      return UnsavedReason.REQUEST_DIRECTIVE;
     }
     // Credentials expire with no write, so only the application knows how long they are valid.
     boolean isPermitted =
         request.getHeaderValues("Authorization").isEmpty()
             ? policy.isExplicitlyCacheable() || request.getHeaderValues("Cookie").isEmpty()
             : policy.permitsAuthorization();
-    return isPermitted ? null : UncachedReason.CREDENTIALS;
+    return isPermitted ? null : UnsavedReason.CREDENTIALS;
   }
 
-  private void markUncached(HandlerContext context, HttpMessage request, UncachedReason reason) {
-    context.getScope().markUnsaved(reason.getUnsavedReason());
-    AtomicLong count = uncachedCounts.get(reason);
-    if (count != null && count.getAndIncrement() == 0) {
+  private void markUncached(HandlerContext context, HttpMessage request, UnsavedReason reason) {
+    context.getScope().markUnsaved(reason);
+    if (loggedReasons.add(reason)) {
       // The query may hold private data.
       logger.info(
           "First response that is not cached for reason {}: {}",
-          formatReason(reason),
+          reason.name().toLowerCase(Locale.ROOT),
           request.getTarget().split("\\?", 2)[0]);
     }
-  }
-
-  @Override
-  public void bindTo(MeterRegistry registry) {
-    uncachedCounts.forEach(
-        (reason, count) ->
-            FunctionCounter.builder("pulse.sidecar.uncached.responses", count, AtomicLong::get)
-                .description("Responses to reads that an HTTP rule or a route kept from the cache")
-                .tag("reason", formatReason(reason))
-                .register(registry));
-  }
-
-  private static String formatReason(UncachedReason reason) {
-    return reason.name().toLowerCase(Locale.ROOT);
   }
 }

@@ -90,7 +90,6 @@ public final class Sidecar implements MeterBinder, AutoCloseable {
   @Override
   public void bindTo(MeterRegistry registry) {
     node.bindTo(registry);
-    handlers.bindTo(registry);
   }
 
   /** Completes when {@link #close} would fail no request. The outbound proxy serves until then. */

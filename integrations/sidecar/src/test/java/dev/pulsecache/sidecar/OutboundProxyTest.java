@@ -122,11 +122,11 @@ class OutboundProxyTest extends SidecarTestBase {
   void allowedMissingContextMakesRequestsInProgressUncacheable() throws Exception {
     try (var lenient = new TestSidecar(store, Map.of("allow_missing_context", true))) {
       lenient.addRoute(
-          "/cached/lost",
+          "/constant/lost",
           exchange ->
               sendResponse(
                   exchange, 200, lenient.sendOutbound("GET /store/cart?key=[2]", "", null).body()));
-      var response = lenient.sendInbound("GET /cached/lost");
+      var response = lenient.sendInbound("GET /constant/lost");
       assertThat(response.body()).isEqualTo("null");
       assertThat(getCacheStatus(response)).endsWith("detail=untracked_input");
     }

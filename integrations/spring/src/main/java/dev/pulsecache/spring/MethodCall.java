@@ -212,7 +212,7 @@ final class MethodCall {
                     entity.getStatusCode().value(),
                     SpringHeaders.listEntries(entity.getHeaders()),
                     Instant.now())
-                .getUncachedReason()
+                .getUnsavedReason()
             != null) {
       return result;
     }

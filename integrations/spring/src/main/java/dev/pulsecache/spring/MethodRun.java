@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pulsecache.bridge.ApplicationBridge;
 import dev.pulsecache.bridge.CachePolicy;
-import dev.pulsecache.bridge.UncachedReason;
 import dev.pulsecache.config.CacheMode;
 import dev.pulsecache.http.Outcomes;
 import dev.pulsecache.protocol.UnsavedReason;
@@ -145,12 +144,10 @@ final class MethodRun {
     }
     CachePolicy policy =
         ApplicationBridge.createPolicy(message.getStatusCode(), message.getHeaders(), startTime);
-    UncachedReason reason = policy.getUncachedReason();
+    UnsavedReason reason = policy.getUnsavedReason();
     if (reason != null) {
       String tag = MissCause.toTag(reason);
-      abort(
-          new MissCause(
-              tag, "its status or headers prohibit it (" + tag + ")", reason.getUnsavedReason()));
+      abort(new MissCause(tag, "its status or headers prohibit it (" + tag + ")", reason));
       return false;
     }
     if (policy.getExpiryTime() != null) {

@@ -2,6 +2,7 @@ package dev.pulsecache.dashboard;
 
 import dev.pulsecache.config.CacheModes;
 import dev.pulsecache.http.CacheRoutes.HotKeyReport;
+import dev.pulsecache.protocol.FillCause;
 import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.runtime.NodeDiagnostics;
 import java.time.Duration;
@@ -24,7 +25,7 @@ final class ClusterHistory {
   private static final long RETENTION_MS = Duration.ofMinutes(15).toMillis();
 
   /** The figures of the tables are means over this many polls. */
-  private static final int WINDOW_POLL_COUNT = 5;
+  static final int WINDOW_POLL_COUNT = 5;
 
   /** The name under which the cluster's own series is kept. */
   private static final String CLUSTER = "";
@@ -58,6 +59,7 @@ final class ClusterHistory {
       List<ClusterView.Edge> edges,
       List<ClusterView.Endpoint> endpoints,
       List<HotKeyReport> hotKeys,
+      Map<String, String> writtenKeysByEndpoint,
       Map<String, String> reasonDescriptions) {}
 
   private final String clusterName;
@@ -110,7 +112,12 @@ final class ClusterHistory {
     Map<String, String> reasonDescriptions = new HashMap<>();
     for (UnsavedReason reason : UnsavedReason.values()) {
       reasonDescriptions.put(
-          reason.name().toLowerCase(Locale.ROOT), NodeDiagnostics.describeReason(reason));
+          reason.name().toLowerCase(Locale.ROOT),
+          "not saved; " + NodeDiagnostics.describeReason(reason));
+    }
+    for (FillCause cause : FillCause.values()) {
+      reasonDescriptions.put(
+          cause.name().toLowerCase(Locale.ROOT), NodeDiagnostics.describeCause(cause));
     }
     return new State(
         clusterName,
@@ -124,6 +131,7 @@ final class ClusterHistory {
         view.listEdges(calleesByCaller),
         view.listEndpoints(),
         view.listHotKeys(),
+        poller.writtenKeys.findKeysByEndpoint(),
         reasonDescriptions);
   }
 

@@ -25,6 +25,7 @@ final class ClusterPoller {
   /** A slower response is used by a later poll. */
   private static final long RESPONSE_WAIT_MS = 1000;
 
+  final WrittenKeySampler writtenKeys;
   private final DashboardServer.ProcessSource processSource;
   private final AdminClient client;
   private final Map<String, Figure> figuresBySeries = new ConcurrentHashMap<>();
@@ -35,6 +36,7 @@ final class ClusterPoller {
   ClusterPoller(DashboardServer.ProcessSource processSource, AdminClient client) {
     this.processSource = processSource;
     this.client = client;
+    this.writtenKeys = new WrittenKeySampler(client);
   }
 
   /** Returns the monitor of every process, after scraping those that are due. */
@@ -62,6 +64,7 @@ final class ClusterPoller {
     CompletableFuture.allOf(scrapes.toArray(CompletableFuture<?>[]::new))
         .completeOnTimeout(null, RESPONSE_WAIT_MS, TimeUnit.MILLISECONDS)
         .join();
+    writtenKeys.requestSamples(monitors);
     return monitors;
   }
 

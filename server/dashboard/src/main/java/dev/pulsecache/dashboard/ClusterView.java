@@ -37,7 +37,7 @@ final class ClusterView {
 
   record Edge(String caller, String callee, Traffic traffic) {}
 
-  /** {@code missRates} is by reason, and {@code stored} for the misses that were then saved. */
+  /** {@code missRates} is by unsaved reason, or by fill cause for the misses that were saved. */
   record Endpoint(
       String name,
       String service,
@@ -206,12 +206,7 @@ final class ClusterView {
 
   private static Map<String, Double> getMissRates(Figures values, String side) {
     Map<String, Double> rates = values.getByQualifier(side + "_unsaved_total");
-    double missRate = values.sumQualifiers(side + "_misses_total");
-    double storedRate = missRate - values.sumQualifiers(side + "_unsaved_total");
-    // A scrape reads the two counters at slightly different times.
-    if (storedRate > missRate / 100) {
-      rates.put("stored", storedRate);
-    }
+    rates.putAll(values.getByQualifier(side + "_fills_total"));
     return rates;
   }
 

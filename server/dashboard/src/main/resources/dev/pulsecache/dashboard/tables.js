@@ -1,7 +1,7 @@
 // Renders the alerts, the headline figures and the tables.
 
 const MAX_ALERT_SUBJECT_COUNT = 5;
-const MAX_CAUSE_COUNT = 3;
+const MAX_CAUSE_COUNT = 5;
 const INCIDENT_TITLES = {
   MEMBERSHIP_UNKNOWN: 'Cannot list the processes',
   NO_QUORUM: 'No quorum',
@@ -79,8 +79,9 @@ const TRAFFIC_COLUMNS = [
 const listLargest = rates => sortDescending(Object.entries(rates), ([, rate]) => rate).slice(0, MAX_CAUSE_COUNT);
 const listMissReasons = ({traffic, missRates}) => listLargest(missRates).filter(([reason]) => reason !== 'error' || traffic.errorRate === 0);
 
-function createCauses(endpoint) {
-  const createCause = className => ([label, rate]) => createHtml('span', {class: className}, `${label} ${formatRate(rate)}`);
+function createCauses(endpoint, writtenKey) {
+  const createCause = className => ([label, rate]) => createHtml('span', {class: className}, `${label} ${formatRate(rate)}`,
+    label === 'written' && writtenKey ? ` (top key: ${writtenKey})` : '');
   return createHtml('span', {class: 'causes'},
     ...listLargest(endpoint.traffic.errorRates).map(createCause('error')), ...listMissReasons(endpoint).map(createCause('')));
 }
@@ -109,7 +110,7 @@ function renderTables(state, selectedName) {
     ['Mode', ({modes}) => createHtml('span', {class: modes.some(mode => mode === 'off' || mode === 'shadow') ? 'low' : ''}, modes.join(', ') || '–')],
     ...TRAFFIC_COLUMNS,
     ['p99', ({traffic}) => formatLatency(traffic.readP99Ms ?? traffic.writeP99Ms)],
-    ['Why it fails or misses', createCauses],
+    ['Why it fails or misses', endpoint => createCauses(endpoint, state.writtenKeysByEndpoint[endpoint.name])],
   ]);
   const edges = listMeasured(state.edges).filter(edge => !selectedName || isEdgeOf(edge, selectedName));
   renderTable('edges', sortDescending(edges, edge => edge.traffic.rate), [['Caller → callee', formatEdge], ...TRAFFIC_COLUMNS]);

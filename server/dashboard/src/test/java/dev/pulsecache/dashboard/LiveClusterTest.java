@@ -18,10 +18,12 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.openqa.selenium.By;
@@ -55,6 +57,20 @@ public class LiveClusterTest extends BrowserTestBase {
             Thread.sleep(durationMs);
             return durationMs;
           });
+      registry.addRead(
+          ReadEndpoint.of("gateway.echo", Integer.class, Integer.class), (_, value) -> value);
+      registry.addRead(
+          ReadEndpoint.of("gateway.get_shadowed", Integer.class, Integer.class),
+          (_, value) -> value);
+      registry.addRead(
+          ReadEndpoint.of("gateway.get_offer", Integer.class, Integer.class),
+          (context, value) -> {
+            context.expireAt(Instant.now().plusMillis(20));
+            return value;
+          });
+      registry.addRead(
+          ReadEndpoint.of("gateway.get_image", Integer.class, String.class),
+          (_, _) -> "x".repeat(400_000));
       registry.addWrite(
           WriteEndpoint.of("gateway.set_price", Price.class, Integer.class),
           (context, price) -> {
@@ -77,6 +93,8 @@ public class LiveClusterTest extends BrowserTestBase {
         application: {class: "%s"}
         audit_sample_rate: 0
         request_timeout: 2s
+        memory: {results: 1MiB}
+        cache_modes: {gateway.get_shadowed: shadow}
         services: {gateway: {entry: true}, cart: {}, pricing: {}}
         store: {shards: 1}
         """
@@ -90,6 +108,7 @@ public class LiveClusterTest extends BrowserTestBase {
       browser.get(dashboard.getUrl());
       checkSavedCalls();
       checkHotKeys();
+      checkMissCauses();
       checkSwitchedOffEndpoint();
       checkTimeouts();
       checkStoreOutage();
@@ -134,6 +153,38 @@ public class LiveClusterTest extends BrowserTestBase {
         () ->
             assertThat(parseRate(getCells("hot-keys", "eggs").get(1)))
                 .isCloseTo(writeCount / 10.5, withinPercentage(6)));
+  }
+
+  private void checkMissCauses() {
+    waitUntil(
+        () -> {
+          setPrice("milk").join();
+          Stream.of(
+                  "get_cart?user=0",
+                  "get_offer?value=0",
+                  "get_shadowed?value=0",
+                  "echo?value=" + lastCents.get())
+              .forEach(target -> sendRequest("GET", target).join());
+          assertThat(getCauses("gateway.echo")).matches("new \\S+");
+          assertThat(getCauses("gateway.get_offer")).startsWith("expired");
+          assertThat(getCauses("gateway.get_shadowed")).matches("shadow \\S+");
+          assertThat(
+                  Stream.of("pricing.get_price", "cart.get_total", "gateway.get_cart")
+                      .map(LiveClusterTest::getCauses))
+              .allMatch(causes -> causes.matches("written \\S+ \\(top key: prices\\[milk]\\)"));
+        });
+    assertThat(getText("glossary")).contains("expired: its expiry had passed");
+    // The budget holds two of the images.
+    waitUntil(
+        () -> {
+          IntStream.range(0, 4)
+              .forEach(index -> sendRequest("GET", "get_image?value=" + index).join());
+          assertThat(getCauses("gateway.get_image")).startsWith("evicted");
+        });
+  }
+
+  private static String getCauses(String endpoint) {
+    return getCells("endpoints", endpoint).getLast();
   }
 
   private void checkSwitchedOffEndpoint() {

@@ -139,7 +139,7 @@ final class HttpConnection {
     boolean isSlowReader =
         idleMs > SLOW_READER_TIMEOUT_MS
             && !writer.isWritable()
-            && server.getResponseBodies().isScarce();
+            && server.getResponseBodies().isAboveHalfOfLimit();
     if (idleMs > timeoutMs || isSlowReader || (isOutputShutdown() && idleMs > LINGER_TIMEOUT_MS)) {
       channel.close();
     }

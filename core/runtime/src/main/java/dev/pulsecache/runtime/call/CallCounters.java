@@ -1,6 +1,7 @@
 package dev.pulsecache.runtime.call;
 
 import dev.pulsecache.protocol.CachedResponse;
+import dev.pulsecache.protocol.FillCause;
 import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.protocol.UnsavedReason;
@@ -17,6 +18,8 @@ public final class CallCounters {
   private final LongAdder savedRunCount = new LongAdder();
   private final long[] countsByStatus = new long[Status.values().length];
   private final long[] countsByReason = new long[UnsavedReason.values().length];
+
+  private final long[] countsByFillCause = new long[FillCause.values().length];
 
   /** {@code hit} is null if its result has been removed since. */
   public void recordHit(@Nullable Outcome hit) {
@@ -40,6 +43,8 @@ public final class CallCounters {
     countsByStatus[outcome.status().ordinal()]++;
     if (outcome instanceof Outcome.Unsaved unsaved) {
       countsByReason[unsaved.reason().ordinal()]++;
+    } else {
+      countsByFillCause[((CachedResponse) outcome).getFillCause().ordinal()]++;
     }
   }
 
@@ -49,6 +54,11 @@ public final class CallCounters {
 
   public long getMissCount(Status status) {
     return countsByStatus[status.ordinal()];
+  }
+
+  /** Only the instance that computed a result knows its cause. */
+  public long getFillCount(FillCause cause) {
+    return countsByFillCause[cause.ordinal()];
   }
 
   public long getUnsavedCount(UnsavedReason reason) {
