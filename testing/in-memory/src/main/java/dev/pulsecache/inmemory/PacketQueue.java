@@ -49,8 +49,9 @@ final class PacketQueue implements SimulatedThread {
     } else if (queuedPackets.size() >= capacity.maxQueuedPacketCount()) {
       dropCount++;
       droppedPackets.put(packet.stream, packet);
+      // Streams differ in their estimates of the round trip.
       packet.timeNs +=
-          (MIN_RETRANSMISSION_TIMEOUT_NS + getDelayNs(packet.timeNs))
+          (MIN_RETRANSMISSION_TIMEOUT_NS + random.nextLong(2 * getDelayNs(packet.timeNs) + 1))
               << Math.min(packet.dropCount++, MAX_BACKOFF_EXPONENT);
       retransmitter.accept(packet);
     } else {

@@ -42,6 +42,7 @@ final class SimulatedLoop implements IoLoop, SimulatedThread {
   private final Queue<Runnable> flushTasks = new ArrayDeque<>();
   private @Nullable Thread runningThread;
   private long nextEventNs = Long.MAX_VALUE;
+  private boolean isInspected;
   private long localTimeNs;
   private long sliceEndNs;
   private long iterationCount;
@@ -218,8 +219,21 @@ final class SimulatedLoop implements IoLoop, SimulatedThread {
 
   @Override
   public void execute(Runnable task) {
-    if (!process.isStopped()) {
+    if (isInspected) {
+      task.run();
+    } else if (!process.isStopped()) {
       tasks.add(task);
+    }
+  }
+
+  void runInspection(Runnable inspection) {
+    runningThread = Thread.currentThread();
+    isInspected = true;
+    try {
+      inspection.run();
+    } finally {
+      isInspected = false;
+      runningThread = null;
     }
   }
 

@@ -133,6 +133,14 @@ public final class SimulatedProcess implements Clock, TransportFactory {
     loop.startUncompiledCode();
   }
 
+  /**
+   * Lets the driver read the node's state, even while it is paused: inside {@code inspection},
+   * {@link IoLoop#execute} runs its task at once.
+   */
+  public void runInspection(Runnable inspection) {
+    loop.runInspection(inspection);
+  }
+
   /** Returns the CPU time consumed so far. */
   public long getBusyNs() {
     return loop.getBusyNs();

@@ -31,9 +31,6 @@ final class Node implements HandlerEnvironment {
 
   @Nullable StoreNode store;
 
-  /** The latest answer to {@link #requestStats}. */
-  @Nullable ManagerStats stats;
-
   /** Whether the load balancer's last probe succeeded. */
   boolean isHealthy = true;
 
@@ -55,12 +52,11 @@ final class Node implements HandlerEnvironment {
     return config.linkAddress().host();
   }
 
-  void requestStats() {
-    if (service != null) {
-      var _ = service.getStats().thenAccept(newStats -> stats = newStats);
-    } else if (store != null) {
-      var _ = store.getStats().thenAccept(newStats -> stats = newStats);
-    }
+  /** Call it inside an inspection of the process. Returns null for a follower. */
+  @Nullable ManagerStats readStats() {
+    return service != null
+        ? service.getStats().join()
+        : Objects.requireNonNull(store).getStats().join();
   }
 
   /** Returns the node's meters that have one of {@code names}, which must not change. */

@@ -42,6 +42,8 @@ final class Period {
   long writeCount;
   long handlerRunCount;
   long revokedResultCount;
+  long suspendedResultCount;
+  long migratedEntryCount;
 
   // At the end of the period.
   long linkCount;

@@ -14,9 +14,6 @@ import java.util.stream.Stream;
 
 /** Runs a cluster, and moves its counters into {@link Period}s. Driver only. */
 final class Sampler {
-  /** A node answers a request for statistics on its loop, so the request precedes the sample. */
-  private static final Duration STATS_DELAY = Duration.ofMillis(2);
-
   static final String RETRY_METER = "pulse.call.retries";
 
   private record CounterKey(Object owner, Object name) {}
@@ -32,27 +29,28 @@ final class Sampler {
 
   /** Runs for {@code durationNs}, and adds what happened since the last call to {@code periods}. */
   void runAndSample(long durationNs, Period... periods) {
-    long statsDelayNs = Math.min(durationNs, STATS_DELAY.toNanos());
-    cluster.simulation.runFor(Duration.ofNanos(durationNs - statsDelayNs));
-    cluster.getNodes().forEach(Node::requestStats);
-    cluster.simulation.runFor(Duration.ofNanos(statsDelayNs));
+    cluster.simulation.runFor(Duration.ofNanos(durationNs));
     long electionCount = measureIncrease(cluster, "elections", cluster.countElections());
     for (Period period : periods) {
       period.startSample(durationNs);
       period.electionCount += electionCount;
     }
-    cluster.getNodes().forEach(node -> sampleNode(node, periods));
+    cluster.getNodes().forEach(node -> node.process.runInspection(() -> sampleNode(node, periods)));
     cluster.getHostsByDescription().forEach((name, host) -> sampleHost(name, host, periods));
   }
 
   private void sampleNode(Node node, Period... periods) {
-    ManagerStats stats = node.stats;
+    ManagerStats stats = node.process.isStopped() ? null : node.readStats();
     long busyNs = measureIncrease(node, "busy", node.process.getBusyNs());
     long handlerRunCount = measureIncrease(node, "runs", node.countHandlerRuns());
     long revokedCount =
         measureIncrease(node, "revoked", stats == null ? 0 : stats.revokedResultCount());
     long evictionCount =
         measureIncrease(node, "evictions", stats == null ? 0 : stats.evictionCount());
+    long suspendedCount =
+        measureIncrease(node, "suspended", stats == null ? 0 : stats.suspendedResultCount());
+    long migratedCount =
+        measureIncrease(node, "migrated", stats == null ? 0 : stats.migratedEntryCount());
     int linkCount = node.process.listCallees().size();
     for (Period period : periods) {
       period.addTraffic(node);
@@ -60,14 +58,19 @@ final class Sampler {
       period.handlerRunCount += handlerRunCount;
       period.evictionCountsByService.merge(node.getServiceName(), evictionCount, Long::sum);
       period.revokedResultCount += revokedCount;
+      period.suspendedResultCount += suspendedCount;
+      period.migratedEntryCount += migratedCount;
       period.linkCount += linkCount;
-      if (stats != null && !node.process.isStopped()) {
+      if (stats != null) {
         period.recordCount += (long) stats.entryCount() + stats.resultCount();
         period.resultCount += stats.resultCount();
         period.lateLinkCount += stats.lateLinkCount();
       }
     }
     node.traffic.reset();
+    if (node.process.isStopped()) {
+      return;
+    }
     for (Meter meter : node.listMeters(meterNames)) {
       Meter.Id id = meter.getId();
       long total = (long) meter.measure().iterator().next().getValue();

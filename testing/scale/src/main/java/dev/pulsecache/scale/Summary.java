@@ -42,6 +42,8 @@ record Summary(
     double socketWritesPerRequest,
     double writesBetweenHostsPerRequest,
     double revokedResultsPerSecond,
+    long suspendedResultCount,
+    long migratedEntryCount,
     double busyCores,
     double maxHostUtilization,
     double maxPacketQueueMs,
@@ -49,7 +51,7 @@ record Summary(
     Map<String, Long> frameCountsByType,
     Map<String, Long> meters) {
   static final String HEADER =
-      "second offered/s success/s refused timeout read p50   p99 write p99   max   calls  frames   results revoked/s  late elections retries  cores max host queue ms   drops";
+      "second offered/s success/s refused timeout read p50   p99 write p99   max   calls  frames   results revoked/s suspended migrated  late elections retries  cores max host queue ms   drops";
 
   static Summary summarize(int startS, int endS, Period period) {
     RequestStatistics requests = period.requests;
@@ -86,6 +88,8 @@ record Summary(
         period.divideByRequests(period.writeCount),
         period.divideByRequests(period.getPacketCount()),
         period.toRate(period.revokedResultCount),
+        period.suspendedResultCount,
+        period.migratedEntryCount,
         period.toRate(period.getBusyNs()) / 1e9,
         period.toRate(Collections.max(period.busyNsPerCoreByHost.values())) / 1e9,
         period.maxPacketQueueNs / 1e6,
@@ -95,7 +99,7 @@ record Summary(
   }
 
   String formatRow() {
-    return "%6d %9.0f %9.0f %7d %7d %8.0f %5.0f %9.0f %5.0f %7.2f %7.2f %9d %9.0f %5d %9d %7d %6.1f %8.2f %8.0f %7d%s"
+    return "%6d %9.0f %9.0f %7d %7d %8.0f %5.0f %9.0f %5.0f %7.2f %7.2f %9d %9.0f %9d %8d %5d %9d %7d %6.1f %8.2f %8.0f %7d%s"
         .formatted(
             startS,
             offeredRps,
@@ -110,6 +114,8 @@ record Summary(
             framesPerRequest,
             cachedResultCount,
             revokedResultsPerSecond,
+            suspendedResultCount,
+            migratedEntryCount,
             lateLinkCount,
             electionCount,
             retryCount,
