@@ -1,5 +1,5 @@
 /*
- * A holder that moves its dependencies between links (R9, R10, R16 to R18), on one key.
+ * A holder that moves its dependencies between links (R9, R10, R16 to R18, R20), on one key.
  *
  *     grantor --+
  *               +--> holder --> gateway      An arrow is a link, from grantor to holder.
@@ -16,7 +16,11 @@
  * -DHOT_RESPONSES    The holder may save a guard for a response.
  * -DHOT_GUARDS       The holder may save a guard for a grantor's guard.
  * -DEARLY_CUTOFF     Adds R14, on a key with VALUE_COUNT values.
- * -DLEASED           Each link opens with a lease that outlasts T.
+ * -DSUSPENSION       Adds R20. Without it, the leases above a late link lapse until it is given up.
+ * -DSUSPENDED_GRANTS With -DSUSPENSION: a service grantor may send SUSPEND and RESUME.
+ * -DSILENT_LINKS     A leader may remove the id of an open link whose lease has passed (R10).
+ * -DLEASED           Each link opens with a lease that outlasts T,
+ * -DONE_LATE_LINK    or with this macro each link but the first.
  * -DWEAKEN_*         Removes one clause, and must yield a stale value.
  *
  * The abstractions of protocol.pml apply: a deadline is one bit, which says whether it is later
@@ -32,17 +36,25 @@
  * that has missed a write may grant any.
  *
  * Holder. It may replace any entry and give up any link at any step, which covers every timeout,
- * draining grantors and R19. A revocation is one step; the implementation does it in slices.
+ * draining grantors and R19. A revocation is one step; the implementation does it in slices. Only
+ * those suspensions are modelled during which a limit passes T, since others only disable steps.
  *
  * Gateway. It holds every result from its save, has the holder's lease limit as its deadline, and
- * handles frames in any order. What is revoked under a limit of 0 is freed at once, because its
- * INVALIDATE precedes every later LEASE.
+ * handles frames in any order, but RESUME at once and after all earlier frames. What is revoked
+ * or suspended under a limit of 0 is unservable at once, because that frame precedes every later
+ * LEASE. Under a limit of 1, SUSPEND never arrives.
  */
 #ifndef LINK_COUNT
 #define LINK_COUNT 2
 #endif
 #ifndef VALUE_COUNT
 #define VALUE_COUNT 2
+#endif
+
+#ifdef SUSPENDED_GRANTS
+#define MAX_FRAME_COUNT 11
+#else
+#define MAX_FRAME_COUNT 7
 #endif
 
 #define GRANT_COUNT (2 * LINK_COUNT)
@@ -70,6 +82,7 @@
 #define PROBED 3
 #define KEPT 4     /* a grant has KEEP for the pending write; an entry or a result has no bytes */
 #define RETAINED 5 /* a guard's entry is invalid, and awaits the release of the link's response */
+#define SUSPENDED 6 /* no write waits for the grant (R20) */
 
 /* States of links. */
 #define UNUSED 0
@@ -77,12 +90,13 @@
 #define CLOSED_AT_GRANTOR 2
 #define CLOSED 3
 
-mtype = { SAVED, SAVED_GUARDED, GUARD, INVALIDATE, PROBE, LEASE, RECLAIMED };
+mtype = { SAVED, SAVED_GUARDED, GUARD, INVALIDATE, PROBE, LEASE, RECLAIMED, SUSPEND, RESUME };
 
 typedef Grant {
   unsigned state : 3;
   unsigned entryState : 3;
   unsigned entryValue : 2;
+  unsigned suspendedValue : 2;  /* the key's value when the grant was suspended */
   unsigned entryHasGuard : 1;
   unsigned entryHasInvalidGuard : 1
 };
@@ -93,6 +107,7 @@ typedef Result {
   unsigned guards : 3;          /* bit r: the result names the holder's guard r */
   unsigned needsRerun : 1;
   unsigned probedValue : 2;
+  unsigned isSuspendedAtGateway : 1;
   unsigned isKeptAtGateway : 1  /* the gateway serves only the output of its own handler */
 };
 typedef Link {
@@ -103,6 +118,7 @@ typedef Link {
   unsigned isSentPositionCurrent : 1;
   unsigned isPositionCurrent : 1;
   unsigned isRegistered : 1;
+  unsigned isSilent : 1;        /* its leader has removed its id, although it is open */
   unsigned isDeposed : 1;       /* the link belongs to an earlier term */
   unsigned deposedLimit : 1;    /* the lease limit of that term */
   unsigned hasMissedWrite : 1   /* a later term has committed a write */
@@ -112,11 +128,13 @@ Grant grants[GRANT_COUNT];
 Result results[RESULT_COUNT];
 Link links[LINK_COUNT];
 /* Type, grant id, and a value or the id of the reclaimed entry. */
-chan frames[LINK_COUNT] = [7] of { mtype, byte, byte };
+chan frames[LINK_COUNT] = [MAX_FRAME_COUNT] of { mtype, byte, byte };
 bit leaseLimit;                 /* the holder's */
 unsigned keyValue : 2;
 unsigned nextValue : 2;         /* equals keyValue unless a grant is probed or kept for a write */
 bit isFenced;                   /* the leader's wait for inherited links outlasts T (R10) */
+byte suspendedByGrantor;        /* bit g: that flag of the entry of grant g (R20) */
+byte suspendedByLink;
 
 hidden byte g, r, i, j, frameType, frameGrant, frameValue, newEdges, formerLimit;
 hidden byte isReferenced, isPending, isFresh;
@@ -134,7 +152,9 @@ hidden byte isReferenced, isPending, isFresh;
 #define isIdUnused(grant) (grants[grant].state == FREE && grants[grant].entryState == FREE \
     && !(frames[getLink(grant)] ?? [_, eval(grant), _]))
 #define getConsumedMask(grant) ((1 + 2 * grants[grant].entryHasGuard) << (grant))
-
+#define passesR6(link) (links[link].deadline >= leaseLimit)
+#define isAnySuspended(grantMask) (((suspendedByGrantor | suspendedByLink) & (grantMask)) != 0)
+#define isEntryActive(grant) (!isAnySuspended(getConsumedMask(grant)))
 
 /* ---- Grantors ---- */
 
@@ -157,7 +177,8 @@ inline revokeGrant(grant) {
     :: else
     fi;
     if
-    :: links[getLink(grant)].sentLimit -> grants[grant].state = REVOKING
+    :: links[getLink(grant)].sentLimit && grants[grant].state != SUSPENDED ->
+      grants[grant].state = REVOKING
     :: else -> grants[grant].state = FREE
     fi
   :: else
@@ -171,6 +192,7 @@ inline clearResult(index) {
   results[index].value = 0;
   results[index].edges = 0;
   results[index].guards = 0;
+  results[index].isSuspendedAtGateway = false;
   results[index].needsRerun = false;
   results[index].probedValue = 0;
   results[index].isKeptAtGateway = false
@@ -187,7 +209,7 @@ inline freeResult(index) {
 
 inline revokeResult(index) {
   if
-  :: leaseLimit ->
+  :: leaseLimit && !results[index].isSuspendedAtGateway ->
     results[index].state = REVOKING;
     results[index].needsRerun = false;
     results[index].probedValue = 0
@@ -203,6 +225,41 @@ inline revokeDependents(grant) {
     fi
   }
   skip /* A d_step cannot end with a loop. */
+}
+
+#define resumesPage(result) ((result) == PAGE || namesGuard(PAGE, result))
+
+/* R20: a live result is suspended exactly while one of its entries is. */
+inline updateSuspensions() {
+  for (g : 0 .. GRANT_COUNT - 1) {
+    if
+    :: grants[g].entryState == FREE || grants[g].entryState == REVOKING ->
+      suspendedByGrantor = suspendedByGrantor & ~(1 << g);
+      suspendedByLink = suspendedByLink & ~(1 << g)
+    :: else
+    fi;
+    grants[g].suspendedValue = (grants[g].state == SUSPENDED -> grants[g].suspendedValue : 0)
+  }
+  for (r : 0 .. RESULT_COUNT - 1) {
+    if
+    :: isLive(r) && isAnySuspended(results[r].edges) && !leaseLimit ->
+      results[r].isSuspendedAtGateway = true
+    :: results[r].isSuspendedAtGateway && !isAnySuspended(results[r].edges) ->
+      results[r].isSuspendedAtGateway = false;
+      /* A late link's guard stays active, so it may be stale until these frames arrive. */
+      if
+#ifndef WEAKEN_R20_RESUME_AFTER_INVALIDATE
+      :: resumesPage(r) && results[NESTED_GUARD].state == REVOKING -> freeResult(NESTED_GUARD)
+#endif
+#ifndef WEAKEN_R20_RESUME_AFTER_SUSPEND
+      :: resumesPage(r) && isLive(NESTED_GUARD) && isAnySuspended(results[NESTED_GUARD].edges) ->
+        results[NESTED_GUARD].isSuspendedAtGateway = true
+#endif
+      :: else -> skip
+      fi
+    :: else
+    fi
+  }
 }
 
 inline setEntry(grant, newState, newValue) {
@@ -277,6 +334,12 @@ inline joinMinimum(link) {
   links[link].holdsBackLimit = !links[link].deadline
 }
 
+/* R20: suspends the response but not the guard, and leaves the minimum. */
+inline suspendLink(link) {
+  suspendedByLink = suspendedByLink | (1 << getResponse(link));
+  links[link].holdsBackLimit = false
+}
+
 /* R15: a response that names a removed guard is not installed. */
 inline installGuardedResponse(grant, newValue) {
   if
@@ -293,7 +356,7 @@ inline installGuardedResponse(grant, newValue) {
 
 inline handleProbe(grant, newValue) {
   if
-  :: isEntryIntact(grant) ->
+  :: isEntryIntact(grant) && !isAnySuspended(1 << grant) ->
     setEntry(grant, PROBED, newValue);
     for (r : 0 .. RESULT_COUNT - 1) {
       if
@@ -321,6 +384,9 @@ inline handleReclaimed(newGrant, oldGrant) {
   :: (isReclaimable(oldGrant)
 #ifndef WEAKEN_R17_DEADLINE
         && links[getLink(newGrant)].deadline >= links[getLink(oldGrant)].deadline
+#endif
+#if !defined(WEAKEN_R17_DEADLINE) && !defined(WEAKEN_R17_LEASE)
+        && passesR6(getLink(newGrant))
 #endif
       ) ->
     setEntry(newGrant, grants[oldGrant].entryState, grants[oldGrant].entryValue);
@@ -368,16 +434,26 @@ inline resetLink(link) {
 
 /* ---- Steps ---- */
 
+#define namesSuspendedGuard(guard) (namesGuard(PAGE, guard) && results[guard].isSuspendedAtGateway)
+#ifdef WEAKEN_R10_SILENT_READ
+#define canServe(link) (links[link].state == OPEN)
+#else
+#define canServe(link) (links[link].state == OPEN && !links[link].isSilent)
+#endif
+
 inline checkFreshness() {
   for (j : 0 .. LINK_COUNT - 1) {
-    isFresh = (!isEntryValid(getResponse(j)) || !links[j].deadline
+    isFresh = (!isEntryValid(getResponse(j)) || !isEntryActive(getResponse(j)) || !links[j].deadline
         || grants[getResponse(j)].entryValue == keyValue);
     assert(isFresh);
     /* An unsaved read at a deposed leader. */
-    isFresh = !(links[j].state == OPEN && links[j].deposedLimit && links[j].hasMissedWrite);
+    isFresh = !(canServe(j) && links[j].deposedLimit && links[j].hasMissedWrite);
     assert(isFresh)
   }
-  isFresh = (!leaseLimit || results[PAGE].state == FREE
+  isFresh = (!leaseLimit || results[PAGE].state == FREE || results[PAGE].isSuspendedAtGateway
+#ifndef WEAKEN_R20_HIT_CHECKS_GUARDS
+      || namesSuspendedGuard(RESPONSE_GUARD) || namesSuspendedGuard(NESTED_GUARD)
+#endif
       || results[PAGE].value == runHandler(keyValue)
       || (results[PAGE].isKeptAtGateway
           && runHandler(results[PAGE].value) == runHandler(runHandler(keyValue))));
@@ -393,8 +469,10 @@ inline finishStep() {
     :: frames[j] ? SAVED_GUARDED, frameGrant, frameValue ->
       installGuardedResponse(frameGrant, frameValue)
     :: frames[j] ? LEASE, _, _ -> applyLease(j)
+    :: frames[j] ? RESUME, frameGrant, _ ->
+      suspendedByGrantor = suspendedByGrantor & ~(1 << frameGrant)
     :: len(frames[j]) == 0 || frames[j] ? [RECLAIMED] -> break
-    :: frames[j] ? [INVALIDATE] || frames[j] ? [PROBE] ->
+    :: frames[j] ? [INVALIDATE] || frames[j] ? [PROBE] || frames[j] ? [SUSPEND] ->
       frames[j] ? <_, frameGrant, _>;
       if
       :: grants[frameGrant].entryState == FREE -> frames[j] ? _, _, _
@@ -427,11 +505,14 @@ inline finishStep() {
     isPending = isPending || grants[g].state == PROBED || grants[g].state == KEPT
   }
   nextValue = (isPending -> nextValue : keyValue);
+#ifdef SUSPENSION
+  updateSuspensions();
+#endif
   checkFreshness();
   skip
 }
 
-#define canGrant(link) (links[link].state == OPEN && !links[link].hasMissedWrite)
+#define canGrant(link) (canServe(link) && !links[link].hasMissedWrite)
 #ifdef UNRELATED_GUARDS
 #define getDerivedGrant(link) getResponse(link)
 #define isGuardGranted(link) (!isIdUnused(getGuard(link)))
@@ -439,11 +520,16 @@ inline finishStep() {
 #define getDerivedGrant(link) getGuard(link)
 #define isGuardGranted(link) (grants[getGuard(link)].state == VALID)
 #endif
+#ifdef WEAKEN_R10_SILENT_LEASE
 #define canSendLease(link) (links[link].state == OPEN && !(frames[link] ?? [LEASE, _, _]))
+#else
+#define canSendLease(link) \
+  (links[link].state == OPEN && !links[link].isSilent && !(frames[link] ?? [LEASE, _, _]))
+#endif
 #define isRevocable(grant) (grants[grant].state != FREE && grants[grant].state != REVOKING)
-#define passesR6(link) (links[link].deadline >= leaseLimit)
 #define canSave(link) \
-  (results[PAGE].state == FREE && isEntryValid(getResponse(link)) && passesR6(link))
+  (results[PAGE].state == FREE && isEntryValid(getResponse(link)) \
+      && isEntryActive(getResponse(link)) && passesR6(link))
 #define canUseGuard(guard, grant) \
   (results[guard].state == FREE || (results[guard].state == VALID && dependsOn(guard, grant)))
 #define canUseResponseGuard(link) canUseGuard(RESPONSE_GUARD, getResponse(link))
@@ -477,6 +563,22 @@ inline sendProbe(grant, increment) {
   frames[getLink(grant)] ! PROBE, grant, nextValue
 }
 
+/* R20. Under a lease that outlasts T, writes would still wait for the grant. */
+inline suspendGrant(grant) {
+  grants[grant].state == VALID && !links[getLink(grant)].sentLimit;
+  grants[grant].state = SUSPENDED;
+  grants[grant].suspendedValue = keyValue;
+  frames[getLink(grant)] ! SUSPEND, grant, 0
+}
+
+/* The key may have changed and changed back, after which the grantor has replaced its input. */
+inline resumeGrant(grant) {
+  (grants[grant].state == SUSPENDED && grants[grant].suspendedValue == keyValue
+      && links[getLink(grant)].sentLimit);
+  grants[grant].state = VALID;
+  frames[getLink(grant)] ! RESUME, grant, 0
+}
+
 inline takeGrantorStep(link) {
   if
   :: d_step { /* The holder connects. A leader commits the link's id before any read (R10). */
@@ -485,7 +587,11 @@ inline takeGrantorStep(link) {
 #if defined(STORE) && !defined(WEAKEN_R10_REGISTER)
       links[link].isRegistered = true;
 #endif
+#ifdef ONE_LATE_LINK
+      sendLease(link, link > 0)
+#else
       sendLease(link, INITIAL_LIMIT)
+#endif
     }
   :: d_step { /* R5: a lease that outlasts T. */
       (canSendLease(link) && !links[link].sentLimit
@@ -512,6 +618,12 @@ inline takeGrantorStep(link) {
       frames[link] ! SAVED_GUARDED, getResponse(link), keyValue
     }
 #endif
+#ifdef SUSPENDED_GRANTS
+  :: d_step { suspendGrant(getResponse(link)) }
+  :: d_step { resumeGrant(getResponse(link)) }
+  :: d_step { suspendGrant(getGuard(link)) }
+  :: d_step { resumeGrant(getGuard(link)) }
+#endif
 #ifdef EARLY_CUTOFF
   :: d_step { sendProbe(getResponse(link), 1) }
   :: d_step { sendProbe(getResponse(link), 2) }
@@ -522,6 +634,17 @@ inline takeGrantorStep(link) {
       canSendLease(link) && !links[link].isSentPositionCurrent && !links[link].hasMissedWrite;
       sendLease(link, links[link].sentLimit)
     }
+#ifdef SILENT_LINKS
+  :: d_step { /* R10: the leader removes the id of a silent link, or commits it again. */
+      (links[link].state == OPEN && !links[link].isDeposed
+#ifndef WEAKEN_R10_SILENT_LAPSED
+          && !links[link].sentLimit
+#endif
+      );
+      links[link].isRegistered = links[link].isSilent;
+      links[link].isSilent = !links[link].isSilent
+    }
+#endif
   :: d_step { /* R10: the leader removes the id of a closed link whose grants are gone or lapsed. */
       (links[link].isRegistered && !links[link].isDeposed
 #ifndef WEAKEN_R10_REMOVE_WITH_GRANTS
@@ -584,6 +707,7 @@ inline takeHolderStep(link) {
       :: frameType == INVALIDATE -> revokeEntry(frameGrant)
       :: frameType == PROBE -> handleProbe(frameGrant, frameValue)
       :: frameType == RECLAIMED -> handleReclaimed(frameGrant, frameValue)
+      :: frameType == SUSPEND -> suspendedByGrantor = suspendedByGrantor | (1 << frameGrant)
       fi;
       skip
     }
@@ -602,6 +726,7 @@ inline takeHolderStep(link) {
   :: d_step { /* The link closes, and its frames are lost. It stays in R5's minimum (R9). */
       links[link].state == OPEN || links[link].state == CLOSED_AT_GRANTOR;
       links[link].state = CLOSED;
+      links[link].isSilent = false;
       do
       :: frames[link] ? _, _, _
       :: len(frames[link]) == 0 -> break
@@ -624,7 +749,25 @@ inline takeHolderStep(link) {
       fi;
       links[link].holdsBackLimit = false
     }
-#if defined(WEAKEN_R18_CLOSED)
+#if defined(WEAKEN_R16_LEASE_IF_SUSPENDED) || defined(WEAKEN_R18_SUSPENDED)
+  /* These variants let a suspension enable a step, so it may occur at any time. */
+  :: d_step { hasDependents(getResponse(link)) -> suspendLink(link) }
+#endif
+#ifdef SUSPENSION
+  :: d_step { /* R20: the link joins the minimum again, and its response resumes. */
+      links[link].state == OPEN && (suspendedByLink & (1 << getResponse(link))) && passesR6(link);
+      suspendedByLink = suspendedByLink & ~(1 << getResponse(link));
+      joinMinimum(link)
+    }
+#endif
+  :: d_step { /* R18: the link's last deadline has passed. Its entries may still migrate. */
+      links[link].state == CLOSED && !links[link].deadline -> handleRetire(link)
+    }
+#if defined(WEAKEN_R18_SUSPENDED)
+  :: d_step {
+      links[link].state == CLOSED && isAnySuspended(1 << getResponse(link)) -> handleRetire(link)
+    }
+#elif defined(WEAKEN_R18_CLOSED)
   :: d_step { links[link].state == OPEN && !hasEntries(link) -> handleRetire(link) }
 #elif defined(WEAKEN_R18_ENTRIES)
   :: d_step { links[link].state == CLOSED -> handleRetire(link) }
@@ -660,7 +803,12 @@ inline replaceEntry(oldGrant, newGrant) {
 #ifndef WEAKEN_R16_BYTES
       && grants[oldGrant].entryValue == grants[newGrant].entryValue
 #endif
-#ifndef WEAKEN_R16_LEASE
+#ifndef WEAKEN_R16_SUSPENDED
+      && isEntryActive(newGrant)
+#endif
+#if defined(WEAKEN_R16_LEASE_IF_SUSPENDED)
+      && (passesR6(getLink(newGrant)) || !isEntryActive(oldGrant))
+#elif !defined(WEAKEN_R16_LEASE)
       && passesR6(getLink(newGrant))
 #endif
   );
@@ -685,7 +833,7 @@ inline replaceEntry(oldGrant, newGrant) {
 /* R17: the leader of `newLink` grants the key of a closed link. */
 inline reclaimKey(oldLink, newLink) {
   (links[oldLink].state == CLOSED && isReclaimable(getResponse(oldLink))
-      && links[newLink].state == OPEN && isIdUnused(getResponse(newLink))
+      && canServe(newLink) && isIdUnused(getResponse(newLink))
 #ifndef WEAKEN_R17_UNCHANGED
       && (links[oldLink].isPositionCurrent || links[newLink].hasMissedWrite)
 #endif
@@ -802,6 +950,19 @@ end:
               && !links[LINK_COUNT - 1].holdsBackLimit);
           leaseLimit = 1
         }
+#ifdef SUSPENSION
+      :: d_step { /* R20: it passes T without the late links. */
+          !leaseLimit;
+          for (j : 0 .. LINK_COUNT - 1) {
+            if
+            :: links[j].holdsBackLimit -> suspendLink(j)
+            :: else
+            fi
+          }
+          updateSuspensions();
+          leaseLimit = 1
+        }
+#endif
 #ifdef STORE
       :: d_step { changeLeader(0) }
       :: d_step { changeLeader(1) }

@@ -21,12 +21,16 @@
  * Frames from holder to grantor, timeouts and proposals take effect at once. They only permit a
  * commit, which can still be delayed arbitrarily. RELEASE can still cross INVALIDATE and PROBE.
  *
- * A SAVED or LEASE frame is received as soon as no other frame precedes it, since that only makes
- * more servable and enables more steps. So is a frame that names a released entry, which has no
- * effect. All other frames are delayed arbitrarily.
+ * A SAVED, LEASE or RESUME frame is received as soon as no other frame precedes it, since that only
+ * makes more servable and enables more steps. So is a frame that names a released entry, which has
+ * no effect. All other frames are delayed arbitrarily.
  *
  * A handler consumes its entries and saves in one step, because an entry that is valid at the save
  * has been valid since it was installed. A grant id is reused only when nothing refers to it.
+ *
+ * A late link may stay in R5's minimum for any time, while every lease above it lapses. -DSUSPENSION
+ * adds R20. A link is suspended only in the step in which its holder's limit passes T without it,
+ * since any other suspension only disables steps.
  *
  * -DEARLY_CUTOFF adds R14, on a key with VALUE_COUNT values. Each WEAKEN_* macro removes one clause
  * and must produce a counterexample, which -DFRESHNESS_ONLY restricts to a stale value.
@@ -49,6 +53,11 @@
 #define GRANT_COUNT (LINK_COUNT * SLOTS)
 #define RESULT_COUNT (1 + 3 * SLOTS)
 #define KEY_RESULT 0
+#ifdef SUSPENSION
+#define MAX_FRAMES_PER_GRANT 5
+#else
+#define MAX_FRAMES_PER_GRANT 3
+#endif
 
 #define getGrantor(link) ((link) < 2 -> ORIGIN : (link) - 1)
 #define getHolder(link) ((link) < 3 -> (link) + 1 : (link))
@@ -87,13 +96,14 @@
 #define PROBED 3   /* a grant or an entry awaits KEEP */
 #define KEPT 4     /* an entry or a result is tracked, but has no bytes */
 
-mtype = { SAVED, INVALIDATE, PROBE, LEASE, CLOSE };
+mtype = { SAVED, INVALIDATE, PROBE, LEASE, CLOSE, SUSPEND, RESUME };
 
 typedef Result {
   unsigned state : 3;
   unsigned value : 2;
   unsigned edges : 10;         /* bit g: the result consumed the entry of grant g */
   unsigned needsRerun : 1;
+  unsigned isSuspended : 1;
   unsigned hasClosedGrant : 1  /* a grant on a closed link whose lease outlasts T */
 };
 typedef Grant {
@@ -113,7 +123,7 @@ Grant grants[GRANT_COUNT];
 Link links[LINK_COUNT];
 bit leaseLimits[NODE_COUNT];
 /* Type, grant id and value. The frames after a CLOSE belong to the next connection. */
-chan frames[LINK_COUNT] = [3 * SLOTS + 3] of { mtype, byte, byte };
+chan frames[LINK_COUNT] = [MAX_FRAMES_PER_GRANT * SLOTS + 3] of { mtype, byte, byte };
 unsigned keyValue : 2;
 unsigned batchValue : 2;
 unsigned waitingCount : 2;     /* writers in R4(b) */
@@ -121,6 +131,12 @@ unsigned proposedCount : 2;    /* writers in R4(c) */
 bit isKeyBlocked;
 unsigned faultCount : 2;
 bit isFenced;                  /* a former leader's lease outlasts T (R10) */
+unsigned suspendedByGrantor : 10; /* bit g: that flag of the entry of grant g (R20) */
+unsigned suspendedByLink : 10;
+
+#define SUSPENDED_ENTRIES (suspendedByGrantor | suspendedByLink)
+#define isEntrySuspended(grant) ((SUSPENDED_ENTRIES >> (grant)) & 1)
+#define getLinkMask(link) (((1 << SLOTS) - 1) << ((link) * SLOTS))
 
 hidden byte g, r, i, j, frameType, frameGrant, frameValue, output;
 hidden byte isReferenced, isPending, isFresh;
@@ -135,10 +151,16 @@ inline setEntry(grant, newState, newValue) {
   grants[grant].entryValue = newValue
 }
 
+inline clearSuspension(grant) {
+  suspendedByGrantor = suspendedByGrantor & ~(1 << grant);
+  suspendedByLink = suspendedByLink & ~(1 << grant)
+}
+
 inline freeResult(index) {
   results[index].state = FREE;
   results[index].value = 0;
   results[index].edges = 0;
+  results[index].isSuspended = false;
   results[index].needsRerun = false;
   results[index].hasClosedGrant = false
 }
@@ -148,6 +170,7 @@ inline revokeResult(index) {
   if
   :: results[index].state != FREE ->
     results[index].state = REVOKING;
+    results[index].isSuspended = false;
     results[index].value = 0;
     results[index].needsRerun = false;
     for (i : 0 .. GRANT_COUNT - 1) {
@@ -171,6 +194,37 @@ inline revokeDependents(grant) {
   for (r : 1 .. RESULT_COUNT - 1) {
     if
     :: dependsOn(r, grant) -> revokeResult(r)
+    :: else
+    fi
+  }
+}
+
+#ifdef WEAKEN_R20_EVERY_INPUT
+#define hasSuspendedInput(result) ((results[result].edges & ~SUSPENDED_ENTRIES) == 0)
+#else
+#define hasSuspendedInput(result) ((results[result].edges & SUSPENDED_ENTRIES) != 0)
+#endif
+
+/* R20: a live result is suspended exactly while one of its entries is, and tells its holders. */
+inline updateSuspensions() {
+  for (r : 1 .. RESULT_COUNT - 1) {
+    if
+    :: (results[r].isSuspended != hasSuspendedInput(r) && (results[r].state == VALID
+#ifndef WEAKEN_R20_KEPT_RESULTS
+          || results[r].state == KEPT
+#endif
+        )) ->
+      results[r].isSuspended = !results[r].isSuspended;
+      for (i : 0 .. GRANT_COUNT - 1) {
+        if
+#ifdef WEAKEN_R20_PROBED_GRANTS
+        :: grants[i].state == PROBED
+#endif
+        :: grants[i].state != FREE && grants[i].result == r ->
+          frames[getLink(i)] ! (results[r].isSuspended -> SUSPEND : RESUME), i, 0
+        :: else
+        fi
+      }
     :: else
     fi
   }
@@ -217,9 +271,12 @@ inline answerGrantor(grant) {
     fi
   }
   if
-  :: !isReferenced -> setEntry(grant, FREE, 0); freeGrant(grant)
+  :: !isReferenced -> setEntry(grant, FREE, 0); clearSuspension(grant); freeGrant(grant)
   :: isReferenced && !isPending && grants[grant].entryState == PROBED ->
     setEntry(grant, KEPT, 0);
+#ifdef WEAKEN_R20_KEEP_PRESERVES_FLAGS
+    clearSuspension(grant);
+#endif
     grants[grant].state = (grants[grant].state == PROBED -> VALID : grants[grant].state)
   :: else
   fi
@@ -240,13 +297,13 @@ inline checkInvariants() {
   isPending = false;
   for (g : 0 .. GRANT_COUNT - 1) {
     isPending = isPending || len(frames[getLink(g)]) > 0;
-    isFresh = (grants[g].entryState != VALID || !links[getLink(g)].deadline
+    isFresh = (grants[g].entryState != VALID || !links[getLink(g)].deadline || isEntrySuspended(g)
         || grants[g].entryValue == getFreshValue(getGrantor(getLink(g))));
     assert(isFresh)
   }
   for (r : 1 .. RESULT_COUNT - 1) {
     isPending = isPending || results[r].needsRerun || results[r].hasClosedGrant;
-    isFresh = (results[r].state != VALID || !leaseLimits[getNode(r)]
+    isFresh = (results[r].state != VALID || !leaseLimits[getNode(r)] || results[r].isSuspended
         || results[r].value == getFreshValue(getNode(r)));
     assert(isFresh)
   }
@@ -264,6 +321,9 @@ inline sendLease(link) {
 }
 
 inline handleLease(link) {
+#ifdef WEAKEN_R20_LEASE_PRESERVES_FLAG
+  suspendedByGrantor = suspendedByGrantor & ~getLinkMask(link);
+#endif
   links[link].deadline = 1;
   links[link].holdsBackLimit = false
 }
@@ -271,12 +331,17 @@ inline handleLease(link) {
 /* Ends each step: propagates answers from the gateway to the origin, then checks the new state. */
 inline finishStep() {
   for (j : 0 .. LINK_COUNT - 1) {
+#ifdef SUSPENSION
+    updateSuspensions();
+#endif
     do
     :: frames[j] ? SAVED, frameGrant, frameValue -> setEntry(frameGrant, VALID, frameValue)
     :: frames[j] ? LEASE, _, _ -> handleLease(j)
-    :: !frames[j] ? [SAVED] && !frames[j] ? [LEASE] ->
+    :: frames[j] ? RESUME, frameGrant, _ ->
+      suspendedByGrantor = suspendedByGrantor & ~(1 << frameGrant)
+    :: !frames[j] ? [SAVED] && !frames[j] ? [LEASE] && !frames[j] ? [RESUME] ->
       if
-      :: frames[j] ? [INVALIDATE] || frames[j] ? [PROBE] -> frames[j] ? <_, frameGrant, _>
+      :: len(frames[j]) > 0 && !frames[j] ? [CLOSE] -> frames[j] ? <_, frameGrant, _>
       :: else -> break
       fi;
       if
@@ -362,6 +427,18 @@ inline handleProbe(grant, probedValue) {
 }
 
 #define isClosing(link) (frames[link] ?? [CLOSE, _, _])
+#define getLiveEntryBit(grant) \
+  ((grants[grant].entryState != FREE && grants[grant].entryState != REVOKING) << (grant))
+#ifdef WEAKEN_R6
+#define passesR6(link) true
+#else
+#define passesR6(link) (links[link].deadline >= leaseLimits[getHolder(link)])
+#endif
+
+/* The link joins R5's minimum at the latest possible step. */
+inline joinMinimum(link) {
+  links[link].holdsBackLimit = !links[link].deadline
+}
 
 proctype LinkProcess(byte link) {
 end:
@@ -373,6 +450,7 @@ end:
       :: frameType == INVALIDATE -> handleInvalidate(frameGrant)
       :: frameType == PROBE -> handleProbe(frameGrant, frameValue)
       :: frameType == CLOSE -> closeAtHolder(link)
+      :: frameType == SUSPEND -> suspendedByGrantor = suspendedByGrantor | getLiveEntryBit(frameGrant)
       fi;
       finishStep()
     }
@@ -393,6 +471,21 @@ end:
 #endif
       finishStep()
     }
+#ifdef SUSPENSION
+  :: d_step { /* R20: the link joins the minimum again, and its entries resume. */
+      ((suspendedByLink & getLinkMask(link))
+#ifndef WEAKEN_R20_LEASE
+          && passesR6(link)
+#endif
+      );
+      joinMinimum(link);
+#ifdef WEAKEN_R20_TWO_FLAGS
+      suspendedByGrantor = suspendedByGrantor & ~getLinkMask(link);
+#endif
+      suspendedByLink = suspendedByLink & ~getLinkMask(link);
+      finishStep()
+    }
+#endif
   :: d_step { /* The connection is reset. The holder learns of it later. */
       faultCount < FAULTS && !isClosing(link);
       faultCount++;
@@ -414,9 +507,38 @@ end:
 #define hasClosingGrantorLink(node) \
   ((node) == ORIGIN -> isClosing(0) || isClosing(1) : (node) != GATEWAY && isClosing((node) + 1))
 
+inline raiseLeaseLimit(node) {
+  leaseLimits[node] = 1;
+  if
+  :: node != ORIGIN && !isClosing(node + 1) -> sendLease(node + 1)
+  :: else
+  fi
+}
+
 proctype NodeProcess(byte node) {
 end:
   do
+#ifdef SUSPENSION
+  :: d_step { /* R20: the late links leave R5's minimum once their entries are suspended. */
+      node != ORIGIN && node != GATEWAY && !leaseLimits[node];
+      for (g : 0 .. GRANT_COUNT - 1) {
+        if
+#ifdef WEAKEN_R20_KEPT_ENTRIES
+        :: grants[g].entryState == KEPT
+#endif
+        :: getHolder(getLink(g)) == node && links[getLink(g)].holdsBackLimit ->
+          suspendedByLink = suspendedByLink | getLiveEntryBit(g)
+        :: else
+        fi
+      }
+      for (j : 0 .. LINK_COUNT - 1) {
+        links[j].holdsBackLimit = links[j].holdsBackLimit && getHolder(j) != node
+      }
+      updateSuspensions();
+      raiseLeaseLimit(node);
+      finishStep()
+    }
+#endif
   :: d_step { /* R5: the limit passes T. */
       (node != GATEWAY && !leaseLimits[node]
 #ifndef WEAKEN_R5_NESTING
@@ -424,11 +546,7 @@ end:
           && (node != JOIN || !links[3].holdsBackLimit)
 #endif
       );
-      leaseLimits[node] = 1;
-      if
-      :: node != ORIGIN && !isClosing(node + 1) -> sendLease(node + 1)
-      :: else
-      fi;
+      raiseLeaseLimit(node);
       finishStep()
     }
   :: d_step { /* The node crashes and restarts. For the origin, a new leader takes over. */
@@ -466,6 +584,11 @@ end:
 }
 
 #define canSaveKey (!isKeyBlocked && results[KEY_RESULT].state != REVOKING)
+#ifdef WEAKEN_R20_GRANT
+#define canGrant(index) (results[index].state == VALID)
+#else
+#define canGrant(index) (results[index].state == VALID && !results[index].isSuspended)
+#endif
 #define isIdUnused(grant) (grants[grant].state == FREE && grants[grant].entryState == FREE \
     && !(frames[getLink(grant)] ?? [_, eval(grant), _]))
 
@@ -473,7 +596,7 @@ proctype GrantProcess(byte grant; byte index) {
 end:
   do
   :: d_step { /* R1 and R4(a): the grantor sends a saved response from result `index`. */
-      isIdUnused(grant) && (index == KEY_RESULT -> canSaveKey : results[index].state == VALID);
+      isIdUnused(grant) && (index == KEY_RESULT -> canSaveKey : canGrant(index));
       results[index].state = VALID;
       grants[grant].state = VALID;
       grants[grant].result = index;
@@ -501,21 +624,16 @@ end:
 #else
 #define passesR1(grant) (grants[grant].entryState == VALID)
 #endif
-#ifdef WEAKEN_R6
-#define passesR6(link) true
-#else
-#define passesR6(link) (links[link].deadline >= leaseLimits[getHolder(link)])
-#endif
-#define canConsume(grant) (passesR1(grant) && passesR6(getLink(grant)))
+#define canConsume(grant) (passesR1(grant) && passesR6(getLink(grant)) && !isEntrySuspended(grant))
 
 /* Saves result `index` from the entries `first` and `second`, which are equal for one input. */
 proctype SaveProcess(byte index; byte first; byte second) {
 end:
   do
-  :: d_step { /* R1 and R6. A link becomes current at the latest possible step. */
+  :: d_step { /* R1 and R6. */
       results[index].state == FREE && canConsume(first) && canConsume(second);
-      links[getLink(first)].holdsBackLimit = !links[getLink(first)].deadline;
-      links[getLink(second)].holdsBackLimit = !links[getLink(second)].deadline;
+      joinMinimum(getLink(first));
+      joinMinimum(getLink(second));
       results[index].state = VALID;
       results[index].edges = (1 << first) | (1 << second);
       results[index].value = (first == second -> runHandler(grants[first].entryValue)

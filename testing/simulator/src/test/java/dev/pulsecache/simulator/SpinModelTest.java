@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -19,6 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SpinModelTest {
   private static final Path PROTOCOL_MODEL = Path.of("src/test/spin/protocol.pml");
   private static final Path MIGRATION_MODEL = Path.of("src/test/spin/migration.pml");
+  private static final Path HIT_MODEL = Path.of("src/test/spin/hit.pml");
 
   @TempDir Path workingDirectory;
 
@@ -42,6 +44,7 @@ class SpinModelTest {
       strings = {
         "-DLEASED",
         "-DCHAIN",
+        "-DSUSPENSION -DCHAIN -DFAULTS=0",
         "-DEARLY_CUTOFF -DVALUE_COUNT=3 -DLEASED -DFAULTS=0",
         "-DEARLY_CUTOFF -DVALUE_COUNT=4 -DCHAIN -DLEASED"
       })
@@ -54,6 +57,9 @@ class SpinModelTest {
   @ValueSource(
       strings = {
         "-DFAULTS=0",
+        "-DSUSPENSION -DFAULTS=0",
+        "-DSUSPENSION -DCHAIN",
+        "-DSUSPENSION -DEARLY_CUTOFF -DVALUE_COUNT=4 -DCHAIN -DFAULTS=0",
         "-DCHAIN -DFAULTS=2",
         "-DCHAIN -DLEASED -DSLOTS=2 -DFAULTS=0",
         "-DEARLY_CUTOFF -DVALUE_COUNT=4 -DCHAIN -DFAULTS=0",
@@ -103,8 +109,52 @@ class SpinModelTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"LEASE", "GRANT", "TWO_FLAGS", "LEASE_PRESERVES_FLAG"})
+  void weakenedSuspensionServesStaleValue(String clause) throws Exception {
+    assertServesStaleValue(
+        PROTOCOL_MODEL, "-DSUSPENSION -DCHAIN -DFAULTS=0 -DWEAKEN_R20_" + clause);
+  }
+
+  @ParameterizedTest
+  @EnabledIfSystemProperty(named = "spin.large", matches = "true", disabledReason = "takes minutes")
   @ValueSource(
       strings = {
+        "-DWEAKEN_R20_EVERY_INPUT",
+        "-DWEAKEN_R20_KEPT_ENTRIES -DEARLY_CUTOFF -DVALUE_COUNT=4 -DCHAIN",
+        "-DWEAKEN_R20_KEPT_RESULTS -DEARLY_CUTOFF -DVALUE_COUNT=4 -DCHAIN",
+        "-DWEAKEN_R20_PROBED_GRANTS -DEARLY_CUTOFF -DVALUE_COUNT=4 -DCHAIN",
+        "-DWEAKEN_R20_KEEP_PRESERVES_FLAGS -DEARLY_CUTOFF -DVALUE_COUNT=4 -DCHAIN"
+      })
+  void largeWeakenedSuspensionServesStaleValue(String macros) throws Exception {
+    assertServesStaleValue(PROTOCOL_MODEL, "-DSUSPENSION -DFAULTS=0 " + macros);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"INVALIDATE", "SUSPEND"})
+  @EnabledIfSystemProperty(named = "spin.large", matches = "true", disabledReason = "takes minutes")
+  void resumptionThatPassesAnEarlierFrameServesStaleValue(String frame) throws Exception {
+    assertServesStaleValue(
+        MIGRATION_MODEL,
+        "-DSUSPENSION -DONE_LATE_LINK -DGUARDS -DHOT_GUARDS -DWEAKEN_R20_RESUME_AFTER_" + frame);
+  }
+
+  @Test
+  void hitModelHasNoCounterexample() throws Exception {
+    assertHasNoCounterexample(HIT_MODEL, "-DFRESHNESS_ONLY");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"-DWEAKEN_R8_DEADLINE_FIRST", "-DWEAKEN_R8_RESUMED_COUNT"})
+  void weakenedHitServesStaleValue(String macros) throws Exception {
+    assertServesStaleValue(HIT_MODEL, macros);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "-DSUSPENSION -DSUSPENDED_GRANTS -DHOT_RESPONSES",
+        "-DSUSPENSION -DONE_LATE_LINK -DGUARDS",
+        "-DSUSPENSION -DONE_LATE_LINK -DSTORE -DSILENT_LINKS",
         "-DGUARDS",
         "-DGUARDS -DHOT_RESPONSES -DLEASED",
         "-DGUARDS -DHOT_GUARDS -DLEASED",
@@ -121,6 +171,12 @@ class SpinModelTest {
   @EnabledIfSystemProperty(named = "spin.large", matches = "true", disabledReason = "takes minutes")
   @ValueSource(
       strings = {
+        "-DSUSPENSION -DSUSPENDED_GRANTS -DEARLY_CUTOFF -DVALUE_COUNT=3",
+        "-DSUSPENSION -DONE_LATE_LINK -DGUARDS -DHOT_GUARDS -DSUSPENDED_GRANTS",
+        "-DSUSPENSION -DONE_LATE_LINK -DGUARDS -DHOT_RESPONSES -DHOT_GUARDS",
+        "-DSUSPENSION -DONE_LATE_LINK -DSTORE -DHOT_RESPONSES",
+        "-DSUSPENSION -DONE_LATE_LINK -DSTORE -DEARLY_CUTOFF -DVALUE_COUNT=3",
+        "-DSUSPENSION -DSTORE -DSILENT_LINKS",
         "-DLINK_COUNT=3",
         "-DGUARDS -DHOT_RESPONSES -DHOT_GUARDS",
         "-DGUARDS -DUNRELATED_GUARDS -DHOT_RESPONSES -DHOT_GUARDS",
@@ -145,6 +201,9 @@ class SpinModelTest {
         "-DWEAKEN_R10_REMOVE_WITH_GRANTS -DSTORE",
         "-DWEAKEN_R10_INHERIT_LINKS -DSTORE",
         "-DWEAKEN_R10_INHERIT_WAIT -DSTORE",
+        "-DWEAKEN_R10_SILENT_READ -DSTORE -DSILENT_LINKS",
+        "-DWEAKEN_R10_SILENT_LEASE -DSTORE -DSILENT_LINKS",
+        "-DWEAKEN_R10_SILENT_LAPSED -DSTORE -DSILENT_LINKS",
         "-DWEAKEN_R15_REMOVED_GUARD -DGUARDS -DLEASED",
         "-DWEAKEN_R15_CONSUME_GUARD -DGUARDS -DLEASED",
         "-DWEAKEN_R15_PROBE_GUARD -DHOT_RESPONSES -DLEASED -DEARLY_CUTOFF -DVALUE_COUNT=3",
@@ -154,6 +213,9 @@ class SpinModelTest {
         "-DWEAKEN_R16_VALIDITY -DGUARDS -DLEASED",
         "-DWEAKEN_R16_NEW_GUARDS -DGUARDS -DLEASED",
         "-DWEAKEN_R16_RETAIN_GUARD -DGUARDS -DHOT_GUARDS -DLEASED",
+        "-DWEAKEN_R16_SUSPENDED -DSUSPENSION -DSUSPENDED_GRANTS",
+        "-DWEAKEN_R16_LEASE_IF_SUSPENDED -DSUSPENSION",
+        "-DWEAKEN_R17_LEASE -DSTORE -DSUSPENSION",
         "-DWEAKEN_R17_UNCHANGED -DSTORE",
         "-DWEAKEN_R17_BLOCKED -DSTORE",
         "-DWEAKEN_R17_DEADLINE -DSTORE",
@@ -162,7 +224,9 @@ class SpinModelTest {
         "-DWEAKEN_R17_PROBED -DSTORE -DLEASED -DEARLY_CUTOFF -DVALUE_COUNT=4",
         "-DWEAKEN_R18_CLOSED -DSTORE -DLEASED",
         "-DWEAKEN_R18_ENTRIES",
-        "-DWEAKEN_R18_DEPENDENTS_FREED"
+        "-DWEAKEN_R18_DEPENDENTS_FREED",
+        "-DWEAKEN_R18_SUSPENDED -DSUSPENSION",
+        "-DWEAKEN_R20_HIT_CHECKS_GUARDS -DSUSPENSION -DHOT_RESPONSES"
       })
   void weakenedMigrationServesStaleValue(String macros) throws Exception {
     assertServesStaleValue(MIGRATION_MODEL, macros);
