@@ -14,9 +14,9 @@ import org.junit.jupiter.api.Test;
  * Explores the interleavings of a lock-free hit (R8) with the manager's thread, using Lincheck.
  *
  * <p>A lookup may miss spuriously, so it is not linearizable. The property is that a hit was
- * servable at some instant of the lookup. Each scenario starts with a valid entry and result whose
- * lease has lapsed, makes them invalid, and then renews the lease. They are never servable, but a
- * lookup that combined the old validity with the new deadline would return them.
+ * servable at some instant of the lookup. {@link LapsedCache} starts with a valid entry and result
+ * whose lease has lapsed, makes them invalid, and then renews the lease. They are never servable,
+ * but a lookup that combined the old validity with the new deadline would return them.
  */
 class ConcurrentHitTest {
   private static final int MAX_INTERLEAVINGS = Integer.getInteger("lincheck.interleavings", 500);
@@ -84,26 +84,65 @@ class ConcurrentHitTest {
     }
   }
 
-  /** One test holds all scenarios, because each check instruments the JDK again. */
+  /** A suspended entry with an active guard, under a lease (R20). */
+  public static final class SuspendedEntry {
+    private final ManualClock clock = new ManualClock();
+    private final CachedResponse entry;
+
+    public SuspendedEntry() {
+      var callee =
+          new ScriptedLink(
+              new CacheManager(clock, LeaseSettings.DEFAULT, new MemoryLimits(6, 4096), 0));
+      callee.receiveLease(2000);
+      callee.link.receive(new Frame.Guard(8, 0));
+      entry = (CachedResponse) callee.installEntry("guarded", 9, 0, "", 8);
+      setSuspended(entry, true);
+    }
+
+    public boolean hitsEntry() {
+      return entry.isServable(clock);
+    }
+
+    public void suspendGuardAndResumeEntry() {
+      setSuspended(entry.guards[0], true);
+      setSuspended(entry, false);
+    }
+
+    private static void setSuspended(CachedResponse response, boolean isSuspended) {
+      response.table.setSuspended(response.slot, StampedTable.SUSPENDED_BY_INPUT, isSuspended);
+    }
+  }
+
+  @Test
+  void entryAndGuardMustBeActiveAtOneInstant() throws ReflectiveOperationException {
+    createOptions()
+        .addCustomScenario(
+            createScenario(new SuspendedEntry(), "hitsEntry", "suspendGuardAndResumeEntry"))
+        .check(SuspendedEntry.class);
+  }
+
+  /** One test holds these scenarios, because each check instruments the JDK again. */
   @Test
   void leaseNeverRevivesInvalidResponse() throws ReflectiveOperationException {
-    new ModelCheckingOptions()
-        .iterations(0)
-        .invocationsPerIteration(MAX_INTERLEAVINGS)
-        .addCustomScenario(createScenario("hitsOldEntry", "invalidateAndRenew"))
-        .addCustomScenario(createScenario("hitsResult", "invalidateAndRenew"))
-        .addCustomScenario(createScenario("hitsOldEntry", "evictAndRenew"))
-        .addCustomScenario(createScenario("hitsOldEntry", "renewAndReuseSlot"))
-        .addCustomScenario(createScenario("hitsGuardedEntry", "invalidateAndRenew"))
+    createOptions()
+        .addCustomScenario(createScenario(new LapsedCache(), "hitsOldEntry", "invalidateAndRenew"))
+        .addCustomScenario(createScenario(new LapsedCache(), "hitsResult", "invalidateAndRenew"))
+        .addCustomScenario(createScenario(new LapsedCache(), "hitsOldEntry", "evictAndRenew"))
+        .addCustomScenario(createScenario(new LapsedCache(), "hitsOldEntry", "renewAndReuseSlot"))
+        .addCustomScenario(
+            createScenario(new LapsedCache(), "hitsGuardedEntry", "invalidateAndRenew"))
         .check(LapsedCache.class);
   }
 
-  private static ExecutionScenario createScenario(String lookupName, String updateName)
-      throws ReflectiveOperationException {
-    Method lookup = LapsedCache.class.getMethod(lookupName);
-    Method update = LapsedCache.class.getMethod(updateName);
+  private static ModelCheckingOptions createOptions() {
+    return new ModelCheckingOptions().iterations(0).invocationsPerIteration(MAX_INTERLEAVINGS);
+  }
+
+  private static ExecutionScenario createScenario(
+      Object cache, String lookupName, String updateName) throws ReflectiveOperationException {
+    Method lookup = cache.getClass().getMethod(lookupName);
+    Method update = cache.getClass().getMethod(updateName);
     // Both sequential orders miss, so Lincheck reports any hit as not linearizable.
-    var cache = new LapsedCache();
     assertThat(lookup.invoke(cache)).isEqualTo(false);
     update.invoke(cache);
     assertThat(lookup.invoke(cache)).isEqualTo(false);

@@ -135,6 +135,8 @@ final class Client {
       return;
     }
     if (!(frame instanceof Frame.Response response)) {
+      cluster.coverage.incrementIf(frame instanceof Frame.Suspend, Path.SUSPEND_FRAME);
+      cluster.coverage.incrementIf(frame instanceof Frame.Resume, Path.RESUME_FRAME);
       link.receive(frame);
       return;
     }

@@ -109,4 +109,34 @@ final class Cluster {
     shards.forEach(shard -> shard.replicas.forEach(replica -> processes.add(replica.process)));
     return processes;
   }
+
+  /** Returns a random instance or store leader as the target of a fault. */
+  SimulatedProcess selectProcess() {
+    SimulatedProcess process =
+        random.nextBoolean(0.25)
+            ? random.nextElement(shards).getLeader().process
+            : random.nextElement(getInstances()).process;
+    scheduler.writeTrace(() -> "the fault affects " + process);
+    return process;
+  }
+
+  /** Returns random traffic as the target of a fault. */
+  Network.Route selectRoute() {
+    if (random.nextBoolean(0.3)) {
+      List<SimulatedProcess> receivers =
+          getProcesses().stream().filter(_ -> random.nextBoolean(0.7)).toList();
+      scheduler.writeTrace(() -> "the fault affects " + receivers);
+      return (_, receiver) -> receivers.contains(receiver);
+    }
+    SimulatedProcess target = selectProcess();
+    return switch (random.nextInt(4)) {
+      case 0 -> (sender, _) -> sender.equals(target);
+      case 1 -> (_, receiver) -> receiver.equals(target);
+      case 2 -> (sender, receiver) -> sender.equals(target) || receiver.equals(target);
+      default -> {
+        SimulatedProcess peer = selectProcess();
+        yield (sender, receiver) -> sender.equals(target) && receiver.equals(peer);
+      }
+    };
+  }
 }

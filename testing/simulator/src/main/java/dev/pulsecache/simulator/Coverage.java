@@ -42,17 +42,31 @@ final class Coverage {
     ENDED_LEASE,
     MIGRATED_ENTRY,
     RECLAIM,
+    SUSPENDED_RESULT,
+    SUSPEND_FRAME,
+    RESUME_FRAME,
+    RESUMED_BY_LEASE,
+    RESUMED_BY_MIGRATION,
+    REVOKED_WHILE_SUSPENDED,
+    /** A response that had been stale became servable again, after a write restored its input. */
+    SERVABLE_AFTER_REVERTED_WRITE,
+    VERSION_2_LINK,
     COMMIT_BEFORE_INHERITED_WAIT,
     RERUN,
     UNCHANGED_RERUN,
     RERUN_ABOVE_HEIGHT_1,
-    HIT_AFTER_HEALING
+    HIT_AFTER_HEALING,
+    SURVIVING_RESULT
   }
 
   private final Map<Enum<?>, long[]> counts = new HashMap<>();
 
   static List<Enum<?>> getCounters() {
-    return Stream.<Enum<?>[]>of(Path.values(), FaultInjector.Fault.values(), UnsavedReason.values())
+    return Stream.<Enum<?>[]>of(
+            Path.values(),
+            FaultInjector.Fault.values(),
+            OutageInjector.Outage.values(),
+            UnsavedReason.values())
         .flatMap(Stream::of)
         // Only integrations report untracked inputs.
         .filter(counter -> !(counter instanceof UnsavedReason reason && reason.isUntrackedInput()))

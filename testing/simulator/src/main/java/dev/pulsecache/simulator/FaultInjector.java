@@ -4,9 +4,7 @@ import static dev.pulsecache.simulator.environment.Scheduler.MILLISECOND_NS;
 import static dev.pulsecache.simulator.environment.Scheduler.SECOND_NS;
 
 import dev.pulsecache.protocol.LeaseSettings;
-import dev.pulsecache.simulator.environment.Network;
 import dev.pulsecache.simulator.environment.SeededRandom;
-import dev.pulsecache.simulator.environment.SimulatedProcess;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -17,6 +15,7 @@ final class FaultInjector {
     DRAIN,
     CACHE_CLEAR,
     SHORT_IDLE_TIMEOUT,
+    SHORT_RETENTION,
     HANDLER_STALL,
     EXCEPTION,
     PAUSE,
@@ -77,6 +76,7 @@ final class FaultInjector {
       case CACHE_CLEAR -> clearCache(instance);
       case SHORT_IDLE_TIMEOUT ->
           shortenIdleTimeouts(random.nextLogUniform(MILLISECOND_NS, SECOND_NS));
+      case SHORT_RETENTION -> shortenRetention(random.nextLong(SECOND_NS, 5 * SECOND_NS));
       case HANDLER_STALL -> instance.stallHandlers(durationNs);
       case EXCEPTION -> {
         StoreReplica leader = shard.getLeader();
@@ -87,13 +87,15 @@ final class FaultInjector {
           injectException(instance.loop, durationNs, () -> crashInstance(instance, 0));
         }
       }
-      case PAUSE -> selectProcess().pause(durationNs);
-      case PARTITION -> cluster.network.addPartition(selectRoute(), durationNs);
-      case DELAY -> cluster.network.addDelay(selectRoute(), random.nextLong(SECOND_NS), durationNs);
+      case PAUSE -> cluster.selectProcess().pause(durationNs);
+      case PARTITION -> cluster.network.addPartition(cluster.selectRoute(), durationNs);
+      case DELAY ->
+          cluster.network.addDelay(cluster.selectRoute(), random.nextLong(SECOND_NS), durationNs);
       case RESET ->
-          cluster.network.resetConnections(selectRoute(), cluster.nextDelayNs(durationNs));
+          cluster.network.resetConnections(cluster.selectRoute(), cluster.nextDelayNs(durationNs));
       case WALL_CLOCK_STEP ->
-          selectProcess()
+          cluster
+              .selectProcess()
               .getClock()
               .setWallClockErrorNs(random.nextLong(-10 * SECOND_NS, 10 * SECOND_NS));
       case LEADER_CRASH -> shard.restartReplica(shard.getLeader(), durationNs);
@@ -106,7 +108,7 @@ final class FaultInjector {
       case HANDOVER -> {
         Leadership leadership = shard.selectReplica().leadership;
         if (leadership != null) {
-          leadership.beginHandover();
+          leadership.beginHandover(0);
         }
       }
     }
@@ -140,6 +142,15 @@ final class FaultInjector {
     }
   }
 
+  private void shortenRetention(long retentionNs) {
+    for (ServiceInstance instance : cluster.getInstances()) {
+      instance.manager.setRetention(retentionNs);
+      cluster.scheduler.schedule(
+          endNs - cluster.scheduler.getNowNs(),
+          () -> instance.manager.setRetention(instance.manager.getSettings().getRetentionNs()));
+    }
+  }
+
   private void finishDrain(ServiceInstance instance) {
     cluster.coverage.increment(Coverage.Path.COMPLETED_DRAIN);
     instance.process.schedule(MILLISECOND_NS, () -> crashInstance(instance, 0));
@@ -149,33 +160,5 @@ final class FaultInjector {
     int divisor = random.nextInt(1, 4);
     instance.loop.schedule(
         0, () -> instance.manager.clear(key -> key.hashCode() % divisor == 0, () -> {}));
-  }
-
-  private SimulatedProcess selectProcess() {
-    SimulatedProcess process =
-        random.nextBoolean(0.25)
-            ? random.nextElement(cluster.shards).getLeader().process
-            : random.nextElement(cluster.getInstances()).process;
-    cluster.scheduler.writeTrace(() -> "the fault affects " + process);
-    return process;
-  }
-
-  private Network.Route selectRoute() {
-    if (random.nextBoolean(0.3)) {
-      List<SimulatedProcess> receivers =
-          cluster.getProcesses().stream().filter(_ -> random.nextBoolean(0.7)).toList();
-      cluster.scheduler.writeTrace(() -> "the fault affects " + receivers);
-      return (_, receiver) -> receivers.contains(receiver);
-    }
-    SimulatedProcess target = selectProcess();
-    return switch (random.nextInt(4)) {
-      case 0 -> (sender, _) -> sender.equals(target);
-      case 1 -> (_, receiver) -> receiver.equals(target);
-      case 2 -> (sender, receiver) -> sender.equals(target) || receiver.equals(target);
-      default -> {
-        SimulatedProcess peer = selectProcess();
-        yield (sender, receiver) -> sender.equals(target) && receiver.equals(peer);
-      }
-    };
   }
 }

@@ -34,17 +34,25 @@ final class FreshnessInvariant {
     }
   }
 
+  /** A response that was stale until {@code revertedNs}, on the clock of its process. */
+  private record RevertedResponse(TrackedResponse tracked, long revertedNs) {}
+
   private final Scheduler scheduler;
   private final Coverage coverage;
   private final List<Snapshot> history = new ArrayList<>();
   private final List<TrackedResponse> responses = new ArrayList<>();
   private final List<TrackedResponse> staleResponses = new ArrayList<>();
+  private final List<RevertedResponse> revertedResponses = new ArrayList<>();
 
   FreshnessInvariant(Scheduler scheduler, CallGraph graph, Coverage coverage) {
     this.scheduler = scheduler;
     this.coverage = coverage;
     history.add(new Snapshot(graph));
-    scheduler.setInvariantCheck(this::checkStaleResponses);
+    scheduler.setInvariantCheck(
+        () -> {
+          checkStaleResponses();
+          revertedResponses.removeIf(this::checkRevertedResponse);
+        });
   }
 
   Snapshot getCommittedState() {
@@ -60,6 +68,12 @@ final class FreshnessInvariant {
     scheduler.writeTrace(() -> "commit " + updates);
     history.add(getCommittedState().withUpdates(updates));
     responses.removeIf(tracked -> !tracked.isValid());
+    for (TrackedResponse tracked : staleResponses) {
+      if (!isStale(tracked)) {
+        revertedResponses.add(
+            new RevertedResponse(tracked, tracked.process().getClock().getMonotonicNs()));
+      }
+    }
     staleResponses.clear();
     responses.forEach(this::addIfStale);
     checkStaleResponses();
@@ -80,8 +94,12 @@ final class FreshnessInvariant {
     }
   }
 
+  private boolean isStale(TrackedResponse tracked) {
+    return tracked.body().value() != getCommittedState().getValue(tracked.call());
+  }
+
   private void addIfStale(TrackedResponse tracked) {
-    if (tracked.body().value() != getCommittedState().getValue(tracked.call())) {
+    if (isStale(tracked)) {
       staleResponses.add(tracked);
     }
   }
@@ -98,6 +116,20 @@ final class FreshnessInvariant {
             getCommittedState().getValue(tracked.call()));
       }
     }
+  }
+
+  /** An audit that saw the other value must raise no alarm. Returns whether the check is over. */
+  private boolean checkRevertedResponse(RevertedResponse reverted) {
+    TrackedResponse tracked = reverted.tracked();
+    if (tracked.response().isComparable(tracked.process().getClock(), reverted.revertedNs())) {
+      throw new InvariantViolation(
+          InvariantViolation.Kind.AUDIT,
+          "%s would compare %s with an execution from the time when it was stale",
+          tracked.process(),
+          tracked.call().key());
+    }
+    coverage.incrementIf(tracked.isServable(), Path.SERVABLE_AFTER_REVERTED_WRITE);
+    return tracked.isServable() || !tracked.isValid();
   }
 
   private static void checkExpired(TrackedResponse tracked) {

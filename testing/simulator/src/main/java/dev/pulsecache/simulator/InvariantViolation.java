@@ -6,9 +6,11 @@ import com.google.errorprone.annotations.FormatMethod;
 final class InvariantViolation extends AssertionError {
   enum Kind {
     FRESHNESS,
+    AUDIT,
     NONDETERMINISM,
     MEMORY,
     LIVENESS,
+    SURVIVAL,
     LEAK
   }
 

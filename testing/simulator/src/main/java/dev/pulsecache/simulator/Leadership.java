@@ -97,7 +97,7 @@ final class Leadership implements OriginLog {
           state -> updates.forEach(update -> state.recordChange(update.row().key().getArgument())),
           () -> cluster.freshness.commitUpdates(updates),
           () -> {
-            liftBarrier();
+            releaseBarrier();
             onAcknowledged.run();
           });
     }
@@ -105,11 +105,11 @@ final class Leadership implements OriginLog {
     void abortUnlessProposed() {
       if (!isProposed) {
         cluster.coverage.increment(Path.ABORTED_BARRIER);
-        liftBarrier();
+        releaseBarrier();
       }
     }
 
-    private void liftBarrier() {
+    private void releaseBarrier() {
       pendingWriteCount--;
       barrier.release();
     }
@@ -231,13 +231,15 @@ final class Leadership implements OriginLog {
     return pendingWriteCount;
   }
 
-  void beginHandover() {
-    loop.schedule(0, () -> manager.beginHandover(this::transferLeadership));
+  /** Hands over to a successor whose election takes at least {@code electionNs}. */
+  void beginHandover(long electionNs) {
+    loop.schedule(0, () -> manager.beginHandover(() -> transferLeadership(electionNs)));
   }
 
-  private void transferLeadership() {
+  private void transferLeadership(long electionNs) {
     if (shard.isCurrentTerm(term)) {
       cluster.coverage.increment(Path.COMPLETED_HANDOVER);
+      shard.stallQuorum(electionNs);
       shard.electLeader(cluster.profile.maxQuorumDelayNs());
     }
   }

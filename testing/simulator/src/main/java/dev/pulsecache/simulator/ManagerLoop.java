@@ -144,8 +144,14 @@ final class ManagerLoop {
         stats.timedOutGrantCount() > lastStats.timedOutGrantCount(), Path.TIMED_OUT_GRANT);
     coverage.incrementIf(
         stats.unchangedResultCount() > lastStats.unchangedResultCount(), Path.UNCHANGED_RERUN);
-    coverage.incrementIf(
-        stats.migratedEntryCount() > lastStats.migratedEntryCount(), Path.MIGRATED_ENTRY);
+    boolean hasMigrated = stats.migratedEntryCount() > lastStats.migratedEntryCount();
+    boolean hasResumed = stats.resumedResultCount() > lastStats.resumedResultCount();
+    int suspendedDelta = stats.suspendedResultCount() - lastStats.suspendedResultCount();
+    coverage.incrementIf(hasMigrated, Path.MIGRATED_ENTRY);
+    coverage.incrementIf(suspendedDelta > 0, Path.SUSPENDED_RESULT);
+    coverage.incrementIf(hasResumed && !hasMigrated, Path.RESUMED_BY_LEASE);
+    coverage.incrementIf(hasResumed && hasMigrated, Path.RESUMED_BY_MIGRATION);
+    coverage.incrementIf(suspendedDelta < 0 && !hasResumed, Path.REVOKED_WHILE_SUSPENDED);
     lastStats = stats;
   }
 
@@ -154,6 +160,10 @@ final class ManagerLoop {
    * reclaims.
    */
   void acceptLink(SimulatedSocket socket, BiConsumer<GrantorLink, Frame> onRequest) {
+    if (cluster.random.nextBoolean(cluster.profile.version2Share())) {
+      cluster.coverage.increment(Path.VERSION_2_LINK);
+      socket.setWireVersion(2);
+    }
     GrantorLink link = manager.openGrantorLink(socket, socket.getPeerName());
     socket.setListeners(
         frame ->

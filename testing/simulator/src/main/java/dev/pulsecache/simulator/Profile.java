@@ -16,6 +16,7 @@ import java.util.List;
  * @param maxClockDrift every clock runs at one of two rates that differ by exactly this share
  * @param probeShare the share of writes that use early cutoff
  * @param guardThreshold the number of dependents from which an entry gets a guard (R15)
+ * @param version2Share the share of links whose holder cannot be suspended (R20)
  * @param randomRoutingShare the share of calls that ignore routing affinity
  */
 record Profile(
@@ -30,6 +31,7 @@ record Profile(
     double tinyBudgetShare,
     double probeShare,
     int guardThreshold,
+    double version2Share,
     double randomRoutingShare) {
 
   static final MemoryLimits AMPLE_LIMITS = new MemoryLimits(1 << 20, 1 << 18);
@@ -37,7 +39,7 @@ record Profile(
   /** One instance per service, short delays and no adverse condition. */
   static final Profile HEALTHY =
       new Profile(
-          1, 200_000, 200_000, 500_000, 4096, 50_000, 0.01, false, 0, 0, Integer.MAX_VALUE, 0);
+          1, 200_000, 200_000, 500_000, 4096, 50_000, 0.01, false, 0, 0, Integer.MAX_VALUE, 0, 0);
 
   static Profile generateProfile(SeededRandom random) {
     boolean hasMixedLeases = random.nextBoolean(0.4);
@@ -55,6 +57,7 @@ record Profile(
         random.nextElement(List.of(0.0, 0.0, 0.3, 1.0)),
         random.nextElement(List.of(0.0, 0.7, 1.0)),
         random.nextBoolean() ? Integer.MAX_VALUE : random.nextInt(4),
+        random.nextBoolean(0.1) ? 0.4 : 0,
         random.nextElement(List.of(0.0, 0.1, 1.0)));
   }
 
@@ -72,6 +75,7 @@ record Profile(
         tinyBudgetShare,
         probeShare,
         guardThreshold,
+        version2Share,
         HEALTHY.randomRoutingShare);
   }
 

@@ -6,6 +6,7 @@ import static dev.pulsecache.simulator.environment.Scheduler.MILLISECOND_NS;
 import static dev.pulsecache.simulator.environment.Scheduler.SECOND_NS;
 import static java.util.Objects.requireNonNull;
 
+import dev.pulsecache.protocol.LeaseSettings;
 import dev.pulsecache.protocol.ManagerStats;
 import dev.pulsecache.simulator.model.Call;
 import dev.pulsecache.simulator.model.RowUpdate;
@@ -20,18 +21,20 @@ import java.util.function.ToIntFunction;
 
 /** Heals a cluster, and then checks liveness and the absence of leaks. */
 final class RecoveryCheck {
-  /**
-   * One lease for the grants of dead holders, which a handover awaits, one for the successor's wait
-   * for their links (R18), and a margin for drift and the election.
-   */
-  private static final long RECOVERY_TIME_NS = 5 * SECOND_NS;
+  /** One lease for the grants of dead holders, and one for a handover or drain that awaits them. */
+  static final long RECOVERY_TIME_NS = 4 * SECOND_NS;
 
   /** Below every lease, so an operation that waits for one fails the check. */
   private static final long OPERATION_TIMEOUT_NS = 90 * MILLISECOND_NS;
 
   private static final long RETRY_INTERVAL_NS = 230 * MILLISECOND_NS;
   private static final int MAX_RETRY_COUNT = 9;
+  private static final int MAX_LINK_RETRY_COUNT = 16;
   private static final int MAX_HEIGHT = 16;
+
+  /** A release waits for the next clock sample, and that for the next scan of the links. */
+  private static final long MAX_RELEASE_DELAY_NS =
+      LeaseSettings.DEFAULT.clockIntervalNs() + 250 * MILLISECOND_NS;
 
   private final Cluster cluster;
   private final Profile faultProfile;
@@ -41,19 +44,22 @@ final class RecoveryCheck {
     this.faultProfile = cluster.profile;
   }
 
-  void run() {
+  void run(Scenario scenario) {
     cluster.scheduler.writeTrace(() -> "healing");
     cluster.profile = faultProfile.toHealed();
     cluster.getProcesses().forEach(process -> process.getClock().setWallClockErrorNs(0));
     cluster.scheduler.runFor(RECOVERY_TIME_NS);
     checkBarriersReleased();
-    checkPeersAgree("grants", ManagerStats::grantCount, "entries", ManagerStats::entryCount);
-    checkPeersAgree(
-        "upstream links",
-        ManagerStats::grantorLinkCount,
-        "downstream links",
-        ManagerStats::holderLinkCount);
+    checkLinksAgree();
+    checkNothingIsSuspended();
+    checkGrantsAgree();
     checkHitsResume();
+    if (scenario == Scenario.OUTAGES
+        && faultProfile.tinyBudgetShare() == 0
+        && faultProfile.version2Share() == 0) {
+      new SurvivalCheck(cluster)
+          .run(cluster.graph.getServiceCalls().stream().filter(this::isHitRequired).toList());
+    }
     checkWriteCompletes(cluster.random.nextElement(cluster.graph.getRows()));
     checkDrainFreesEverything();
   }
@@ -68,23 +74,46 @@ final class RecoveryCheck {
     }
   }
 
-  private void checkPeersAgree(
-      String grantorName,
-      ToIntFunction<ManagerStats> grantorGauge,
-      String holderName,
-      ToIntFunction<ManagerStats> holderGauge) {
-    for (int retryCount = 0; sumGauge(grantorGauge) != sumGauge(holderGauge); retryCount++) {
-      // A release waits for the next clock sample, so a cascade takes up to a second per level.
-      if (retryCount == MAX_HEIGHT) {
+  private void checkLinksAgree() {
+    for (int retryCount = 0; ; retryCount++) {
+      int upstreamCount = sumGauge(ManagerStats::grantorLinkCount);
+      int downstreamCount = sumGauge(ManagerStats::holderLinkCount);
+      if (upstreamCount == downstreamCount) {
+        return;
+      } else if (retryCount == MAX_LINK_RETRY_COUNT) {
         throw new InvariantViolation(
             LEAK,
-            "the idle cluster has %d %s but %d %s",
-            sumGauge(grantorGauge),
-            grantorName,
-            sumGauge(holderGauge),
-            holderName);
+            "the idle cluster has %d upstream links but %d downstream links",
+            upstreamCount,
+            downstreamCount);
       }
       cluster.scheduler.runFor(SECOND_NS);
+    }
+  }
+
+  /** A cascade of releases removes a grant per level, so a count that stops falling is a leak. */
+  private void checkGrantsAgree() {
+    for (int formerCount = Integer.MAX_VALUE; ; ) {
+      int grantCount = sumGauge(ManagerStats::grantCount);
+      int entryCount = sumGauge(ManagerStats::entryCount);
+      if (grantCount == entryCount) {
+        return;
+      } else if (grantCount >= formerCount) {
+        throw new InvariantViolation(
+            LEAK, "the idle cluster has %d grants but %d entries", grantCount, entryCount);
+      }
+      formerCount = grantCount;
+      cluster.scheduler.runFor(MAX_RELEASE_DELAY_NS);
+    }
+  }
+
+  private void checkNothingIsSuspended() {
+    for (ManagerLoop loop : getLoops()) {
+      int suspendedCount = loop.manager.getStats().suspendedResultCount();
+      if (suspendedCount > 0) {
+        throw new InvariantViolation(
+            LIVENESS, "%s has %d suspended results", loop.process, suspendedCount);
+      }
     }
   }
 

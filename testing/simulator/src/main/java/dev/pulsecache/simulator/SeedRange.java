@@ -12,18 +12,18 @@ final class SeedRange {
 
   private SeedRange() {}
 
-  static SeedRange runSeeds(long firstSeed, long seedCount, int threadCount) {
+  static SeedRange runSeeds(Scenario scenario, long firstSeed, long seedCount, int threadCount) {
     var range = new SeedRange();
     LongStream seeds = LongStream.range(firstSeed, firstSeed + seedCount).parallel();
     try (var pool = new ForkJoinPool(threadCount)) {
-      pool.submit(() -> seeds.forEach(range::runSeed)).join();
+      pool.submit(() -> seeds.forEach(seed -> range.runSeed(scenario, seed))).join();
     }
     return range;
   }
 
-  private void runSeed(long seed) {
+  private void runSeed(Scenario scenario, long seed) {
     try {
-      addCoverage(Simulation.runSeed(seed, null));
+      addCoverage(Simulation.runSeed(scenario, seed, null));
     } catch (InvariantViolation | RuntimeException e) {
       addFailure(seed, e);
     }

@@ -33,6 +33,7 @@ final class Shard {
   private final ArrayDeque<Proposal> proposals = new ArrayDeque<>();
   private int term;
   private int leaderIndex;
+  private long stalledUntilNs;
 
   Shard(Cluster cluster, int shardIndex) {
     this.cluster = cluster;
@@ -137,7 +138,13 @@ final class Shard {
         });
   }
 
+  /** Delays commits, leadership checks and the start of a term by up to {@code durationNs}. */
+  void stallQuorum(long durationNs) {
+    stalledUntilNs = Math.max(stalledUntilNs, cluster.scheduler.getNowNs() + durationNs);
+  }
+
   long nextQuorumDelayNs() {
-    return cluster.nextDelayNs(cluster.profile.maxQuorumDelayNs());
+    return Math.max(0, stalledUntilNs - cluster.scheduler.getNowNs())
+        + cluster.nextDelayNs(cluster.profile.maxQuorumDelayNs());
   }
 }

@@ -14,12 +14,10 @@ import org.jspecify.annotations.Nullable;
  * {@link FreshnessInvariant}, followed by the {@link RecoveryCheck}.
  */
 final class Simulation {
-  private static final long FAULT_PERIOD_NS = 7 * Scheduler.SECOND_NS;
-
   private Simulation() {}
 
   /** Returns the paths that the run reached, or throws {@link InvariantViolation}. */
-  static Coverage runSeed(long seed, @Nullable Consumer<String> traceOutput) {
+  static Coverage runSeed(Scenario scenario, long seed, @Nullable Consumer<String> traceOutput) {
     var random = new SeededRandom(seed);
     var scheduler = new Scheduler(traceOutput);
     CallGraph graph = GraphGenerator.generateGraph(random);
@@ -36,10 +34,14 @@ final class Simulation {
     }
 
     var cluster = new Cluster(scheduler, random, graph, profile);
-    new TrafficGenerator(cluster).scheduleTraffic(FAULT_PERIOD_NS);
-    new FaultInjector(cluster, FAULT_PERIOD_NS).scheduleFaults();
-    scheduler.runFor(FAULT_PERIOD_NS);
-    new RecoveryCheck(cluster).run();
+    var traffic = new TrafficGenerator(cluster);
+    traffic.scheduleTraffic(scenario.faultPeriodNs);
+    new FaultInjector(cluster, scenario.faultPeriodNs).scheduleFaults();
+    if (scenario == Scenario.OUTAGES) {
+      new OutageInjector(cluster).scheduleOutages(traffic, scenario.faultPeriodNs);
+    }
+    scheduler.runFor(scenario.faultPeriodNs);
+    new RecoveryCheck(cluster).run(scenario);
     return cluster.coverage;
   }
 }

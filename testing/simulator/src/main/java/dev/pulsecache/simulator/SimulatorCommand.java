@@ -17,6 +17,9 @@ import picocli.CommandLine.Option;
 public final class SimulatorCommand implements Callable<Integer> {
   private static final int MAX_PRINTED_FAILURES = 20;
 
+  @Option(names = "--scenario", description = "One of ${COMPLETION-CANDIDATES}.")
+  Scenario scenario = Scenario.FAULTS;
+
   @Option(names = "--first-seed", description = "The first seed of the range.")
   long firstSeed = 0;
 
@@ -30,13 +33,16 @@ public final class SimulatorCommand implements Callable<Integer> {
   @Nullable Long replayedSeed;
 
   public static void main(String[] arguments) {
-    System.exit(new CommandLine(new SimulatorCommand()).execute(arguments));
+    System.exit(
+        new CommandLine(new SimulatorCommand())
+            .setCaseInsensitiveEnumValuesAllowed(true)
+            .execute(arguments));
   }
 
   @Override
   public Integer call() {
     if (replayedSeed != null) {
-      Simulation.runSeed(replayedSeed, System.out::println);
+      Simulation.runSeed(scenario, replayedSeed, System.out::println);
       return ExitCode.OK;
     }
     if (seedCount < 1 || threadCount < 1) {
@@ -44,7 +50,7 @@ public final class SimulatorCommand implements Callable<Integer> {
           "--seeds (%d) and --threads (%d) must be at least 1%n", seedCount, threadCount);
       return ExitCode.USAGE;
     }
-    SeedRange range = SeedRange.runSeeds(firstSeed, seedCount, threadCount);
+    SeedRange range = SeedRange.runSeeds(scenario, firstSeed, seedCount, threadCount);
     for (Enum<?> counter : Coverage.getCounters()) {
       System.out.printf(
           "%,15d %s.%s%n",

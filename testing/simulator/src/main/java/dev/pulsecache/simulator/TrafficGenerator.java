@@ -27,21 +27,47 @@ final class TrafficGenerator {
     double writeShare = random.nextDouble(0.05, 0.4);
     for (long burstCount = random.nextLogUniform(10, 80); burstCount > 0; burstCount--) {
       long burstNs = random.nextLogUniform(MILLISECOND_NS, 300 * MILLISECOND_NS);
-      long startNs = random.nextLong(durationNs - burstNs);
-      for (int count = random.nextInt(1, 9); count > 0; count--) {
-        cluster.scheduler.schedule(
-            startNs + random.nextLong(burstNs),
-            random.nextBoolean(writeShare) ? this::sendWrite : this::sendRead);
-      }
+      scheduleBurst(random.nextLong(durationNs - burstNs), burstNs, writeShare);
     }
   }
 
-  private void sendRead() {
+  void scheduleBurst(long startNs, long durationNs, double writeShare) {
+    for (int count = random.nextInt(1, 9); count > 0; count--) {
+      cluster.scheduler.schedule(
+          startNs + random.nextLong(durationNs),
+          random.nextBoolean(writeShare) ? this::sendRandomWrite : this::sendRandomRead);
+    }
+  }
+
+  /** Schedules a read of every call. */
+  void scheduleCacheFill(long startNs) {
+    for (ServiceCall call : cluster.graph.getServiceCalls()) {
+      cluster.scheduler.schedule(
+          startNs, () -> cluster.getPreferredInstance(call).submitRead(call, _ -> {}));
+    }
+  }
+
+  /** Schedules a write, and one that restores the row, so that stale results are current again. */
+  void scheduleRevertedWrite(long startNs, long durationNs) {
+    StoreRead row = random.nextElement(cluster.graph.getRows());
+    long offsetNs = cluster.nextDelayNs(durationNs);
+    cluster.scheduler.schedule(
+        startNs + offsetNs,
+        () -> {
+          long value = cluster.freshness.getCommittedState().getValue(row);
+          sendWrite(List.of(new RowUpdate(row, value + 1)));
+          cluster.scheduler.schedule(
+              random.nextLong(durationNs - offsetNs),
+              () -> sendWrite(List.of(new RowUpdate(row, value))));
+        });
+  }
+
+  private void sendRandomRead() {
     ServiceCall call = random.nextElement(cluster.graph.getServiceCalls());
     random.nextElement(cluster.services.get(call.serviceIndex())).submitRead(call, _ -> {});
   }
 
-  private void sendWrite() {
+  private void sendRandomWrite() {
     StoreRead firstRow = random.nextElement(cluster.graph.getRows());
     List<RowUpdate> updates = new ArrayList<>();
     for (StoreRead row : cluster.graph.getRows()) {
@@ -53,7 +79,13 @@ final class TrafficGenerator {
         updates.add(new RowUpdate(row, random.nextBoolean(0.1) ? StoreRead.ABSENT : value));
       }
     }
-    Leadership leadership = cluster.shards.get(firstRow.getShardIndex()).selectReplica().leadership;
+    sendWrite(updates);
+  }
+
+  /** Sends {@code updates}, which belong to one shard, to a replica that believes that it leads. */
+  void sendWrite(List<RowUpdate> updates) {
+    Shard shard = cluster.shards.get(updates.getFirst().row().getShardIndex());
+    Leadership leadership = shard.selectReplica().leadership;
     if (leadership != null) {
       long timeoutNs =
           random.nextBoolean(0.2) ? random.nextLogUniform(100_000, SECOND_NS) : NO_TIMEOUT_NS;

@@ -11,7 +11,6 @@ import java.nio.file.Path;
 import java.util.OptionalLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -37,7 +36,9 @@ class MutationTest {
       throws Exception {
     ClassLoader loader = new Mutant(className, original, replacement).compileClass(outputDirectory);
 
-    if (detector.contains("#")) {
+    if (detector.startsWith("ConcurrentHitTest#")) {
+      assertTestFailsInChildJvm(outputDirectory, detector);
+    } else if (detector.contains("#")) {
       assertTestFails(loader, detector);
     } else {
       Method search =
@@ -46,13 +47,8 @@ class MutationTest {
     }
   }
 
-  /** Lincheck sees only the application class path, so this mutant runs in its own JVM. */
-  @Test
-  void readingTheDeadlineAfterTheValidityIsDetected(@TempDir Path outputDirectory)
-      throws Exception {
-    new Mutant("CachedResponse", "< deadlineNs", "< deadlinesNs.get(height)")
-        .compileClass(outputDirectory);
-
+  /** Lincheck sees only the application class path, so it needs its own JVM. */
+  private void assertTestFailsInChildJvm(Path outputDirectory, String testName) throws Exception {
     ChildProcess.runCommand(
         Path.of("."),
         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
@@ -63,7 +59,7 @@ class MutationTest {
             + ":"
             + System.getProperty("java.class.path"),
         getClass().getName(),
-        "ConcurrentHitTest#leaseNeverRevivesInvalidResponse");
+        testName);
   }
 
   public static void main(String[] arguments) throws ReflectiveOperationException {
@@ -85,13 +81,16 @@ class MutationTest {
             failure -> assertThat(failure).hasMessageContaining("cannot change from"));
   }
 
-  static OptionalLong findFailingSeed(String violationKind) {
+  static OptionalLong findFailingSeed(String detector) {
+    String[] kindAndScenario = detector.split(" in ", 2);
+    Scenario scenario =
+        kindAndScenario.length == 2 ? Scenario.valueOf(kindAndScenario[1]) : Scenario.FAULTS;
     return LongStream.range(0, MAX_SEED_COUNT)
         .filter(
             seed -> {
-              Throwable failure = catchThrowable(() -> Simulation.runSeed(seed, null));
+              Throwable failure = catchThrowable(() -> Simulation.runSeed(scenario, seed, null));
               return failure instanceof InvariantViolation
-                  && failure.getMessage().startsWith(violationKind);
+                  && failure.getMessage().startsWith(kindAndScenario[0]);
             })
         .findFirst();
   }

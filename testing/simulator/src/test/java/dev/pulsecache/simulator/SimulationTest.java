@@ -7,15 +7,20 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class SimulationTest {
-  private static final int SEED_COUNT = 1500;
+  private static final int FAULT_SEED_COUNT = 1500;
+  private static final int OUTAGE_SEED_COUNT = 400;
 
-  /** Replay a failing seed with {@code bin/simulate --replay SEED}. */
+  /** Replay a failing seed with {@code bin/simulate --scenario NAME --replay SEED}. */
   @Test
   void seedsKeepEveryInvariantAndReachEveryPath() {
-    SeedRange range = SeedRange.runSeeds(0, SEED_COUNT, 2);
+    SeedRange faults = SeedRange.runSeeds(Scenario.FAULTS, 0, FAULT_SEED_COUNT, 2);
+    SeedRange outages = SeedRange.runSeeds(Scenario.OUTAGES, 0, OUTAGE_SEED_COUNT, 2);
 
-    assertThat(range.failuresBySeed).isEmpty();
-    assertThat(Coverage.getCounters()).allMatch(counter -> range.coverage.getCount(counter) > 0);
+    assertThat(faults.failuresBySeed).as("--scenario faults").isEmpty();
+    assertThat(outages.failuresBySeed).as("--scenario outages").isEmpty();
+    assertThat(Coverage.getCounters())
+        .allMatch(
+            counter -> faults.coverage.getCount(counter) + outages.coverage.getCount(counter) > 0);
   }
 
   @Test
@@ -25,7 +30,7 @@ class SimulationTest {
 
   private static List<String> recordTrace(long seed) {
     List<String> trace = new ArrayList<>();
-    Simulation.runSeed(seed, trace::add);
+    Simulation.runSeed(Scenario.OUTAGES, seed, trace::add);
     return trace;
   }
 }

@@ -14,6 +14,7 @@ public final class SimulatedSocket implements FrameSink {
   private final OrderedChannel input;
   private Consumer<Frame> onFrame = _ -> {};
   private Runnable onClosed = () -> {};
+  private int wireVersion = LATEST_WIRE_VERSION;
   private boolean isReset;
   private boolean isClosed;
 
@@ -31,6 +32,15 @@ public final class SimulatedSocket implements FrameSink {
   public void setListeners(Consumer<Frame> onFrame, Runnable onClosed) {
     this.onFrame = onFrame;
     this.onClosed = onClosed;
+  }
+
+  public void setWireVersion(int wireVersion) {
+    this.wireVersion = wireVersion;
+  }
+
+  @Override
+  public int getWireVersion() {
+    return wireVersion;
   }
 
   @Override

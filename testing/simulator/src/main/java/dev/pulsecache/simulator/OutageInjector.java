@@ -1,0 +1,92 @@
+package dev.pulsecache.simulator;
+
+import static dev.pulsecache.simulator.environment.Scheduler.MILLISECOND_NS;
+import static dev.pulsecache.simulator.environment.Scheduler.SECOND_NS;
+
+import dev.pulsecache.simulator.environment.Network;
+import dev.pulsecache.simulator.environment.SeededRandom;
+import dev.pulsecache.simulator.environment.SimulatedProcess;
+import java.util.List;
+
+/** Injects faults that make links late for several leases, and in which no process loses state. */
+final class OutageInjector {
+  enum Outage {
+    LONG_PAUSE,
+    LONG_PARTITION,
+    MASS_PAUSE,
+    NETWORK_STALL,
+    /** Partitions of about a lease, between which a link may not finish its recovery. */
+    INTERMITTENT_PARTITION,
+    /** The leader keeps its term and its links. */
+    STALLED_QUORUM,
+    /** The leader steps down, and its successor starts when the outage ends. */
+    LOST_MAJORITY
+  }
+
+  private static final long MAX_DURATION_NS = 9 * SECOND_NS;
+  private static final long MAX_CACHE_FILL_NS = 1500 * MILLISECOND_NS;
+
+  private final Cluster cluster;
+  private final SeededRandom random;
+
+  OutageInjector(Cluster cluster) {
+    this.cluster = cluster;
+    this.random = cluster.random;
+  }
+
+  /** Schedules outages that may overlap, and that end by {@code endNs}. */
+  void scheduleOutages(TrafficGenerator traffic, long endNs) {
+    for (int count = random.nextInt(1, 5); count > 0; count--) {
+      Outage outage = selectOutage();
+      long durationNs = selectDurationNs();
+      long startNs = random.nextLong(MAX_CACHE_FILL_NS, endNs - durationNs);
+      cluster.scheduler.schedule(startNs, () -> injectOutage(outage, durationNs));
+      traffic.scheduleCacheFill(startNs - random.nextLong(MAX_CACHE_FILL_NS));
+      traffic.scheduleRevertedWrite(startNs, durationNs);
+      // Reads and writes that race with the recovery.
+      traffic.scheduleBurst(
+          startNs + durationNs, cluster.nextDelayNs(endNs - startNs - durationNs) + 1, 0.4);
+    }
+  }
+
+  Outage selectOutage() {
+    return random.nextElement(List.of(Outage.values()));
+  }
+
+  long selectDurationNs() {
+    return random.nextLogUniform(SECOND_NS, MAX_DURATION_NS);
+  }
+
+  void injectOutage(Outage outage, long durationNs) {
+    cluster.scheduler.writeTrace(() -> "outage " + outage + " for " + durationNs + " ns");
+    cluster.coverage.increment(outage);
+    Shard shard = random.nextElement(cluster.shards);
+    switch (outage) {
+      case LONG_PAUSE -> cluster.selectProcess().pause(durationNs);
+      case LONG_PARTITION -> cluster.network.addPartition(cluster.selectRoute(), durationNs);
+      case MASS_PAUSE -> {
+        for (SimulatedProcess process : cluster.getProcesses()) {
+          if (random.nextBoolean(0.3)) {
+            process.pause(durationNs);
+          }
+        }
+      }
+      case NETWORK_STALL -> cluster.network.addPartition((_, _) -> true, durationNs);
+      case INTERMITTENT_PARTITION -> schedulePartitions(cluster.selectRoute(), durationNs);
+      case STALLED_QUORUM -> shard.stallQuorum(durationNs);
+      case LOST_MAJORITY -> {
+        shard.stallQuorum(durationNs);
+        shard.electLeader(cluster.nextDelayNs(durationNs));
+      }
+    }
+  }
+
+  private void schedulePartitions(Network.Route route, long durationNs) {
+    for (long startNs = 0; startNs < durationNs; ) {
+      long partitionNs =
+          Math.min(durationNs - startNs, random.nextLong(300 * MILLISECOND_NS, 3 * SECOND_NS));
+      cluster.scheduler.schedule(startNs, () -> cluster.network.addPartition(route, partitionNs));
+      startNs += partitionNs + random.nextLogUniform(MILLISECOND_NS, SECOND_NS);
+    }
+  }
+}

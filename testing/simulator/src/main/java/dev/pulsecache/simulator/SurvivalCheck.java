@@ -1,0 +1,71 @@
+package dev.pulsecache.simulator;
+
+import static dev.pulsecache.simulator.InvariantViolation.Kind.SURVIVAL;
+import static dev.pulsecache.simulator.environment.Scheduler.SECOND_NS;
+
+import dev.pulsecache.simulator.OutageInjector.Outage;
+import dev.pulsecache.simulator.model.Call;
+import dev.pulsecache.simulator.model.RowUpdate;
+import dev.pulsecache.simulator.model.ServiceCall;
+import dev.pulsecache.simulator.model.StoreRead;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Injects one outage into a healthy cluster, and checks that it costs no unchanged result. */
+final class SurvivalCheck {
+  private final Cluster cluster;
+
+  SurvivalCheck(Cluster cluster) {
+    this.cluster = cluster;
+  }
+
+  /** Each of {@code cachedCalls} has a result at its preferred instance. */
+  void run(List<ServiceCall> cachedCalls) {
+    var injector = new OutageInjector(cluster);
+    Outage outage = injector.selectOutage();
+    long durationNs = injector.selectDurationNs();
+    List<ServiceCall> unchangedCalls = new ArrayList<>(cachedCalls);
+    // No read follows, since it would hide a loss, so the leases must not end as idle (R19).
+    cluster.getInstances().forEach(instance -> instance.manager.setIdleTimeout(Long.MAX_VALUE));
+
+    injector.injectOutage(outage, durationNs);
+    // A successor that has restored a snapshot taken after a write may refuse every key (R17).
+    if (outage != Outage.LOST_MAJORITY && cluster.random.nextBoolean()) {
+      StoreRead row = cluster.random.nextElement(cluster.graph.getRows());
+      var update = new RowUpdate(row, cluster.freshness.getCommittedState().getValue(row) + 1);
+      cluster.scheduler.schedule(
+          cluster.random.nextLong(durationNs),
+          () -> new TrafficGenerator(cluster).sendWrite(List.of(update)));
+      unchangedCalls.removeIf(call -> mayRead(call, row));
+    }
+    cluster.scheduler.runFor(durationNs + RecoveryCheck.RECOVERY_TIME_NS);
+
+    cluster.coverage.add(Coverage.Path.SURVIVING_RESULT, unchangedCalls.size());
+    // A result that is too high for its lease is servable for only a part of each round.
+    if (!cluster.scheduler.runUntil(() -> removeHits(unchangedCalls), 2 * SECOND_NS)) {
+      ServiceCall call = unchangedCalls.getFirst();
+      throw new InvariantViolation(
+          SURVIVAL,
+          "%s misses %s after %s for %d ns",
+          cluster.getPreferredInstance(call).process,
+          call.key(),
+          outage,
+          durationNs);
+    }
+  }
+
+  /** Returns whether {@code calls} is now empty. */
+  private boolean removeHits(List<ServiceCall> calls) {
+    calls.removeIf(
+        call -> cluster.getPreferredInstance(call).manager.findResult(call.key()) != null);
+    return calls.isEmpty();
+  }
+
+  private static boolean mayRead(Call call, StoreRead row) {
+    return switch (call) {
+      case StoreRead read -> read.equals(row) || read.scannedRows().contains(row);
+      case ServiceCall serviceCall ->
+          serviceCall.getPossibleInputs().stream().anyMatch(input -> mayRead(input, row));
+    };
+  }
+}
