@@ -69,7 +69,7 @@ class ExternalCluster(Cluster):
             if instance_id not in self.applications or self.applications[instance_id].poll() is not None:
                 with open(self.state_directory / "logs" / f"{instance_id}-application.log", "a") as log:
                     self.applications[instance_id] = subprocess.Popen(
-                        [find_java_program("java"), "-Xmx1g", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", *arguments],
+                        [find_java_program("java"), "-Xmx512m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", *arguments],
                         stdout=log, stderr=log, cwd=self.directory)
         self.run_pulse("up")
         for instance_id in INSTANCE_IDS:

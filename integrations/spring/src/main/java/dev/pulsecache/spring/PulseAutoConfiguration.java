@@ -6,6 +6,7 @@ import jakarta.servlet.Filter;
 import jakarta.servlet.ServletRequestListener;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import javax.sql.DataSource;
 import org.springframework.beans.factory.ObjectProvider;
 import org.springframework.beans.factory.SmartInitializingSingleton;
@@ -68,6 +69,16 @@ public final class PulseAutoConfiguration {
   @Bean
   ClusterCalls pulseClusterCalls(EmbeddedNode node) {
     return new ClusterCalls(node);
+  }
+
+  @Bean
+  FilterRegistrationBean<Filter> pulseConcurrencyLimitFilter(PulseProperties properties) {
+    int limit =
+        Objects.requireNonNullElse(
+            properties.maxConcurrentRequests(), ConcurrencyLimitFilter.DEFAULT_LIMIT);
+    var registration = new FilterRegistrationBean<Filter>(new ConcurrencyLimitFilter(limit));
+    registration.setOrder(Ordered.HIGHEST_PRECEDENCE);
+    return registration;
   }
 
   @Bean

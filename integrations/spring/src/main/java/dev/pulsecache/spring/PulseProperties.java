@@ -14,15 +14,22 @@ import org.springframework.boot.context.properties.bind.DefaultValue;
  * @param instanceId this instance's id in that file
  * @param dataSource the bean name of the PostgreSQL primary's data source, or null to track none
  * @param poolSettings the session settings that its pool changes, such as {@code search_path}
+ * @param maxConcurrentRequests the HTTP requests in progress beyond which further ones get 503, or
+ *     null for as many as fill a quarter of the heap
  */
 @ConfigurationProperties("pulse")
 record PulseProperties(
     String clusterFile,
     String instanceId,
     @Nullable String dataSource,
-    @DefaultValue Set<String> poolSettings) {
+    @DefaultValue Set<String> poolSettings,
+    @Nullable Integer maxConcurrentRequests) {
   PulseProperties {
     requireNonNull(clusterFile, "pulse.cluster-file is required unless pulse.enabled is false");
     requireNonNull(instanceId, "pulse.instance-id is required unless pulse.enabled is false");
+    if (maxConcurrentRequests != null && maxConcurrentRequests < 1) {
+      throw new IllegalArgumentException(
+          "pulse.max-concurrent-requests is " + maxConcurrentRequests + ", but must be at least 1");
+    }
   }
 }

@@ -21,8 +21,11 @@ import dev.pulsecache.runtime.ServiceNode;
 import dev.pulsecache.runtime.diagnostics.CallExplanation;
 import dev.pulsecache.store.StoreCluster;
 import java.io.IOException;
+import java.sql.Connection;
+import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import javax.sql.DataSource;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -124,29 +127,43 @@ class OperationTest {
   }
 
   @Test
-  void separatesTenantsWhoseSchemaThePoolSelects() {
-    back.close();
-    TestServices.startBack(
-        "--spring.datasource.type=" + TenantDataSource.class.getName(),
-        "--pulse.pool-settings=search_path");
-    try {
+  void separatesTenantsWhoseSchemaThePoolSelects() throws Exception {
+    try (var _ =
+        TestServices.restartBack(
+            "--spring.datasource.type=" + TenantDataSource.class.getName(),
+            "--pulse.pool-settings=search_path")) {
       assertThat(waitForHit(back, "/price")).isEqualTo("100");
       assertThat(waitForHit(back, "/price", "Schema", "a")).isEqualTo("1");
       assertThat(waitForHit(back, "/price", "Schema", "b")).isEqualTo("2");
-    } finally {
-      back.close();
-      TestServices.startBack();
+    }
+  }
+
+  @Test
+  void refusesRequestsBeyondConcurrencyLimit() throws Exception {
+    try (var _ = TestServices.restartBack("--pulse.max-concurrent-requests=1");
+        Connection connection = TestServices.server.openConnection();
+        Statement statement = connection.createStatement()) {
+      statement.execute("BEGIN; LOCK TABLE prices");
+      var blocked =
+          CompletableFuture.supplyAsync(
+              () -> getBody(back, "/price/own-connection"), Thread::startVirtualThread);
+      waitUntil(() -> statement.executeQuery("SELECT FROM pg_locks WHERE NOT granted").next());
+      ResponseEntity<String> refused = sendGet(back, "/unannotated");
+      assertThat(refused.getStatusCode().value()).isEqualTo(503);
+      assertThat(refused.getBody()).contains("pulse.max-concurrent-requests is 1");
+      statement.execute("ROLLBACK");
+      assertThat(blocked.join()).isEqualTo("100");
+      waitUntil(() -> getBody(back, "/unannotated").startsWith("run"));
     }
   }
 
   /** This pool hands out a connection in the state in which it came back. */
   @Test
-  void staysFreshOnTomcatPoolWithoutAutoCommit() {
-    back.close();
-    TestServices.startBack(
-        "--spring.datasource.type=org.apache.tomcat.jdbc.pool.DataSource",
-        "--spring.datasource.tomcat.default-auto-commit=false");
-    try {
+  void staysFreshOnTomcatPoolWithoutAutoCommit() throws Exception {
+    try (var _ =
+        TestServices.restartBack(
+            "--spring.datasource.type=org.apache.tomcat.jdbc.pool.DataSource",
+            "--spring.datasource.tomcat.default-auto-commit=false")) {
       for (int cents = 101; cents < 105; cents++) {
         DatabaseTest.setPrice(cents);
         for (String target : List.of("/price", "/transactional-price")) {
@@ -154,9 +171,6 @@ class OperationTest {
           assertThat(waitForHit(back, target)).isEqualTo("" + cents);
         }
       }
-    } finally {
-      back.close();
-      TestServices.startBack();
     }
   }
 

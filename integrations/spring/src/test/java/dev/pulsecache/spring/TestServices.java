@@ -80,6 +80,16 @@ final class TestServices implements AutoCloseable {
                 + MapRegionFactory.class.getName());
   }
 
+  /** Closing the result restarts the service without {@code extraSettings}. */
+  static AutoCloseable restartBack(String... extraSettings) {
+    back.close();
+    startBack(extraSettings);
+    return () -> {
+      back.close();
+      startBack();
+    };
+  }
+
   static void startFront() {
     front =
         startService(
