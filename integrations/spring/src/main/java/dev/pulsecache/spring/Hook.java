@@ -91,6 +91,7 @@ enum Hook {
 
   /** A hit in these caches replaces a query or call, and so hides its dependencies. */
   CACHE_READ(
+      "org/springframework/cache/interceptor/CacheAspectSupport findInCaches executeSynchronized",
       "+org/springframework/cache/Cache get retrieve putIfAbsent getNativeCache",
       "+org/springframework/cache/support/AbstractValueAdaptingCache get retrieve putIfAbsent getNativeCache",
       "+javax/cache/Cache get getAll containsKey invoke invokeAll iterator",
