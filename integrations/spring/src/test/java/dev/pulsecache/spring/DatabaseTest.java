@@ -197,10 +197,12 @@ class DatabaseTest {
 
   @Test
   void separatesTenantsAndFiltersOfOpenSession() {
-    assertThat(waitForHit(back, "/notes", "Tenant", "a")).isEqualTo("[\"a-en\",\"a-de\"]");
-    assertThat(waitForHit(back, "/notes", "Tenant", "b")).isEqualTo("[\"b-en\"]");
-    assertThat(waitForHit(back, "/notes", "Tenant", "a", "Language", "de")).isEqualTo("[\"a-de\"]");
-    assertThat(waitForHit(back, "/notes", "Tenant", "a", "Language", "en")).isEqualTo("[\"a-en\"]");
+    assertThat(waitForHit(back, "/notes", "Jpa-Tenant", "a")).isEqualTo("[\"a-en\",\"a-de\"]");
+    assertThat(waitForHit(back, "/notes", "Jpa-Tenant", "b")).isEqualTo("[\"b-en\"]");
+    assertThat(waitForHit(back, "/notes", "Jpa-Tenant", "a", "Language", "de"))
+        .isEqualTo("[\"a-de\"]");
+    assertThat(waitForHit(back, "/notes", "Jpa-Tenant", "a", "Language", "en"))
+        .isEqualTo("[\"a-en\"]");
   }
 
   @Test

@@ -30,6 +30,8 @@ import org.springframework.web.bind.annotation.ModelAttribute;
 import org.springframework.web.bind.annotation.PathVariable;
 import org.springframework.web.bind.annotation.RequestHeader;
 import org.springframework.web.bind.annotation.RestController;
+import org.springframework.web.context.request.RequestContextHolder;
+import org.springframework.web.context.request.ServletRequestAttributes;
 
 /** Returns entities under open-in-view. */
 @RestController
@@ -91,7 +93,12 @@ class JpaController {
         new CurrentTenantIdentifierResolver<String>() {
           @Override
           public String resolveCurrentTenantIdentifier() {
-            return Objects.requireNonNullElse(ContextController.TENANT.get(), "none");
+            // It is in every key, so it must be independent of the header that ContextTest varies.
+            return RequestContextHolder.getRequestAttributes()
+                    instanceof ServletRequestAttributes attributes
+                ? Objects.requireNonNullElse(
+                    attributes.getRequest().getHeader("Jpa-Tenant"), "none")
+                : "none";
           }
 
           @Override
