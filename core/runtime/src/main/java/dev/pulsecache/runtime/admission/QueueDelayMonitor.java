@@ -11,7 +11,7 @@ import dev.pulsecache.protocol.Manager;
 public final class QueueDelayMonitor {
   private static final long INTERVAL_NS = 60_000_000;
   private static final int MIN_SAMPLE_COUNT = 3;
-  private static final long QUEUEING_DELAY_NS = Long.getLong("x.standing", 5) * 1_000_000;
+  private static final long QUEUEING_DELAY_NS = Long.getLong("x.standing", 3) * 1_000_000;
 
   private static final long CONGESTION_DELAY_NS = 20_000_000;
   private static final long OVERLOAD_DELAY_NS = Long.getLong("x.shed", 100) * 1_000_000;

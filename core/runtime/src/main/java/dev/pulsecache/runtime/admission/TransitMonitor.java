@@ -14,7 +14,11 @@ import dev.pulsecache.config.Address;
  * packet on one link is no congestion.
  */
 public final class TransitMonitor {
+  // A call may queue for a multiple of its link's latency, within these bounds.
+  private static final int QUEUEING_LATENCY_MULTIPLIER = 15;
+  private static final long MIN_QUEUEING_NS = Long.getLong("x.mintransit", 4) * 1_000_000;
   private static final long MAX_QUEUEING_NS = Long.getLong("x.transit", 40) * 1_000_000;
+
   private static final long MIN_OUTLIER_EXCESS_NS = 10_000_000;
   private static final long LINK_WINDOW_NS = 3_000_000_000L;
   private static final long PROCESS_WINDOW_NS = 100_000_000;
@@ -25,16 +29,26 @@ public final class TransitMonitor {
   private final WindowedMinimum processMinimum = new WindowedMinimum(PROCESS_WINDOW_NS);
   private long meanNs;
   private int delayedPermille;
+  private volatile int ownHostId;
   private int lastDelayedHostId;
+
+  /** The consecutive delays of calls to that host. */
+  private long sameHostDelayCount;
+
   private long lastDelayNs;
+
+  /** Thread-safe. */
+  public void setOwnAddress(Address linkAddress) {
+    ownHostId = CongestionSource.computeHostId(linkAddress);
+  }
 
   public boolean isCongested(long nowNs) {
     return delayedPermille > MAX_DELAYED_PERMILLE && nowNs - lastDelayNs < 2 * PROCESS_WINDOW_NS;
   }
 
-  /** Returns the {@link CongestionSource} of the last delayed call. */
+  /** Returns the {@link CongestionSource} of the delays: one peer's host, or else this one. */
   public int getCongestionSource() {
-    return lastDelayedHostId;
+    return sameHostDelayCount >= MEAN_SMOOTHING_DIVISOR / 2 ? lastDelayedHostId : ownHostId;
   }
 
   /** Returns the moving average over all links. */
@@ -67,6 +81,7 @@ public final class TransitMonitor {
       boolean isDelayed = isDelayed(transitNs);
       delayedPermille += ((isDelayed ? 1000 : 0) - delayedPermille) / MEAN_SMOOTHING_DIVISOR;
       if (isDelayed) {
+        sameHostDelayCount = hostId == lastDelayedHostId ? sameHostDelayCount + 1 : 1;
         lastDelayedHostId = hostId;
         lastDelayNs = nowNs;
       }
@@ -74,15 +89,20 @@ public final class TransitMonitor {
 
     private boolean isDelayed(long transitNs) {
       long latencyNs = Math.max(linkMinimum.getValue(), processMinimum.getValue());
-      return transitNs > latencyNs + latencyNs / 2 + MAX_QUEUEING_NS;
+      long queueingNs =
+          Math.clamp(
+              QUEUEING_LATENCY_MULTIPLIER * linkMinimum.getValue(),
+              MIN_QUEUEING_NS,
+              MAX_QUEUEING_NS);
+      return transitNs > latencyNs + latencyNs / 2 + queueingNs;
     }
   }
 
-  /** The minimum over the last two windows that had samples. It is 0 during the first. */
+  /** The minimum over the last two windows that had samples. */
   private static final class WindowedMinimum {
     private final long windowNs;
     private long windowEndNs = Long.MIN_VALUE;
-    private long currentValue;
+    private long currentValue = Long.MAX_VALUE;
     private long previousValue;
 
     WindowedMinimum(long windowNs) {
