@@ -43,7 +43,7 @@ public final class AdmissionController {
   private static final long OVERLOAD_WAIT_NS = 20_000_000;
 
   /** Sustained overload ends this long after the last refusal. */
-  private static final long RECOVERY_PERIOD_NS = 500_000_000;
+  private static final long RECOVERY_PERIOD_NS = 1_000_000_000;
 
   /** A client's request. The controller calls exactly one of these methods. */
   public interface Request {
@@ -217,8 +217,8 @@ public final class AdmissionController {
 
     private void recordDelay(int sourceId) {
       if (!isDelayed) {
-        isDelayed = true;
-        limit.recordDelayedRequest(sourceId);
+        congestionSourceId = null;
+        isDelayed = limit.recordDelayedRequest(sourceId);
       }
     }
 

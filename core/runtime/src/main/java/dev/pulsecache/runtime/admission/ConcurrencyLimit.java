@@ -44,7 +44,6 @@ final class ConcurrencyLimit {
   private int peakSlotCount;
   private int timelyCount;
   private int delayedCount;
-  private boolean hasSamples;
 
   double getValue() {
     return limit;
@@ -64,15 +63,17 @@ final class ConcurrencyLimit {
    * @param demandCount the requests that have a slot or wait for one
    */
   void recordTimelyRequest(int demandCount, boolean isFinished) {
-    hasSamples = true;
     timelyCount++;
     if (streak == MAX_RISE_STREAK && demandCount > limit && 4 * delayedCount < timelyCount) {
       limit += isFinished ? 1 : SLOW_REQUEST_INCREASE;
     }
   }
 
-  void recordDelayedRequest(int sourceId) {
-    hasSamples = true;
+  /** Records a delay, and returns false if it is ignored because only that one host is slow. */
+  boolean recordDelayedRequest(int sourceId) {
+    if (sourceId == CongestionSource.LEASE) {
+      return true;
+    }
     if (slowHostVoteCount == 0) {
       slowHostId = sourceId;
     }
@@ -84,13 +85,14 @@ final class ConcurrencyLimit {
             && sourceId == slowHostId
             && slowHostVoteCount >= MIN_SLOW_HOST_VOTE_COUNT;
     delayedCount += isOnlySlowHost ? 0 : 1;
+    return !isOnlySlowHost;
   }
 
   /** Adapts the limit. Call it every {@link #INTERVAL_NS}. */
   void finishInterval(int slotCount) {
     double maxLimit = Math.max(IDLE_LIMIT, Math.max(1.25 * peakSlotCount, 0.9 * limit));
-    if (hasSamples) {
-      double delayedShare = (double) delayedCount / Math.max(1, timelyCount + delayedCount);
+    if (timelyCount + delayedCount > 0) {
+      double delayedShare = (double) delayedCount / (timelyCount + delayedCount);
       if (delayedShare > TARGET_DELAYED_SHARE) {
         double excess = (delayedShare - TARGET_DELAYED_SHARE) / (1 - TARGET_DELAYED_SHARE);
         streak = excess > 0.5 ? Math.clamp(streak - 1, -MAX_FALL_STREAK, -1) : -1;
@@ -107,6 +109,5 @@ final class ConcurrencyLimit {
     peakSlotCount = slotCount;
     timelyCount = 0;
     delayedCount = 0;
-    hasSamples = false;
   }
 }

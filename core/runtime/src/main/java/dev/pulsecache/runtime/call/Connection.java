@@ -7,7 +7,6 @@ import dev.pulsecache.protocol.HolderLink;
 import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.RequestKind;
 import dev.pulsecache.protocol.UnsavedReason;
-import dev.pulsecache.runtime.admission.CongestionSource;
 import dev.pulsecache.runtime.admission.TransitMonitor;
 import dev.pulsecache.transport.LinkListener;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -283,7 +282,7 @@ final class Connection implements LinkListener {
     long pingAgeNs = isPingOutstanding ? nowNs - pingSentNs : 0;
     isPingOverdue |= pingAgeNs >= extendTimeout(STALL_TIMEOUT_NS);
     if (pingAgeNs >= PING_DELAY_NS) {
-      int sourceId = isPingOverdue ? CongestionSource.QUEUE : transit.getHostId();
+      int sourceId = transit.getHostId();
       exchangesByRequestId
           .values()
           .forEach(exchange -> exchange.policy.congestionListener().accept(sourceId));

@@ -327,8 +327,7 @@ public final class Dispatcher {
     public void start(Coalescer.Execution<IncomingRequest> execution) {
       if (manager.awaitRenewal(
           execution.getKey(), renewed -> continueExecution(execution, renewed))) {
-        // These reads all become work at once if the lease is not renewed.
-        execution.getReads().forEach(read -> read.reportCongestion(CongestionSource.QUEUE));
+        execution.getReads().forEach(read -> read.reportCongestion(CongestionSource.LEASE));
       } else {
         runHandler(execution);
       }
