@@ -12,6 +12,7 @@ import dev.pulsecache.runtime.ApplicationRegistry;
 import dev.pulsecache.runtime.NodeOptions;
 import dev.pulsecache.runtime.ServiceNode;
 import dev.pulsecache.sidecar.Sidecar;
+import dev.pulsecache.store.LeaderWarmUp;
 import dev.pulsecache.store.StoreNode;
 import dev.pulsecache.transport.IoLoop;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -63,6 +64,9 @@ public final class PulseProcess implements AutoCloseable {
                 new ReplicaRole(StoreNode.start(loop, config, replica, application, nodeOptions));
           };
       host.addCloseAction(role::close);
+      if (role instanceof ReplicaRole) {
+        host.addCloseAction(LeaderWarmUp.startInBackground(host.createNodeOptions())::interrupt);
+      }
       var process = new PulseProcess(host, role, processConfig.adminAddress());
       options.startListener().accept(process);
       long pid = ProcessHandle.current().pid();

@@ -49,6 +49,7 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
   private final IoLoop.Timer tickTimer;
   private final CompletableFuture<@Nullable Void> drained = new CompletableFuture<>();
   private volatile boolean isStopping;
+  private volatile int linkPort;
 
   private StoreNode(
       IoLoop loop,
@@ -139,14 +140,21 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
             new StoreMetrics());
     var node = new StoreNode(loop, context, local, options, logFactory);
     try {
-      node.transport.listen(
-          local.linkAddress().toSocketAddress(),
-          TimedLink.wrapAcceptor(options.clock(), node::acceptLink));
+      node.linkPort =
+          node.transport
+              .listen(
+                  local.linkAddress().toSocketAddress(),
+                  TimedLink.wrapAcceptor(options.clock(), node::acceptLink))
+              .getPort();
       return node;
     } catch (IOException | RuntimeException e) {
       node.close();
       throw e;
     }
+  }
+
+  int getLinkPort() {
+    return linkPort;
   }
 
   private void tick() {

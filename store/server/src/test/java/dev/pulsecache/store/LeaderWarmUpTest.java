@@ -1,0 +1,14 @@
+package dev.pulsecache.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pulsecache.runtime.NodeOptions;
+import org.junit.jupiter.api.Test;
+
+final class LeaderWarmUpTest {
+  @Test
+  void reclaimsItsKeysInSeveralTerms() throws Exception {
+    assertThat(LeaderWarmUp.runTerms(NodeOptions.DEFAULT, 4).migratedEntryCount())
+        .isGreaterThan(LeaderWarmUp.ROW_COUNT);
+  }
+}
