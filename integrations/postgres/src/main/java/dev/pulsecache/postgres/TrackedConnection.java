@@ -30,6 +30,7 @@ final class TrackedConnection extends JdbcProxy {
 
   private boolean hasChangedSettings;
   private boolean isInspected;
+  private int queryCount;
 
   /**
    * Whether a statement may have made a transaction writable that the driver began as read-only.
@@ -80,7 +81,9 @@ final class TrackedConnection extends JdbcProxy {
   private void commitTransaction() throws SQLException {
     // The driver refuses the commit in auto-commit mode. A read-only transaction needs no barrier.
     if (connection.getAutoCommit()
-        || (!hasRunCommand && PostgresDriver.beginsReadOnly(connection))) {
+        || (!Experiment.READ_ONLY_COMMIT_QUERY.isOn()
+            && !hasRunCommand
+            && PostgresDriver.beginsReadOnly(connection))) {
       connection.commit();
       return;
     }
@@ -162,8 +165,10 @@ final class TrackedConnection extends JdbcProxy {
     if (PostgresDriver.getTransactionState(connection) == TransactionState.FAILED) {
       throw new UncacheableException(UnsavedReason.ERROR, "the transaction has failed");
     }
-    return tracker.createQueryTracker(
-        context, new InternalQueries(connection, timeoutSeconds), query);
+    QueryTracker queryTracker =
+        tracker.createQueryTracker(context, new InternalQueries(connection, timeoutSeconds), query);
+    queryTracker.setFirst(queryCount++ == 0);
+    return queryTracker;
   }
 
   @Override
