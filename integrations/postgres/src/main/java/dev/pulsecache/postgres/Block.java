@@ -21,16 +21,16 @@ record Block(long sourceId, String blockId, long systemId, long transactionId) {
   static final Table<Block> INDEX =
       Table.of("pulse.postgres_transactions", Block.class).withPartitionParts(1);
 
-  Batch createInsertion(Batch batch, List<Long> keys) {
+  Batch createInsertion(List<Long> keys) {
     List<Key<byte[]>> storeKeys =
         keys.stream().map(key -> ExternalKeys.KEYS.getKey(sourceId, key)).toList();
-    return batch
+    return new Batch()
         .put(ExternalKeys.BLOCKS.getKey(sourceId, blockId), ExternalKeys.encodeBlock(storeKeys))
         .put(INDEX.getKey(sourceId, blockId), this);
   }
 
-  Batch createDeletion(Batch batch) {
-    return batch
+  Batch createDeletion() {
+    return new Batch()
         .delete(ExternalKeys.BLOCKS.getKey(sourceId, blockId))
         .delete(INDEX.getKey(sourceId, blockId));
   }

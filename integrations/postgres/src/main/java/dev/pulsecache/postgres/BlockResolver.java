@@ -2,19 +2,13 @@ package dev.pulsecache.postgres;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import dev.pulsecache.api.Batch;
 import dev.pulsecache.api.Row;
 import dev.pulsecache.api.StoreWriter;
 import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import javax.sql.DataSource;
 
 /**
@@ -45,19 +39,6 @@ final class BlockResolver {
   BlockResolver(DataSource dataSource, StoreAccess store) {
     this.dataSource = dataSource;
     this.store = store;
-  }
-
-  private final Queue<Block> pendingDeletions = new ConcurrentLinkedQueue<>();
-  private final AtomicBoolean isFlushScheduled = new AtomicBoolean();
-
-  @CanIgnoreReturnValue
-  boolean addDeletions(Batch batch) {
-    boolean hasAdded = false;
-    for (Block block = pendingDeletions.poll(); block != null; block = pendingDeletions.poll()) {
-      var _ = block.createDeletion(batch);
-      hasAdded = true;
-    }
-    return hasAdded;
   }
 
   void resolveBlocks(long sourceId) throws SQLException {
@@ -110,22 +91,6 @@ final class BlockResolver {
 
   /** Does not wait: if the deletion fails, a later scan repeats it. */
   void deleteBlock(Block block) {
-    if (Experiment.BATCHED_DELETIONS.isOn() || Experiment.SHARED_BARRIER.isOn()) {
-      pendingDeletions.add(block);
-      if (!isFlushScheduled.getAndSet(true)) {
-        CompletableFuture.delayedExecutor(5, TimeUnit.MILLISECONDS, Runnable::run)
-            .execute(
-                () -> {
-                  isFlushScheduled.set(false);
-                  var batch = new Batch();
-                  if (addDeletions(batch)) {
-                    var _ = store.createBackgroundStore().commitAsync(batch);
-                  }
-                });
-      }
-      return;
-    }
-
-    var _ = store.createBackgroundStore().commitAsync(block.createDeletion(new Batch()));
+    var _ = store.createBackgroundStore().commitAsync(block.createDeletion());
   }
 }

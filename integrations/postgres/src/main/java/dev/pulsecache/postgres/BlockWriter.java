@@ -1,16 +1,13 @@
 package dev.pulsecache.postgres;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import dev.pulsecache.api.Batch;
 import dev.pulsecache.api.ServiceException;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -155,7 +152,8 @@ final class BlockWriter {
             UUID.randomUUID().toString(),
             target.systemId,
             isShared ? Block.SHARED : transaction.id());
-    insertBlock(block, transaction.keys(), deadlineNs);
+    store.runCall(
+        () -> store.createStore(deadlineNs).commitAsync(block.createInsertion(transaction.keys())));
     var heldBlock = new HeldBlock(block, target.clusterId, nowNs);
     if (isShared) {
       heldBlock.referenceCount.incrementAndGet();
@@ -163,48 +161,6 @@ final class BlockWriter {
       history.sharedBlock = heldBlock;
     }
     return createBarrier(transaction, heldBlock, history);
-  }
-
-  private record Group(Batch batch, CompletableFuture<Boolean> completion) {}
-
-  private final Semaphore sendPermit = new Semaphore(1);
-  private @Nullable Group openGroup;
-
-  private void insertBlock(Block block, List<Long> keys, long deadlineNs) {
-    if (!Experiment.SHARED_BARRIER.isOn()) {
-      sendBatch(block.createInsertion(new Batch(), keys), deadlineNs);
-      return;
-    }
-    Group group;
-    boolean isSender;
-    synchronized (this) {
-      isSender = openGroup == null;
-      if (openGroup == null) {
-        openGroup = new Group(new Batch(), new CompletableFuture<>());
-      }
-      group = openGroup;
-      var _ = block.createInsertion(group.batch, keys);
-    }
-    if (isSender) {
-      sendPermit.acquireUninterruptibly();
-      synchronized (this) {
-        openGroup = null;
-      }
-      try {
-        sendBatch(group.batch, deadlineNs);
-        group.completion.complete(true);
-      } catch (RuntimeException e) {
-        group.completion.completeExceptionally(e);
-      } finally {
-        sendPermit.release();
-      }
-    }
-    group.completion.join();
-  }
-
-  private void sendBatch(Batch batch, long deadlineNs) {
-    resolver.addDeletions(batch);
-    store.runCall(() -> store.createStore(deadlineNs).commitAsync(batch));
   }
 
   private CommitBarrier createBarrier(

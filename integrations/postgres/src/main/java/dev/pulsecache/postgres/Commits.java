@@ -20,7 +20,7 @@ record Commits(Supplier<BlockWriter> writer, LongSupplier deadlineNs) {
    * Returns {@code pulse.format_changes()}, the identity of the attachment, and the transaction's
    * age in microseconds. It works without the schema.
    */
-  static final String CHANGED_KEYS_SQL =
+  private static final String CHANGED_KEYS_SQL =
       """
       SELECT pg_current_xact_id_if_assigned()::text || rtrim(nullif(current_setting('pulse.keys', true), ''))
         || ',' || split_part(current_setting('pulse.guard_id', true), ' ', 2)
@@ -53,11 +53,9 @@ record Commits(Supplier<BlockWriter> writer, LongSupplier deadlineNs) {
   private Optional<CommitBarrier> confirmChanges(Connection connection, String confirmationSql)
       throws SQLException {
     String changedKeys =
-        Experiment.KEYS_WITH_UPDATE.isOn()
-            ? Experiment.changedKeys.get()
-            : PostgresDriver.getTransactionState(connection) == TransactionState.OPEN
-                ? Connections.queryText(connection, CHANGED_KEYS_SQL)
-                : null;
+        PostgresDriver.getTransactionState(connection) == TransactionState.OPEN
+            ? Connections.queryText(connection, CHANGED_KEYS_SQL)
+            : null;
     if (changedKeys == null) {
       return Optional.empty();
     }
@@ -65,7 +63,7 @@ record Commits(Supplier<BlockWriter> writer, LongSupplier deadlineNs) {
     BlockWriter blockWriter = writer.get();
     long deadline = deadlineNs.getAsLong();
     BlockWriter.Target target = blockWriter.findTarget(fields[1]);
-    if (target == null || Experiment.CHANGES_QUERY.isOn()) {
+    if (target == null) {
       String changes = Connections.queryText(connection, "SELECT pulse.get_changes()");
       if (changes == null) {
         return Optional.empty(); // The database is detached.

@@ -24,7 +24,6 @@ final class InternalQueries {
   private static final String SESSION_CHANGED_STATE = "01PC1";
 
   final Object physicalConnection;
-  boolean isChecked;
 
   private final Connection connection;
   private final int timeoutSeconds;
@@ -57,13 +56,6 @@ final class InternalQueries {
    * omit a check in {@code WHERE} from a query that it proves to be empty.
    */
   String addSessionCheck(String query, Session session) {
-    if (isChecked) {
-      return "SELECT * FROM ("
-          + query
-          + ") AS pulse_query OFFSET (SELECT CASE WHEN pg_is_in_recovery() THEN pulse.check_session('"
-          + session.hash()
-          + "', false, NULL) END)";
-    }
     return "SELECT * FROM ("
         + query
         + ") AS pulse_query OFFSET (SELECT pulse.check_session('"

@@ -62,7 +62,7 @@ record QueryText(
       String sql, Placeholders placeholders, Map<Integer, ? extends Parameter> boundParameters)
       throws UncacheableException {
     ParsedText text =
-        placeholders == Placeholders.QUESTION_MARKS && !Experiment.NO_TEXT_CACHE.isOn()
+        placeholders == Placeholders.QUESTION_MARKS
             ? preparedTexts.get(sql)
             : parseText(sql, placeholders);
     List<Parameter> parameters = new ArrayList<>(text.slots.size());

@@ -1,7 +1,5 @@
 package dev.pulsecache.postgres;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.pulsecache.api.CallFuture;
 import dev.pulsecache.api.ServiceException;
 import dev.pulsecache.api.StoreReader;
@@ -24,7 +22,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 
 /**
@@ -45,14 +42,6 @@ final class QueryTracker {
   private final QueryText query;
   private final Map<Integer, List<Value>> valuesByRowSet = new HashMap<>();
   private final long startNs;
-  private boolean isFirst;
-  private static final Set<ParameterKeys> predictedKeys = ConcurrentHashMap.newKeySet();
-
-  void setFirst(boolean isFirst) {
-    this.isFirst = isFirst;
-    queries.isChecked =
-        !isFirst && !queries.isAutoCommit() && Experiment.CHECK_PER_TRANSACTION.isOn();
-  }
 
   QueryTracker(
       DatabaseMonitor monitor,
@@ -112,10 +101,7 @@ final class QueryTracker {
   private Session obtainGrantsInSession(boolean isExternal)
       throws SQLException, UncacheableException {
     List<String> parameterTypes = query.describeParameterTypes();
-    Session session =
-        isExternal || Experiment.SESSION_QUERY.isOn()
-            ? null
-            : monitor.sessions.findSession(queries.physicalConnection);
+    Session session = isExternal ? null : monitor.sessions.findSession(queries.physicalConnection);
     for (int attempt = 0; attempt < 3; attempt++) {
       boolean isFetched = false;
       if (session == null) {
@@ -162,9 +148,6 @@ final class QueryTracker {
           return false;
         }
         hashedValues.put(index, values);
-        if (Experiment.BATCHED_GRANTS.isOn() && !isFirst) {
-          predictedKeys.add(keys);
-        }
       }
     }
     valuesByRowSet.putAll(hashedValues);
@@ -192,16 +175,9 @@ final class QueryTracker {
     Map<Long, Supplier<String>> labelsByKey = new LinkedHashMap<>();
     plan.wholeTables().forEach(table -> addWholeTable(labelsByKey, table));
     long sourceId = session.database().sourceId();
-    if (Experiment.BATCHED_GRANTS.isOn() && isFirst) {
-      for (ParameterKeys keys : predictedKeys) {
-        labelsByKey.put(
-            requireNonNull(keys.hashValues(query.parameters())).getFirst().key(),
-            () -> "predicted");
-      }
-    }
     Set<Integer> overflowedRowSets = new HashSet<>();
     for (int stage = 0; stage < plan.keyQueries().size(); stage++) {
-      if (Experiment.SERVER_KEYS.isOn() || !hashParameters(plan, stage)) {
+      if (!hashParameters(plan, stage)) {
         obtainKeyGrants(sourceId, labelsByKey);
         Fragment keyQuery = plan.keyQueries().get(stage);
         queries.execute(

@@ -30,7 +30,6 @@ final class TrackedConnection extends JdbcProxy {
 
   private boolean hasChangedSettings;
   private boolean isInspected;
-  private int queryCount;
 
   /**
    * Whether a statement may have made a transaction writable that the driver began as read-only.
@@ -81,9 +80,7 @@ final class TrackedConnection extends JdbcProxy {
   private void commitTransaction() throws SQLException {
     // The driver refuses the commit in auto-commit mode. A read-only transaction needs no barrier.
     if (connection.getAutoCommit()
-        || (!Experiment.READ_ONLY_COMMIT_QUERY.isOn()
-            && !hasRunCommand
-            && PostgresDriver.beginsReadOnly(connection))) {
+        || (!hasRunCommand && PostgresDriver.beginsReadOnly(connection))) {
       connection.commit();
       return;
     }
@@ -165,10 +162,8 @@ final class TrackedConnection extends JdbcProxy {
     if (PostgresDriver.getTransactionState(connection) == TransactionState.FAILED) {
       throw new UncacheableException(UnsavedReason.ERROR, "the transaction has failed");
     }
-    QueryTracker queryTracker =
-        tracker.createQueryTracker(context, new InternalQueries(connection, timeoutSeconds), query);
-    queryTracker.setFirst(queryCount++ == 0);
-    return queryTracker;
+    return tracker.createQueryTracker(
+        context, new InternalQueries(connection, timeoutSeconds), query);
   }
 
   @Override

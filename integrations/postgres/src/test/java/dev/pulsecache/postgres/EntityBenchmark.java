@@ -12,10 +12,8 @@ import dev.pulsecache.store.StoreCluster;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
@@ -91,21 +89,14 @@ final class EntityBenchmark {
         if (workload.name().matches(System.getProperty("workloads", ".*"))) {
           var _ = measureRate(cluster, workload, /* isTracked= */ false, ROUND_SECONDS);
           var _ = measureRate(cluster, workload, /* isTracked= */ true, WARMUP_SECONDS);
-          Map<String, List<Long>> ratesByVariant = new LinkedHashMap<>();
-          for (int round = 0; round < ROUND_COUNT + 4; round++) {
-            for (String variant :
-                ("UNTRACKED,NONE," + System.getProperty("variants")).split(",", -1)) {
-              boolean isTracked = !variant.equals("UNTRACKED");
-              Experiment.current = isTracked ? Experiment.valueOf(variant) : Experiment.NONE;
-              ratesByVariant
-                  .computeIfAbsent(variant, _ -> new ArrayList<>())
-                  .add(Math.round(measureRate(cluster, workload, isTracked, 2)));
-            }
+          for (int round = 0; round < ROUND_COUNT; round++) {
+            double plainRate =
+                measureRate(cluster, workload, /* isTracked= */ false, ROUND_SECONDS);
+            double rate = measureRate(cluster, workload, /* isTracked= */ true, ROUND_SECONDS);
+            System.out.printf(
+                "%-8s untracked %,6.0f/s  tracked %,6.0f/s  ratio %.2f%n",
+                workload, plainRate, rate, rate / plainRate);
           }
-          ratesByVariant.forEach(
-              (variant, rates) ->
-                  System.out.println(
-                      workload + " " + variant + " " + rates.stream().skip(2).sorted().toList()));
         }
       }
     }
@@ -202,16 +193,9 @@ final class EntityBenchmark {
       }
       if (!isRead) {
         try (var update =
-            connection.prepareStatement(
-                "update owners set version=version+1 where id=?"
-                    + (request.isTracked() && Experiment.KEYS_WITH_UPDATE.isOn()
-                        ? ";" + Commits.CHANGED_KEYS_SQL
-                        : ""))) {
+            connection.prepareStatement("update owners set version=version+1 where id=?")) {
           update.setInt(1, request.ownerId());
-          update.execute();
-          if (update.getMoreResults()) {
-            Experiment.changedKeys.set(TestSql.formatRows(update.getResultSet()));
-          }
+          update.executeUpdate();
         }
       }
       connection.commit();
