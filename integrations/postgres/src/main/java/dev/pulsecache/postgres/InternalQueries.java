@@ -56,13 +56,30 @@ final class InternalQueries {
    * omit a check in {@code WHERE} from a query that it proves to be empty.
    */
   String addSessionCheck(String query, Session session) {
-    return "SELECT * FROM ("
-        + query
-        + ") AS pulse_query OFFSET (SELECT pulse.check_session('"
+    return addOffset(query, formatCheck(session, "installation") + " FROM pulse.installation");
+  }
+
+  /** Checks only what can change once a query of the same transaction has passed the full check. */
+  String addTransactionCheck(String query, Session session) {
+    return addOffset(
+        query,
+        "CASE WHEN pg_is_in_recovery() OR pg_current_xact_id_if_assigned() IS NOT NULL THEN "
+            + formatCheck(session, "NULL")
+            + " END");
+  }
+
+  private String formatCheck(Session session, String installation) {
+    return "pulse.check_session('"
         + session.hash()
         + "', "
         + isAutoCommit
-        + ", installation) FROM pulse.installation)";
+        + ", "
+        + installation
+        + ")";
+  }
+
+  private static String addOffset(String query, String offset) {
+    return "SELECT * FROM (" + query + ") AS pulse_query OFFSET (SELECT " + offset + ")";
   }
 
   /** Throws if a query of {@link #addSessionCheck} ran in a session other than the expected one. */

@@ -12,7 +12,6 @@ import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.runtime.store.ExternalKeys;
 import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -23,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Obtains the grants for one execution of a query, before the query takes its snapshot.
@@ -34,6 +34,7 @@ import java.util.function.Supplier;
  */
 final class QueryTracker {
   private static final long SCHEMA_KEY = 0;
+  private static final int MAX_ATTEMPT_COUNT = 4;
 
   private final DatabaseMonitor monitor;
   private final QueryAnalyzer analyzer;
@@ -42,6 +43,11 @@ final class QueryTracker {
   private final QueryText query;
   private final Map<Integer, List<Value>> valuesByRowSet = new HashMap<>();
   private final long startNs;
+
+  /**
+   * The session that this run has verified in the open transaction, under the schema key's grant.
+   */
+  private @Nullable Session verifiedSession;
 
   QueryTracker(
       DatabaseMonitor monitor,
@@ -81,15 +87,23 @@ final class QueryTracker {
     }
   }
 
-  /** Obtains the grants, and returns the SQL to run in place of the query. */
-  String prepareQuery() throws UncacheableException {
-    return queries.addSessionCheck(query.body(), obtainGrants(/* isExternal= */ false));
+  void setVerifiedSession(@Nullable Session session) {
+    verifiedSession = session;
   }
 
-  /** Throws unless the SQL of {@link #prepareQuery} has run in the expected session. */
-  void confirmSession(Statement statement) throws SQLException, UncacheableException {
-    InternalQueries.checkSession(statement);
-    monitor.renewLease(startNs);
+  /** Returns the SQL to run in place of {@code sql}. */
+  String addCheck(String sql, Session session) {
+    return session.equals(verifiedSession)
+        ? queries.addTransactionCheck(sql, session)
+        : queries.addSessionCheck(sql, session);
+  }
+
+  /** Records that SQL from {@link #addCheck} has passed its check. */
+  void confirmSession(Session session) {
+    if (!session.equals(verifiedSession)) {
+      monitor.renewLease(startNs);
+      verifiedSession = queries.isAutoCommit() ? null : session;
+    }
   }
 
   /** Makes the next query on this connection fetch the session. */
@@ -101,8 +115,8 @@ final class QueryTracker {
   private Session obtainGrantsInSession(boolean isExternal)
       throws SQLException, UncacheableException {
     List<String> parameterTypes = query.describeParameterTypes();
-    Session session = isExternal ? null : monitor.sessions.findSession(queries.physicalConnection);
-    for (int attempt = 0; attempt < 3; attempt++) {
+    Session session = monitor.sessions.findSession(queries.physicalConnection);
+    for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
       boolean isFetched = false;
       if (session == null) {
         session = monitor.fetchSession(queries);
@@ -119,13 +133,20 @@ final class QueryTracker {
 
       var key = new PlanKey(query.template(), parameterTypes, isExternal, session.fingerprint());
       ReadPlan plan = analyzer.findPlan(key);
+      // In an open transaction, only a fetch after that grant drops all outdated catalog entries.
+      boolean isCurrent =
+          isFetched ? attempt > 0 || queries.isAutoCommit() : wereGrantsHeld && plan != null;
       boolean isAdmitted = monitor.admitRead(session);
       if (!sourceRecord
           .join()
           .equals(Optional.of(new SourceRecord(database.clusterId(), database.serverId())))) {
         monitor.invalidateRegistration();
-      } else if (isAdmitted
-          && (isFetched || (wereGrantsHeld && plan instanceof ReadPlan.Tracked))) {
+      } else if (isAdmitted && isCurrent) {
+        if (!isFetched && (isExternal || plan instanceof ReadPlan.Uncacheable)) {
+          // No statement of the query would show that the session has changed.
+          queries.execute(addCheck("SELECT", session), List.of(), List.of());
+          confirmSession(session);
+        }
         obtainPlanGrants(
             plan != null ? plan : analyzer.analyzeQuery(queries, query, key, session), session);
         return session;
@@ -181,9 +202,10 @@ final class QueryTracker {
         obtainKeyGrants(sourceId, labelsByKey);
         Fragment keyQuery = plan.keyQueries().get(stage);
         queries.execute(
-            queries.addSessionCheck(keyQuery.sql(), session),
+            addCheck(keyQuery.sql(), session),
             keyQuery.selectParameters(query),
             List.of(this::addValue));
+        confirmSession(session);
       }
       for (int index = 0; index < plan.rowSets().size(); index++) {
         RowSet rowSet = plan.rowSets().get(index);

@@ -55,7 +55,7 @@ record Session(
             }));
     List<Session> sessions = new ArrayList<>();
     queries.execute(
-        "SELECT *, session_user, pg_is_in_recovery() FROM pulse.get_session("
+        "SELECT *, session_user, pg_is_in_recovery() FROM pulse.get_defaults(), pulse.get_session("
             + queries.isAutoCommit()
             + ")",
         List.of(),

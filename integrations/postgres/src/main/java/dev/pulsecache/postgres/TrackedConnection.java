@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * commit. It works at the level of JDBC, so it sees every statement of an ORM. Not thread-safe.
  */
 final class TrackedConnection extends JdbcProxy {
+  private record Verification(ReadContext context, Session session) {}
+
   private final PostgresTracker tracker;
   private final Connection connection;
   private final SqlScope scope;
@@ -27,6 +29,9 @@ final class TrackedConnection extends JdbcProxy {
 
   /** The run that this connection last marked. Its further statements need no tracking. */
   private @Nullable ReadContext uncacheableContext;
+
+  /** Set while the last statement was a query that passed its session check. */
+  private @Nullable Verification verification;
 
   private boolean hasChangedSettings;
   private boolean isInspected;
@@ -61,6 +66,7 @@ final class TrackedConnection extends JdbcProxy {
           commitTransaction();
         }
       }
+      case "rollback", "setSavepoint" -> clearVerification();
       case "setSchema" -> recordSettingChange();
       default -> {}
     }
@@ -159,11 +165,28 @@ final class TrackedConnection extends JdbcProxy {
           UnsavedReason.UNTRACKED_SESSION,
           "the application changed a setting or the schema of the connection");
     }
-    if (PostgresDriver.getTransactionState(connection) == TransactionState.FAILED) {
+    TransactionState state = PostgresDriver.getTransactionState(connection);
+    if (state == TransactionState.FAILED) {
       throw new UncacheableException(UnsavedReason.ERROR, "the transaction has failed");
     }
-    return tracker.createQueryTracker(
-        context, new InternalQueries(connection, timeoutSeconds), query);
+    QueryTracker queryTracker =
+        tracker.createQueryTracker(context, new InternalQueries(connection, timeoutSeconds), query);
+    if (state == TransactionState.OPEN
+        && verification != null
+        && verification.context.equals(context)) {
+      queryTracker.setVerifiedSession(verification.session);
+    }
+    clearVerification();
+    return queryTracker;
+  }
+
+  void recordVerification(ReadContext context, Session session) {
+    verification = new Verification(context, session);
+  }
+
+  /** Precedes a statement that may change the session. */
+  void clearVerification() {
+    verification = null;
   }
 
   @Override

@@ -114,7 +114,11 @@ final class TrackedStatement extends JdbcProxy {
             ? text
             : requireNonNullElse(preparedSql, "");
     StatementKind kind = isBatch ? classifyBatch() : StatementKind.classify(sql);
-    SqlAction<Object> execution = () -> requireNonNull(invokeMethod(statement, method, arguments));
+    SqlAction<Object> execution =
+        () -> {
+          connection.clearVerification();
+          return requireNonNull(invokeMethod(statement, method, arguments));
+        };
     connection.beginStatement(kind);
     switch (kind) {
       case QUERY, COMPLEX_QUERY -> {
@@ -173,25 +177,31 @@ final class TrackedStatement extends JdbcProxy {
       }
       Placeholders placeholders =
           preparedSql == null ? Placeholders.NONE : Placeholders.QUESTION_MARKS;
+      QueryText query = QueryText.parse(sql, placeholders, parameters);
       QueryTracker tracker =
-          connection.createQueryTracker(
-              context, QueryText.parse(sql, placeholders, parameters), statement.getQueryTimeout());
-      return executeChecked(tracker, method, tracker.prepareQuery());
+          connection.createQueryTracker(context, query, statement.getQueryTimeout());
+      return executeChecked(context, method, tracker, query.body());
     } catch (UncacheableException e) {
       markUncacheable(e.reason, e.detail);
       return null;
     }
   }
 
-  private Object executeChecked(QueryTracker tracker, Method method, String sql)
-      throws SQLException {
+  /** Throws {@link UncacheableException} only before the query runs. */
+  private Object executeChecked(
+      ReadContext context, Method method, QueryTracker tracker, String body)
+      throws SQLException, UncacheableException {
+    Session session = tracker.obtainGrants(/* isExternal= */ false);
+    String sql = tracker.addCheck(body, session);
     Statement target = preparedSql == null ? statement : prepareSubstitute(sql);
     Object result = null;
     try {
       result =
           invokeMethod(target, method, preparedSql == null ? new Object[] {sql} : new Object[0]);
       isResultTracked = true;
-      tracker.confirmSession(target);
+      InternalQueries.checkSession(target);
+      tracker.confirmSession(session);
+      connection.recordVerification(context, session);
     } catch (UncacheableException e) {
       tracker.invalidateSession();
       markUncacheable(e.reason, e.detail);

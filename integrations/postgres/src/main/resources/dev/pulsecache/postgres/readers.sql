@@ -47,16 +47,14 @@ RETURN CASE
   WHEN pg_my_temp_schema() <> 0 AND pulse.has_temporary_objects() THEN 'the session has temporary objects'
   END;
 
--- fingerprint covers everything that decides what the text of a statement means. defaults has
--- "NAME=VALUE" for each setting as RESET would leave it, and for the privileges of that role.
+-- fingerprint covers everything that decides what the text of a statement means.
 CREATE OR REPLACE FUNCTION pulse.get_session(is_auto_commit boolean,
   OUT source_id bigint, OUT server_id bigint, OUT cluster_id bigint, OUT schema_version xid8,
   OUT is_detached boolean, OUT lease_ms bigint, OUT fingerprint bigint, OUT session_hash bigint,
-  OUT changed_settings text[], OUT defaults text[], OUT problem text)
+  OUT problem text)
 LANGUAGE plpgsql STABLE AS $$
 DECLARE
   installation pulse.installation;
-  settings text[] := pulse.list_settings();
 BEGIN
   -- Taking a new lock makes the session drop catalog entries that DDL has outdated. A transaction
   -- that holds all its locks already would not. This function releases its lock again.
@@ -79,22 +77,27 @@ BEGIN
       THEN 'DDL is not tracked; run "pulse postgres install" as a superuser'
     WHEN NOT EXISTS (SELECT FROM pulse.tracked_tables) THEN 'no table is tracked; run "pulse postgres track"'
     END);
+END $$;
 
+-- defaults has "NAME=VALUE" for each setting as RESET would leave it, and for that role's privileges.
+CREATE OR REPLACE FUNCTION pulse.get_defaults(OUT changed_settings text[], OUT defaults text[])
+LANGUAGE plpgsql AS $$
+DECLARE
+  settings text[] := pulse.list_settings();
+BEGIN
   -- pg_settings is slow, and omits the role. The exception undoes the reset.
-  BEGIN
-    PERFORM set_config(name, NULL, true)
-      FROM unnest('{session_authorization}' || pulse.list_setting_names()) AS name;
-    SELECT coalesce(array_agg(name) FILTER (WHERE setting <> default_setting), '{}'),
-        array_agg(name || '=' || default_setting)
-      INTO changed_settings, defaults
-      FROM unnest(pulse.list_setting_names(), settings, pulse.list_settings())
-        AS entry(name, setting, default_setting);
-    defaults := defaults || ('privileges=' || CASE WHEN current_setting('is_superuser') = 'on' THEN 0
-      ELSE (SELECT sum(hashoid(oid)) FROM pg_roles WHERE pg_has_role(oid, 'USAGE')) END);
-    RAISE SQLSTATE 'PC001';
-  EXCEPTION WHEN SQLSTATE 'PC001' THEN
-    NULL;
-  END;
+  PERFORM set_config(name, NULL, true)
+    FROM unnest('{session_authorization}' || pulse.list_setting_names()) AS name;
+  SELECT coalesce(array_agg(name) FILTER (WHERE setting <> default_setting), '{}'),
+      array_agg(name || '=' || default_setting)
+    INTO changed_settings, defaults
+    FROM unnest(pulse.list_setting_names(), settings, pulse.list_settings())
+      AS entry(name, setting, default_setting);
+  defaults := defaults || ('privileges=' || CASE WHEN current_setting('is_superuser') = 'on' THEN 0
+    ELSE (SELECT sum(hashoid(oid)) FROM pg_roles WHERE pg_has_role(oid, 'USAGE')) END);
+  RAISE SQLSTATE 'PC001';
+EXCEPTION WHEN SQLSTATE 'PC001' THEN
+  RETURN;
 END $$;
 
 -- The OFFSET of a tracked query, which is always 0. It is part of the query, because a pooler may

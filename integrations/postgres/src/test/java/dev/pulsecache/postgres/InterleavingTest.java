@@ -11,6 +11,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Commits a change before and after each statement with which the tracker runs a query. */
@@ -62,6 +63,30 @@ final class InterleavingTest extends TrackerTestBase {
           .isEqualTo(readOffer(connection));
     }
     assertThat(stepIndex).isGreaterThan(3);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"id = ?, int:1", "'id IN (?, 3)', long:1", "category = ?, string:fruit"})
+  void queryByKeyNeedsNoFurtherStatement(String condition, String parameter) {
+    var stepCount = new AtomicInteger();
+    Connection observed =
+        observeStatements(Connection.class, connection, stepCount::incrementAndGet);
+    String sql = "SELECT cents FROM prices WHERE " + condition;
+    int script =
+        addScript(
+            context ->
+                TestSql.queryRows(
+                    tracker.wrapConnection(observed, context), sql, List.of(parameter)));
+
+    // The application's statement and its substitute are each prepared and closed.
+    waitUntil(
+        () -> {
+          commitSql("UPDATE prices SET cents = cents + 1");
+          waitUntil(() -> listBlocks().isEmpty());
+          stepCount.set(0);
+          cluster.call(READER, SCRIPT, script);
+          return stepCount.get() == 4 && cluster.isCached(READER, SCRIPT, script);
+        });
   }
 
   /** Runs {@code step} when a statement has been prepared, and when one has been closed. */

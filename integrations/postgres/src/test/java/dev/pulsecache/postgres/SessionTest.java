@@ -12,11 +12,13 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Settings and roles that change beneath the tracker, on the connections of a pool. */
@@ -63,6 +65,29 @@ final class SessionTest extends TrackerTestBase {
       assertUncacheable(SCRIPT, script, UnsavedReason.UNTRACKED_SESSION);
     }
     assertThat(executeSql(connection, stateSql)).isEqualTo(state);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'SELECT set_config(''role'', ''app'', true)', true", "DELETE FROM prices, false"})
+  void checksLaterQueryOfTransaction(String sql, boolean usesWrapper) {
+    int script =
+        addScript(
+            context -> {
+              var scope = new AtomicReference<>(context);
+              try (Connection delegate = server.openConnection()) {
+                Connection session =
+                    pooledTracker.wrapConnection(delegate, cluster.getInstance(READER), scope::get);
+                session.setAutoCommit(false);
+                executeSql(session, INTERVAL_SQL);
+                scope.set(null);
+                executeSql(usesWrapper ? session : delegate, sql);
+                scope.set(context);
+                return executeSql(session, INTERVAL_SQL);
+              }
+            });
+    cluster.callUntilCached(READER, SCRIPT, addPoolScript(INTERVAL_SQL));
+
+    assertUncacheable(SCRIPT, script, UnsavedReason.UNTRACKED_SESSION);
   }
 
   /** Without a policy, the planner proves that the role sees no row. */
