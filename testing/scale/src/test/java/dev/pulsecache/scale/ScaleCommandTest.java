@@ -59,7 +59,8 @@ class ScaleCommandTest {
 
   @TempDir Path directory;
 
-  private JsonNode runCommand(String workload, String... options) throws IOException {
+  static JsonNode runCommand(Path directory, String workload, String... options)
+      throws IOException {
     Path file = Files.writeString(directory.resolve("workload.yaml"), workload);
     Path json = directory.resolve("report.json");
     String[] arguments =
@@ -71,7 +72,7 @@ class ScaleCommandTest {
 
   @Test
   void countsEveryCallOfAnUncachedRun() throws IOException {
-    JsonNode report = runCommand(WORKLOAD, "--no-cache");
+    JsonNode report = runCommand(directory, WORKLOAD, "--no-cache");
 
     // A read makes three calls, and a write two. There is one write in 21 requests.
     assertThat(report.get("remote_calls_per_request").asDouble())
@@ -86,23 +87,25 @@ class ScaleCommandTest {
 
   @Test
   void mergedKeysGiveTheCallsOfTheExactRun() throws IOException {
-    double exact = runCommand(WORKLOAD).get("remote_calls_per_request").asDouble();
+    double exact = runCommand(directory, WORKLOAD).get("remote_calls_per_request").asDouble();
     double merged =
-        runCommand(WORKLOAD, "--key-share", "0.25").get("remote_calls_per_request").asDouble();
+        runCommand(directory, WORKLOAD, "--key-share", "0.25")
+            .get("remote_calls_per_request")
+            .asDouble();
 
     assertThat(merged).isCloseTo(exact, withinPercentage(15)).isLessThan(2);
   }
 
   @Test
   void faultsCauseNoViolationAndTheThreadCountChangesNothing() throws IOException {
-    JsonNode report = runCommand(WORKLOAD + FAULTS, "--threads", "1");
+    JsonNode report = runCommand(directory, WORKLOAD + FAULTS, "--threads", "1");
 
     assertThat(report.at("/check/replies_checked").asInt())
         .isGreaterThan(15_000)
         .isEqualTo(report.at("/check/replies_received").asInt());
     assertThat(report.at("/check/violation_count").asInt()).isZero();
     assertThat(report.at("/timeline/19/error_count").asInt()).isZero();
-    assertThat(runCommand(WORKLOAD + FAULTS, "--threads", "3")).isEqualTo(report);
+    assertThat(runCommand(directory, WORKLOAD + FAULTS, "--threads", "3")).isEqualTo(report);
   }
 
   @Test
