@@ -9,17 +9,17 @@ import java.util.random.RandomGenerator;
  * Decides before a run whether tracking its queries is likely to pay off. Thread-safe; a race only
  * loses an update. See journal/spring-cost.md.
  *
- * <p>Each recent key has a balance, to which a hit adds 1 and from which a tracked run subtracts
- * its cost. With a negative balance, only a random sample of the key's runs is tracked. The
- * endpoint has a balance too. While that is negative, a key needs more than its initial balance.
+ * <p>Tracking costs about what one hit saves. So each recent key has a balance, which a hit
+ * increments and a tracked run decrements. With a negative balance, only a random sample of the
+ * key's runs is tracked. The endpoint has a balance too. While that is negative, a key needs more
+ * than its initial balance.
  */
 final class TrackingBudget {
-  private static final int RUN_COST = 2;
-  private static final int MIN_KEY_BALANCE = -2;
-  private static final int INITIAL_KEY_BALANCE = 16;
-  private static final int MAX_KEY_BALANCE = 32;
+  private static final int MIN_KEY_BALANCE = -1;
+  private static final int INITIAL_KEY_BALANCE = 8;
+  private static final int MAX_KEY_BALANCE = 16;
   private static final int MIN_ENDPOINT_BALANCE = -256;
-  private static final int MAX_ENDPOINT_BALANCE = 8192;
+  private static final int MAX_ENDPOINT_BALANCE = 4096;
   private static final int SAMPLING_INTERVAL = 16;
   private static final int SLOT_COUNT = 1 << 14;
 
@@ -39,7 +39,7 @@ final class TrackingBudget {
   }
 
   void recordTrackedRun(byte[] key) {
-    addToBalances(key, -RUN_COST);
+    addToBalances(key, -1);
   }
 
   private int getBalance(byte[] key) {
