@@ -56,6 +56,39 @@ The node could not run a handler on a foreign thread, so `EmbeddedEndpoint` was 
 itself; it replaces a sampled hit by a run, which costs that one client a miss. A forwarded request that may be cached at callers
 no longer calls its own method over a link, so its bytes are stored once.
 
+## Tasks, fallbacks and side effects
+
+A model-made review then got tenant a's answer for tenant b in two ways: `Baggage.current().asMap()`, and the MDC in a task on the
+application's own pool. It found stale hits behind `@Cacheable(sync = true)`, MyBatis and anything inside `supplyAsync`, a cached
+fallback of a disconnected Lettuce client, and hits that skipped a method's changes to thread-locals. Three of the causes were lists
+(of baggage getters, of cache methods, of refusal exceptions). The fourth was that another thread was judged only by its I/O.
+
+| Question | Options | Chosen |
+|---|---|---|
+| How does a task get its submitter's scope? | Never caching a method that uses a thread excludes Spring Cloud's circuit breaker, whose time limiter runs every call on a pool. Wrapping the task in `execute` breaks priority queues, `remove` and `afterExecute`. | Register the task by identity, and look it up at the call in `runWorker`, `doExec` and `runWith`. A task whose start or end is not seen prevents the save. |
+| What about other hand-offs? | Matching each future with the thread that completed it needs hooks on every assignment in `CompletableFuture`, and still accepts `foreign.thenApply(f)`. | A send to a blocking queue or an event loop, or a wait without a task, prevents the save. The I/O counter stays for the rest. |
+| How is a fallback recognized? | A longer list of exceptions fails open. | Any new `Throwable` prevents the save, except for a short list of deterministic ones. |
+| How are side effects handled? | Replaying them on a hit needs copies of arbitrary objects. Waiting for a later read misses advice that reads only for some requests. | Compare arguments and inputs before and after the run. Only what cannot be compared (buffers) or is usually harmless (the MDC) waits for a read, and is not saved until one whole request has shown none. |
+| Who reads baggage? | A stack walk on each read of the tracing context would run dozens of times a request. | Hook every accessor of the data, and walk only there, to exclude the tracer itself. |
+
+Only the chosen options were built. Other caches remain a list, now of interfaces instead of methods: a hit in a `HashMap` looks like
+any other read of memory. The agent therefore parses the header of every application class; that cost was not measured.
+
+A task that the agent adopts may be an event loop that this request happened to start. So its raw I/O still counts as unknown, and
+all of its work does once the request has ended. Only `wrapExecutor` and `runDetached` declare that a task works for nobody else.
+
+What went wrong on the way:
+
+- Prometheus schedules a timer whenever it samples an exemplar, so random methods had "a task still running". Delayed tasks are no
+  longer adopted.
+- A future completes before its task ends, and on three busy cores the waiter often won that race. A run that has awaited a result
+  now waits up to 5 ms for its tasks.
+- Hooking `CacheAspectSupport.execute` made every Feign call uncacheable, because Spring Cloud passes them all through it.
+- The tests of tenant sources could not fail: Hibernate's tenant came from the same header, and is in every key. Running the new tests
+  on the old code revealed that.
+- "It did network I/O" after start-up was the driver's lookup of column types, which Hibernate asks for on native queries, once per
+  connection and through a result set that has no proxy.
+
 ## Measurements
 
 The previous example (JDBC and `RestClient`, unchanged sources) on the released starter and on this one. All processes and the
@@ -89,7 +122,7 @@ cores at a load average of 46 to 50:
 | Goodput in three 5 s runs, still rising | 233 to 341/s | 544 to 828/s |
 
 A small miss costs 2.5 times the plain request here. It runs rarely in this workload, so its code is probably less compiled than the
-baseline's, but that has not been checked, and the miss has not been profiled.
+baseline's, but that has not been checked. [spring-cost.md](spring-cost.md) has later profiles.
 
 ## What spring-petclinic-microservices showed
 

@@ -22,6 +22,7 @@ import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.atomic.AtomicReference;
 import org.slf4j.LoggerFactory;
 import org.slf4j.MDC;
@@ -52,6 +53,11 @@ class ContextController {
   private static final ScopedValue<String> SCOPED_TENANT = ScopedValue.newInstance();
   private static final ThreadLocal<NumberFormat> FORMAT =
       ThreadLocal.withInitial(() -> new DecimalFormat("000"));
+
+  static {
+    // A worker that a request started would inherit that request's tenant.
+    ((ThreadPoolExecutor) POOL).prestartAllCoreThreads();
+  }
 
   @RequestScope
   static class TenantBean {
