@@ -5,20 +5,24 @@ import org.jspecify.annotations.Nullable;
 
 /** The lease of one link, as its holder sees it (R5, R6, R9). */
 final class HolderLease {
+  // These times are multiples of the link timeout, so that a longer lease does not stretch them.
+
   /**
-   * The time for which a late link is not suspended in any case, as a divisor of the lease
-   * duration. A process that was paused reads its queued leases meanwhile.
+   * A late link is never suspended sooner. A process that was paused reads its leases meanwhile.
    */
-  private static final int MIN_RECOVERY_DIVISOR = 20;
+  private static final double MIN_RECOVERY_FACTOR = 0.1;
 
-  /** The part of the lease that is left for suspending, and for renewals to reach every caller. */
-  private static final int SUSPENSION_MARGIN_DIVISOR = 5;
+  /** The end of a lease that is left for suspending, and for renewals to reach every caller. */
+  private static final double SUSPENSION_MARGIN_FACTOR = 0.4;
 
-  /** The part of a lease for which a link may stay lapsed while a renewal is expected. */
-  private static final int MAX_LAPSE_DIVISOR = 5;
+  /** How long a link may stay lapsed while a renewal is expected. */
+  private static final double MAX_LAPSE_FACTOR = 0.4;
 
-  /** A link that is suspended within so many leases of rejoining is unstable. */
-  private static final int STABLE_LEASE_COUNT = 5;
+  /** The longest gap between the leases of a grantor that is merely slow. */
+  private static final double MAX_ARRIVAL_GAP_FACTOR = 1.5;
+
+  /** A link is unstable for this long after it has rejoined. */
+  private static final double UNSTABLE_FACTOR = 10;
 
   enum State {
     /** No read has asked for a save, or none since the link was last idle. */
@@ -113,7 +117,7 @@ final class HolderLease {
 
   /** Call it when {@code lease} arrives. A backlog at the holder does not make a link late. */
   void recordArrival(Frame.Lease lease, long nowNs) {
-    if (!isOnTime(nowNs)) {
+    if (!canJoin(nowNs)) {
       lastLateNs = nowNs;
     }
     receivedDeadlineNs = Math.max(receivedDeadlineNs, lease.deadlinesNs()[0]);
@@ -122,7 +126,13 @@ final class HolderLease {
 
   /** Returns whether leases still arrive, however late. */
   boolean isArriving(long nowNs) {
-    return nowNs - lastArrivalNs < durationNs * 3 / 4;
+    return nowNs - lastArrivalNs < scaleTimeoutNs(MAX_ARRIVAL_GAP_FACTOR);
+  }
+
+  /** R9. The timeout scales with the grantor's lease, whose renewals may be less frequent. */
+  private long scaleTimeoutNs(double factor) {
+    LeaseSettings settings = manager.settings;
+    return (long) (factor * settings.linkTimeoutNs() / settings.leaseDurationNs() * durationNs);
   }
 
   void extend(Frame.Lease lease) {
@@ -166,26 +176,31 @@ final class HolderLease {
   }
 
   /**
+   * R9: returns whether the lease is long enough for the link to enter R5's minimum. Any lease of a
+   * store leader is: no other process can take its reads, and unsaved ones would keep it slow.
+   */
+  boolean canJoin(long nowNs) {
+    return position == null ? isOnTime(nowNs) : receivedDeadlineNs > nowNs;
+  }
+
+  /**
    * R20: returns whether a suspended link may enter R5's minimum again. It must have been on time
-   * for half a lease, unless it has been stable and will still be on time at its next renewal.
+   * for a link timeout, unless it has been stable and will still be on time at its next renewal.
    */
   boolean tryRejoin(long nowNs) {
     LeaseSettings settings = manager.settings;
     double renewalShare = (double) settings.getRenewalTimeoutNs() / settings.leaseDurationNs();
     boolean canRejoin =
-        (isOnTime(nowNs) && nowNs - lastLateNs >= durationNs / 2)
-            || (nowNs >= unstableEndNs && isOnTime(nowNs + (long) (durationNs * renewalShare)));
+        (canJoin(nowNs) && nowNs - lastLateNs >= scaleTimeoutNs(1))
+            || (nowNs >= unstableEndNs && canJoin(nowNs + (long) (durationNs * renewalShare)));
     if (canRejoin) {
-      unstableEndNs = nowNs + STABLE_LEASE_COUNT * durationNs;
+      unstableEndNs = nowNs + scaleTimeoutNs(UNSTABLE_FACTOR);
     }
     return canRejoin;
   }
 
-  /** R9. The timeout scales with the grantor's lease, whose renewals may be less frequent. */
   boolean isOnTime(long nowNs) {
-    LeaseSettings settings = manager.settings;
-    double requiredShare = 1 - (double) settings.linkTimeoutNs() / settings.leaseDurationNs();
-    return nowNs < graceEndNs || receivedDeadlineNs >= nowNs + (long) (durationNs * requiredShare);
+    return nowNs < graceEndNs || receivedDeadlineNs >= nowNs + durationNs - scaleTimeoutNs(1);
   }
 
   /** Returns whether a renewal is overdue. False for a peer that never sent a lease. */
@@ -206,11 +221,9 @@ final class HolderLease {
       deadlineNs = Math.min(deadlineNs, deadlines.getNs(Integer.numberOfTrailingZeros(mask)));
     }
     long marginNs =
-        isRenewalExpected
-            ? -durationNs / MAX_LAPSE_DIVISOR
-            : durationNs / SUSPENSION_MARGIN_DIVISOR;
+        scaleTimeoutNs(isRenewalExpected ? -MAX_LAPSE_FACTOR : SUSPENSION_MARGIN_FACTOR);
     return nowNs >= graceEndNs
-        && nowNs - stateStartNs > durationNs / MIN_RECOVERY_DIVISOR
+        && nowNs - stateStartNs > scaleTimeoutNs(MIN_RECOVERY_FACTOR)
         && deadlineNs < nowNs + marginNs;
   }
 

@@ -258,7 +258,7 @@ public final class HolderLink extends ProtocolLink {
     confirmPeer();
     long nowNs = manager.clock.getMonotonicNs();
     if (lease.getState() == State.AWAITING_LEASE || lease.getState() == State.LATE) {
-      boolean isCurrent = hasSuspendedEntries ? lease.tryRejoin(nowNs) : lease.isOnTime(nowNs);
+      boolean isCurrent = hasSuspendedEntries ? lease.tryRejoin(nowNs) : lease.canJoin(nowNs);
       lease.transitionTo(isCurrent ? State.CURRENT : State.LATE);
       // The previous sample may have waited for the connection, which shortens every deadline.
       sendClockSample();

@@ -15,7 +15,7 @@ final class HolderMonitor {
   private static final long NO_GRANT = -1;
 
   private final GrantorLink link;
-  private final LeaseSettings settings;
+  private final long pingIntervalNs;
   private long watchedGrantId = NO_GRANT;
   private long watchStartNs;
   private boolean isPingOutstanding;
@@ -27,12 +27,13 @@ final class HolderMonitor {
 
   HolderMonitor(GrantorLink link) {
     this.link = link;
-    this.settings = link.manager.settings;
+    this.pingIntervalNs = 2 * link.manager.settings.linkTimeoutNs();
   }
 
   /**
-   * Marks the holders that have been slow for two leases, if they are few and another is fast. If
-   * many are slow, the cause is congestion or the grantor, and more misses would make it worse.
+   * Marks the holders that have been slow for two ping intervals, if they are few and another is
+   * fast. If many are slow, the cause is congestion or the grantor, and more misses would make it
+   * worse.
    */
   static void updateOutliers(Collection<GrantorLink> links, long nowNs) {
     int slowCount = 0;
@@ -45,11 +46,11 @@ final class HolderMonitor {
       return;
     }
     for (GrantorLink link : links) {
-      long leaseNs = link.manager.settings.leaseDurationNs();
+      long intervalNs = link.monitor.pingIntervalNs;
       link.monitor.isOutlier =
           slowCount <= Math.max(1, links.size() / 8)
-              && nowNs < lastFastNs + leaseNs
-              && nowNs - link.monitor.slowStartNs >= 2 * leaseNs
+              && nowNs < lastFastNs + intervalNs
+              && nowNs - link.monitor.slowStartNs >= 2 * intervalNs
               && link.monitor.isSlow;
     }
     links.stream()
@@ -66,7 +67,7 @@ final class HolderMonitor {
 
   /** Returns whether frames do not seem to reach the holder, although its own may still arrive. */
   boolean isUnreachable(long nowNs) {
-    return isPingOutstanding && nowNs - pingSentNs > settings.leaseDurationNs();
+    return isPingOutstanding && nowNs - pingSentNs > pingIntervalNs;
   }
 
   void recordInvalidation(long grantId) {
@@ -103,7 +104,7 @@ final class HolderMonitor {
     return link.isLeased()
         && link.hasWireVersion(3)
         && !isPingOutstanding
-        && nowNs >= pingSentNs + settings.leaseDurationNs();
+        && nowNs >= pingSentNs + pingIntervalNs;
   }
 
   private void sendPing(long nowNs) {

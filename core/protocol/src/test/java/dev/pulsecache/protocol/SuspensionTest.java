@@ -126,6 +126,20 @@ class SuspensionTest {
   }
 
   @Test
+  void rowsAreReclaimedFromALeaderWhoseLeasesAreLate() {
+    ScriptedLink oldLeader = connectToLeader(1);
+    grantResult(PAGE, oldLeader.installEntry("row", 1, 0, ""));
+    advanceMs(1500);
+
+    var newLeader = new ScriptedLink(manager, SHARD);
+    newLeader.position = new StorePosition(2, 0);
+    newLeader.receiveLease(600);
+    advanceMs(20);
+
+    assertThat(newLeader.output.frames).hasAtLeastOneElementOfType(Frame.Reclaim.class);
+  }
+
+  @Test
   void scanThatAWriteBlocksDoesNotDelayTheRetirement() {
     manager.save(
         PAGE,
