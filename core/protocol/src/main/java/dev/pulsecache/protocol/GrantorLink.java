@@ -78,7 +78,7 @@ public final class GrantorLink extends ProtocolLink {
     send(new Frame.UnsavedResponse(request.requestId(), outcome.status(), outcome.body(), reason));
   }
 
-  private long addGrant(CachedResponse result) {
+  long addGrant(CachedResponse result) {
     int grant = allocateGrant(result.height);
     manager.grantor.attachGrant(grant, result.slot);
     return manager.grantor.grants.getId(grant);

@@ -221,8 +221,20 @@ public final class OriginManager extends Manager {
     return log.getState().isUnchangedSince(position, key)
             && blockedKeys.find(key).isEmpty()
             && (revokedKeys == null || !revokedKeys.test(key))
-        ? reclaimedGrants.addGrant(link, key)
+        ? addReclaimedGrant(link, position, key)
         : Frame.Reclaimed.REFUSED;
+  }
+
+  private long addReclaimedGrant(GrantorLink link, StorePosition position, byte[] key) {
+    if (position.termId() == log.getTermId()) {
+      // Within one term, the results of the old link's grants may still fill the budget.
+      var _ = reclaim(2);
+      CachedResponse result = grantor.results.find(new CallKey(KEY, key));
+      if (result != null && result.isValid() && tryReserve(GrantTable.RECORD_BYTES, 0)) {
+        return link.addGrant(result);
+      }
+    }
+    return reclaimedGrants.addGrant(link, key);
   }
 
   /** Returns the slot of the result that a reclaimed grant joins. Its memory has been reserved. */

@@ -6,6 +6,8 @@ import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Creating a result costs ten times as much as a grant, and the holders have less than a lease.
  * So a reclaim only records the key, and results are created in the background once every holder
  * has finished. A barrier first creates those of its own keys. The memory for a result is reserved
- * with the grant.
+ * with its first grant.
  */
 final class ReclaimedGrants implements WorkQueue.Task {
   private static final int STEPS_PER_RESULT = 16;
@@ -30,6 +32,9 @@ final class ReclaimedGrants implements WorkQueue.Task {
   private final LongArrayList grantIds = new LongArrayList();
   private final IntArrayList linkIds = new IntArrayList();
   private final IntArrayList previousIndexes = new IntArrayList();
+
+  /** The first element of each key, which has reserved the memory for its result. */
+  private final BitSet reservingIndexes = new BitSet();
 
   /** The heads of the chains of elements whose keys have one hash. */
   private final Int2IntOpenHashMap lastIndexesByHash = new Int2IntOpenHashMap();
@@ -48,8 +53,11 @@ final class ReclaimedGrants implements WorkQueue.Task {
 
   /** Returns the id of a new grant of {@code key}, or {@link Frame.Reclaimed#REFUSED}. */
   long addGrant(GrantorLink link, byte[] key) {
-    int recordBytes = ResponseTable.getRecordBytes(key);
-    if (!manager.budget.hasDependencyCapacity(recordBytes + GrantTable.RECORD_BYTES)) {
+    int hash = computeHash(key);
+    int previousIndex = lastIndexesByHash.get(hash);
+    boolean isReserved = previousIndex != NONE && Arrays.equals(keys.get(previousIndex), key);
+    int recordBytes = isReserved ? 0 : ResponseTable.getRecordBytes(key);
+    if (!manager.tryReserve(recordBytes + GrantTable.RECORD_BYTES, 0)) {
       return Frame.Reclaimed.REFUSED;
     }
     if (keys.isEmpty()) {
@@ -57,7 +65,8 @@ final class ReclaimedGrants implements WorkQueue.Task {
     }
     reserveBytes(recordBytes);
     long grantId = grantor.grants.getId(link.allocateGrant(0));
-    previousIndexes.add(lastIndexesByHash.put(computeHash(key), keys.size()));
+    previousIndexes.add(lastIndexesByHash.put(hash, keys.size()));
+    reservingIndexes.set(keys.size(), !isReserved);
     keys.add(key);
     grantIds.add(grantId);
     linkIds.add(link.id);
@@ -80,7 +89,10 @@ final class ReclaimedGrants implements WorkQueue.Task {
   public int run(int stepLimit) {
     int endIndex = Math.min(keys.size(), nextIndex + Math.ceilDiv(stepLimit, STEPS_PER_RESULT));
     while (nextIndex < endIndex) {
-      attachGrant(nextIndex++);
+      byte[] key = keys.get(nextIndex++);
+      if (key != null) {
+        attachGrants(key);
+      }
     }
     if (nextIndex < keys.size()) {
       return stepLimit;
@@ -102,7 +114,7 @@ final class ReclaimedGrants implements WorkQueue.Task {
   private void attachGrant(int index) {
     byte[] key = keys.set(index, null);
     if (key != null) {
-      reserveBytes(-ResponseTable.getRecordBytes(key));
+      reserveBytes(reservingIndexes.get(index) ? -ResponseTable.getRecordBytes(key) : 0);
       int grant = grantor.grants.find(grantIds.getLong(index), linkIds.getInt(index));
       if (grant != NONE) {
         grantor.attachGrant(grant, resultFactory.applyAsInt(key));

@@ -1,0 +1,60 @@
+package dev.pulsecache.protocol;
+
+import static dev.pulsecache.protocol.TestChain.createKey;
+import static dev.pulsecache.protocol.TestChain.createRequest;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Keys that fit a leader's budget before a failure are all reclaimed after it (R17). */
+class ReclaimBudgetTest {
+  private static final List<CallKey> KEYS =
+      IntStream.range(1000, 2000).mapToObj(index -> createKey("row" + index)).toList();
+
+  private final ScriptedLog log = new ScriptedLog();
+  private final OriginManager origin =
+      new OriginManager(
+          new ManualClock(), LeaseSettings.DEFAULT, new MemoryLimits(0, 350_000), log);
+  private final TestChain.Pipe toHolders = new TestChain.Pipe();
+
+  @Test
+  void keyOfSeveralHoldersCountsOnce() {
+    for (int linkId = 0; linkId < 3; linkId++) {
+      assertAllReclaimed(openLink(linkId));
+    }
+  }
+
+  @Test
+  void keyThatIsStillGrantedOnTheOldLinkCountsOnce() {
+    GrantorLink oldLink = openLink(0);
+    for (CallKey key : KEYS) {
+      origin.read(oldLink, createRequest(key), key.getArgument(), () -> new byte[0]);
+      origin.runPendingWork();
+    }
+    oldLink.onClosed();
+
+    assertAllReclaimed(openLink(1));
+  }
+
+  private GrantorLink openLink(long linkId) {
+    GrantorLink link = origin.openGrantorLink(toHolders, "holder");
+    link.receive(new Frame.Identify(linkId));
+    link.receive(new Frame.ClockSample(0));
+    return link;
+  }
+
+  private void assertAllReclaimed(GrantorLink link) {
+    toHolders.frames.clear();
+    origin.reclaim(link, new Frame.Reclaim(log.state.getPosition(), KEYS), _ -> true);
+    while (toHolders.frames.stream().noneMatch(Frame.Reclaimed.class::isInstance)) {
+      origin.runPendingWork(1);
+    }
+    toHolders.frames.removeIf(Frame.Lease.class::isInstance);
+
+    assertThat(((Frame.Reclaimed) toHolders.frames.getLast()).grantIds())
+        .doesNotContain(Frame.Reclaimed.REFUSED);
+    TableInvariants.checkTables(origin);
+  }
+}
