@@ -3,7 +3,9 @@ package dev.pulsecache.protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
@@ -191,6 +193,22 @@ class OriginRaceTest {
     assertThat(reclaimRow(log.state.getPosition())).isEqualTo(Frame.Reclaimed.REFUSED);
     origin.endRevocation();
     assertThat(readRow()).isInstanceOf(Frame.SavedResponse.class);
+  }
+
+  @Test
+  void revocationByFilterFindsTheLastOfManyReclaimedGrants() {
+    startServing(0);
+    reclaimRow(new StorePosition(99, 0)); // Registers the link.
+    List<CallKey> calls = new ArrayList<>(Collections.nCopies(1000, TestChain.createKey("other")));
+    calls.add(KEY);
+    origin.reclaim(holder, new Frame.Reclaim(log.state.getPosition(), calls), _ -> true);
+    origin.runPendingWork(1);
+    var isRevoked = new AtomicBoolean();
+
+    origin.beginRevocation(key -> Arrays.equals(key, KEY.getArgument()), () -> isRevoked.set(true));
+    while (origin.runPendingWork()) {}
+
+    assertThat(isRevoked).isFalse();
   }
 
   @Test

@@ -137,6 +137,7 @@ final class Client {
     if (!(frame instanceof Frame.Response response)) {
       cluster.coverage.incrementIf(frame instanceof Frame.Suspend, Path.SUSPEND_FRAME);
       cluster.coverage.incrementIf(frame instanceof Frame.Resume, Path.RESUME_FRAME);
+      cluster.coverage.incrementIf(frame instanceof Frame.Ping, Path.PINGED_HOLDER);
       link.receive(frame);
       return;
     }

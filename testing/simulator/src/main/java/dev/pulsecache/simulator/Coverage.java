@@ -51,6 +51,7 @@ final class Coverage {
     /** A response that had been stale became servable again, after a write restored its input. */
     SERVABLE_AFTER_REVERTED_WRITE,
     VERSION_2_LINK,
+    PINGED_HOLDER,
     COMMIT_BEFORE_INHERITED_WAIT,
     RERUN,
     UNCHANGED_RERUN,

@@ -5,6 +5,7 @@ import static dev.pulsecache.simulator.environment.Scheduler.SECOND_NS;
 
 import dev.pulsecache.protocol.LeaseSettings;
 import dev.pulsecache.simulator.environment.SeededRandom;
+import dev.pulsecache.simulator.model.StoreRead;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -25,7 +26,8 @@ final class FaultInjector {
     WALL_CLOCK_STEP,
     LEADER_CRASH,
     LEADER_FLAPPING,
-    HANDOVER
+    HANDOVER,
+    BULK_REVOCATION
   }
 
   private static final long MAX_FOLLOW_UP_DELAY_NS = 1500 * MILLISECOND_NS;
@@ -103,6 +105,13 @@ final class FaultInjector {
         for (int count = random.nextInt(1, 4); count > 0; count--) {
           long delayNs = cluster.nextDelayNs(durationNs);
           cluster.scheduler.schedule(delayNs, () -> shard.electLeader(durationNs - delayNs));
+        }
+      }
+      case BULK_REVOCATION -> {
+        StoreRead row = random.nextElement(cluster.graph.getRows());
+        Leadership leadership = cluster.shards.get(row.getShardIndex()).getLeader().leadership;
+        if (leadership != null) {
+          leadership.revokeByFilter(row);
         }
       }
       case HANDOVER -> {

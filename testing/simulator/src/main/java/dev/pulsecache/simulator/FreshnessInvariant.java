@@ -12,6 +12,7 @@ import dev.pulsecache.simulator.model.Call;
 import dev.pulsecache.simulator.model.CallGraph;
 import dev.pulsecache.simulator.model.RowUpdate;
 import dev.pulsecache.simulator.model.Snapshot;
+import dev.pulsecache.simulator.model.StoreRead;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -114,6 +115,22 @@ final class FreshnessInvariant {
             tracked.call().key(),
             tracked.body().value(),
             getCommittedState().getValue(tracked.call()));
+      }
+    }
+  }
+
+  /** Checks that a write of {@code row} without a barrier would leave nothing stale servable. */
+  void checkRowIsUnused(StoreRead row) {
+    Snapshot state = getCommittedState();
+    Snapshot nextState = state.withUpdates(List.of(new RowUpdate(row, state.getValue(row) + 1001)));
+    for (TrackedResponse tracked : responses) {
+      if (tracked.isServable() && tracked.body().value() != nextState.getValue(tracked.call())) {
+        throw new InvariantViolation(
+            FRESHNESS,
+            "%s can serve %s after the revocation of %s",
+            tracked.process(),
+            tracked.call().key(),
+            row.key());
       }
     }
   }

@@ -18,6 +18,7 @@ import dev.pulsecache.simulator.model.Body;
 import dev.pulsecache.simulator.model.RowUpdate;
 import dev.pulsecache.simulator.model.Snapshot;
 import dev.pulsecache.simulator.model.StoreRead;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -126,6 +127,7 @@ final class Leadership implements OriginLog {
   private final long inheritedWaitEndNs;
   private Snapshot appliedState;
   private int pendingWriteCount;
+  private boolean isRevokingByFilter;
 
   Leadership(
       Cluster cluster, StoreReplica replica, int term, Snapshot state, OriginState originState) {
@@ -227,8 +229,28 @@ final class Leadership implements OriginLog {
         });
   }
 
+  /** Revokes {@code row} as before its move to another shard, which could then write it. */
+  void revokeByFilter(StoreRead row) {
+    if (isRevokingByFilter) {
+      return;
+    }
+    isRevokingByFilter = true;
+    Runnable onRevoked =
+        () -> {
+          if (shard.isCurrentTerm(term)) {
+            cluster.freshness.checkRowIsUnused(row);
+          }
+          manager.endRevocation();
+          isRevokingByFilter = false;
+        };
+    loop.schedule(
+        0,
+        () ->
+            manager.beginRevocation(key -> Arrays.equals(key, row.key().getArgument()), onRevoked));
+  }
+
   int getPendingWriteCount() {
-    return pendingWriteCount;
+    return pendingWriteCount + (isRevokingByFilter ? 1 : 0);
   }
 
   /** Hands over to a successor whose election takes at least {@code electionNs}. */

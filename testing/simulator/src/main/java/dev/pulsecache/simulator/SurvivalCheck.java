@@ -25,8 +25,11 @@ final class SurvivalCheck {
     Outage outage = injector.selectOutage();
     long durationNs = injector.selectDurationNs();
     List<ServiceCall> unchangedCalls = new ArrayList<>(cachedCalls);
-    // No read follows, since it would hide a loss, so the leases must not end as idle (R19).
-    cluster.getInstances().forEach(instance -> instance.manager.setIdleTimeout(Long.MAX_VALUE));
+    // No read follows, since it would hide a loss, so idle leases restart and do not end (R19).
+    for (ServiceInstance instance : cluster.getInstances()) {
+      instance.manager.setIdleTimeout(Long.MAX_VALUE);
+      instance.manager.awaitRenewal(cluster.graph.getRows().getFirst().key(), _ -> {});
+    }
 
     injector.injectOutage(outage, durationNs);
     // A successor that has restored a snapshot taken after a write may refuse every key (R17).
