@@ -1,0 +1,84 @@
+# Verifying results that outlast their lease
+
+## Problem
+
+Until R20, a response that had stopped being servable for a late link was revoked, and stayed so. Now it can be stale for many seconds
+and then be served again. The simulator's faults lasted at most two leases and rarely began on full caches, and its checks could not tell
+a result that survived from one that was computed again. The models, the checks and the review here are model-made, separately from
+the implementation.
+
+## The simulator
+
+A second scenario was added, so that the first keeps its distribution of short faults. Its survival check fills every cache, injects one
+outage, sends no read, and requires every result whose rows were not written.
+
+| Code | Of 3,000 seeds, failed |
+|---|--:|
+| Revocation for a late link (`e747cd8`) | 918 |
+| Leases lapse for a late store link (`55f77c6`) | 410 |
+| `SUSPEND` and `RESUME`, first version | 1 |
+
+Only the half of the seeds with ample budgets runs that check. The first 20 failures of each run were read, and all were lost results.
+In the last one, a stall outlasted the retention time of a 0.5 s lease, then 7.5 s, and a resent call got a fallback for a caught error.
+
+## Findings
+
+No stale read was found in the code. These came from the rules, the review and the seeds:
+
+- **`RESUME` follows the earlier `SUSPEND` of other grants too.** A late link's guards stay active, so a caller can hold a stale guard under a
+  lease. When the link recovers, the guard is invalidated or suspended by its grantor, and the page resumes. The rule named only
+  `INVALIDATE`. Spin found the other case after 4.4 million states; the code already sent the frames in that order.
+- **A one-way fault kept writes waiting.** Once holders stopped closing silent links, a holder that received nothing went on sending
+  clock samples, so its grantor went on renewing for 30 s. Found by review; R21 ends it.
+- **A callee that is short of memory was called for 30 s.** It evicts the input before each save, so every resent call came back
+  `INVALIDATED`, which counted as transient (4 of 50,000 seeds).
+- **An audit could raise a false alarm** if a row changed and changed back during a lapse. Found by reasoning; without the fix, 4 of 400 seeds
+  now violate the audit invariant.
+- **No epoch per record is needed.** Deadlines never decrease, so a response without guards was servable when its stamp was read. With
+  guards, reading all stamps twice is not enough, and one counter of resumptions per table is (`hit.pml`).
+- **Suspension permits nothing early.** Replacing a suspended entry without R6, or retiring a link because all its entries are suspended,
+  yields a stale value: the caller may not have received `SUSPEND` yet.
+
+## Keeping the searches small
+
+Lapsing leases needed only one new step, `RETIRE` after the last deadline, because the models have no timers. Suspension was expensive:
+
+| Version | Chain, no fault | Chain, early cutoff with 3 values |
+|---|--:|--:|
+| A link is suspended, and each result resumes, at any step | 423,517 | unfinished at 3.1 million |
+| Flags on entries, as implemented | 487,973 | not run |
+| The same without evictions | 422,771 | unfinished at 2.7 million |
+| A link is suspended only in the step in which a lease limit passes it | 35,985 | 629,597 |
+
+The wrong guess was that evictions multiplied the states. It was the queues of `SUSPEND` and `RESUME` frames under expired leases. Such a pair
+only disables steps in between; that argument is reasoned, not machine-checked. Two weakened variants that failed before this reduction
+no longer do (resuming outside R5's minimum, and a `RESUME` that clears both flags), so they exist only as mutants of the code.
+
+## What random schedules miss
+
+| Clause removed | Of 400 outage seeds, failed |
+|---|--:|
+| A hit checks suspension | 157 |
+| A link resumes only in R5's minimum | 67 |
+| Each cause has its own flag | 35 |
+| A link resumes only under R6 | 8 |
+| Kept entries are suspended | 4 |
+| A suspended result gets no grant | 0 |
+| `SUSPEND` and `RESUME` are applied in order | 0 |
+| A reclaim passes R6 | 0 |
+| A silent link stays registered during its lease, and is registered again before the next | 0 |
+
+Clean seeds say little about the last four, so `SuspensionRaceTest`, `SilenceRaceTest` and `SilentLinkTest` script them.
+
+## Checks that were wrong
+
+- **Seed 918400** had exceeded the 4 s for recovery, and the bound had been raised. The cause on record, a leader that keeps the links it has
+  waited out, was not in the trace. Each holder looked for the successor once, less than a millisecond before it led, and never again. The search
+  is now repeated and the bound is 4 s. Any new frame changes what a seed generates, so `HandoverRecoveryTest` scripts the schedule; it fails
+  with a single search.
+- **The leak check** gave a cascade of releases 16 s, at a second per level, but a release can wait 2 s. One graph of 12,000 was still
+  releasing. The check now fails as soon as the number of grants has not fallen for 2.25 s.
+- **The survival check** failed once in 50,000 seeds on an instance whose leases had ended as idle just before. It now restarts them.
+- **Lincheck** passed without the counter of resumptions while the entry was suspended in the scenario's initial part, on the class of the other
+  scenarios. It never switched threads between the two stamps; the cause was not found. With a class whose constructor suspends the entry, it finds the
+  race in seconds. Only the mutant showed that the first test checked nothing.
