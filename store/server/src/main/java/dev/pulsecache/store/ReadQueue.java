@@ -15,6 +15,16 @@ final class ReadQueue {
   static final long TIME_SLICE_NS = 5_000_000;
   static final long MAX_DELAY_NS = 500_000_000;
 
+  /** The same for a read that is not {@linkplain Read#isSheddable sheddable} earlier. */
+  private static final long MAX_EXEMPT_DELAY_NS = 2 * MAX_DELAY_NS;
+
+  /**
+   * While reads wait, they get this share of the time of the loop's other work, such as reclaims.
+   */
+  private static final double MIN_TIME_SHARE = 0.5;
+
+  private static final long MAX_TIME_SLICE_NS = 10 * TIME_SLICE_NS;
+
   /** It is either evaluated or shed, unless the term ends first. */
   interface Read {
     void evaluateRead();
@@ -30,6 +40,8 @@ final class ReadQueue {
 
   private final Clock clock;
   private final Queue<QueuedRead> reads = new ArrayDeque<>();
+
+  private long lastSliceEndNs = Long.MIN_VALUE;
 
   ReadQueue(Clock clock) {
     this.clock = clock;
@@ -49,12 +61,17 @@ final class ReadQueue {
       return false;
     }
     long startNs = clock.getMonotonicNs();
+    long otherWorkNs = startNs - Math.max(lastSliceEndNs, reads.element().arrivalNs);
+    long sliceNs =
+        Math.clamp((long) (MIN_TIME_SHARE * otherWorkNs), TIME_SLICE_NS, MAX_TIME_SLICE_NS);
     for (long nowNs = startNs; !reads.isEmpty(); nowNs = clock.getMonotonicNs()) {
-      if (isCongested && getDelayNs(nowNs) > MAX_DELAY_NS && reads.element().read.isSheddable()) {
+      long maxDelayNs = reads.element().read.isSheddable() ? MAX_DELAY_NS : MAX_EXEMPT_DELAY_NS;
+      if (isCongested && getDelayNs(nowNs) > maxDelayNs) {
         reads.remove().read.shedRead();
-      } else if (nowNs - startNs < TIME_SLICE_NS) {
+      } else if (nowNs - startNs < sliceNs) {
         reads.remove().read.evaluateRead();
       } else {
+        lastSliceEndNs = nowNs;
         return true;
       }
     }

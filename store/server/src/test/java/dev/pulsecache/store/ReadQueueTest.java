@@ -29,6 +29,16 @@ final class ReadQueueTest implements Clock {
   }
 
   @Test
+  void timeSliceGrowsWithTheOtherWorkOfTheLoop() {
+    addReads("a", "b", "c", "d", "e");
+    nowNs += 4 * TIME_SLICE_NS;
+
+    assertThat(queue.runTimeSlice(true)).isTrue();
+
+    assertThat(evaluatedKeys).containsExactly("a", "b", "c", "d");
+  }
+
+  @Test
   void shedsOnlyOverdueReads() {
     addReads("a", "b", "c");
     nowNs += MAX_DELAY_NS + 1;

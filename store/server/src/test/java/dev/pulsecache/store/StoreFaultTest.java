@@ -106,6 +106,20 @@ final class StoreFaultTest {
   @Test
   void shedsAReadBacklogAndKeepsServing() {
     cluster = TestApplication.startCluster(directory, 1, TestApplication.LONG_LEASE);
+    var keys = LongStream.range(0, 2000).mapToObj(index -> SLOW_ROWS.getKey(index)).toList();
+
+    assertThatThrownBy(() -> cluster.evaluate(READER, context -> context.getStore().getAll(keys)))
+        .isInstanceOfSatisfying(
+            ServiceException.class,
+            failure -> assertThat(failure.getKind()).isEqualTo(ServiceException.Kind.OVERLOADED));
+
+    assertThat(cluster.call(WRITER, INCREMENT, "key")).isOne();
+    assertThat(cluster.call(READER, GET, "key")).isOne();
+  }
+
+  @Test
+  void shedsLaterRequestsBeforeTheOneThatBeganABacklog() {
+    cluster = TestApplication.startCluster(directory, 1, TestApplication.LONG_LEASE);
     List<CompletableFuture<?>> bulkReads = new ArrayList<>();
 
     // Each read takes the leader 500 ms, and a new one arrives every 200 ms.
