@@ -65,7 +65,9 @@ public final class PulseProcess implements AutoCloseable {
           };
       host.addCloseAction(role::close);
       if (role instanceof ReplicaRole) {
-        host.addCloseAction(LeaderWarmUp.startInBackground(host.createNodeOptions())::interrupt);
+        host.addCloseAction(
+            LeaderWarmUp.startInBackground(host.createNodeOptions().withClock(options.clock()))
+                ::interrupt);
       }
       var process = new PulseProcess(host, role, processConfig.adminAddress());
       options.startListener().accept(process);

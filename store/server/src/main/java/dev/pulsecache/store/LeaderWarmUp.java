@@ -72,7 +72,8 @@ public final class LeaderWarmUp {
   /**
    * Runs the warm-up once, later, on the returned thread. An interrupt ends it.
    *
-   * @param options those of the replica, so that the port has the same TLS settings
+   * @param options those of the replica, so that the port has the same TLS settings, and the
+   *     compiler sees the same classes
    */
   public static Thread startInBackground(NodeOptions options) {
     return Thread.ofPlatform()
