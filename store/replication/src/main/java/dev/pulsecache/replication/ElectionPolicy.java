@@ -48,6 +48,11 @@ public final class ElectionPolicy {
   /** The ticks since the last heartbeat in which the other followers were silent too. */
   private int isolatedTickCount;
 
+  /** The last leader that this replica followed, and the last that timed out, until it is heard. */
+  private @Nullable PeerState lastLeader;
+
+  private @Nullable PeerState replacedLeader;
+  private long replacementTick = -FACTOR_DECAY_TICKS;
   private int timeoutFactor = 1;
   private long factorDecayTick;
 
@@ -79,15 +84,25 @@ public final class ElectionPolicy {
       leaderTerm = term;
       // A crash or a handover ends a term before either count has grown.
       if (Math.max(silentTickCount, slowTickCount) > DELAY_TICKS) {
-        setTimeoutFactor(Math.min(timeoutFactor + 1, MAX_TIMEOUT_FACTOR));
+        replacedLeader = lastLeader;
+        replacementTick = tickCount;
       }
+      lastLeader = leader;
       recordLargeTransfer();
     }
   }
 
   /** Records a Raft message of any type. */
   public void recordMessage(String peerId) {
-    getPeer(peerId).lastMessageTick = tickCount;
+    PeerState peer = getPeer(peerId);
+    if (peer.equals(replacedLeader)) {
+      replacedLeader = null;
+      // The longest timeout would not have saved a leader that was paused for longer.
+      if (isHeardWithin(peer, MAX_TIMEOUT_FACTOR * LEADER_TIMEOUT_TICKS)) {
+        setTimeoutFactor(Math.min(timeoutFactor + 1, MAX_TIMEOUT_FACTOR));
+      }
+    }
+    peer.lastMessageTick = tickCount;
   }
 
   public void recordPong(String peerId, long pingTick) {
@@ -138,7 +153,12 @@ public final class ElectionPolicy {
     return tickCount - peer.lastAnsweredPingTick < DELAY_TICKS;
   }
 
-  /** Returns the factor on all election timeouts: above 1 if a leader has timed out recently. */
+  /** Returns whether a silent or slow leader was replaced recently. */
+  public boolean hasRecentTimeout() {
+    return tickCount - replacementTick < FACTOR_DECAY_TICKS;
+  }
+
+  /** Returns the factor on election timeouts: above 1 if a live leader was replaced recently. */
   public int getTimeoutFactor() {
     return timeoutFactor;
   }

@@ -41,13 +41,24 @@ class ElectionPolicyTest {
   }
 
   @Test
-  void timeoutGrowsWithEachReplacementAndDecays() {
+  void timeoutGrowsWithEachReplacementOfALiveLeaderAndDecays() {
     for (int expectedTickCount : List.of(6, 12, 18, 18)) {
       assertThat(countTicksUntilElection(SILENT, 0, 100)).isEqualTo(expectedTickCount);
       startTerm();
     }
 
     assertThat(countTicksUntilElection(0, 0, 1200)).isEqualTo(NEVER);
+    assertThat(countTicksUntilElection(SILENT, 0, 100)).isEqualTo(6);
+  }
+
+  @Test
+  void longPauseLeavesTheTimeoutUnchanged() {
+    assertThat(countTicksUntilElection(SILENT, 0, 100)).isEqualTo(6);
+    policy.recordLeader("local", ++term);
+    assertThat(countTicksUntilElection(SILENT, 0, 20)).isEqualTo(NEVER);
+    startTerm();
+
+    assertThat(policy.hasRecentTimeout()).isTrue();
     assertThat(countTicksUntilElection(SILENT, 0, 100)).isEqualTo(6);
   }
 

@@ -199,7 +199,7 @@ public final class RaftReplica implements ReplicatedLog {
 
   @Override
   public boolean hasRecentLeaderTimeout() {
-    return policy.getTimeoutFactor() > 1;
+    return policy.hasRecentTimeout();
   }
 
   @Override
