@@ -132,6 +132,11 @@ public final class ElectionPolicy {
     return leader != null && slowTickCount >= getLeaderTimeoutTicks();
   }
 
+  /** Returns whether the leader is silent or slow at present, whatever the cause. */
+  public boolean isLeaderDelayed() {
+    return leader != null && !isResponsive(leader);
+  }
+
   /** Returns whether this replica has heard from a majority lately. */
   public boolean hasQuorum() {
     return formsMajority(peer -> isHeardWithin(peer, QUORUM_TIMEOUT_TICKS));

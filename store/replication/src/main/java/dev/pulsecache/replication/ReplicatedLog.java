@@ -104,6 +104,13 @@ public interface ReplicatedLog extends AutoCloseable {
   @Nullable String getLeaderId();
 
   /**
+   * Returns whether the last known leader is a peer that answers this replica late, or not at all.
+   */
+  default boolean isLeaderDelayed() {
+    return false;
+  }
+
+  /**
    * Returns whether this replica has caught up, may vote, hears from a majority and knows a leader.
    * Thread-safe.
    */

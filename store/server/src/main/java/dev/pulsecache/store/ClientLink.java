@@ -83,7 +83,7 @@ final class ClientLink implements LinkListener {
       String message = "this replica serves " + shard + "; check store.shards in the cluster file";
       sendReply(requestId, WriteReply.createError(Status.UNKNOWN_ENDPOINT, message));
     } else if (attachment == null) {
-      sendReply(requestId, WriteReply.createError(Status.NOT_LEADER, replica.getLeaderHint()));
+      sendReply(requestId, WriteReply.createError(Status.NOT_LEADER, replica.getRedirectHint()));
     } else if (Shard.isProbe(request)) {
       // A read would register the link, and a successor's writes would wait for it (R10).
       Status status = attachment.term.isServing() ? Status.OK : Status.NOT_LEADER;

@@ -100,7 +100,7 @@ final class Relays {
       } else if (relay == null) {
         local.onFrame(request);
       } else {
-        byte[] hint = replica.getLeaderHint().getBytes(UTF_8);
+        byte[] hint = replica.getRedirectHint().getBytes(UTF_8);
         link.send(
             new Frame.UnsavedResponse(
                 request.requestId(), Status.NOT_LEADER, hint, UnsavedReason.ERROR));

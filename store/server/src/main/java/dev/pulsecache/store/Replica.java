@@ -194,6 +194,11 @@ final class Replica implements StateMachine {
     return log == null ? "" : requireNonNullElse(log.getLeaderId(), "");
   }
 
+  /** Names no leader that is late for this replica too, so that clients do not ask for a relay. */
+  String getRedirectHint() {
+    return log != null && log.isLeaderDelayed() ? "" : getLeaderHint();
+  }
+
   List<AwaitedHolder> listAwaitedHolders() {
     return leaderTerm == null
         ? List.of()

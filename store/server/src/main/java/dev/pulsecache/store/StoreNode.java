@@ -39,7 +39,7 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
   private final int shardIndex;
   private final Replica replica;
   private final ReplicatedLog log;
-  private final Transport transport;
+  final Transport transport;
   private final Relays relays;
   private final BackupViews backupViews;
   private final ElectionWait electionWait;

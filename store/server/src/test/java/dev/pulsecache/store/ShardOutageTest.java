@@ -84,6 +84,24 @@ final class ShardOutageTest {
   }
 
   @Test
+  void pausedLeaderIsNotReachedThroughAFollower() {
+    var resumption = new CompletableFuture<Void>();
+    cluster.getLoop(followerIds.getFirst()).execute(resumption::join);
+    cluster.getLoop(cluster.awaitLeaderId(0)).execute(resumption::join);
+    try {
+      var _ = startReads();
+      // The answer to the first probe would have been followed by a relayed one.
+      StoreNode follower = cluster.getReplica(followerIds.getLast());
+      long initialFrameCount = readCounter(follower, "pulse.link.sent.frames");
+      waitUntil(() -> readCounter(follower, "pulse.link.sent.frames") >= initialFrameCount + 2);
+
+      assertThat(follower.transport.getStatistics().getSentRequestCount()).isZero();
+    } finally {
+      resumption.complete(null);
+    }
+  }
+
+  @Test
   void writeWhoseAttemptsWereAllRefusedHasAKnownOutcome() {
     String leaderId = cluster.awaitLeaderId(0);
     cluster

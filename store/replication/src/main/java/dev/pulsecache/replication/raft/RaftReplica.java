@@ -226,6 +226,11 @@ public final class RaftReplica implements ReplicatedLog {
   }
 
   @Override
+  public boolean isLeaderDelayed() {
+    return policy.isLeaderDelayed();
+  }
+
+  @Override
   public boolean isReady() {
     return transport.getGate().isRecovered()
         && hasQuorum
