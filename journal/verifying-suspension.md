@@ -31,7 +31,7 @@ No stale read was found in the code. These came from the rules, the review and t
 - **A one-way fault kept writes waiting.** Once holders stopped closing silent links, a holder that received nothing went on sending
   clock samples, so its grantor went on renewing for 30 s. Found by review; R21 ends it.
 - **A callee that is short of memory was called for 30 s.** It evicts the input before each save, so every resent call came back
-  `INVALIDATED`, which counted as transient (4 of 50,000 seeds).
+  `INVALIDATED`, which counted as transient (4 of 50,000 seeds). That answer now ends the attempts from the sixth on.
 - **An audit could raise a false alarm** if a row changed and changed back during a lapse. Found by reasoning; without the fix, 4 of 400 seeds
   now violate the audit invariant.
 - **No epoch per record is needed.** Deadlines never decrease, so a response without guards was servable when its stamp was read. With

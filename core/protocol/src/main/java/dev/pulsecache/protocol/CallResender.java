@@ -31,11 +31,10 @@ final class CallResender {
 
   /** A write barrier is not among them, because it may be waiting for this very entry (R18). */
   private static final Set<UnsavedReason> TRANSIENT_REASONS =
-      Set.of(
-          UnsavedReason.ERROR,
-          UnsavedReason.NOT_REQUESTED,
-          UnsavedReason.INVALIDATED,
-          UnsavedReason.LEASE_BEHIND);
+      Set.of(UnsavedReason.ERROR, UnsavedReason.NOT_REQUESTED, UnsavedReason.LEASE_BEHIND);
+
+  /** A callee that is short of memory may evict an input before every save. */
+  private static final int MAX_INVALIDATED_ATTEMPT_COUNT = 6;
 
   private static final long SENT = -1;
 
@@ -156,7 +155,9 @@ final class CallResender {
     }
     window.release();
     int entry = findValidEntry(grantId);
-    if (TRANSIENT_REASONS.contains(((Outcome.Unsaved) outcome).reason())) {
+    UnsavedReason reason = ((Outcome.Unsaved) outcome).reason();
+    if (TRANSIENT_REASONS.contains(reason)
+        || (reason == UnsavedReason.INVALIDATED && attemptCount < MAX_INVALIDATED_ATTEMPT_COUNT)) {
       window.recordFailure(nowNs);
       scheduleRetry(grantId, attemptCount);
     } else if (entry != NONE) {

@@ -10,7 +10,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** The safety clauses of R20 that random schedules rarely exercise. Each test detects a mutant. */
+/** The clauses of R20 that random schedules rarely exercise. Each test detects a mutant. */
 class SuspensionRaceTest {
   private static final CallKey PAGE = createKey("page");
   private static final CallKey SHARD = createKey("leader");
@@ -213,6 +213,23 @@ class SuspensionRaceTest {
     advanceMs(40);
 
     assertThat(manager.findResult(PAGE)).isNotNull();
+  }
+
+  @Test
+  void callThatIsInvalidatedEveryTimeIsNotResentForTheRetentionTime() {
+    var page = (CachedResponse) savePage(installPrice(callee));
+    var answer = new Outcome.Unsaved(Status.OK, BODY, UnsavedReason.INVALIDATED);
+    manager.setResender(
+        resend -> {
+          resends.add(resend);
+          resend.listener().accept(answer);
+        });
+
+    callee.link.onClosed();
+    advanceMs(2000);
+
+    assertThat(resends).hasSizeGreaterThan(1);
+    assertThat(page.isValid()).isFalse();
   }
 
   /** The price may have changed and changed back while the lease had lapsed. */
