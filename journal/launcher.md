@@ -47,5 +47,7 @@ replicas back on their old disks. Raft cannot help: three empty or three old dis
 - Modification times cannot rank two directories, because `cp -r` renews them. The record lists each replica's directories in the order
   in which it ran in them. A directory is recorded only after it was initialized, so a failed first start blocks nothing.
 - The check is per shard, so replacing one disk needs no flag.
-- `pulse run` has no record, and a first start must create its directory, so it only logs a warning. A separate format command, as
-  TigerBeetle has, would close that gap and break every released deployment script.
+- `pulse run` applies the same check to a state directory's file. With any other file it has no record, and a first start must create its
+  directory, so it only logs a warning; the peers refuse two empty directories, but not three. A record beside the cluster file would not help
+  where it matters, as that directory is read-only under systemd and Kubernetes. A separate format command, as TigerBeetle has, would close the
+  gap and break every released deployment script.

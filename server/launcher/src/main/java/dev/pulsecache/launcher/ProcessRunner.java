@@ -71,7 +71,7 @@ public final class ProcessRunner {
     ClusterConfig config = watcher.getConfig();
     ProcessConfig processConfig = config.getProcess(arguments[3]);
     if (processConfig instanceof ReplicaConfig replica) {
-      checkDataDirectory(replica, Path.of(arguments[1]));
+      checkDataDirectory(config, replica, Path.of(arguments[1]));
     }
     ProcessOptions options = optionsFactory.apply(config, processConfig);
     try (PulseProcess process = PulseProcess.start(config, processConfig, options)) {
@@ -85,9 +85,9 @@ public final class ProcessRunner {
     }
   }
 
-  private static void checkDataDirectory(ReplicaConfig replica, Path clusterFile)
-      throws IOException {
-    DataLocations.checkNotMoved(clusterFile);
+  private static void checkDataDirectory(
+      ClusterConfig config, ReplicaConfig replica, Path clusterFile) throws IOException {
+    DataLocations.checkStart(clusterFile, config, replica);
     if (!DataDirectory.isInitialized(replica.dataDirectory())) {
       logger.warn(
           "data_directory {} has no data; starting {} empty, to copy whatever its peers have",

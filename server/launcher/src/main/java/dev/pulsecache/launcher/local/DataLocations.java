@@ -49,8 +49,12 @@ public final class DataLocations {
     return locations;
   }
 
-  /** Refuses the cluster file of a state directory whose paths are from before a move. */
-  public static void checkNotMoved(Path clusterFile) throws IOException {
+  /**
+   * If {@code clusterFile} is a state directory's, applies the checks of {@code pulse up} to a
+   * replica that was started otherwise.
+   */
+  public static void checkStart(Path clusterFile, ClusterConfig config, ReplicaConfig replica)
+      throws IOException {
     var state = new StateDirectory(clusterFile.toRealPath().resolveSibling(""));
     if (state.containsCluster() && Files.exists(state.getDataLocationsFile())) {
       Path recordedRoot =
@@ -61,6 +65,7 @@ public final class DataLocations {
             "state directory %s was moved from %s; start it with pulse up, which updates its paths"
                 .formatted(state.root(), recordedRoot));
       }
+      var _ = new DataCheck(state, load(state), null).checkStart(config, List.of(replica));
     }
   }
 

@@ -46,8 +46,7 @@ final class DataLocationsTest {
     Path project = Files.move(directory.resolve("project"), directory.resolve("renamed"));
     state = StateDirectory.create(project.resolve(".pulse"));
     if (hasRecord) {
-      assertThatThrownBy(() -> DataLocations.checkNotMoved(state.getClusterFile()))
-          .hasMessageContaining("was moved");
+      assertThatThrownBy(this::checkForegroundStart).hasMessageContaining("was moved");
     }
 
     DataLocations.load(state);
@@ -85,7 +84,14 @@ final class DataLocationsTest {
     Files.move(state.root().resolve("data"), directory.resolve("disk"));
 
     assertRefusal(original, "does not exist");
+    assertThatThrownBy(this::checkForegroundStart).hasMessageContaining("does not exist");
     assertThat(checkStart(moved)).isEmpty();
+  }
+
+  private void checkForegroundStart() throws IOException {
+    ClusterConfig config = original.getConfig();
+    DataLocations.checkStart(
+        state.getClusterFile(), config, DataLocations.listReplicas(config).getFirst());
   }
 
   private Path moveToNewDisk(Path path) {

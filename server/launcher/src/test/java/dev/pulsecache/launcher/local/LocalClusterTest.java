@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -41,6 +42,16 @@ public class LocalClusterTest {
       registry.addRead(
           ReadEndpoint.of("gateway.get_pid", Request.class, Long.class),
           (context, request) -> context.call(getPid, request));
+    }
+  }
+
+  /** Fills the heap on a thread whose failure nothing observes. */
+  public static final class LeakingApplication implements Application {
+    @Override
+    public void register(Registry registry) {
+      new PidApplication().register(registry);
+      Thread.ofPlatform()
+          .start(() -> System.out.println(Stream.generate(() -> new byte[1 << 20]).toList()));
     }
   }
 
@@ -151,6 +162,39 @@ public class LocalClusterTest {
       try (LocalCluster cluster = startCluster(directory, 0)) {
         assertThat(cluster.getConfig().getHttpAddresses()).hasSize(1).doesNotContain(original);
       }
+    }
+  }
+
+  @Test
+  void processExitsWithAFailureStatusWhenItsHeapIsFull() throws Exception {
+    ClusterFile file =
+        LocalCluster.resolveCounts(
+            directory.resolve("state"),
+            ClusterFile.parse(
+                """
+                application: {class: "%s"}
+                services: {worker: {}}
+                store: {shards: 0}
+                jvm_options: [-Xmx64m]
+                """
+                    .formatted(LeakingApplication.class.getName())));
+    Path path = directory.resolve("resolved.yaml");
+    file.write(path);
+
+    Process process =
+        new ProcessBuilder(
+                JvmCommand.build(
+                    path,
+                    file.getConfig(),
+                    file.getConfig().getProcess("worker-0"),
+                    LaunchOptions.DEFAULT))
+            .start();
+
+    try {
+      assertThat(process.waitFor(Duration.ofMinutes(1))).isTrue();
+      assertThat(process.exitValue()).isEqualTo(3);
+    } finally {
+      process.destroyForcibly();
     }
   }
 

@@ -4,13 +4,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -121,6 +125,44 @@ class StoredStateTest {
     }
 
     assertThat(loadValues()).containsExactly("first", "second");
+  }
+
+  @Test
+  void appendsAndReadsARecordBeyondTwoGibibytes() throws IOException {
+    // Each entry supersedes the previous one, and its zeros are a hole in the file.
+    var entry = new LogRecord.Entry(3, 13, new byte[16 << 20]);
+    ByteBuf batch = Unpooled.buffer();
+    long position = StoredState.loadFrom(directory).lastSegmentBytes();
+    try (var file = new RandomAccessFile(path.resolve(SEGMENT).toFile(), "rw")) {
+      for (; position <= Integer.MAX_VALUE; position += batch.readableBytes()) {
+        SegmentFormat.encodeBatch(List.of(entry), position, batch.clear());
+        file.seek(position);
+        file.write(batch.array(), 0, batch.readableBytes() - entry.data().length);
+      }
+      file.setLength(position);
+    }
+
+    appendEntry(13, "third");
+
+    assertThat(loadValues()).containsExactly("first", "second", "third");
+  }
+
+  @Test
+  void verifiesAndTransfersASnapshotChunkBeyondTwoGibibytes() throws IOException {
+    Path file = directory.getTemporaryPath("snapshot-sparse");
+    byte[] lastChunk = "last".getBytes(UTF_8);
+    var zeros = new byte[1 << 20];
+    var checksum = new CRC32C();
+    for (int index = 0; index < 2048; index++) {
+      checksum.update(zeros, 0, zeros.length - (index == 0 ? Integer.BYTES : 0));
+    }
+    checksum.update(lastChunk);
+
+    SnapshotFile.writeChunk(
+        file, 0, ByteBuffer.allocate(Integer.BYTES).putInt((int) checksum.getValue()).array());
+    SnapshotFile.writeChunk(file, 2048, lastChunk);
+
+    assertThat(SnapshotFile.verifySnapshot(file).readChunk(2048)).isEqualTo(lastChunk);
   }
 
   @Test
