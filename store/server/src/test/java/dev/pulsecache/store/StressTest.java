@@ -18,9 +18,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Combines guards, early cutoff, eviction, scans, batches, mode switches, crashes and partitions on
- * the real runtime and store. For a long campaign, set {@code stress.rounds} and {@code
- * stress.seed}.
+ * Combines guards, early cutoff, eviction, scans, batches, mode switches, crashes, partitions and
+ * resharding on the real runtime and store. For a long campaign, set {@code stress.rounds} and
+ * {@code stress.seed}.
  */
 final class StressTest {
   private static final int ROUND_COUNT = Integer.getInteger("stress.rounds", 2);
@@ -82,6 +82,8 @@ final class StressTest {
         partitionNetwork(
             (sender, receiver) -> sender.equals(senderId) && receiver.startsWith(receiverPrefix));
       }
+      cluster.resizeStore(3);
+      cluster.reshardStore("rows-0", 3, Map.of());
       runUndisturbed(clients);
       assertThat(clients.hitCount.get()).as("hits at the gateways").isPositive();
     }
