@@ -1,5 +1,6 @@
 package dev.pulsecache.store;
 
+import io.micrometer.core.instrument.Timer;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pulsecache.api.Key;
 import dev.pulsecache.protocol.Status;
@@ -125,8 +126,8 @@ final class RangeMove {
       catchUp(copier);
       awaitInTerm(callInTerm(this::freezeWrites));
       copyWrittenRows(copier);
+      stepListener.accept(Step.FROZEN);
     } while (!callInTerm(this::tryFreezeReads));
-    stepListener.accept(Step.FROZEN);
 
     Status status;
     do {

@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pulsecache.api.ReadEndpoint;
+import dev.pulsecache.config.ReplicaConfig;
 import dev.pulsecache.runtime.store.ExternalKeys;
 import dev.pulsecache.runtime.store.KeyValue;
 import dev.pulsecache.runtime.store.PartitionRange;
@@ -24,6 +25,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
@@ -100,6 +103,26 @@ final class ReshardTest {
 
     assertThat(crashes).isEmpty();
     assertThat(countRows(1)).isZero();
+  }
+
+  @Test
+  void losesNoWriteWhenTheLastCopyIsSlow() throws Exception {
+    startCluster(1);
+    cluster.resizeStore(2);
+
+    try (var load = new ReshardLoad(cluster)) {
+      var isFirstFreeze = new AtomicBoolean(true);
+      observeSteps(
+          step -> {
+            if (step == Step.FROZEN && isFirstFreeze.getAndSet(false)) {
+              load.awaitProgress(); // Possible only after the freeze has timed out.
+            } else if (step == Step.FROZEN) {
+              LockSupport.parkNanos(50_000_000);
+            }
+          });
+      cluster.reshardStore(WRITER, 2, Map.of());
+      load.awaitProgress();
+    }
   }
 
   @Test
@@ -181,13 +204,7 @@ final class ReshardTest {
             rowCounts.computeIfAbsent(step, this::countBackupRows);
           }
         };
-    cluster
-        .getConfig()
-        .store()
-        .shards()
-        .getFirst()
-        .replicas()
-        .forEach(replica -> cluster.getReplica(replica.id()).moveDriver.stepListener = listener);
+    observeSteps(listener);
 
     cluster.reshardStore(WRITER, 2, Map.of());
 
@@ -217,6 +234,12 @@ final class ReshardTest {
         .hasMessageContaining("has changed");
     assertThatThrownBy(() -> openCopier.apply(1)).hasMessageContaining("a later leader");
     assertThat(countRows(1)).isZero();
+  }
+
+  private void observeSteps(Consumer<Step> listener) {
+    for (ReplicaConfig replica : cluster.getConfig().store().shards().getFirst().replicas()) {
+      cluster.getReplica(replica.id()).moveDriver.stepListener = listener;
+    }
   }
 
   private void injectCrashes(String replicaId, int shardIndex, Set<Crash> crashes) {
