@@ -23,6 +23,17 @@ Writing data directories offline would be faster, but running instances might st
 host. Ordinary writes pass the barrier, so the promise holds without a new rule. The price is that a restore is not atomic.
 Reserved tables are left alone: deleting a live PostgreSQL block would unblock its keys.
 
+## What a restore checks first
+
+| Fault | Cause | Now |
+|---|---|---|
+| A truncated `backup.yaml` restored half of the rows, and deleted the rest | The rows of shards 0 and 1 of 4 are a valid store of 2 | The manifest states its shard count. For version 1, a shard file that it does not list is the evidence |
+| A backup that did not fit failed after the deletions | Nothing knew the replicas' limit | The command asks every replica, and sums the rows per shard |
+| A restore into a shard that was 60% full never finished | One pass in key order inserted before it deleted | A first pass only deletes and shrinks |
+| A wrong `--partition-parts` hid rows | The store did not know the count | It is [recorded](resharding.md), and is in the backup. For an old backup, a wrong count makes calls fail with both counts |
+
+One merge over all files replaced the separate paths for an equal and another shard count. It runs on one thread; the figures below predate it.
+
 ## Measurements
 
 10 million small rows (170 MB) in one shard, real processes on 3 cores of a busy machine, one run each.

@@ -1,51 +1,70 @@
 # Resharding
 
-## State
+## Problem
 
-The shard count changes offline, by a restore into a new cluster. Online resharding and the partition map are designed here and
-**not built**. They add a protocol rule, which must go into the Spin model and the simulator first.
+A key was on shard `hash mod n`, so the count changed only by a restore into a new cluster. The goal: no lost write, no stale read, and no key
+unavailable for more than a lease, whichever process fails at whichever step.
 
-## The obstacle: a replica cannot compute a row's partition
+## A replica could not compute a row's partition
 
-A key's partition is its first `withPartitionParts(n)` parts, and `n` exists only in the clients' code. Neither 0.1.0's rows nor its requests
-record it. `RowPlacement` deduces it, since a row rules out each count that would have put it on another shard; with one shard there is no
-evidence, and the operator declares it. An online move needs the same step once, after which each shard keeps the counts in its log, writes carry
-theirs, and a write with another count is refused.
+The argument of `withPartitionParts` existed only in the clients' code. Every call now carries it. A shard logs it with a table's first write,
+or with the first read that finds a row of an earlier release, and then refuses a count that would place a key elsewhere. A read that finds
+nothing records nothing, so a mistaken read cannot bind an empty table. For an unused old table the count is deduced from where its rows are; one
+shard gives no evidence, and the operator declares it.
 
 ## Partition map
 
-- 16,384 partitions. A partition of one part is placed by that part's position on the routing ring (an integer times
-  0x9E3779B97F4A7C15, unsigned), so an instance that owns a range of shops uses 2 to 4 shards. Others are placed by their hash.
-  In the full-size simulation, 51,000 of 110,000 leased links go to the store; this is estimated to save 0.15 lease frames per request, and only for
-  tables with one partition part.
-- 0.1.0's `hash mod n` is no function of that position. A map is therefore `n` plus a list of position ranges with their shard; a key in no
-  range is on shard `hash mod n`. An old store starts with no ranges, and migrates by ordinary moves. The unit of ownership is a range of one
-  source shard.
-- Each shard logs what it owns; there is no central copy. A client's map is a hint, which a `WRONG_SHARD` answer corrects.
-- The shard count leaves the endpoint names and the `identity` file. A new shard owns nothing, which replaces `ShardCountCheck`.
-
-## Moving a range from S to D
-
-S's leader drives the move from a record in its log, so the command may die at any time and a successor continues.
-
-| Step | Logged | If S's leader fails here |
+| Question | Options | Choice |
 |---|---|---|
-| 1. Copy a view (as a backup does) to D, which hides rows that it does not own. Repeat for the keys written meanwhile until few remain | S: `MOVING` | D discards the rows, and the copy restarts |
-| 2. Hold writes to the range. Pass one barrier for every grant in it, absent keys and all scans included. Send the last keys | | The same; nothing was given up |
-| 3. Give up the range | S: `RELEASED` | The successor repeats step 4, which is idempotent |
-| 4. D passes a barrier for its scans, and takes the range | D: `OWNED` | |
-| 5. Delete the rows | S: deletions | The successor continues |
+| Partition of a key | (a) One of 16,384 positions on the routing ring, so that an instance's shops are on few shards. Estimated to save 0.15 lease frames per request, but nearly every row of a released store would move. (b) `hash mod n` for the initial `n`, subdivided by the top 14 bits | (b): a released store already has the initial map, and only the necessary rows move. **(a) is not built** |
+| Where the initial `n` is kept | In the log: needs a migration of `identity`, a state without a map, and clients that start from a guess. In the cluster file: one more line, which `identity` already guards | The file |
+| Order of moves | One global epoch, which two commands could fork; or a version per partition | Per partition. Maps merge in any order, and there is no coordinator |
+| How a shard logs it | New commands, or rows with reserved keys | Rows: compare-and-set, deduplication, snapshots and backups needed no change |
+| Who drives a move | The command, whose death after the release would leave a range without a server; or the source's leader | The leader, as blocking code with an ordinary store client |
 
-Writes to the range stop for steps 2 to 4: two barriers and two commits. Ranges move one at a time, so that few results are revoked at once.
+`RangeMove` lists the steps.
+
+## Ending the grants of a range
+
+| Option | Outcome |
+|---|---|
+| Hand over leadership, and refuse to reclaim the range's keys | No new rule, but each move pauses all writes of the shard. Not built |
+| Freeze the range, then pass a barrier | One dead holder freezes it for a lease, plus the copy. Not built |
+| A barrier by filter, while reads go unsaved and writes continue; freeze afterwards | Chosen. The freeze is one batch and two commits, and is undone after an eighth of a lease if the destination is slow |
+
+Reads are frozen before the release is proposed. Otherwise a deposed leader could still answer within its lease while the destination takes writes.
+A change of the map counts as a change of every key for R17, or a holder that missed its invalidation would reclaim an absent key that has moved.
 
 ## Details that decide correctness
 
-- **Deduplication.** A write whose attempt at S is in doubt stays with S until S answers from its session table or with `WRONG_SHARD`. Only then
-  does it go to D, under a new id. Sessions then need not move.
-- **Scans across shards** could see a row twice or never. Each answer names what its shard owned, and the client repeats the scan unless these tile
-  the key space. A backup checks the same.
-- **Reclaiming (R17).** `RELEASED` must clear the history of changed keys, or a later leader of S would grant a moved key as unchanged.
-- **Redirects belong in the route,** not in the handler's future: a get's call must not name a shard, and its partition becomes the routing hash. Unjoined
-  writes and the sidecar's callbacks then need nothing new, and R16 can move an entry to D without revoking its dependents.
-- **PostgreSQL blocks** are rows, and move with their keys. D must restore their barriers before it serves the range.
-- Every client must know D's addresses before step 3, and a removed shard must keep redirecting until it has left the cluster file.
+- **Deduplication.** A write leaves a shard only on a redirect that the shard has recorded as its reply, and then takes a new id. Sessions do not move.
+- **Scans across shards.** The first design let each answer name what its shard owned. That needs a barrier for the destination's scans inside the
+  unavailable period. Now the request names the ownership that it expects, so an old cached answer stays true, and belongs to another call.
+- **Deposed drivers.** Each remote write expects a layout row that a later attempt replaces.
+- **Removed shards.** Shard 0 learns of every move. It redirects for shards that are gone, and an empty shard starts from its map; a shard that is
+  removed and added again would otherwise claim its initial partitions.
+- **A source that dies after the release.** A client that knows the new version proves the release, so the destination starts serving by itself.
+
+## Measurements
+
+Real processes, all on 2 cores with the client compiler only, six clients that check every get, scan and increment. One run each.
+
+| Run | Failed requests | Slowest request |
+|---|--:|--:|
+| 150,000 rows of disk format 2: 1 to 2, 2 to 3 and 3 to 1 shards (8, 16 and 11 s) | 0 | 457 ms |
+| 30,000 rows: either leader killed at each of the 7 steps | 0 | 617 ms |
+| Either leader paused for 3 s at 4 steps | 0 | 1,930 ms; repeated pauses without a move also took up to 1,873 ms |
+| The command killed, and run again | 0 | 106 ms |
+
+No reply was wrong, also with a paused gateway and with all replicas killed in a freeze. These runs found two faults that the tests had not:
+
+- The slowest request was first 2.3 s after a kill, and 2.7 s after a pause. The driver's and the command's links were registered (R10) and never
+  retired, so the successor waited a whole lease. Their scans now take a quorum round, and register nothing.
+- Removing a shard stopped all hits. The leader search during its drain left one grant, for which the holders then waited. A shard that owns nothing now grants nothing.
+
+## Open
+
+- The simulator and the Spin model do not include moves. Removing the freeze, the revocation or the end of the history each fails `ReshardTest`.
+- A move revokes all scans of its source. A scan within one unmoved partition could be spared.
+- The range's results are revoked, although R16 could carry them to the destination.
+- Each move iterates over all keys of its source twice. Neither that nor the load of the misses was measured at full size.
