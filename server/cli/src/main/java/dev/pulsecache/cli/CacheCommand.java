@@ -36,7 +36,7 @@ final class CacheCommand extends AdminCommand {
       paramLabel = "ACTION",
       description =
           "status; on, shadow or off, until an instance restarts; or reset, which returns to the"
-              + " cluster file's modes and forgets audit failures.")
+              + " cluster file's modes and clears audit failures.")
   private Action action = Action.STATUS;
 
   @Parameters(

@@ -1,6 +1,5 @@
 package dev.pulsecache.store;
 
-import io.micrometer.core.instrument.Timer;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pulsecache.api.Key;
 import dev.pulsecache.protocol.Status;

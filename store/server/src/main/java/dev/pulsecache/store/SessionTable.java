@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * The replicated record of which writes were applied, in bounded memory.
  *
  * <p>A reply is kept until its client reports that it no longer awaits it; a write below that mark
- * is refused. Over the byte budget, the session that wrote least recently is forgotten, and {@code
+ * is refused. Over the byte budget, the session that wrote least recently is evicted, and {@code
  * generation} is raised above that session's. A session opens only in the current generation, so a
  * write that cannot be deduplicated any more is refused, however late it arrives. No clock and no
  * registration round trip is involved.
@@ -52,7 +52,7 @@ final class SessionTable {
         : id.sequence() < session.firstPendingSequence;
   }
 
-  /** Records an applied write, unless its session was forgotten after the write's evaluation. */
+  /** Records an applied write, unless its session was evicted after the write's evaluation. */
   void recordReply(WriteId id, WriteReply reply) {
     Session session = sessions.get(id.sessionId());
     if (session == null) {

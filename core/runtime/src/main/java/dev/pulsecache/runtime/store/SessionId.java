@@ -7,7 +7,7 @@ import java.util.UUID;
  * Identifies one client's sequence of writes to one shard.
  *
  * @param generation the shard's session generation when the client started this session. A shard
- *     opens only sessions of its current generation, so a forgotten session never reopens.
+ *     opens only sessions of its current generation, so an evicted session never reopens.
  */
 public record SessionId(UUID clientId, long generation) {
   public static SessionId readFrom(ByteBuf input) {
