@@ -1,5 +1,7 @@
 package dev.pulsecache.store;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.pulsecache.protocol.OriginManager;
 import dev.pulsecache.protocol.OriginRead;
 import dev.pulsecache.protocol.Status;
@@ -107,7 +109,9 @@ final class WritePipeline {
       unansweredWrites.put(write.request.id(), write);
     } else {
       context.metrics().recordRefusedWrite();
-      write.responder.accept(QUEUE_FULL);
+      // An earlier attempt may have been applied, even by another leader.
+      write.responder.accept(
+          requireNonNullElse(state.sessions.findReply(write.request.id()), QUEUE_FULL));
     }
   }
 

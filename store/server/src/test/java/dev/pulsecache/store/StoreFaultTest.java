@@ -16,6 +16,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.pulsecache.api.ServiceException;
 import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.Status;
+import dev.pulsecache.runtime.store.CallExtent;
+import dev.pulsecache.runtime.store.KeyValue;
+import dev.pulsecache.runtime.store.SessionId;
+import dev.pulsecache.runtime.store.StoreLimits;
+import dev.pulsecache.runtime.store.WriteId;
+import dev.pulsecache.runtime.store.WriteOperation;
+import dev.pulsecache.runtime.store.WriteRequest;
+import dev.pulsecache.transport.IoLoop;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,12 +31,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AutoClose;
@@ -197,6 +208,47 @@ final class StoreFaultTest {
     assertThat(leader.isReady()).isFalse();
     assertThat(cluster.call(WRITER, INCREMENT, "key")).isOne();
     assertThat(cluster.call(READER, GET, "key")).isOne();
+  }
+
+  @Test
+  void fullQueueRefusesNoDuplicateOfAnAcceptedWrite() {
+    cluster = TestApplication.startCluster(directory, 1, Map.of());
+    String leaderId = cluster.awaitLeaderId(0);
+    IoLoop loop = cluster.getLoop(leaderId);
+    WritePipeline pipeline = requireNonNull(cluster.getReplica(leaderId).getLeaderTerm()).pipeline;
+    var session = new SessionId(UUID.randomUUID(), 0);
+    var value = new byte[StoreLimits.MAX_VALUE_BYTES];
+    IntFunction<CompletableFuture<Status>> submitWrite =
+        sequence -> {
+          var status = new CompletableFuture<Status>();
+          var request =
+              new WriteRequest(
+                  new WriteId(session, sequence, 0),
+                  List.of(
+                      new WriteOperation.Expect(
+                          new KeyValue(BLOBS.getKey(sequence).toBytes(), value))));
+          loop.runUnlessStopped(
+              () ->
+                  pipeline.submitWrite(
+                      new PendingWrite(
+                          request,
+                          new CallExtent.Unchecked(),
+                          0,
+                          Long.MAX_VALUE,
+                          null,
+                          reply -> status.complete(reply.status()))));
+          return status;
+        };
+    submitWrite.apply(0).join();
+    loop.runUnlessStopped(() -> pipeline.setPaused(true));
+    assertThat(IntStream.range(1, 20).mapToObj(submitWrite).toList().getLast())
+        .isCompletedWithValue(Status.OVERLOADED);
+
+    List<CompletableFuture<Status>> duplicates =
+        List.of(submitWrite.apply(0), submitWrite.apply(1));
+    loop.runUnlessStopped(() -> pipeline.setPaused(false));
+
+    assertThat(duplicates).extracting(CompletableFuture::join).containsOnly(Status.NOT_FOUND);
   }
 
   @Test
