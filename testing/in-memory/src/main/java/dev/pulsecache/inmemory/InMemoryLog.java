@@ -25,6 +25,9 @@ final class InMemoryLog implements ReplicatedLog {
   private static final int ELECTION_TIMEOUT_TICKS = 2;
   private static final int MAX_ELECTION_TIMEOUT_FACTOR = 16;
 
+  /** What the warm-up of a real replica leaves uncompiled. */
+  private static final long UNCOMPILED_LEADER_WORK_NS = 125_000_000;
+
   private enum BallotType {
     PRE_VOTE,
     VOTE
@@ -243,7 +246,7 @@ final class InMemoryLog implements ReplicatedLog {
     setLeader(id);
     wonElectionCount++;
     if (!hasLed && term > 1) {
-      process.startUncompiledCode();
+      process.startUncompiledCode(UNCOMPILED_LEADER_WORK_NS);
     }
     hasLed = true;
     lastEntry = lastEntry.appendEntry(term, new byte[0]);
@@ -393,7 +396,12 @@ final class InMemoryLog implements ReplicatedLog {
 
   @Override
   public boolean hasRecentLeaderTimeout() {
-    return policy.getTimeoutFactor() > 1;
+    return policy.hasRecentTimeout();
+  }
+
+  @Override
+  public boolean isLeaderDelayed() {
+    return policy.isLeaderDelayed();
   }
 
   @Override

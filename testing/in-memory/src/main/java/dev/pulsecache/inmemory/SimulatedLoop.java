@@ -23,10 +23,8 @@ final class SimulatedLoop implements IoLoop, SimulatedThread {
 
   private static final long CPU_NS_PER_PAUSE = 1_000_000_000;
 
-  /** Code that a JVM has never run is this much slower, for this much work. */
+  /** Code that a JVM has never run is this much slower. */
   private static final long UNCOMPILED_SLOWDOWN = 10;
-
-  private static final long UNCOMPILED_WORK_NS = 300_000_000;
 
   final SimulatedProcess process;
 
@@ -77,8 +75,8 @@ final class SimulatedLoop implements IoLoop, SimulatedThread {
     remainingCpuNs += durationNs;
   }
 
-  void startUncompiledCode() {
-    remainingUncompiledNs = UNCOMPILED_WORK_NS;
+  void startUncompiledCode(long workNs) {
+    remainingUncompiledNs = workNs;
   }
 
   /** Lengthens the current iteration without using a core. */

@@ -128,9 +128,12 @@ public final class SimulatedProcess implements Clock, TransportFactory {
     loop.consumeCpu(durationNs);
   }
 
-  /** Slows the next work, as code is slow until the JIT compiler has compiled it. */
-  public void startUncompiledCode() {
-    loop.startUncompiledCode();
+  /**
+   * Slows the next {@code workNs} of CPU time, as code is slow until the JIT compiler has compiled
+   * it.
+   */
+  public void startUncompiledCode(long workNs) {
+    loop.startUncompiledCode(workNs);
   }
 
   /**

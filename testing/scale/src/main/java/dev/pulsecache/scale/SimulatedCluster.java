@@ -41,6 +41,7 @@ final class SimulatedCluster {
   private static final int FIRST_PORT = 7000;
   private static final int FIRST_ADDED_PORT = 50_000;
   private static final long PROBE_INTERVAL_NS = 250_000_000;
+  private static final long UNCOMPILED_WORK_NS = 300_000_000;
 
   final Simulation simulation;
   final Workload workload;
@@ -170,7 +171,7 @@ final class SimulatedCluster {
     // Real processes do not tick at the same instant.
     process.consumeCpu(process.getRandom().nextLong(Manager.TICK_INTERVAL_NS));
     if (simulation.getTimeNs() > 0) {
-      process.startUncompiledCode();
+      process.startUncompiledCode(UNCOMPILED_WORK_NS);
     }
     var node = new Node(config, process, this);
     nodesByProcessIndex.put(process.getIndex(), node);
