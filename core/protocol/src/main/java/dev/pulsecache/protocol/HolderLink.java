@@ -176,7 +176,8 @@ public final class HolderLink extends ProtocolLink {
         CachedResponse displaced =
             holder.entries.suspendedCount == 0 ? null : holder.entries.find(key);
         CachedResponse entry = holder.addEntry(this, key, routingHash, saved, guards);
-        if (displaced != null && !displaced.isActive()) {
+        // Equal bytes prove nothing about a store key, which may stand for rows of a database.
+        if (displaced != null && !displaced.isActive() && displaced.height > 0) {
           var _ = holder.replacer.tryReplace(displaced, entry); // R16, without a call of its own.
         }
         return entry;

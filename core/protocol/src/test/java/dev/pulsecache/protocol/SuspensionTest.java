@@ -69,6 +69,16 @@ class SuspensionTest {
   }
 
   @Test
+  void keyWithoutContentIsNotReplacedByALaterRead() {
+    grantResult(PAGE, connectToLeader(1).installEntry("table", 1, 0, ""));
+    advanceMs(3000);
+
+    connectToLeader(2).installEntry("table", 1, 0, "");
+
+    assertThat(manager.findResult(PAGE)).isNull();
+  }
+
+  @Test
   void failedRecomputationLeavesTheSuspendedResult() {
     advanceMs(3000);
     manager.save(PAGE, Status.UNAVAILABLE, new byte[0], manager.newReadSet());
