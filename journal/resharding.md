@@ -52,8 +52,8 @@ Real processes, all on 2 cores with the client compiler only, six clients that c
 | Run | Failed requests | Slowest request |
 |---|--:|--:|
 | 150,000 rows of disk format 2: 1 to 2, 2 to 3 and 3 to 1 shards (8, 16 and 11 s) | 0 | 457 ms |
-| 30,000 rows: either leader killed at each of the 7 steps | 0 | 617 ms |
-| Either leader paused for 3 s at 4 steps | 0 | 1,930 ms; repeated pauses without a move also took up to 1,873 ms |
+| 30,000 rows: either leader killed at each of the 7 steps | 0 | 617 ms, and 600 ms in a second run |
+| Either leader paused for 3 s at 4 steps | 0 | 775 ms. It was 1,930 ms while repeated pauses lengthened the election timeout |
 | The command killed, and run again | 0 | 106 ms |
 
 No reply was wrong, also with a paused gateway and with all replicas killed in a freeze. These runs found two faults that the tests had not:
