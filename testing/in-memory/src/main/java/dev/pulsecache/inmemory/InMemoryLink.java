@@ -160,7 +160,13 @@ final class InMemoryLink implements Link {
     chargeFrames(frames);
     try {
       for (int index = 0; index < frames.size() && isOpen; index++) {
-        requireNonNull(listener).onFrame(frames.get(index));
+        Frame frame = frames.get(index);
+        if (frame instanceof Frame.Response) {
+          process.consumeCpu(process.simulation.costs.responseNs());
+        } else if (frame instanceof Frame.Request) {
+          process.consumeCpu(process.requestCpuNs);
+        }
+        requireNonNull(listener).onFrame(frame);
       }
     } catch (RuntimeException e) {
       process.simulation.recordFailure(process, e);

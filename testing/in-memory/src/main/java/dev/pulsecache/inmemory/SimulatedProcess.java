@@ -32,6 +32,7 @@ public final class SimulatedProcess implements Clock, TransportFactory {
   final SimulatedLoop loop;
   final List<InMemoryTransport> transports = new ArrayList<>();
   WriteObserver writeObserver = (_, _) -> {};
+  long requestCpuNs;
 
   private final String id;
   private final int index;
@@ -175,6 +176,11 @@ public final class SimulatedProcess implements Clock, TransportFactory {
 
   long allocateSequence() {
     return nextSequence.getAndIncrement();
+  }
+
+  /** Sets the CPU time for each request that arrives, in a process that has no handlers. */
+  public void setRequestCpuNs(long durationNs) {
+    requestCpuNs = durationNs;
   }
 
   public void setWriteObserver(WriteObserver observer) {

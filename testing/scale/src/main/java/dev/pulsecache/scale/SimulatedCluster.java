@@ -41,6 +41,7 @@ final class SimulatedCluster {
   private static final int FIRST_PORT = 7000;
   private static final int FIRST_ADDED_PORT = 50_000;
   private static final long PROBE_INTERVAL_NS = 250_000_000;
+  private static final long STORE_REQUEST_CPU_NS = 20_000;
   private static final long UNCOMPILED_WORK_NS = 300_000_000;
 
   final Simulation simulation;
@@ -173,6 +174,7 @@ final class SimulatedCluster {
     if (simulation.getTimeNs() > 0) {
       process.startUncompiledCode(UNCOMPILED_WORK_NS);
     }
+    process.setRequestCpuNs(config instanceof ReplicaConfig ? STORE_REQUEST_CPU_NS : 0);
     var node = new Node(config, process, this);
     nodesByProcessIndex.put(process.getIndex(), node);
     nodesById.put(config.id(), node);
