@@ -91,7 +91,8 @@ public final class NodeDiagnostics {
   /** Returns the phrase that {@code pulse explain} prints for {@code reason}. */
   public static String describeReason(UnsavedReason reason) {
     return switch (reason) {
-      case NOT_REQUESTED -> "results of this endpoint are rarely reused, so few are saved";
+      case NOT_REQUESTED ->
+          "results of this endpoint are rarely reused, so few are saved, or the call was an audit";
       case NONDETERMINISTIC -> "this handler or one below it calls markUncacheable()";
       case UNTRACKED_INPUT -> "this handler or one below it has an untracked input";
       case ERROR -> "a call below it failed, timed out or was never joined";

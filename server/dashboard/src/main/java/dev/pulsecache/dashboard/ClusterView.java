@@ -144,14 +144,19 @@ final class ClusterView {
           // service.
           String side = modes.isEmpty() ? "call" : "request";
           Map<String, Figures> selection = Map.of(name, values);
+          String service = CacheModes.getService(name);
+          Traffic traffic =
+              modes.isEmpty()
+                  ? Traffic.ofCalls(selection, figures::isWrite)
+                  : Traffic.ofRequests(selection, figures::isWrite);
           endpoints.add(
               new Endpoint(
                   name,
-                  CacheModes.getService(name),
+                  service,
                   figures.isWrite(name) ? Set.of("write") : modes,
-                  modes.isEmpty()
-                      ? Traffic.ofCalls(selection, figures::isWrite)
-                      : Traffic.ofRequests(selection, figures::isWrite),
+                  hasUnknownTraffic(monitorsByService.getOrDefault(service, List.of()))
+                      ? Traffic.UNKNOWN
+                      : traffic,
                   figures.isWrite(name) ? Map.of() : getMissRates(values, side)));
         });
     return endpoints;
@@ -201,7 +206,7 @@ final class ClusterView {
         traffic,
         listEntryReadings(monitors).stream().filter(ProcessMonitor.Reading::isUnreachable).count(),
         savedRate,
-        uncachedRate > 0 ? savedRate / uncachedRate : null);
+        uncachedRate > 0 && traffic.rate() != null ? savedRate / uncachedRate : null);
   }
 
   private static Map<String, Double> getMissRates(Figures values, String side) {

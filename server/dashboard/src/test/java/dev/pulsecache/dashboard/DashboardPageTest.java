@@ -106,7 +106,9 @@ class DashboardPageTest extends BrowserTestBase {
 
   @Test
   void showsAnUnreachableGatewayWhileTextIsSelected() throws IOException {
-    addCalls(cluster.addService("gateway"), "prices.get_price");
+    Meters gateway = cluster.addService("gateway");
+    addCalls(gateway, "prices.get_price");
+    gateway.addGauge("endpoint.mode", () -> 1, "endpoint", "gateway.get", "mode", "on");
     cluster.addService("prices");
     browser.get(cluster.getUrl());
     waitUntil(() -> assertThat(getText("totals")).contains("Errors\n0/s"));
@@ -118,6 +120,7 @@ class DashboardPageTest extends BrowserTestBase {
     browser.executeScript("getSelection().removeAllRanges()");
     waitUntil(() -> assertThat(getText("totals")).contains("Requests\nUnknown", "Errors\nUnknown"));
     assertThat(getText("charts")).contains("errors –");
+    assertThat(getText("endpoints")).doesNotContainPattern("gateway.get.* 0");
   }
 
   @Test
