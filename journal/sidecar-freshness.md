@@ -15,7 +15,33 @@ after the sidecar itself had refused an outbound request. Timings are from a sha
 
 An exact `sock_diag` lookup would be cheaper still, but returns one socket of an `SO_REUSEPORT` group, and so can miss the exit of the old
 process in an overlapping deploy. The dump also gives readiness with no request to the application. It misses a reload that keeps
-the socket; the manual says so.
+the socket.
+
+## Noticing a reload
+
+Gunicorn and Node's `cluster` replace workers behind an open socket, and the old code's output stayed cached.
+
+| Option | Result |
+|---|---|
+| Tie a result to the connection that produced it | Not built. A synchronous Gunicorn worker closes every connection. |
+| Watch only the known workers for their exit | Not built. A replacement that starts after the rescan is never watched. |
+| Read `/proc/PID/task/TID/children` of each holder | Not built. It needs a kernel option, and misses the children of a master that the sidecar may not inspect. |
+| **List `/proc`, and inspect the descriptors of new processes** | Chosen. With 513 processes, a listing every 20 ms put the monitor at 7.2% of a core, so between reloads it lists every 100 ms. |
+
+The price is that a sidecar which cannot see the processes caches nothing. After each of three `SIGHUP`s to a real Gunicorn, a read 1 s later had the new output.
+
+## Queries that the sidecar does not see
+
+A declaration said nothing about the query's outcome or session, so a fallback was cached, and another `search_path` tracked the wrong table.
+Running the query in the sidecar would remove all trust, but also the application's driver and ORM. A PostgreSQL wire proxy would keep both, and
+is a product of its own. Neither was built. The application now confirms each declaration with its session's fingerprint, which it can fetch only
+on a working connection. That costs a miss one statement and one loopback request. Without it the response is not cached.
+
+## Late surplus bytes
+
+Bytes that arrive after the next request has left cannot be told from its response, and no waiting time is long enough. Only a new connection
+or an identifier in the response proves which request a response belongs to, so a connection is reused only while responses echo `Pulse-Context`.
+A 200 B miss took 252 to 304 µs with the echo and 313 to 399 µs without (`ECHO=off benchmarks/scripts/sidecar/run.sh`, two cores, three rounds).
 
 ## RFC 9111
 
