@@ -13,11 +13,6 @@
 
   <dependencies>
     <dependency>
-      <groupId>com.netflix.concurrency-limits</groupId>
-      <artifactId>concurrency-limits-core</artifactId>
-      <version>0.5.4</version>
-    </dependency>
-    <dependency>
       <groupId>dev.pulsecache</groupId>
       <artifactId>pulse-api</artifactId>
       <version>${project.version}</version>

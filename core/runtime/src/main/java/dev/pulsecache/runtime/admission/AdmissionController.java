@@ -231,13 +231,6 @@ public final class AdmissionController {
         recordDelay(CongestionSource.QUEUE);
       }
       checkDelay(nowNs);
-      if (limit.libraryLimit != null) {
-        limit.libraryLimit.onSample(
-            startNs,
-            nowNs - startNs,
-            slotCount,
-            status == Status.OVERLOADED || status == Status.OUTCOME_UNKNOWN);
-      }
       releaseSlot(nowNs, true);
       serveQueues(nowNs);
     }
@@ -245,8 +238,7 @@ public final class AdmissionController {
     /** Returns whether the permit has no slot afterwards. */
     private boolean expireSlot(long nowNs) {
       checkDelay(nowNs);
-      if (limit.libraryLimit == null
-          && nowNs - startNs >= (isDelayed ? DELAYED_SLOT_TIMEOUT_NS : SLOT_TIMEOUT_NS)) {
+      if (nowNs - startNs >= (isDelayed ? DELAYED_SLOT_TIMEOUT_NS : SLOT_TIMEOUT_NS)) {
         releaseSlot(nowNs, false);
       }
       return !hasSlot;

@@ -1,12 +1,5 @@
 package dev.pulsecache.runtime.admission;
 
-import com.netflix.concurrency.limits.Limit;
-import com.netflix.concurrency.limits.limit.Gradient2Limit;
-import com.netflix.concurrency.limits.limit.VegasLimit;
-import com.netflix.concurrency.limits.limit.WindowedLimit;
-import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
-
 /**
  * The adaptive limit on the client requests that an instance has in progress. It may be a fraction
  * of one request. Event loop only. See journal/overload.md.
@@ -52,27 +45,8 @@ final class ConcurrencyLimit {
   private int timelyCount;
   private int delayedCount;
 
-  /** For comparison only: a limit of Netflix's library in place of this class's. */
-  final @Nullable Limit libraryLimit =
-      switch (System.getProperty("x.library", "")) {
-        case "gradient2" ->
-            addWindow(
-                Gradient2Limit.newBuilder()
-                    .initialLimit(64)
-                    .minLimit(1)
-                    .maxConcurrency(20_000)
-                    .build());
-        case "vegas" ->
-            addWindow(VegasLimit.newBuilder().initialLimit(64).maxConcurrency(20_000).build());
-        default -> null;
-      };
-
-  private static Limit addWindow(Limit delegate) {
-    return WindowedLimit.newBuilder().minWindowTime(100, TimeUnit.MILLISECONDS).build(delegate);
-  }
-
   double getValue() {
-    return libraryLimit == null ? limit : libraryLimit.getLimit();
+    return limit;
   }
 
   void setMinimum(double newMinLimit) {
