@@ -19,13 +19,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AdmissionController {
   /** Fewer requests than this in a whole cluster overload nothing, however slow it is. */
-  private static final double MIN_CLUSTER_LIMIT = Integer.getInteger("x.min", 16);
+  private static final double MIN_CLUSTER_LIMIT = 16;
 
   /** A younger request is not delayed, whatever queues it has met. */
-  private static final long MIN_DELAYED_AGE_NS = Long.getLong("x.age", 20) * 1_000_000;
+  private static final long MIN_DELAYED_AGE_NS = 20_000_000;
 
   /** An older request with no reported delay waits for something else, and frees its slot. */
-  private static final long SLOT_TIMEOUT_NS = Long.getLong("x.slot", 300) * 1_000_000;
+  private static final long SLOT_TIMEOUT_NS = 300_000_000;
 
   /** Keeps a few requests that are stuck on a failed link from holding every slot. */
   private static final long DELAYED_SLOT_TIMEOUT_NS = 2_000_000_000L;
@@ -36,7 +36,7 @@ public final class AdmissionController {
   /** Overload is sustained once the wait has stayed above this for {@link #MAX_BURST_NS}. */
   private static final long MAX_STANDING_WAIT_NS = 100_000_000;
 
-  private static final long MAX_BURST_NS = Long.getLong("x.burst", 2000) * 1_000_000;
+  private static final long MAX_BURST_NS = 2_000_000_000L;
   private static final int MAX_WAITING_COUNT = 8192;
 
   /** The longest wait in sustained overload. */

@@ -4,7 +4,7 @@ package dev.pulsecache.runtime.admission;
  * The adaptive limit on the client requests that an instance has in progress. It may be a fraction
  * of one request. Event loop only. See journal/overload.md.
  *
- * <p>It seeks the concurrency at which half of the requests are delayed by a queue, so a few slow
+ * <p>It seeks the concurrency at which 40% of the requests are delayed by a queue, so a few slow
  * hosts among many do not lower it. Its steps grow while they have the same direction, because a
  * cluster's capacity changes twentyfold with the content of its caches. Without congestion it stays
  * just above the concurrency in use, and every timely answer raises it. A stall therefore stops
@@ -13,22 +13,22 @@ package dev.pulsecache.runtime.admission;
 final class ConcurrencyLimit {
   static final long INTERVAL_NS = 100_000_000;
 
-  private static final double IDLE_LIMIT = Integer.getInteger("x.idle", 64);
-  private static final double TARGET_DELAYED_SHARE = Integer.getInteger("x.share", 40) / 100.0;
+  private static final double IDLE_LIMIT = 64;
+  private static final double TARGET_DELAYED_SHARE = 0.4;
 
   /** The consecutive intervals after which a step doubles or halves the limit. */
-  private static final int MAX_RISE_STREAK = Integer.getInteger("x.rise", 8);
+  private static final int MAX_RISE_STREAK = 8;
 
-  private static final int MAX_FALL_STREAK = Integer.getInteger("x.fall", 4);
+  private static final int MAX_FALL_STREAK = 4;
 
   /** Makes the limits of different instances converge. */
-  private static final double ADDITIVE_INCREASE = 0.1;
+  private static final double ADDITIVE_INCREASE = 0.25;
 
   /** A request that outlasts its slot shows that many more slots will be needed. */
   private static final int SLOW_REQUEST_INCREASE = 8;
 
   /** A host is the only slow one if its delays outnumber all others by this many. */
-  private static final int MIN_SLOW_HOST_VOTE_COUNT = Integer.getInteger("x.votes", 8);
+  private static final int MIN_SLOW_HOST_VOTE_COUNT = 8;
 
   private double minLimit = 1;
   private double limit = IDLE_LIMIT;
@@ -91,15 +91,17 @@ final class ConcurrencyLimit {
   /** Adapts the limit. Call it every {@link #INTERVAL_NS}. */
   void finishInterval(int slotCount) {
     double maxLimit = Math.max(IDLE_LIMIT, Math.max(1.25 * peakSlotCount, 0.9 * limit));
-    if (timelyCount + delayedCount > 0) {
-      double delayedShare = (double) delayedCount / (timelyCount + delayedCount);
-      if (delayedShare > TARGET_DELAYED_SHARE) {
+    int sampleCount = timelyCount + delayedCount;
+    if (sampleCount > 0) {
+      double delayedShare = (double) delayedCount / sampleCount;
+      // Without the standard error, chance alone would keep a low limit low.
+      if (delayedShare > TARGET_DELAYED_SHARE + 0.5 / Math.sqrt(sampleCount)) {
         double excess = (delayedShare - TARGET_DELAYED_SHARE) / (1 - TARGET_DELAYED_SHARE);
         streak = excess > 0.5 ? Math.clamp(streak - 1, -MAX_FALL_STREAK, -1) : -1;
         limit =
             Math.min(limit, Math.max(1, peakSlotCount))
                 * Math.pow(2, excess * streak / MAX_FALL_STREAK);
-      } else {
+      } else if (delayedShare <= TARGET_DELAYED_SHARE) {
         double headroom = 1 - delayedShare / TARGET_DELAYED_SHARE;
         streak = headroom > 0.5 ? Math.clamp(streak + 1, 1, MAX_RISE_STREAK) : Math.max(1, streak);
         limit = limit * Math.pow(2, headroom * streak / MAX_RISE_STREAK) + ADDITIVE_INCREASE;

@@ -11,10 +11,10 @@ import dev.pulsecache.protocol.Manager;
 public final class QueueDelayMonitor {
   private static final long INTERVAL_NS = 60_000_000;
   private static final int MIN_SAMPLE_COUNT = 3;
-  private static final long QUEUEING_DELAY_NS = Long.getLong("x.standing", 3) * 1_000_000;
+  private static final long QUEUEING_DELAY_NS = 10_000_000;
 
   private static final long CONGESTION_DELAY_NS = 20_000_000;
-  private static final long OVERLOAD_DELAY_NS = Long.getLong("x.shed", 100) * 1_000_000;
+  private static final long OVERLOAD_DELAY_NS = 100_000_000;
 
   /** Requests that start this soon after congestion began may be its only cause. */
   private static final long GRACE_PERIOD_NS = 500_000_000;

@@ -16,14 +16,14 @@ import dev.pulsecache.config.Address;
 public final class TransitMonitor {
   // A call may queue for a multiple of its link's latency, within these bounds.
   private static final int QUEUEING_LATENCY_MULTIPLIER = 15;
-  private static final long MIN_QUEUEING_NS = Long.getLong("x.mintransit", 4) * 1_000_000;
-  private static final long MAX_QUEUEING_NS = Long.getLong("x.transit", 40) * 1_000_000;
+  private static final long MIN_QUEUEING_NS = 4_000_000;
+  private static final long MAX_QUEUEING_NS = 40_000_000;
 
   private static final long MIN_OUTLIER_EXCESS_NS = 10_000_000;
   private static final long LINK_WINDOW_NS = 3_000_000_000L;
   private static final long PROCESS_WINDOW_NS = 100_000_000;
   private static final long MAX_MEAN_SAMPLE_NS = 250_000_000;
-  private static final int MAX_DELAYED_PERMILLE = Integer.getInteger("x.delayed", 500);
+  private static final int MAX_DELAYED_PERMILLE = 500;
   private static final int MEAN_SMOOTHING_DIVISOR = 16;
 
   private final WindowedMinimum processMinimum = new WindowedMinimum(PROCESS_WINDOW_NS);

@@ -16,10 +16,9 @@ import java.util.List;
  */
 final class BatchingLink extends ForwardingLink {
   /** Below this, a timer costs more than the writes that it saves. */
-  private static final long MIN_INTERVAL_NS = Long.getLong("x.minbatch", 500) * 1000;
+  private static final long MIN_INTERVAL_NS = 500_000;
 
   private static final long MAX_TRANSIT_NS = 40_000_000;
-  private static final int INTERVAL_PERCENT = Integer.getInteger("x.batch", 50);
   private static final int SMOOTHING_DIVISOR = 8;
 
   // Held frames are outside the link's flow control, so they must be few and small.
@@ -47,7 +46,7 @@ final class BatchingLink extends ForwardingLink {
   }
 
   private long getIntervalNs() {
-    return meanTransitNs * INTERVAL_PERCENT / 100;
+    return meanTransitNs / 2;
   }
 
   @Override

@@ -33,7 +33,7 @@ final class Connection implements LinkListener {
   private static final long IDLE_TIMEOUT_NS = 60_000_000_000L;
 
   /** Both ping times grow by this multiple of the process's mean transit time. */
-  private static final int TRANSIT_MULTIPLIER = Integer.getInteger("x.stall", 4);
+  private static final int TRANSIT_MULTIPLIER = 4;
 
   final Peer peer;
   final HolderLink protocolLink;
@@ -281,7 +281,7 @@ final class Connection implements LinkListener {
     }
     long pingAgeNs = isPingOutstanding ? nowNs - pingSentNs : 0;
     isPingOverdue |= pingAgeNs >= extendTimeout(STALL_TIMEOUT_NS);
-    if (pingAgeNs >= PING_DELAY_NS) {
+    if (pingAgeNs >= extendTimeout(PING_DELAY_NS)) {
       int sourceId = transit.getHostId();
       exchangesByRequestId
           .values()

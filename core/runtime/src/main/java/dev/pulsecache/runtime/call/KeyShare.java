@@ -15,7 +15,7 @@ public final class KeyShare {
   private static final double RISE_DURATION_NS = 10e9;
 
   /** The share falls if calls are slow for more than the inverse of this share of the time. */
-  private static final int FALL_RATE_MULTIPLIER = Integer.getInteger("x.move", 5);
+  private static final int FALL_RATE_MULTIPLIER = 5;
 
   /** The excess over 1 absorbs pauses and lost packets, so that they move no key. */
   private static final double MAX_SHARE = 1.5;

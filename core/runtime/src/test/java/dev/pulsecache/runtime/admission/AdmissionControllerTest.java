@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
@@ -144,6 +145,32 @@ class AdmissionControllerTest {
     assertThat(refusalCounts).containsOnlyKeys(first);
     double share = 1 - refusalCounts.getOrDefault(first, 0) / (1000.0 * REQUESTS_PER_MILLISECOND);
     assertThat(share).isGreaterThan(0.5 * (share + 1) / 2);
+  }
+
+  @Test
+  void admitsLessThanOneRequestAtATimeAmongManyInstancesAndRecovers() {
+    admission.setInstanceCount(455);
+    downstream = _ -> new Behavior(100, CongestionSource.QUEUE);
+    offerLoad(4000);
+    startCount = 0;
+    offerLoad(4000);
+    assertThat(startCount).isBetween(1, 4000 / 100 / 4);
+
+    var random = new Random(1);
+    downstream = _ -> new Behavior(25, random.nextInt(10) < 2 ? CongestionSource.QUEUE : NO_QUEUE);
+    offerLoad(8000);
+    refusalCounts.clear();
+    offerLoad(2000);
+    assertThat(refusalCounts).isEmpty();
+  }
+
+  @Test
+  void holdsRequestsBackAsSoonAsTheClusterStopsAnswering() {
+    offerLoad(1000);
+    startCount = 0;
+    downstream = _ -> new Behavior(60_000, 2 + startCount % 10);
+    offerLoad(1000);
+    assertThat(startCount).isLessThan(100);
   }
 
   private void offerLoad(int durationMs) {
