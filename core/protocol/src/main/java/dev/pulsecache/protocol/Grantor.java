@@ -246,6 +246,18 @@ final class Grantor implements ResponseTable.Owner {
         });
   }
 
+  /** R21: invalidates the entries of one holder. Its acknowledgements remove the grants. */
+  void invalidateGrants(GrantorLink link) {
+    manager.work.add(
+        WorkQueue.createScan(
+            grants.getSlotLimit(),
+            grant -> {
+              if (grants.find(grants.getId(grant), link.id) != NONE) {
+                link.enqueueInvalidation(grants.getId(grant), Revocation.LINK_LOST);
+              }
+            }));
+  }
+
   void handleAck(GrantorLink link, Frame.Ack ack) {
     for (int index = 0; index < ack.grantIds().length; index++) {
       int grant = grants.find(ack.grantIds()[index], link.id);

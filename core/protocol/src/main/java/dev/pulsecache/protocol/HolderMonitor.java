@@ -47,11 +47,15 @@ final class HolderMonitor {
     }
     for (GrantorLink link : links) {
       long intervalNs = link.monitor.pingIntervalNs;
+      boolean wasOutlier = link.monitor.isOutlier;
       link.monitor.isOutlier =
           slowCount <= Math.max(1, links.size() / 8)
               && nowNs < lastFastNs + intervalNs
               && nowNs - link.monitor.slowStartNs >= 2 * intervalNs
               && link.monitor.isSlow;
+      if (link.monitor.isOutlier && !wasOutlier && link.grantCount > 0) {
+        link.manager.grantor.invalidateGrants(link);
+      }
     }
     links.stream()
         .map(link -> link.monitor)
@@ -60,7 +64,7 @@ final class HolderMonitor {
         .ifPresent(monitor -> monitor.sendPing(nowNs));
   }
 
-  /** Returns whether the holder gets no new grants. */
+  /** Returns whether the holder gets no grants. */
   boolean isOutlier() {
     return isOutlier;
   }

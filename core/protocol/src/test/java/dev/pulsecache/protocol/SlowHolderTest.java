@@ -17,9 +17,11 @@ class SlowHolderTest {
   private final List<TestChain.Pipe> slowPipes = new ArrayList<>(List.of(connection.toGrantor));
 
   @Test
-  void slowHolderGetsNoGrantsUntilItIsFastAgain() {
+  void slowHolderHasNoGrantsUntilItIsFastAgain() {
+    readRow("never written");
     assertThat(readAndWrite(5)).isInstanceOf(CachedResponse.class);
     assertThat(readAndWrite(25)).isInstanceOf(Outcome.Unsaved.class);
+    assertThat(connection.upstream.grantCount).isZero();
 
     slowPipes.clear();
     assertThat(readAndWrite(12)).isInstanceOf(CachedResponse.class);
