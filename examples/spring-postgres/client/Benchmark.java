@@ -75,7 +75,7 @@ final class Benchmark {
         WORKLOADS.stream().filter(workload -> names.matcher(workload.name).find()).toList();
     for (Workload workload : workloads) {
       for (String host : hosts) { // No other workload warms up the chain's two further JVMs.
-        runWorkload(workload, host, workload.isChain() ? 6 * warmUpS : warmUpS);
+        runWorkload(workload, host, workload.isChain() ? 10 * warmUpS : warmUpS);
       }
     }
     System.out.println("| Workload | No cache, requests/s | Pulse Cache | Hits | Ratio of each run |");
