@@ -86,5 +86,4 @@ and 1 on PostgreSQL 15 and seeds 100 to 106 on 18 found no difference. Two weake
 - Reading joined values before the driver's grants is wrong only if a commit falls *after* a statement of the tracker.
   `InterleavingTest` committed only before each.
 
-All eleven are detected now. With a later generator, seed 0 took about a second per step on PostgreSQL 15, until its sessions set
-`jit = off`. Its tables have no statistics. Whether the generated queries or the tracker's own were being compiled was not examined.
+All eleven are detected now. [sql-tracking-gaps.md](sql-tracking-gaps.md) and [sql-tracking-cost.md](sql-tracking-cost.md) continue this entry.
