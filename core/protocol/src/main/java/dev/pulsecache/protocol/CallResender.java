@@ -2,6 +2,7 @@ package dev.pulsecache.protocol;
 
 import static dev.pulsecache.protocol.RecordTable.NONE;
 
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -34,7 +35,7 @@ final class CallResender {
       Set.of(UnsavedReason.ERROR, UnsavedReason.NOT_REQUESTED, UnsavedReason.LEASE_BEHIND);
 
   /** A callee that is short of memory may evict an input before every save. */
-  private static final int MAX_INVALIDATED_ATTEMPT_COUNT = 6;
+  private static final int MAX_INVALIDATED_RETRY_COUNT = 5;
 
   private static final long SENT = -1;
 
@@ -50,6 +51,7 @@ final class CallResender {
   private final ResendWindow window = new ResendWindow();
   private final Queue<Retry> retries = new PriorityQueue<>(Comparator.comparingLong(Retry::dueNs));
   private final List<Candidate> candidates = new ArrayList<>();
+  private final Long2IntOpenHashMap invalidatedCountsByGrantId = new Long2IntOpenHashMap(0);
   private long[] grantIds = {};
   private int passIndex = MIN_DEPENDENT_COUNTS.length;
   private int nextIndex;
@@ -157,7 +159,8 @@ final class CallResender {
     int entry = findValidEntry(grantId);
     UnsavedReason reason = ((Outcome.Unsaved) outcome).reason();
     if (TRANSIENT_REASONS.contains(reason)
-        || (reason == UnsavedReason.INVALIDATED && attemptCount < MAX_INVALIDATED_ATTEMPT_COUNT)) {
+        || (reason == UnsavedReason.INVALIDATED
+            && invalidatedCountsByGrantId.addTo(grantId, 1) < MAX_INVALIDATED_RETRY_COUNT)) {
       window.recordFailure(nowNs);
       scheduleRetry(grantId, attemptCount);
     } else if (entry != NONE) {

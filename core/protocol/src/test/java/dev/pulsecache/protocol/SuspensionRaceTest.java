@@ -218,17 +218,17 @@ class SuspensionRaceTest {
   @Test
   void callThatIsInvalidatedEveryTimeIsNotResentForTheRetentionTime() {
     var page = (CachedResponse) savePage(installPrice(callee));
-    var answer = new Outcome.Unsaved(Status.OK, BODY, UnsavedReason.INVALIDATED);
     manager.setResender(
         resend -> {
           resends.add(resend);
-          resend.listener().accept(answer);
+          var reason = resends.size() <= 6 ? UnsavedReason.LEASE_BEHIND : UnsavedReason.INVALIDATED;
+          resend.listener().accept(new Outcome.Unsaved(Status.OK, BODY, reason));
         });
 
     callee.link.onClosed();
-    advanceMs(2000);
+    advanceMs(10_000);
 
-    assertThat(resends).hasSizeGreaterThan(1);
+    assertThat(resends).hasSize(12);
     assertThat(page.isValid()).isFalse();
   }
 
