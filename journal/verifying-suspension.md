@@ -21,9 +21,18 @@ outage, sends no read, and requires every result whose rows were not written.
 Only the half of the seeds with ample budgets runs that check. The first 20 failures of each run were read, and all were lost results.
 In the last one, a stall outlasted the retention time of a 0.5 s lease, then 7.5 s, and a resent call got a fallback for a caught error.
 
-## Findings
+## The stale read that all of this missed
 
-No stale read was found in the code. These came from the rules, the review and the seeds:
+The promise check on real processes found stale PostgreSQL reads in `5cdf5a0`, after the review, Spin and over 200,000 seeds had found no stale
+value. A response that displaced a suspended entry replaced it if the bytes were equal (R16). A PostgreSQL key has no content, so a read
+after a write revived every old dependent. Both models and the simulator assumed that a write changes a key's bytes, and the review took over
+that assumption. `39dae0f` no longer replaces keys by content.
+
+A fifth of the seeds now have keys without content, whose handlers read the row elsewhere. That alone exposed the fault in 0 of 400 seeds: a read must
+pass the `RECLAIM` of its key. With a backlog of reclaims, resets during partitions and a read of every call after each outage, it is 14 of 4,000.
+The Spin models still have no such key.
+
+## Other findings
 
 - **`RESUME` follows the earlier `SUSPEND` of other grants too.** A late link's guards stay active, so a caller can hold a stale guard under a
   lease. When the link recovers, the guard is invalidated or suspended by its grantor, and the page resumes. The rule named only
@@ -31,7 +40,10 @@ No stale read was found in the code. These came from the rules, the review and t
 - **A one-way fault kept writes waiting.** Once holders stopped closing silent links, a holder that received nothing went on sending
   clock samples, so its grantor went on renewing for 30 s. Found by review; R21 ends it.
 - **A callee that is short of memory was called for 30 s.** It evicts the input before each save, so every resent call came back
-  `INVALIDATED`, which counted as transient (4 of 50,000 seeds). That answer now ends the attempts from the sixth on.
+  `INVALIDATED`, which counted as transient (4 of 50,000 seeds). The sixth such answer now ends the attempts. The first
+  fix counted all attempts, and lost results that had only waited for a lease (3 of 4,000 seeds, once partitions could include a reset).
+- **After a reset of many links, results return one level at a time.** Each level waits for R6 on its new link, and for a retry of up to 1.3 s. With mixed
+  leases, 2 of 14,000 seeds were still migrating after the 6 s that suffice for open links. This is not fixed; that outage is allowed 2 s per level.
 - **An audit could raise a false alarm** if a row changed and changed back during a lapse. Found by reasoning; without the fix, 4 of 400 seeds
   now violate the audit invariant.
 - **No epoch per record is needed.** Deadlines never decrease, so a response without guards was servable when its stamp was read. With

@@ -85,6 +85,9 @@ final class FreshnessInvariant {
 
   /** Starts checking a new entry or result of {@code process}. */
   void trackResponse(SimulatedProcess process, Call call, CachedResponse response) {
+    if (Body.isExternal(response)) {
+      return;
+    }
     var tracked = new TrackedResponse(process, call, response, Body.decode(response.body()));
     responses.add(tracked);
     addIfStale(tracked);
@@ -158,7 +161,7 @@ final class FreshnessInvariant {
 
   /** Checks that {@code outcome} was the answer at some version since {@code startVersion}. */
   void checkAnswer(SimulatedProcess process, Call call, Outcome outcome, int startVersion) {
-    if (!outcome.status().isCacheable()) {
+    if (!outcome.status().isCacheable() || Body.isExternal(outcome)) {
       return;
     }
     long value = Body.decode(outcome.body()).value();

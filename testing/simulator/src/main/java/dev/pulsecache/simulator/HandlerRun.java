@@ -57,7 +57,7 @@ final class HandlerRun {
       instance.callDownstream(
           input,
           outcome -> {
-            consumeInput(outcome);
+            consumeInput(input, outcome);
             if (--pendingInputCount == 0) {
               instance.scheduleHandlerStep(nextStep);
             }
@@ -65,9 +65,12 @@ final class HandlerRun {
     }
   }
 
-  private void consumeInput(Outcome outcome) {
+  private void consumeInput(Call input, Outcome outcome) {
     readSet.add(outcome);
-    if (outcome.status().isCacheable()) {
+    if (Body.isExternal(outcome)) {
+      instance.cluster.coverage.increment(Coverage.Path.EXTERNAL_READ);
+      sum += instance.cluster.freshness.getCommittedState().getValue(input);
+    } else if (outcome.status().isCacheable()) {
       Body body = Body.decode(outcome.body());
       sum += body.value();
       expiryNs = Math.min(expiryNs, body.expiryNs());

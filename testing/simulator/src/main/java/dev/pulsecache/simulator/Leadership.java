@@ -1,5 +1,6 @@
 package dev.pulsecache.simulator;
 
+import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Frame;
 import dev.pulsecache.protocol.KeyRange;
 import dev.pulsecache.protocol.MemoryLimits;
@@ -26,6 +27,9 @@ import java.util.function.LongSupplier;
 
 /** One term of a store leader: a production {@link OriginManager} on a simulated log. */
 final class Leadership implements OriginLog {
+  /** The longest backlog of reclaims, which reads and writes pass. */
+  private static final int RECLAIM_SLICE_COUNT = 10;
+
   private record Answer(StoreRead read, LongSupplier value) implements OriginRead {
     @Override
     public byte[] readBody() {
@@ -83,7 +87,7 @@ final class Leadership implements OriginLog {
           manager.beginWrite(
               updates.stream().map(update -> update.row().key().getArgument()).toList(),
               index ->
-                  usesEarlyCutoff
+                  usesEarlyCutoff && !cluster.profile.hasExternalRows()
                       ? new Answer(updates.get(index).row(), updates.get(index)::value)
                       : null,
               this::propose);
@@ -122,6 +126,7 @@ final class Leadership implements OriginLog {
   private final Shard shard;
   private final int term;
   private final OrderedChannel quorumAnswers;
+  private final OrderedChannel reclaims;
   private final OriginManager manager;
   private final OriginState originState;
   private final long inheritedWaitEndNs;
@@ -142,6 +147,7 @@ final class Leadership implements OriginLog {
     this.term = term;
     this.appliedState = state;
     this.quorumAnswers = new OrderedChannel(cluster.scheduler, replica.process);
+    this.reclaims = new OrderedChannel(cluster.scheduler, replica.process);
     MemoryLimits limits = cluster.profile.generateMemoryLimits(cluster.random);
     this.manager = new OriginManager(replica.process.getClock(), replica.settings, limits, this);
     this.loop = new ManagerLoop(cluster, replica.process, manager, limits);
@@ -202,8 +208,9 @@ final class Leadership implements OriginLog {
         (link, frame) -> {
           if (frame instanceof Frame.Reclaim reclaim) {
             cluster.coverage.increment(Path.RECLAIM);
-            manager.reclaim(
-                link, reclaim, key -> !((StoreRead) cluster.graph.getCall(key)).isScan());
+            reclaims.send(
+                cluster.random.nextLong(RECLAIM_SLICE_COUNT * cluster.profile.maxSliceDelayNs()),
+                () -> loop.execute(() -> manager.reclaim(link, reclaim, this::isKeyRead)));
             return;
           }
           var request = (Frame.Request) frame;
@@ -213,9 +220,14 @@ final class Leadership implements OriginLog {
           if (read.isScan()) {
             manager.readRange(link, request, new ScanAnswer(answer));
           } else {
-            manager.read(link, request, read.key().getArgument(), answer);
+            OriginRead source = cluster.profile.hasExternalRows() ? () -> new byte[0] : answer;
+            manager.read(link, request, read.key().getArgument(), source);
           }
         });
+  }
+
+  private boolean isKeyRead(CallKey key) {
+    return !((StoreRead) cluster.graph.getCall(key)).isScan();
   }
 
   /** Starts a write, which is refused unless it passes its barrier within {@code timeoutNs}. */

@@ -13,6 +13,8 @@ final class OutageInjector {
   enum Outage {
     LONG_PAUSE,
     LONG_PARTITION,
+    /** The queued invalidations are lost, so stale entries must migrate. */
+    PARTITION_WITH_RESET,
     MASS_PAUSE,
     NETWORK_STALL,
     /** Partitions of about a lease, between which a link may not finish its recovery. */
@@ -44,8 +46,9 @@ final class OutageInjector {
       traffic.scheduleCacheFill(startNs - random.nextLong(MAX_CACHE_FILL_NS));
       traffic.scheduleRevertedWrite(startNs, durationNs);
       // Reads and writes that race with the recovery.
-      traffic.scheduleBurst(
-          startNs + durationNs, cluster.nextDelayNs(endNs - startNs - durationNs) + 1, 0.4);
+      long recoveryNs = random.nextLong(Math.min(SECOND_NS, endNs - startNs - durationNs));
+      traffic.scheduleBurst(startNs + durationNs, recoveryNs + 1, 0.4);
+      traffic.scheduleCacheFill(startNs + durationNs + recoveryNs);
     }
   }
 
@@ -64,6 +67,15 @@ final class OutageInjector {
     switch (outage) {
       case LONG_PAUSE -> cluster.selectProcess().pause(durationNs);
       case LONG_PARTITION -> cluster.network.addPartition(cluster.selectRoute(), durationNs);
+      case PARTITION_WITH_RESET -> {
+        Network.Route route = cluster.selectRoute();
+        cluster.network.addPartition(route, durationNs);
+        cluster.scheduler.schedule(
+            random.nextLong(durationNs),
+            () ->
+                cluster.network.resetConnections(
+                    (client, server) -> route.test(server, client), 0));
+      }
       case MASS_PAUSE -> {
         for (SimulatedProcess process : cluster.getProcesses()) {
           if (random.nextBoolean(0.3)) {

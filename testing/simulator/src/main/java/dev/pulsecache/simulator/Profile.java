@@ -14,6 +14,7 @@ import java.util.List;
  * @param sliceStepLimit the invalidation steps per slice
  * @param maxSliceDelayNs the longest time between two slices
  * @param maxClockDrift every clock runs at one of two rates that differ by exactly this share
+ * @param hasExternalRows whether keys have no content, and handlers read the rows from a database
  * @param probeShare the share of writes that use early cutoff
  * @param guardThreshold the number of dependents from which an entry gets a guard (R15)
  * @param version2Share the share of links whose holder cannot be suspended (R20)
@@ -29,6 +30,7 @@ record Profile(
     double maxClockDrift,
     boolean hasMixedLeases,
     double tinyBudgetShare,
+    boolean hasExternalRows,
     double probeShare,
     int guardThreshold,
     double version2Share,
@@ -39,7 +41,20 @@ record Profile(
   /** One instance per service, short delays and no adverse condition. */
   static final Profile HEALTHY =
       new Profile(
-          1, 200_000, 200_000, 500_000, 4096, 50_000, 0.01, false, 0, 0, Integer.MAX_VALUE, 0, 0);
+          1,
+          200_000,
+          200_000,
+          500_000,
+          4096,
+          50_000,
+          0.01,
+          false,
+          0,
+          false,
+          0,
+          Integer.MAX_VALUE,
+          0,
+          0);
 
   static Profile generateProfile(SeededRandom random) {
     boolean hasMixedLeases = random.nextBoolean(0.4);
@@ -55,6 +70,7 @@ record Profile(
         maxClockDrift,
         hasMixedLeases,
         random.nextElement(List.of(0.0, 0.0, 0.3, 1.0)),
+        random.nextBoolean(0.2),
         random.nextElement(List.of(0.0, 0.7, 1.0)),
         random.nextBoolean() ? Integer.MAX_VALUE : random.nextInt(4),
         random.nextBoolean(0.1) ? 0.4 : 0,
@@ -73,6 +89,7 @@ record Profile(
         maxClockDrift,
         hasMixedLeases,
         tinyBudgetShare,
+        hasExternalRows,
         probeShare,
         guardThreshold,
         version2Share,

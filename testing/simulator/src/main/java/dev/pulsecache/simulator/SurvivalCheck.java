@@ -44,8 +44,14 @@ final class SurvivalCheck {
     cluster.scheduler.runFor(durationNs + RecoveryCheck.RECOVERY_TIME_NS);
 
     cluster.coverage.add(Coverage.Path.SURVIVING_RESULT, unchangedCalls.size());
+    // Closed links are replaced level by level, each after the new link's lease has caught up (R6).
+    int levelCount =
+        outage == Outage.PARTITION_WITH_RESET
+            ? unchangedCalls.stream().mapToInt(Call::height).max().orElse(1)
+            : 1;
     // A result that is too high for its lease is servable for only a part of each round.
-    if (!cluster.scheduler.runUntil(() -> removeHits(unchangedCalls), 2 * SECOND_NS)) {
+    if (!cluster.scheduler.runUntil(
+        () -> removeHits(unchangedCalls), levelCount * (2 * SECOND_NS))) {
       ServiceCall call = unchangedCalls.getFirst();
       throw new InvariantViolation(
           SURVIVAL,

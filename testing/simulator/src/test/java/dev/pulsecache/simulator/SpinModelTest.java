@@ -130,12 +130,12 @@ class SpinModelTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"INVALIDATE", "SUSPEND"})
+  @ValueSource(strings = {"INVALIDATE", "SUSPEND -DSUSPENDED_GRANTS"})
   @EnabledIfSystemProperty(named = "spin.large", matches = "true", disabledReason = "takes minutes")
-  void resumptionThatPassesAnEarlierFrameServesStaleValue(String frame) throws Exception {
+  void resumptionThatPassesAnEarlierFrameServesStaleValue(String macros) throws Exception {
     assertServesStaleValue(
         MIGRATION_MODEL,
-        "-DSUSPENSION -DONE_LATE_LINK -DGUARDS -DHOT_GUARDS -DWEAKEN_R20_RESUME_AFTER_" + frame);
+        "-DSUSPENSION -DONE_LATE_LINK -DGUARDS -DHOT_GUARDS -DWEAKEN_R20_RESUME_AFTER_" + macros);
   }
 
   @Test
@@ -243,7 +243,7 @@ class SpinModelTest {
   }
 
   private void assertServesStaleValue(Path model, String macros) throws Exception {
-    assertThat(checkModel(model, "-DFRESHNESS_ONLY " + macros, "-O0", "-w20 -m100000"))
+    assertThat(checkModel(model, "-DFRESHNESS_ONLY " + macros, "-O0", "-w20 -m200000"))
         .contains("assertion violated isFresh");
   }
 

@@ -1,5 +1,6 @@
 package dev.pulsecache.simulator.model;
 
+import dev.pulsecache.protocol.Outcome;
 import java.nio.ByteBuffer;
 
 /**
@@ -13,6 +14,11 @@ public record Body(long value, long expiryNs) {
 
   /** The value of every response that is derived from a caught error. No other is negative. */
   public static final long FALLBACK = -1;
+
+  /** Returns whether {@code outcome} is a key without content, which stands for a database row. */
+  public static boolean isExternal(Outcome outcome) {
+    return outcome.status().isCacheable() && outcome.body().length == 0;
+  }
 
   public static Body decode(byte[] bytes) {
     ByteBuffer buffer = ByteBuffer.wrap(bytes);
