@@ -6,6 +6,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
@@ -15,7 +16,7 @@ import java.util.function.BiPredicate;
 /** Silently delays the bytes that processes receive, as TCP does across a partition. */
 public final class NetworkFaults {
   private volatile BiPredicate<String, String> isBlocked = (_, _) -> false;
-  private final Map<String, Duration> delaysByReceiverId = new ConcurrentHashMap<>();
+  private final Map<List<String>, Duration> delaysByPath = new ConcurrentHashMap<>();
 
   private record Event(long dueNs, Runnable delivery) {}
 
@@ -28,8 +29,8 @@ public final class NetworkFaults {
     blockTraffic((sender, receiver) -> sender.equals(id) || receiver.equals(id));
   }
 
-  public void delayInboundTraffic(String receiverId, Duration delay) {
-    delaysByReceiverId.put(receiverId, delay);
+  public void delayTraffic(String senderId, String receiverId, Duration delay) {
+    delaysByPath.put(List.of(senderId, receiverId), delay);
   }
 
   /** Delivers everything that was blocked. */
@@ -60,15 +61,20 @@ public final class NetworkFaults {
     }
 
     private void enqueueEvent(ChannelHandlerContext context, Runnable event) {
-      Duration delay = delaysByReceiverId.getOrDefault(receiverId, Duration.ZERO);
+      Duration delay =
+          delaysByPath.getOrDefault(List.of(getSenderId(context), receiverId), Duration.ZERO);
       events.add(new Event(System.nanoTime() + delay.toNanos(), event));
       if (events.size() == 1) {
         deliverEvents(context);
       }
     }
 
+    private static String getSenderId(ChannelHandlerContext context) {
+      return String.valueOf(context.channel().attr(ChannelFactory.PEER_ID).get());
+    }
+
     private void deliverEvents(ChannelHandlerContext context) {
-      String senderId = String.valueOf(context.channel().attr(ChannelFactory.PEER_ID).get());
+      String senderId = getSenderId(context);
       while (!events.isEmpty()) {
         if (isBlocked.test(senderId, receiverId) || System.nanoTime() < events.element().dueNs) {
           var _ =

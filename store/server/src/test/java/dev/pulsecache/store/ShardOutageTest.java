@@ -72,7 +72,7 @@ final class ShardOutageTest {
 
   @Test
   void slowLeaderIsNotReachedThroughAFollower() {
-    cluster.getNetwork().delayInboundTraffic(READER, Duration.ofMillis(700));
+    cluster.getNetwork().delayTraffic(cluster.awaitLeaderId(0), READER, Duration.ofMillis(700));
 
     for (int round = 0; round < 4; round++) {
       assertThat(startReads()).succeedsWithin(TIMEOUT);
