@@ -188,6 +188,9 @@ final class Exchange implements Route.DeferredCall {
 
   private Outcome classifyFailedWrite(Outcome failure) {
     Status status = Failures.getFailedWriteStatus(failure.status(), mayHaveExecuted());
-    return Failures.create(status, Failures.formatMessage(failure.status(), failure.body()));
+    String message = Failures.formatMessage(failure.status(), failure.body());
+    boolean isRefusalInDoubt = status == Status.OUTCOME_UNKNOWN && status != failure.status();
+    return Failures.create(
+        status, isRefusalInDoubt ? "an attempt got no answer; then " + message : message);
   }
 }
