@@ -47,3 +47,6 @@ while 10 million rows were loaded. `RandomFaultTest` passed 120 rounds of seed 2
 
 A client relays only after a stall or a refused connection, not after a reset. A relayed link never attaches to the follower's own
 later term, because grant ids of two grantors would collide.
+
+[Leader search](leader-search.md) and [elections under congestion](elections-under-congestion.md) later replaced the held requests, the rule for relays and
+the step-down after 1.2 s.
