@@ -22,8 +22,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /** Offers a process with 64 MiB of heap and of direct memory several times that amount. */
 @Timeout(180)
@@ -86,14 +84,14 @@ class MemoryCapTest {
     assertStillServing();
   }
 
-  @ParameterizedTest
-  @CsvSource({"100, 200", "1000, 8"})
-  void survivesUnreadSmallResponses(int clientCount, int requestCount) throws Exception {
-    for (int index = 0; index < clientCount; index++) {
-      openConnections(1, formatZerosRequests(20_000 + index * requestCount % 12_000, requestCount));
-    }
-    for (RawHttpClient client : clients) {
-      assertThat(client.readResponse().getStatusCode()).isIn(200, 503);
+  /** The clients arrive one by one, because admission would refuse most of a single burst. */
+  @Test
+  void survivesUnreadSmallResponses() throws Exception {
+    for (int index = 0; index < 60; index++) {
+      openConnections(1, formatZerosRequests(26_000 + index * 400 % 6000, 400));
+      for (int responseIndex = 0; responseIndex < 100; responseIndex++) {
+        assertThat(clients.getLast().readResponse().getStatusCode()).isIn(200, 503);
+      }
     }
     assertStillServing();
   }
