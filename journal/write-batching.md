@@ -1,0 +1,29 @@
+# Batching a link's writes
+
+## Problem
+
+On the 4-core machines a packet costs more than the call that it carries, and nine of ten frames had a socket write of their own. A host that is short of packets
+gets no relief from its queue: its event loops are idle, so they do not batch, and TCP coalesces nothing on links that carry a few calls each.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Nagle's algorithm | Not tried. With delayed acknowledgements, a request behind a slow miss would wait 40 ms. |
+| One connection per pair of hosts | Not built. 400 hosts have 160,000 ordered pairs for 338,000 links, so few frames would meet. |
+| A fixed delay | Not built. It adds latency where there is no shortage. |
+| **Writes half a transit time apart** (`b36b3a3`) | Chosen. The first frame after a gap leaves at once, and batching grows with the queue. |
+| A whole transit time apart | Fewer packets, but slower at ordinary load. |
+
+Simulated at scale 0.1 with a key share of 0.1 (`59406f9` on the simulation of `665b429`, whose hosts were faster than real ones), over 30 s at 160,000 requests/s and 17 s at 80,000:
+
+| Interval | Read p99, ms | Slowest write, ms | Java cores | Longest packet queue, ms | Read p99 before the surge |
+|---|--:|--:|--:|--:|--:|
+| None | 112 | 958 | 52.9 | 90 | 34 |
+| Half | 40 | 153 | 51.1 | 1 | 35 |
+| Whole | 50 | 196 | 48.1 | 1 | 42 |
+
+On 45 real machines at 80,000 requests/s, 6.6 frames per request took 4.7 writes. There is no real run that differs only in this change. An earlier build had a read p50 of 16 ms at
+that rate, and this one 20 to 30 ms on other machines, so batching probably costs some median latency. [Admission](overload.md#each-rule-alone) has its effect under faults.
+
+Only callers batch. Responses to misses, and invalidations, still leave at once.
