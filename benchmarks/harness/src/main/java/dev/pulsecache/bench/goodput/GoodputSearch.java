@@ -95,7 +95,7 @@ public final class GoodputSearch {
   private Probe runStep(Staircase staircase, Limits limits)
       throws IOException, InterruptedException {
     Probe probe = runProbe(staircase.getFactor(), PROBE_DURATION_S, limits);
-    return !probe.passed() && staircase.isClimbing() && Limits.ERRORS.areMet(probe.figures())
+    return !probe.passed() && staircase.isIncreasing() && Limits.ERRORS.areMet(probe.figures())
         ? runProbe(staircase.getFactor(), PROBE_DURATION_S, limits)
         : probe;
   }

@@ -38,7 +38,7 @@ final class Staircase {
   }
 
   /** Returns whether the rate is rising in more than the smallest steps. */
-  boolean isClimbing() {
+  boolean isIncreasing() {
     return isRising && step > MIN_STEP;
   }
 

@@ -7,22 +7,22 @@ import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.stream.Collectors;
 
-/** Collects the mistakes of one read, so that the user sees them all at once. */
+/** Collects the errors of one read, so that the user sees them all at once. */
 final class ErrorList {
   private static final int MAX_PRINTED_COUNT = 100;
 
-  private record Mistake(String sourceName, int line, String text) {}
+  private record InputError(String sourceName, int line, String text) {}
 
-  private final Set<Mistake> mistakes = new LinkedHashSet<>();
+  private final Set<InputError> inputErrors = new LinkedHashSet<>();
 
   void add(Located location, String fieldPath, String message) {
     String text = fieldPath.isEmpty() ? message : fieldPath + ": " + message;
-    mistakes.add(
-        new Mistake(location.sourceName(), location.line(), text.replaceAll("\\p{Cc}", "?")));
+    inputErrors.add(
+        new InputError(location.sourceName(), location.line(), text.replaceAll("\\p{Cc}", "?")));
   }
 
   boolean isEmpty() {
-    return mistakes.isEmpty();
+    return inputErrors.isEmpty();
   }
 
   void throwIfNotEmpty() {
@@ -30,12 +30,14 @@ final class ErrorList {
       return;
     }
     String lines =
-        mistakes.stream()
-            .sorted(Comparator.comparing(Mistake::sourceName).thenComparingInt(Mistake::line))
+        inputErrors.stream()
+            .sorted(Comparator.comparing(InputError::sourceName).thenComparingInt(InputError::line))
             .limit(MAX_PRINTED_COUNT)
-            .map(mistake -> mistake.sourceName() + ":" + mistake.line() + ": " + mistake.text())
+            .map(
+                inputError ->
+                    inputError.sourceName() + ":" + inputError.line() + ": " + inputError.text())
             .collect(Collectors.joining("\n"));
-    int omittedCount = mistakes.size() - MAX_PRINTED_COUNT;
+    int omittedCount = inputErrors.size() - MAX_PRINTED_COUNT;
     throw new InvalidInputException(
         omittedCount > 0 ? lines + "\n... and " + omittedCount + " more errors" : lines);
   }
