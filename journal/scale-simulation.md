@@ -7,6 +7,8 @@ managers. It predicted 232,000 links where there were 499,000, and knew nothing 
 
 ## Design
 
+Queues, hosts and Raft messages were [added later](collapse-simulation.md).
+
 The loop, the transport, the handlers' carrier and the replicated log became interfaces. Nodes run unchanged on in-memory versions.
 
 - **Parallel and deterministic.** No message arrives within one latency of being sent, so all processes run that window in parallel.
