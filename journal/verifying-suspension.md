@@ -44,6 +44,9 @@ The Spin models still have no such key.
   fix counted all attempts, and lost results that had only waited for a lease (3 of 4,000 seeds, once partitions could include a reset).
 - **After a reset of many links, results return one level at a time.** Each level waits for R6 on its new link, and for a retry of up to 1.3 s. With mixed
   leases, 2 of 14,000 seeds were still migrating after the 6 s that suffice for open links. This is not fixed; that outage is allowed 2 s per level.
+- **One pause could cost a gateway its cache.** R21 takes the grants of a holder that stays slow, which 1 of 30,000 seeds reported as a lost result under
+  intermittent partitions. That loss is intended, so the survival check sends no write in that outage. But slowness counted from the ping, so a single
+  pause of 4 s also qualified. It now counts from the first slow answer.
 - **An audit could raise a false alarm** if a row changed and changed back during a lapse. Found by reasoning; without the fix, 4 of 400 seeds
   now violate the audit invariant.
 - **No epoch per record is needed.** Deadlines never decrease, so a response without guards was servable when its stamp was read. With

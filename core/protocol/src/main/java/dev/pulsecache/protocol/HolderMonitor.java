@@ -87,7 +87,7 @@ final class HolderMonitor {
       lastFastNs = nowNs;
     }
     if (!isSlow) {
-      slowStartNs = pingSentNs;
+      slowStartNs = nowNs; // One long pause does not show that the holder stays slow.
     }
     // Without grants, a holder that has callers would prevent the saves of all of them.
     isSlow = nowNs - pingSentNs >= SLOW_ROUND_TRIP_NS && !pong.hasCallers();

@@ -28,6 +28,21 @@ class SlowHolderTest {
   }
 
   @Test
+  void holderThatWasPausedOnceKeepsItsGrants() {
+    var entry = (CachedResponse) readRow("never written");
+    readRow("written");
+    connection.toHolder.isPaused = true;
+    chain.beginWrite("written");
+    chain.advanceMs(5000);
+    connection.toHolder.isPaused = false;
+    chain.runUntilIdle();
+
+    readAndWrite(3); // It is slow for a moment, because of its backlog.
+
+    assertThat(entry.isValid()).isTrue();
+  }
+
+  @Test
   void holdersThatAreAllSlowKeepGettingGrants() {
     slowPipes.add(chain.serviceToOrigin.toGrantor);
 

@@ -33,7 +33,10 @@ final class SurvivalCheck {
 
     injector.injectOutage(outage, durationNs);
     // A successor that has restored a snapshot taken after a write may refuse every key (R17).
-    if (outage != Outage.LOST_MAJORITY && cluster.random.nextBoolean()) {
+    // A holder that delays a write and then keeps answering slowly loses its grants (R21).
+    if (outage != Outage.LOST_MAJORITY
+        && outage != Outage.INTERMITTENT_PARTITION
+        && cluster.random.nextBoolean()) {
       StoreRead row = cluster.random.nextElement(cluster.graph.getRows());
       var update = new RowUpdate(row, cluster.freshness.getCommittedState().getValue(row) + 1);
       cluster.scheduler.schedule(
