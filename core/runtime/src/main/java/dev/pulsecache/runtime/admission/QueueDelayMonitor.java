@@ -72,6 +72,8 @@ public final class QueueDelayMonitor {
    */
   public void tick(long nowNs, long otherDelayNs) {
     long delayNs = Math.max(nowNs - lastTickNs - Manager.TICK_INTERVAL_NS, otherDelayNs);
+    // One iteration of an overloaded loop can outlast the recovery period.
+    boolean wasCongested = lastTickNs < congestionEndNs;
     lastTickNs = nowNs;
     minDelayNs = Math.min(minDelayNs, delayNs);
     standingDelayNs = Math.min(standingDelayNs, delayNs);
@@ -82,7 +84,7 @@ public final class QueueDelayMonitor {
       intervalStartNs = nowNs;
     }
     if (isCongested()) {
-      congestionStartNs = nowNs < congestionEndNs ? congestionStartNs : nowNs;
+      congestionStartNs = wasCongested ? congestionStartNs : nowNs;
       congestionEndNs = nowNs + RECOVERY_PERIOD_NS;
     }
   }

@@ -5,6 +5,7 @@ import dev.pulsecache.protocol.Frame;
 import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.ReadSet;
 import dev.pulsecache.protocol.UnsavedReason;
+import dev.pulsecache.runtime.admission.CongestionSource;
 import dev.pulsecache.runtime.call.DeadlineList;
 import java.util.concurrent.TimeUnit;
 
@@ -24,6 +25,7 @@ sealed class IncomingRequest implements DeadlineList.Operation permits ClientReq
   boolean hasOwnRun;
 
   private boolean hasReportedCongestion;
+  private boolean hasReportedQueue;
   private boolean isSaveOptional;
   private boolean isDone;
 
@@ -52,9 +54,14 @@ sealed class IncomingRequest implements DeadlineList.Operation permits ClientReq
     return endpoint.mode == CacheMode.OFF ? UnsavedReason.DISABLED : UnsavedReason.NOT_REQUESTED;
   }
 
-  /** Tells the entry service, once, that this request has met a congested instance. */
+  /**
+   * Tells the entry service of the first congestion, and of the first queue, which it never
+   * ignores.
+   */
   void reportCongestion(int sourceId) {
-    if (!hasReportedCongestion && !isDone) {
+    boolean isQueue = sourceId == CongestionSource.QUEUE;
+    if (!isDone && !(isQueue ? hasReportedQueue : hasReportedCongestion)) {
+      hasReportedQueue |= isQueue;
       hasReportedCongestion = true;
       sendCongestionNotice(sourceId);
     }
