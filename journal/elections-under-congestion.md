@@ -44,6 +44,12 @@ for 8 s. Then each pair of replicas pauses for 4 s. "After" is `0124600` with `2
 
 In one brownout run on 45 machines, the delayed leader was replaced 0.9 s after the fault began, and its shard had no other election. There had been five.
 
+## Keeping a delayed leader
+
+Replacing it quickly was the wrong aim on busy hosts. With 4 s leases and the warm-up, 46% of the requests during that delay still failed in one run on 45
+machines. The successor's host was 85% busy, and it reclaimed only 70,000 keys a second. A delay of 900 ms lapses no lease of 4 s, so the limits now grow with
+the lease: silence of 1.3 s, a round trip of 1.3 s, or any delay for 20 s. The figures above are for 2 s leases, where nothing changes.
+
 ## Raft's own traffic
 
 Reasoned, not measured:

@@ -2,6 +2,7 @@ package dev.pulsecache.replication;
 
 import static java.util.Objects.requireNonNull;
 
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,11 +20,14 @@ import org.jspecify.annotations.Nullable;
  * See journal/elections-under-congestion.md.
  */
 public final class ElectionPolicy {
-  /** The time for which a leader may be silent or slow, unless one was replaced recently. */
+  /** The time for which a leader may be silent or slow, with leases of up to 2 s. */
   public static final int LEADER_TIMEOUT_TICKS = 6;
 
   /** From this delay, a peer counts as silent, or a round trip as slow. */
   private static final int DELAY_TICKS = 3;
+
+  /** A failover can cost more than a delay that lapses no lease, so that is tolerated this long. */
+  private static final int TOLERATED_SLOW_TICKS = 200;
 
   private static final int QUORUM_TIMEOUT_TICKS = 12;
   private static final int STEP_DOWN_TICKS = 300;
@@ -36,6 +40,11 @@ public final class ElectionPolicy {
   }
 
   private final Map<String, PeerState> peers = new LinkedHashMap<>();
+  private final int baseTimeoutTicks;
+
+  /** A leader with this round trip cannot renew its leases in time. */
+  private final int lapseDelayTicks;
+
   private long tickCount;
   private long leaderTerm;
 
@@ -44,6 +53,7 @@ public final class ElectionPolicy {
 
   private int silentTickCount;
   private int slowTickCount;
+  private int lapsingTickCount;
 
   /** The ticks since the last heartbeat in which the other followers were silent too. */
   private int isolatedTickCount;
@@ -56,7 +66,11 @@ public final class ElectionPolicy {
   private int timeoutFactor = 1;
   private long factorDecayTick;
 
-  public ElectionPolicy(List<String> peerIds) {
+  /** Creates a policy whose limits grow linearly with {@code leaseDuration}, from 2 to 4 s. */
+  public ElectionPolicy(List<String> peerIds, Duration leaseDuration) {
+    int extraLeaseMs = Math.clamp(leaseDuration.toMillis() - 2000, 0, 2000);
+    baseTimeoutTicks = LEADER_TIMEOUT_TICKS + extraLeaseMs / 280;
+    lapseDelayTicks = DELAY_TICKS + extraLeaseMs / 200;
     peerIds.forEach(id -> peers.put(id, new PeerState()));
   }
 
@@ -70,6 +84,9 @@ public final class ElectionPolicy {
       }
       boolean isOnlyLeaderSlow = !isResponsive(leader) && formsMajority(this::isResponsive);
       slowTickCount = isOnlyLeaderSlow ? slowTickCount + 1 : 0;
+      boolean isLapsing =
+          isOnlyLeaderSlow && tickCount - leader.lastAnsweredPingTick >= lapseDelayTicks;
+      lapsingTickCount = isLapsing ? lapsingTickCount + 1 : 0;
     }
     if (timeoutFactor > 1 && tickCount >= factorDecayTick) {
       setTimeoutFactor(timeoutFactor - 1);
@@ -98,7 +115,7 @@ public final class ElectionPolicy {
     if (peer.equals(replacedLeader)) {
       replacedLeader = null;
       // The longest timeout would not have saved a leader that was paused for longer.
-      if (isHeardWithin(peer, MAX_TIMEOUT_FACTOR * LEADER_TIMEOUT_TICKS)) {
+      if (isHeardWithin(peer, computeTimeoutTicks(MAX_TIMEOUT_FACTOR))) {
         setTimeoutFactor(Math.min(timeoutFactor + 1, MAX_TIMEOUT_FACTOR));
       }
     }
@@ -120,6 +137,7 @@ public final class ElectionPolicy {
   public void recordLargeTransfer() {
     recordHeartbeat();
     slowTickCount = 0;
+    lapsingTickCount = 0;
   }
 
   /** Returns whether to stop following the leader, and to ask for and grant pre-votes. */
@@ -129,7 +147,8 @@ public final class ElectionPolicy {
 
   /** Returns whether to ask for and grant pre-votes while still following the leader. */
   public boolean isLeaderSlow() {
-    return leader != null && slowTickCount >= getLeaderTimeoutTicks();
+    return leader != null
+        && (lapsingTickCount >= getLeaderTimeoutTicks() || slowTickCount >= TOLERATED_SLOW_TICKS);
   }
 
   /** Returns whether the leader is silent or slow at present, whatever the cause. */
@@ -176,7 +195,11 @@ public final class ElectionPolicy {
   /** After a stall of the network, connections resume at different times. */
   private int getLeaderTimeoutTicks() {
     boolean wasIsolated = isolatedTickCount >= LEADER_TIMEOUT_TICKS;
-    return LEADER_TIMEOUT_TICKS * (wasIsolated ? MAX_TIMEOUT_FACTOR : timeoutFactor);
+    return computeTimeoutTicks(wasIsolated ? MAX_TIMEOUT_FACTOR : timeoutFactor);
+  }
+
+  private int computeTimeoutTicks(int factor) {
+    return baseTimeoutTicks + (factor - 1) * LEADER_TIMEOUT_TICKS;
   }
 
   private boolean isHeardWithin(PeerState peer, int maxTickCount) {

@@ -10,6 +10,8 @@ import java.util.List;
  * @param groupId names the shard; peers and data directories of another group are refused
  * @param members all replicas of the shard, this one included; an odd number
  * @param leaderTimeout the silence after which followers replace a leader that is still connected
+ * @param leaseDuration that of the leader's leases; above 2 s, the {@link ElectionPolicy} waits
+ *     longer
  * @param snapshotThresholdBytes the least growth of the log between two snapshots
  * @param maxLogHeapBytes the heap that the entries since the last snapshot may occupy
  */
@@ -19,6 +21,7 @@ public record ReplicaSettings(
     List<Member> members,
     Path dataDirectory,
     Duration leaderTimeout,
+    Duration leaseDuration,
     long snapshotThresholdBytes,
     long maxLogHeapBytes) {
   public static final Duration DEFAULT_LEADER_TIMEOUT = Duration.ofMillis(600);
@@ -42,13 +45,19 @@ public record ReplicaSettings(
     }
   }
 
-  public ReplicaSettings(String groupId, String localId, List<Member> members, Path dataDirectory) {
+  public ReplicaSettings(
+      String groupId,
+      String localId,
+      List<Member> members,
+      Path dataDirectory,
+      Duration leaseDuration) {
     this(
         groupId,
         localId,
         members,
         dataDirectory,
         DEFAULT_LEADER_TIMEOUT,
+        leaseDuration,
         DEFAULT_SNAPSHOT_THRESHOLD_BYTES,
         DEFAULT_MAX_LOG_HEAP_BYTES);
   }

@@ -2,7 +2,9 @@ package dev.pulsecache.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -11,7 +13,9 @@ class ElectionPolicyTest {
   private static final int SILENT = -1;
   private static final int NEVER = -1;
 
-  private final ElectionPolicy policy = new ElectionPolicy(List.of("leader", "follower"));
+  private static final List<String> PEER_IDS = List.of("leader", "follower");
+
+  private ElectionPolicy policy = new ElectionPolicy(PEER_IDS, Duration.ofSeconds(2));
   private long term;
 
   @BeforeEach
@@ -30,6 +34,16 @@ class ElectionPolicyTest {
     assertThat(countTicksUntilElection(2, 0, 100)).isEqualTo(NEVER);
     assertThat(countTicksUntilElection(6, 6, 100)).isEqualTo(NEVER);
     assertThat(countTicksUntilElection(6, 0, 100)).isEqualTo(7);
+  }
+
+  @Test
+  void longLeaseToleratesADelayThatDoesNotLapseIt() {
+    for (var entry : Map.of(SILENT, 13, 10, 201, 15, 14).entrySet()) {
+      policy = new ElectionPolicy(PEER_IDS, Duration.ofSeconds(4));
+      startTerm();
+
+      assertThat(countTicksUntilElection(entry.getKey(), 0, 300)).isEqualTo(entry.getValue());
+    }
   }
 
   @Test

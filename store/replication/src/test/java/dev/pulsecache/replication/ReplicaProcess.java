@@ -4,6 +4,7 @@ import dev.pulsecache.transport.ChannelFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -41,7 +42,9 @@ final class ReplicaProcess {
               arguments[i],
               new InetSocketAddress(arguments[i + 1], Integer.parseInt(arguments[i + 2]))));
     }
-    var settings = new ReplicaSettings("shard", arguments[0], members, Path.of(arguments[1]));
+    var settings =
+        new ReplicaSettings(
+            "shard", arguments[0], members, Path.of(arguments[1]), Duration.ofSeconds(2));
     var replica = new TestReplica(settings, ChannelFactory.LOOPBACK, new RecordingStateMachine());
     ProcessHandle parent = ProcessHandle.current().parent().orElseThrow();
     System.in.readAllBytes();

@@ -101,6 +101,7 @@ public final class TestGroup implements AutoCloseable {
         getMembers(),
         getDataDirectory(id),
         leaderTimeout,
+        Duration.ofSeconds(2),
         snapshotThresholdBytes,
         maxLogHeapBytes);
   }

@@ -27,6 +27,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.MeterBinder;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -70,7 +71,12 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
     // The data directory records the group id, so it refuses another cluster or shard count.
     String groupId = context.shard() + " of cluster " + config.name();
     var settings =
-        new ReplicaSettings(groupId, local.id(), getMembers(config), local.dataDirectory());
+        new ReplicaSettings(
+            groupId,
+            local.id(),
+            getMembers(config),
+            local.dataDirectory(),
+            Duration.ofNanos(config.lease().leaseDurationNs()));
     this.log = logFactory.open(settings, loop, options.channelFactory(), replica);
     this.transport =
         options

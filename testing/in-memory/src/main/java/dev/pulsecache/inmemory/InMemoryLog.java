@@ -80,7 +80,7 @@ final class InMemoryLog implements ReplicatedLog {
     this.id = settings.localId();
     this.peerIds = settings.getPeerIds();
     this.tickIntervalNs = settings.leaderTimeout().toNanos() / ElectionPolicy.LEADER_TIMEOUT_TICKS;
-    this.policy = new ElectionPolicy(peerIds);
+    this.policy = new ElectionPolicy(peerIds, settings.leaseDuration());
     this.replicasById = replicasById;
     this.process = process;
     this.stateMachine = stateMachine;

@@ -118,6 +118,10 @@ public final class Caller {
     return random;
   }
 
+  public long getLeaseDurationNs() {
+    return manager.getSettings().leaseDurationNs();
+  }
+
   public RetryBudget getRetryBudget() {
     return retryBudget;
   }

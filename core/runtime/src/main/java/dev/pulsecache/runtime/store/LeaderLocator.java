@@ -28,7 +28,7 @@ final class LeaderLocator {
   private static final long ALTERNATIVE_DELAY_NS = 200_000_000;
 
   /** A leader that has answered any call within this time is slow, and has not failed. */
-  private static final long SILENCE_TIMEOUT_NS = 300_000_000;
+  private final long silenceTimeoutNs;
 
   private final Caller caller;
   private final CallKey leaderRead;
@@ -57,6 +57,10 @@ final class LeaderLocator {
     this.caller = caller;
     this.leaderRead = leaderRead;
     this.waitingCalls = waitingCalls;
+    // About 300 ms before the followers give up, which takes 0.6 s at 2 s leases and 1.3 s from 4
+    // s.
+    this.silenceTimeoutNs =
+        Math.clamp((caller.getLeaseDurationNs() - 1_100_000_000) / 3, 300_000_000L, 1_000_000_000L);
   }
 
   void updateReplicas(List<ReplicaConfig> configs) {
@@ -119,7 +123,7 @@ final class LeaderLocator {
     if (!source.equals(target)) {
       return !isSearching();
     }
-    if (getNowNs() - Math.max(attemptStartNs, lastAnswerNs) >= SILENCE_TIMEOUT_NS) {
+    if (getNowNs() - Math.max(attemptStartNs, lastAnswerNs) >= silenceTimeoutNs) {
       beginSearch(source.replica);
     }
     return false;

@@ -89,7 +89,7 @@ public final class RaftReplica implements ReplicatedLog {
     storage = new RaftStorage(directory, state, runner);
     compactor = new LogCompactor(stateMachine, storage, models, settings);
     driver = new StateMachineDriver(stateMachine, this::getNode, runner, storage, compactor);
-    policy = new ElectionPolicy(settings.getPeerIds());
+    policy = new ElectionPolicy(settings.getPeerIds(), settings.leaseDuration());
     transport =
         new RaftTransport(
             settings,
