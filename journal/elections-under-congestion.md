@@ -50,6 +50,9 @@ Replacing it quickly was the wrong aim on busy hosts. With 4 s leases and the wa
 machines. The successor's host was 85% busy, and it reclaimed only 70,000 keys a second. A delay of 900 ms lapses no lease of 4 s, so the limits now grow with
 the lease: silence of 1.3 s, a round trip of 1.3 s, or any delay for 20 s. The figures above are for 2 s leases, where nothing changes.
 
+In one run of the six processes with 4 s leases, a delay of 600 to 900 ms for 8 s caused no election and no error, and the slowest write took 4.0 s. The price is
+a paused leader, which now delayed writes by 1.7 s.
+
 ## Raft's own traffic
 
 Reasoned, not measured:
