@@ -54,6 +54,12 @@ The Spin models still have no such key.
 - **Suspension permits nothing early.** Replacing a suspended entry without R6, or retiring a link because all its entries are suspended,
   yields a stale value: the caller may not have received `SUSPEND` yet.
 
+## Open
+
+In 1 of 60,000 outage seeds (51679 at `4100a8d`), a read in the healed cluster got no answer for a result of height 16 within 90 ms. Its leases are mixed,
+and little of the shortest remains at that height. Probably the read waited for a renewal (R8): since `55f77c6`, a height counts as too deep for its
+lease only after a retention time without a full renewal. That cause is inferred from the trace and not confirmed.
+
 ## Keeping the searches small
 
 Lapsing leases needed only one new step, `RETIRE` after the last deadline, because the models have no timers. Suspension was expensive:
