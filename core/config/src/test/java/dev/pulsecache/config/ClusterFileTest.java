@@ -56,7 +56,7 @@ class ClusterFileTest {
       textBlock =
           """
           lease: {duration: 1s}                | lease.duration: expected at least 2 * link_timeout
-          lease: {link_timeout: 600ms}         | = 680ms (found "600ms")
+          lease: {link_timeout: 600ms}         | = 720ms (found "600ms")
           memory: {results: 1KiB}              | memory.results: expected at least 64KiB
           application: {classpath: [a.jar]}    | application.class: required field is missing
           store: {shards: [{replicas: []}]}    | expected 3 replicas, found 0

@@ -82,7 +82,7 @@ public final class CacheManager extends Manager {
         new Resend(
             key,
             routingHash,
-            settings.leaseDurationNs(),
+            2 * settings.linkTimeoutNs(),
             outcome -> runStep(() -> listener.accept(outcome)));
     runBeforeFlush(() -> resender.accept(resend));
   }

@@ -12,7 +12,7 @@ public record LeaseSettings(
     long clockIntervalNs,
     double maxClockDrift) {
   public static final LeaseSettings DEFAULT =
-      new LeaseSettings(2_000_000_000L, 500_000_000L, 1_000_000_000L, 2_000_000_000L, 0.01);
+      new LeaseSettings(4_000_000_000L, 500_000_000L, 1_000_000_000L, 2_000_000_000L, 0.01);
 
   private static final long MIN_RETENTION_NS = 30_000_000_000L;
 
@@ -33,7 +33,7 @@ public record LeaseSettings(
 
   /** Returns the time without use after which a lease may end (R19). */
   public long getIdleTimeoutNs() {
-    return 5 * leaseDurationNs;
+    return 10 * linkTimeoutNs;
   }
 
   /**

@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  * because recomputing every hit at once would add load where leases are already late.
  */
 final class RenewalWaiters {
-  /** The wait for a lease that had ended (R19), as a divisor of the lease duration. */
-  private static final int IDLE_WAIT_DIVISOR = 8;
+  /** The wait for a lease that had ended (R19), as a divisor of the link timeout. */
+  private static final int IDLE_WAIT_DIVISOR = 4;
 
   private record Waiter(
       CachedResponse result, long timeoutNs, Consumer<@Nullable CachedResponse> listener) {}
@@ -60,7 +60,7 @@ final class RenewalWaiters {
     long timeoutNs =
         Math.max(
             manager.leaseLimits.getNs(result.height) + manager.settings.linkTimeoutNs(),
-            restartedNs + manager.settings.leaseDurationNs() / IDLE_WAIT_DIVISOR);
+            restartedNs + manager.settings.linkTimeoutNs() / IDLE_WAIT_DIVISOR);
     if (isIntermittent(result.height, nowNs)
         || !result.isRenewable(manager.clock)
         || nowNs >= timeoutNs) {

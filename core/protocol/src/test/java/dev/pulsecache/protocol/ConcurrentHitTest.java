@@ -33,7 +33,7 @@ class ConcurrentHitTest {
   public static final class LapsedCache {
     private final ManualClock clock = new ManualClock();
     private final CacheManager manager =
-        new CacheManager(clock, LeaseSettings.DEFAULT, new MemoryLimits(6, 4096), 0);
+        new CacheManager(clock, TestChain.SETTINGS, new MemoryLimits(6, 4096), 0);
     private final ScriptedLink callee = new ScriptedLink(manager);
     private final Outcome oldEntry;
 
@@ -92,7 +92,7 @@ class ConcurrentHitTest {
     public SuspendedEntry() {
       var callee =
           new ScriptedLink(
-              new CacheManager(clock, LeaseSettings.DEFAULT, new MemoryLimits(6, 4096), 0));
+              new CacheManager(clock, TestChain.SETTINGS, new MemoryLimits(6, 4096), 0));
       callee.receiveLease(2000);
       callee.link.receive(new Frame.Guard(8, 0));
       entry = (CachedResponse) callee.installEntry("guarded", 9, 0, "", 8);

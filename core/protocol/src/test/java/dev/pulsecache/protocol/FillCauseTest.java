@@ -12,7 +12,7 @@ class FillCauseTest {
   private static final byte[] WRITTEN_KEY = {1, 2};
 
   private final CacheManager manager =
-      new CacheManager(new ManualClock(), LeaseSettings.DEFAULT, TestChain.LARGE, 0);
+      new CacheManager(new ManualClock(), TestChain.SETTINGS, TestChain.LARGE, 0);
   private final ScriptedLink callee = new ScriptedLink(manager);
 
   @BeforeEach

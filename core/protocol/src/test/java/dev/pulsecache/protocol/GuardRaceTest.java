@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 class GuardRaceTest {
   private final ManualClock clock = new ManualClock();
   private final CacheManager manager =
-      new CacheManager(clock, LeaseSettings.DEFAULT, TestChain.LARGE, 0);
+      new CacheManager(clock, TestChain.SETTINGS, TestChain.LARGE, 0);
   private final ScriptedLink callee = new ScriptedLink(manager);
 
   @Test

@@ -76,7 +76,7 @@ class IdleLeaseTest {
   @Test
   void guardThatGainsADependentWhileAnIdleLeaseEndsIsNotDetached() {
     var clock = new ManualClock();
-    var manager = new CacheManager(clock, LeaseSettings.DEFAULT, TestChain.LARGE, 0);
+    var manager = new CacheManager(clock, TestChain.SETTINGS, TestChain.LARGE, 0);
     var callee = new ScriptedLink(manager);
     callee.receiveLease(2000, 2000);
     long guardId = 1;

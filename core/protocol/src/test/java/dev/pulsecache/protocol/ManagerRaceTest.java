@@ -19,7 +19,7 @@ class ManagerRaceTest {
 
   private final ManualClock clock = new ManualClock();
   private final CacheManager manager =
-      new CacheManager(clock, LeaseSettings.DEFAULT, new MemoryLimits(1 << 14, 1 << 14), 0);
+      new CacheManager(clock, TestChain.SETTINGS, new MemoryLimits(1 << 14, 1 << 14), 0);
   private final ScriptedLink callee = new ScriptedLink(manager);
   private final TestChain.Pipe toCaller = new TestChain.Pipe();
   private final GrantorLink caller = manager.openGrantorLink(toCaller, "caller");

@@ -39,7 +39,7 @@ class ManagerRegressionTest {
   @Test
   void queuedLeaseDoesNotReviveTheEntryOfAResumedHolder() {
     // The chain never ticks this holder.
-    var holder = new CacheManager(chain.clock, LeaseSettings.DEFAULT, TestChain.LARGE, 0);
+    var holder = new CacheManager(chain.clock, TestChain.SETTINGS, TestChain.LARGE, 0);
     TestChain.Connection connection = chain.new Connection(holder, chain.origin);
     chain.runUntilIdle();
     CallKey key = createKey("row");
@@ -66,7 +66,7 @@ class ManagerRegressionTest {
   /** Regression case 7. A million keys include about a hundred pairs with equal hash codes. */
   @Test
   void millionCallsEachGetTheirOwnAnswer() {
-    var manager = new CacheManager(chain.clock, LeaseSettings.DEFAULT, TestChain.LARGE, 0);
+    var manager = new CacheManager(chain.clock, TestChain.SETTINGS, TestChain.LARGE, 0);
     List<CallKey> keys =
         IntStream.range(0, 1_000_000).mapToObj(index -> createKey("call" + index)).toList();
     assertThat(keys.stream().mapToInt(CallKey::hashCode).distinct().count())

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 
 /** Orders of events at one origin manager that random schedules rarely produce. */
 class OriginRaceTest {
-  private static final long LEASE_NS = LeaseSettings.DEFAULT.leaseDurationNs();
+  private static final long LEASE_NS = TestChain.SETTINGS.leaseDurationNs();
   private static final CallKey KEY = TestChain.createKey("row");
   private static final List<byte[]> STORE_KEYS = List.of(KEY.getArgument());
 
@@ -34,7 +34,7 @@ class OriginRaceTest {
     }
     log.termId++;
     log.isQueueing = true;
-    origin = new OriginManager(clock, LeaseSettings.DEFAULT, TestChain.LARGE, log);
+    origin = new OriginManager(clock, TestChain.SETTINGS, TestChain.LARGE, log);
     holder = origin.openGrantorLink(toHolder, "holder");
     holder.receive(new Frame.Identify(100 + log.termId));
     holder.receive(new Frame.ClockSample(clock.nowNs));

@@ -15,8 +15,7 @@ class ReclaimBudgetTest {
 
   private final ScriptedLog log = new ScriptedLog();
   private final OriginManager origin =
-      new OriginManager(
-          new ManualClock(), LeaseSettings.DEFAULT, new MemoryLimits(0, 350_000), log);
+      new OriginManager(new ManualClock(), TestChain.SETTINGS, new MemoryLimits(0, 350_000), log);
   private final TestChain.Pipe toHolders = new TestChain.Pipe();
 
   @Test

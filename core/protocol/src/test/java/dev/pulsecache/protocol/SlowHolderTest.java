@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 class SlowHolderTest {
   private final TestChain chain = new TestChain(TestChain.LARGE);
   private final CacheManager holder =
-      new CacheManager(chain.clock, LeaseSettings.DEFAULT, TestChain.LARGE, 100);
+      new CacheManager(chain.clock, TestChain.SETTINGS, TestChain.LARGE, 100);
   private final TestChain.Connection connection = chain.new Connection(holder, chain.origin);
   private final List<TestChain.Pipe> slowPipes = new ArrayList<>(List.of(connection.toGrantor));
 

@@ -20,7 +20,7 @@ class SuspensionRaceTest {
 
   private final ManualClock clock = new ManualClock();
   private final CacheManager manager =
-      new CacheManager(clock, LeaseSettings.DEFAULT, TestChain.LARGE, 0);
+      new CacheManager(clock, TestChain.SETTINGS, TestChain.LARGE, 0);
   private final TestChain.Pipe toCaller = new TestChain.Pipe();
   private final GrantorLink caller = manager.openGrantorLink(toCaller, "caller");
   private final ScriptedLink callee = new ScriptedLink(manager);

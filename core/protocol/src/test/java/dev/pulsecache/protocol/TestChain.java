@@ -11,6 +11,10 @@ import java.util.concurrent.atomic.AtomicBoolean;
 
 /** A gateway, a service and an origin, joined by in-memory links. */
 final class TestChain {
+  /** The tests' times assume a lease of 2 s. */
+  static final LeaseSettings SETTINGS =
+      new LeaseSettings(2_000_000_000L, 500_000_000L, 1_000_000_000L, 2_000_000_000L, 0.01);
+
   static final MemoryLimits LARGE = new MemoryLimits(1 << 28, 1 << 28);
 
   /** One direction of a link. */
@@ -76,8 +80,8 @@ final class TestChain {
   final ManualClock clock = new ManualClock();
   final Map<String, String> rows = new HashMap<>();
   final ScriptedLog log = new ScriptedLog();
-  final OriginManager origin = new OriginManager(clock, LeaseSettings.DEFAULT, LARGE, log);
-  final CacheManager gateway = new CacheManager(clock, LeaseSettings.DEFAULT, LARGE, 0);
+  final OriginManager origin = new OriginManager(clock, SETTINGS, LARGE, log);
+  final CacheManager gateway = new CacheManager(clock, SETTINGS, LARGE, 0);
   final CacheManager service;
   final Connection serviceToOrigin;
   final Connection gatewayToService;
@@ -85,7 +89,7 @@ final class TestChain {
   private final List<Pipe> pipes = new ArrayList<>();
 
   TestChain(MemoryLimits serviceLimits) {
-    service = new CacheManager(clock, LeaseSettings.DEFAULT, serviceLimits, 0);
+    service = new CacheManager(clock, SETTINGS, serviceLimits, 0);
     serviceToOrigin = new Connection(service, origin);
     gatewayToService = new Connection(gateway, service);
     runUntilIdle();

@@ -3,7 +3,6 @@ package dev.pulsecache.simulator;
 import static dev.pulsecache.simulator.environment.Scheduler.MILLISECOND_NS;
 import static dev.pulsecache.simulator.environment.Scheduler.SECOND_NS;
 
-import dev.pulsecache.protocol.LeaseSettings;
 import dev.pulsecache.simulator.environment.SeededRandom;
 import dev.pulsecache.simulator.model.StoreRead;
 import java.util.ArrayList;
@@ -147,7 +146,7 @@ final class FaultInjector {
       instance.manager.setIdleTimeout(timeoutNs);
       cluster.scheduler.schedule(
           endNs - cluster.scheduler.getNowNs(),
-          () -> instance.manager.setIdleTimeout(LeaseSettings.DEFAULT.getIdleTimeoutNs()));
+          () -> instance.manager.setIdleTimeout(Profile.LONGEST_LEASE.getIdleTimeoutNs()));
     }
   }
 

@@ -6,7 +6,6 @@ import static dev.pulsecache.simulator.environment.Scheduler.MILLISECOND_NS;
 import static dev.pulsecache.simulator.environment.Scheduler.SECOND_NS;
 import static java.util.Objects.requireNonNull;
 
-import dev.pulsecache.protocol.LeaseSettings;
 import dev.pulsecache.protocol.ManagerStats;
 import dev.pulsecache.simulator.model.Call;
 import dev.pulsecache.simulator.model.RowUpdate;
@@ -34,7 +33,7 @@ final class RecoveryCheck {
 
   /** A release waits for the next clock sample, and that for the next scan of the links. */
   private static final long MAX_RELEASE_DELAY_NS =
-      LeaseSettings.DEFAULT.clockIntervalNs() + 250 * MILLISECOND_NS;
+      Profile.LONGEST_LEASE.clockIntervalNs() + 250 * MILLISECOND_NS;
 
   private final Cluster cluster;
   private final Profile faultProfile;
