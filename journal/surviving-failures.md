@@ -93,8 +93,9 @@ objectives and failed 6.8% and 9.1% of the requests after a leader's crash and p
 changes. What remains is the first second of the new leader, whose JVM has only ever run the follower's code.
 
 Of a million simulator seeds at `946e42d`, one (918400) exceeded the liveness bound. A handover waited a lease for cut-off holders, and its successor
-waited another for links that were not retired, which the 4 s allowed for recovery did not cover. The allowance is now 5 s. A leader that has
-waited out a link could retire it before it hands over.
+waited another for links that were not retired. The bound was first raised from 4 to 5 s, on the wrong guess that the old leader kept those links registered.
+In fact a holder looked for the leader only once, so it never sent `RETIRE` if that attempt failed. The search now repeats, and the bound is 4 s again.
+[Keeping results](keeping-results.md) removed the one-second limit of a migration.
 
 ### Reclaiming after lost writes
 
@@ -109,10 +110,6 @@ lease, so a paused holder reclaimed a write that old disks lacked, and served it
 | End it whenever two members recover at once | Chosen: an entry is on two disks, so nothing is lost otherwise. The members agree on a new recovery epoch, which the leader adds to its value version. The price is that results do not survive a restart of two replicas with current disks |
 
 The value version hashed only `application.classpath`, and missed `lib/applications` and a manifest's `Class-Path`. It now follows the class loader.
-
-### Open
-
-- A slow holder still delays writes for up to a lease. A grantor could ping it on a control link, and stop granting to it before a write has to wait.
 
 ### The first release, for comparison
 
