@@ -93,7 +93,7 @@ on keys with an unacknowledged commit, the count of acknowledgements lags the va
 
 ### Runs
 
-No run on unchanged product code showed a stale read, a lost or doubled write, an applied refusal or an audit alarm.
+Except for finding 8, no run on unchanged product code showed a stale read, a lost or doubled write, an applied refusal or an audit alarm.
 
 | Commit | Check | Cores | Requests | Hits | Faults | Result |
 |---|---|--:|--:|--:|--:|---|
@@ -107,10 +107,13 @@ No run on unchanged product code showed a stale read, a lost or doubled write, a
 | `08d1200` | Spring | 8 | 280,227 | 178,940 | 20 | Passed |
 | `08d1200` | Sidecar | 7 | 270,311 | 166,734 | 21 | Passed |
 | `c64ee21` | Java API | 8 | 1,519,669 | 673,536 | 17 | Passed |
+| `1bdf014` | Spring, at 0.4 of the load | 3 | 122,560 | 73,323 | 20 | **Failed**: 44 stale reads, finding 8 |
+| `c3f5955` | `PostgresTracker`, Spring, sidecar, at 0.4 of the load | 3 | 377,480 | 222,463 | 19, 20, 21 | Passed |
 
 In the last three PostgreSQL runs, joins on idle keys had 100% hits, rounded, under 30 unrelated writes a second. In the overloaded
 Spring run, writers queued on the hot rows, exhausted the pool, and the open-loop client's 8,000 connections filled a 512 MiB heap.
-The applications now get 1 GiB; the load is unchanged. A phase's slowest request can belong to the next fault, if it was in flight at its start.
+Raising it to 1 GiB only hid that; it is 512 MiB again, and the starter [bounds the requests in progress](spring-cost.md#overload-filled-the-heap).
+A phase's slowest request can belong to the next fault, if it was in flight at its start.
 
 ### Findings
 
@@ -120,9 +123,10 @@ The applications now get 1 GiB; the load is unchanged. A phase's slowest request
 | 2 | A draining gateway lost 111 and 25 requests. In the second case it closed all idle connections 500 ms after its port, while the client was still taking one per request from a large pool. | Fixed by `4d40698`. It was intermittent, so one pass proves little. |
 | 3 | `pulse postgres attach` found no leader of a healthy store, from a cold JVM on starved cores. | It now waits 30 s. `exec` can still log "The store answers again" for a healthy store. |
 | 4 | `postgresql.md` says that without the store, reads wait at most 1 s and then go uncached. They took up to 3.5 s, and up to 328 per outage failed. Where the cause was recorded, it was the pool's timeout: waiting requests hold their connections. | **Open**; the docs now state it |
-| 5 | Soon after each Spring process starts, it logs that a native JPA query "did network I/O other than a tracked query or call", although the method runs only that query. Later runs are cached. | **Open**, not diagnosed; it costs misses and misleads |
+| 5 | Soon after each Spring process starts, it logs that a native JPA query "did network I/O other than a tracked query or call", although the method runs only that query. Later runs are cached. | Fixed: it was the driver's lookup of column types |
 | 6 | Without a store, a Spring commit throws `PessimisticLockingFailureException`, which applications commonly retry as a lock conflict. `spring.md` does not name it. | **Open** |
 | 7 | When all instances start cold under full load, requests fail for several seconds. The check permits that only in its warm-up. | **Open** |
+| 8 | After two failovers, results from before a write hit again for 7 s. A new read of a suspended entry revived its dependents if the bytes were equal, and PostgreSQL keys have no bytes. | Introduced by `5cdf5a0`, fixed by `39dae0f`; never released |
 
 All three applications worked as first written. The docs lacked three things: where a Java application creates its pool, given that store
 replicas load it too; that `runQuery` and `runTransaction` throw `SQLException`, which a client sees as 500; and an example of the sidecar's

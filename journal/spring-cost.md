@@ -60,6 +60,9 @@ At `25e0645`, with the changes at the JDBC level. Rates are medians of three alt
 At 85% reads it had been 0.41 to 0.46. Every target below 95% reads is missed. Writes now decide: at 2.9 times their uncached cost,
 the 15% of writes alone take about half of the uncached mix's time. The three store replicas share the service's cores here.
 
+The row for shadow mode overstates a tracked miss. PostgreSQL takes 1,900 to 2,600 µs for one there, and 650 to 1,000 in normal mode,
+for an unknown reason. A build without the budget reached 0.35 to 0.37 in normal mode.
+
 ## Overload filled the heap
 
 The promise check's Spring services once ran out of 512 MiB, and were given 1 GiB. The cause is not in the cache. With virtual
