@@ -40,7 +40,8 @@ public final class Reshard {
    *
    * @param usages by shard index
    * @param declaredCounts partition part counts, for tables that have none recorded
-   * @throws InvalidInputException if the rows do not fit or a count is unknown; nothing has changed
+   * @throws dev.pulsecache.config.InvalidInputException if the rows do not fit or a count is
+   *     unknown; nothing has changed
    */
   public void spreadPartitions(
       int shardCount, List<ShardUsage> usages, Map<String, Integer> declaredCounts)
