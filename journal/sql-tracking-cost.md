@@ -62,6 +62,15 @@ version had that mistake; `perf` showed `pg_strtok`.
 The JVM computes PostgreSQL's own hash, so keys and triggers did not change. A simpler key would have needed a migration during which old
 readers used wrong keys.
 
+## Result
+
+| Workload | Share of the untracked rate, by round |
+|---|--:|
+| Misses | 0.37, 0.37, 0.45 |
+| Writes | 0.45, 0.44, 0.42 |
+| 85% reads | 1.07, 0.99, 1.01 |
+| Eight writers, one row | 0.49, 0.50, 0.43 |
+
 ## What is left
 
 The query for a join's keys could run inside the application's statement, and count if those grants were held beforehand. The row trigger and

@@ -60,3 +60,6 @@ probe at once, where the next one could be a second away.
 `log_min_duration_statement` showed one generated join on tables without statistics, which PostgreSQL 15 compiled for 0.8 to 1.0 s at each
 execution, untracked ones included. The tracker added one compilation: its `LIMIT 0` analysis took 1.16 s. Its analysis and catalog queries
 now run without JIT. The test's sessions have the default again, and its tables are analyzed.
+
+With the extended generators, seeds 0 and 4 to 7 on PostgreSQL 15, and 0 and 5 to 7 on 18, found no difference. Four of five new mutants
+were detected in their first seed. The one for row types survived four seeds, so `DerivationTest` is the evidence for that rule.
