@@ -131,3 +131,23 @@ A phase's slowest request can belong to the next fault, if it was in flight at i
 All three applications worked as first written. The docs lacked three things: where a Java application creates its pool, given that store
 replicas load it too; that `runQuery` and `runTransaction` throw `SQLException`, which a client sees as 500; and an example of the sidecar's
 `get_changes`, barrier and `confirm_barrier` sequence, which is one table cell.
+
+## Third round: suspension, resharding and a longer lease
+
+The check had become too weak. Its pauses lasted 3.5 s, which no longer outlasts a lease of 4 s. And nearly every key was written during each
+fault, so few results could resume (R20). It now has 40 keys that are written once in 13 s, pauses of 8 to 34 s, resharding with
+crashes, and an upgrade from a release. The review was model-made.
+
+| Commit | Lease | Requests | Faults | Result |
+|---|--:|--:|--:|---|
+| `a74937b` | 2 s | 1,896,377 | 17 | **Failed**: 11,604 refusals after the warm-up, during mode switches and at a restarted gateway |
+| `56a9f4e` | 4 s | 3,747,940 | 27 | **Failed**: 3,865 refusals at a restarted gateway |
+| `e747cd8` upgraded to `5bde40d` | 2 and 4 s | 2,529,841 | 10 restarts, 9 faults | Passed; restarts may fail requests in this mode |
+
+The last two had the lease change of `67d5322` applied. All ran on 6 cores. None showed a stale read, a lost or doubled write, an applied refusal or an audit alarm.
+
+- **Open: a cold cluster refuses more than it did.** In the 15 s of the warm-up, `e747cd8` failed 390 requests, and the new code 21,222 and 27,724.
+  That is one run against two, not alternated.
+- A pause of 5.5 s timed out a write that had started just before it, in a phase that allows no error. The fault after such a phase now begins 1 s later.
+- Wrong guess: that a leader's long pause delayed reads for 3.5 s. Those were all at a gateway that was recovering from the previous fault; the other
+  took 0.6 s.

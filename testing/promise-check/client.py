@@ -12,8 +12,8 @@ from urllib.parse import urlsplit
 from history import LOST, NOT_SENT, Operation
 
 # Even keys are written by `increment`, and odd keys by batches that also count each write id.
-HOT_KEYS, WARM_KEYS, FAN_OUT_KEYS = range(0, 6), range(6, 22), range(22, 24)
-ALL_KEYS = range(FAN_OUT_KEYS.stop)
+HOT_KEYS, WARM_KEYS, FAN_OUT_KEYS, COLD_KEYS = range(0, 6), range(6, 22), range(22, 24), range(24, 64)
+ALL_KEYS = range(COLD_KEYS.stop)
 
 Stream = collections.namedtuple("Stream", "method endpoints keys id_count requests_per_s")
 STREAMS = [
@@ -29,6 +29,10 @@ STREAMS = [
     Stream("POST", ["commit_batch"], WARM_KEYS[1::2], 0, 12),
     Stream("POST", ["increment"], FAN_OUT_KEYS[0::2], 0, 0.4),
     Stream("POST", ["commit_batch"], FAN_OUT_KEYS[1::2], 0, 0.2),
+    # About half of these keys change during a long pause. The results of the others are suspended and resume.
+    Stream("GET", ["get_value", "get_row", "get_far_bucket", "get_diamond"], COLD_KEYS, 1, 600),
+    Stream("POST", ["increment"], COLD_KEYS[0::2], 0, 1.5),
+    Stream("POST", ["commit_batch"], COLD_KEYS[1::2], 0, 1.5),
     # These two keep writes in flight at the instant of every fault.
     Stream("POST", ["increment"], [0], 0, 150),
     Stream("POST", ["commit_batch"], [1], 0, 150),

@@ -21,6 +21,8 @@ from client import create_tls_context
 TOOL_DIRECTORY = pathlib.Path(__file__).resolve().parent
 ROOT_DIRECTORY = TOOL_DIRECTORY.parent.parent
 CLUSTER_NAME = "promise-check"
+LEASE_S = 4  # The default of lease.duration.
+MOVE_PATTERN = re.compile(r"from shard (?P<source>\d+) to shard (?P<destination>\d+)")
 
 
 def run_command(*arguments, **options):
@@ -83,6 +85,7 @@ class Cluster:
         self.state_directory = directory / "state"
         self.tls_directory = directory / "tls" if uses_tls else None
         self.start_arguments = ()
+        self.installation_directory = ROOT_DIRECTORY
         config = config | {"name": CLUSTER_NAME}
         if uses_tls:
             create_certificates(self.tls_directory)
@@ -92,18 +95,22 @@ class Cluster:
 
     def __enter__(self):
         self.run_pulse("up", "--config", self.directory / "cluster.yaml", *self.start_arguments)
-        self.processes = [process for process in json.loads(self.run_pulse("status", "--json"))["instances"]
-                          if process.get("pid")]
+        self.processes = self.list_started_processes()
         self.tls_context = self.tls_directory and create_tls_context(self.tls_directory, self.tls_directory)
         return self
 
     def __exit__(self, *_):
-        # Unlike list_processes, `pulse status` includes paused processes.
-        processes = json.loads(self.run_pulse("status", "--json"))["instances"]
-        self.kill_processes([process for process in processes if process.get("pid")])
+        self.kill_processes(self.list_started_processes())
+
+    def create_command(self, *arguments):
+        return [self.installation_directory / "bin/pulse", *arguments, "--state-dir", self.state_directory]
 
     def run_pulse(self, *arguments):
-        return run_command(ROOT_DIRECTORY / "bin/pulse", *arguments, "--state-dir", self.state_directory)
+        return run_command(*self.create_command(*arguments))
+
+    def list_started_processes(self):
+        """Unlike list_processes, includes paused processes and those of new shards."""
+        return [process for process in json.loads(self.run_pulse("status", "--json"))["instances"] if process.get("pid")]
 
     def list_processes(self, candidates=None, **fields):
         """Returns the running processes, of candidates or of all, whose status has the given fields."""
@@ -139,10 +146,10 @@ class Cluster:
         return [f"{path.name}: {line}" for path in sorted((self.state_directory / "logs").iterdir())
                 for line in path.read_text().splitlines() if re.search(pattern, line)]
 
-    def kill_processes(self, processes):
+    def kill_processes(self, processes, signal_number=signal.SIGKILL):
         descriptors = [os.pidfd_open(process["pid"]) for process in processes]
         for descriptor in descriptors:
-            signal.pidfd_send_signal(descriptor, signal.SIGKILL)
+            signal.pidfd_send_signal(descriptor, signal_number)
         for descriptor in descriptors:
             select.select([descriptor], [], [])
             os.close(descriptor)
@@ -167,6 +174,10 @@ class Cluster:
         with pause_processes([self.find_process(**fields)]):
             time.sleep(duration_s)
 
+    def pause_matching_processes(self, duration_s, **fields):
+        with pause_processes(self.list_processes(**fields)):
+            time.sleep(duration_s)
+
     def fail_over_twice(self):
         """Pauses shard 0's leader until it has a successor, then resumes it and kills the successor."""
         leader = self.find_process(shard=0, leader=True)
@@ -182,7 +193,7 @@ class Cluster:
         leader = self.find_process(shard=0, leader=True)
         with pause_processes(holders):
             self.kill_processes([leader])
-            time.sleep(4.5)
+            time.sleep(LEASE_S + 2.5)
         self.run_pulse("up")
 
     def lose_quorum(self):
@@ -196,6 +207,31 @@ class Cluster:
         process_id = self.find_process(**fields)["id"]
         self.run_pulse("stop", process_id)
         self.run_pulse("start", process_id)
+
+    def reshard_with_crashes(self, shard_count):
+        """Kills the source shard's leader during the second move, and the destination's during the fourth."""
+        command = self.create_command("store", "reshard", "--shards", str(shard_count))
+        with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as reshard:
+            moves = filter(None, map(MOVE_PATTERN.search, reshard.stdout))
+            for role in ("source", "destination"):
+                next(moves)
+                with pause_processes([{"pid": reshard.pid}]):  # A move is faster than the search for the leaders.
+                    self.processes = self.list_started_processes()
+                    leader_by_shard = {leader["shard"]: leader for leader in self.list_processes(leader=True)}
+                shard = int(next(moves)[role])
+                time.sleep(random.uniform(0, 0.05))
+                self.kill_processes([leader_by_shard[shard]])
+            reshard.communicate()
+        self.run_pulse("up")
+        if reshard.returncode != 0:
+            run_command(*command)
+        self.processes = self.list_started_processes()
+
+    def restart_together(self, **fields):
+        """Drains the matching processes, and starts them from the current installation."""
+        self.installation_directory = ROOT_DIRECTORY
+        self.kill_processes(self.list_processes(**fields), signal.SIGTERM)
+        self.run_pulse("up")
 
     def switch_cache_modes(self):
         for arguments in ("off counters", "shadow", "on gateway", "reset"):

@@ -24,6 +24,8 @@ def record_history(cluster, gateways, streams, worker_count, schedule):
             for name, allows_errors, action in schedule:
                 print(name, file=sys.stderr)
                 start_s = time.monotonic()
+                if allows_errors and phases and not phases[-1].allows_errors:
+                    time.sleep(1)  # The fault must not affect requests of the previous phase.
                 try:
                     action()
                 except Exception:

@@ -13,17 +13,23 @@ from functools import partial
 
 from authentication import check_authentication
 from client import HOT_KEYS, FAN_OUT_KEYS, STREAMS, read_final_state
-from cluster import TOOL_DIRECTORY, Cluster, compile_sources, find_library_classpath
+from cluster import LEASE_S, TOOL_DIRECTORY, Cluster, compile_sources, find_library_classpath
 from history import check_history, group_violations, select_operations
 from recording import format_hit_rate, print_phases, record_history, report_violations
 
 WORKER_COUNT = 4
 WARM_UP_S = 12
+RETENTION_S = 30  # How long a silent link stays open.
+SERVICES = ("gateway", "left", "right", "counters")
 
 
 def list_steps(cluster):
     """Returns (name, whether requests may fail, action) for each step of a round."""
     leader = {"shard": 0, "leader": True}
+
+    def pause_past_lease(**fields):
+        cluster.pause_process(random.uniform(2, 3) * LEASE_S, **fields)
+
     return [
         ("switch cache modes", False, cluster.switch_cache_modes),
         ("drain counters-0", False, partial(cluster.drain_process, id="counters-0")),
@@ -34,6 +40,14 @@ def list_steps(cluster):
         ("pause gateway-0", True, partial(cluster.pause_process, id="gateway-0")),
         ("pause counters-1", True, partial(cluster.pause_process, id="counters-1")),
         ("pause leader", True, partial(cluster.pause_process, shard=1, leader=True)),
+        ("long pause left-1", True, partial(pause_past_lease, id="left-1")),
+        ("long pause counters-0", True, partial(pause_past_lease, id="counters-0")),
+        ("long pause gateway-1", True, partial(pause_past_lease, id="gateway-1")),
+        ("long pause leader", True, partial(pause_past_lease, **leader)),
+        ("long pause all counters", True, partial(cluster.pause_matching_processes, 10, service="counters")),
+        ("long pause followers", True, partial(cluster.pause_matching_processes, 15, shard=0, leader=False)),
+        ("long pause all", True, partial(cluster.pause_matching_processes, 10)),
+        ("pause past retention", True, partial(cluster.pause_process, RETENTION_S + LEASE_S, id="right-0")),
         ("crash counters-1", True, partial(cluster.crash_process, id="counters-1")),
         ("crash leader", True, partial(cluster.crash_process, **leader)),
         ("two failovers", True, cluster.fail_over_twice),
@@ -43,6 +57,25 @@ def list_steps(cluster):
         ("crash all replicas", True, cluster.crash_store),
         ("empty leader disk", True, partial(cluster.replace_leader_disk, restores_copy=False)),
         ("old leader disk", True, partial(cluster.replace_leader_disk, restores_copy=True)),
+        ("reshard to 3, crashes", True, partial(cluster.reshard_with_crashes, 3)),
+        ("reshard to 2, crashes", True, partial(cluster.reshard_with_crashes, 2)),
+    ]
+
+
+def list_upgrade_steps(cluster):
+    """Returns the steps of the changelog's upgrade, with faults while the services have both versions."""
+    def list_restarts(index):
+        return [(f"upgrade {service}-{index}", True, partial(cluster.restart_together, id=f"{service}-{index}"))
+                for service in SERVICES]
+
+    return [
+        *((f"upgrade shard {shard}", True, partial(cluster.restart_together, shard=shard)) for shard in (0, 1)),
+        *list_restarts(0),
+        ("mixed: pause counters-0", True, partial(cluster.pause_process, 10, id="counters-0")),
+        ("mixed: pause left-1", True, partial(cluster.pause_process, 10, id="left-1")),
+        ("mixed: pause followers", True, partial(cluster.pause_matching_processes, 10, shard=0, leader=False)),
+        ("mixed: crash leader", True, partial(cluster.crash_process, shard=1, leader=True)),
+        *list_restarts(1),
     ]
 
 
@@ -50,22 +83,27 @@ def create_schedule(cluster, options):
     schedule = [("warm-up", True, partial(time.sleep, WARM_UP_S)), ("no fault", False, partial(time.sleep, 5))]
     if options.mode == "strict":
         steps = [step for step in list_steps(cluster) if re.search(options.faults, step[0])]
-        schedule += steps + random.choices(steps, k=options.extra_faults)
+        if options.upgrade_from:
+            schedule += list_upgrade_steps(cluster)
+        repeatable_steps = [step for step in steps if not step[0].startswith("reshard")]
+        schedule += steps + random.choices(repeatable_steps, k=options.extra_faults)
         schedule += [("recovery", True, partial(time.sleep, 2)), ("recovered", False, partial(time.sleep, 0))]
     return schedule
 
 
 def create_cluster(directory, options):
     compile_sources(directory, find_library_classpath(), TOOL_DIRECTORY / "CounterApplication.java")
-    return Cluster(directory, {
+    cluster = Cluster(directory, {
         "application": {"class": "CounterApplication", "classpath": ["classes"]},
-        "services": {name: {"instances": 2, "entry": name == "gateway"}
-                     for name in ("gateway", "left", "right", "counters")},
+        "services": {name: {"instances": 2, "entry": name == "gateway"} for name in SERVICES},
         "store": {"shards": 2},
         # The audit would detect an unsafe mode and turn its caching off.
         "audit_sample_rate": 1 if options.mode == "strict" else 0,
         "memory": {"dependencies": options.dependency_budget},
     }, uses_tls=not options.plaintext)
+    if options.upgrade_from:
+        cluster.installation_directory = options.upgrade_from
+    return cluster
 
 
 def print_summary(operations, phases):
@@ -84,6 +122,8 @@ def parse_options():
     parser.add_argument("--faults", default="", metavar="REGEX", help="inject only the faults with a matching name")
     parser.add_argument("--extra-faults", type=int, default=0, metavar="COUNT", help="random faults to append")
     parser.add_argument("--dependency-budget", default="32MiB", metavar="SIZE", help="1MiB forces evictions")
+    parser.add_argument("--upgrade-from", type=pathlib.Path, metavar="DIR",
+                        help="start with the release that is installed in DIR, and upgrade it before the faults")
     return parser.parse_args()
 
 

@@ -8,11 +8,12 @@ import time
 from functools import partial
 
 from client import Client
-from cluster import pause_processes, wait_until
+from cluster import LEASE_S, pause_processes, wait_until
 from history import Operation
 from postgres.integrations import SidecarCluster, SpringCluster
 from postgres.workload import ALL_KEYS, IDLE_KEYS, VIEW_KEY, WRITES
 
+PAUSE_S = LEASE_S + 1.5
 INCREMENT_ALL = "UPDATE accounts SET base = base + 1"
 # Rewrites the table without firing a row trigger.
 REWRITE_TABLE = """SELECT set_config('promise_check.totals', pg_get_viewdef('totals'), true); DROP VIEW totals;
@@ -38,7 +39,7 @@ class Faults:
             ("commit: crash writer", partial(self.interrupt_commit, crash_writer)),
             ("commit: two failovers", partial(self.interrupt_commit, cluster.fail_over_twice)),
             ("commit: crash store", partial(self.interrupt_commit, cluster.crash_store)),
-            ("pause leader", partial(cluster.pause_process, leader=True)),
+            ("pause leader", partial(cluster.pause_process, PAUSE_S, leader=True)),
             ("crash leader", partial(cluster.crash_process, leader=True)),
             ("two failovers", cluster.fail_over_twice),
             ("failover during pause", lambda: cluster.fail_over_during_pause(
@@ -53,7 +54,7 @@ class Faults:
             ("detach and attach", self.write_while_detached),
         ]
         if isinstance(cluster, SidecarCluster):
-            steps += [("pause sidecar", partial(cluster.pause_process, id="counters-0")),
+            steps += [("pause sidecar", partial(cluster.pause_process, PAUSE_S, id="counters-0")),
                       ("commit: crash sidecar",
                        partial(self.interrupt_commit, partial(cluster.crash_process, id="gateway-1")))]
         if isinstance(cluster, SpringCluster):
@@ -80,7 +81,7 @@ class Faults:
         for key, total in rows:
             self.record_operation(False, key, start_s, end_s, (total,))
 
-    def pause_application(self, instance_id, duration_s=3.5):
+    def pause_application(self, instance_id, duration_s=PAUSE_S):
         with pause_processes([self.cluster.find_application(instance_id)]):
             time.sleep(duration_s)
 
