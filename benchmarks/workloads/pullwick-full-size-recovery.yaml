@@ -1,4 +1,5 @@
-# Overlay: pass pullwick-peak.yaml, this file and --scale 1 to pulse multihost place.
+# Overlay: pulse bench pullwick-peak.yaml pullwick-full-size-recovery.yaml
+# For full size, pass both files and --scale 1 to pulse multihost place.
 name: pullwick-full-size-recovery
 description: >
   The ramp of pullwick-full-size.yaml and 120 s at peak. Then the most popular price changes, a store leader is killed, a
