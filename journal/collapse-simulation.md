@@ -90,3 +90,4 @@ With the second fit and `c3f5955`, two seeds failed 94,913 and 276,848 requests 
 | Half of all requests were refused for 23 s after a surge, on idle hosts | Seven links were in TCP back-off, and their overdue pings counted as a queue of the whole cluster. Changed in `516cdab`. |
 | At full size with retrying clients, 2 to 4% were still refused 9 s after a pause | The `auth` loops reported 3 ms of delay for a quarter of the requests, and a dozen gateways' limits stayed below 1. The second fit, which gives `auth` its measured headroom, removed it without a change to the runtime; `1567f24` then changed the controller. It was not run again with `auth` saturated. |
 | Without a majority, calls rise from 18,000 to 81,000/s | Suspended pages are recomputed and then refused. It ends within a second of the fault. |
+| After the majority returned, 60% timed out until the run ended, and nothing was refused (two of three seeds, 2 s leases) | A saturated loop's ticks were over 1 s apart, so each began a new period of congestion, whose grace spares every request. Continuing the period (`0aa0bda`) alone ended the errors 7 to 8 s after the fault. A loop with workers would have shorter iterations. |
