@@ -54,11 +54,30 @@ The Spin models still have no such key.
 - **Suspension permits nothing early.** Replacing a suspended entry without R6, or retiring a link because all its entries are suspended,
   yields a stale value: the caller may not have received `SUSPEND` yet.
 
-## Open
+## Four failing seeds at `ad580aa`
 
-In 1 of 60,000 outage seeds (51679 at `4100a8d`), a read in the healed cluster got no answer for a result of height 16 within 90 ms. Its leases are mixed,
-and little of the shortest remains at that height. Probably the read waited for a renewal (R8): since `55f77c6`, a height counts as too deep for its
-lease only after a retention time without a full renewal. That cause is inferred from the trace and not confirmed.
+None has a stale read. Each cause was confirmed in a replay that logged the internal state named here. No bound or check was changed.
+
+**A lease request was lost permanently (`faults` 545269, fixed).** A holder sent one `CLOCK` sample to request a lease, and nothing more in
+`AWAITING_LEASE`. The origin had marked the link as silent, so it had to register it again first, and was paused for 2.9 s before that
+completed. It then ended the silence and, 19 µs later, before sending a lease, marked the link as silent again, because the sample was now
+too old. Each end waited for the other, and every read on the link was answered unsaved. The holder now repeats the sample every
+`clock_interval`, which is safe by R5. That also applies to links to store followers, until they close as idle. Sending it only in requests would add no frame,
+but the runtime avoids late links. The fix changes the seed's schedule before the fault, so the seed alone proves little. A variant that
+repeats after 7.2 s keeps the schedule, and gets the lease within 1 ms. `SilentLinkTest` checks the repetition. It was not reproduced on real processes.
+
+**A read waits for a renewal at a height that lapses in every round (`faults` 497699 and `outages` 51679, open).** Both have mixed leases and clock drift
+of 1%. The reads enter `RenewalWaiters` (R8) at heights 10 and 11, and at height 16. The last renewal of those heights was too short to last
+until the next, but a full one had occurred 1.2 s and 4.0 s earlier. Since `55f77c6`, reads stop waiting only after a retention time without
+a full renewal. Each wait is still limited by `link_timeout`. Proposed, not tried: also stop waiting after several consecutive short renewals
+while no link is late. A delay further down looks the same at that manager, so this needs the overload benchmarks. The alternative is to renew upstream
+whenever the sent lease would lapse before the next round, which costs frames.
+
+**A kept entry cannot migrate between service links (`outages` 417856, open).** A result survived two writes by early cutoff (R14), so its only input was
+a kept entry, which is invalid. When that link was reset, `CallResender` skipped the entry, and the end of the migration revoked the result
+with `LINK_LOST`. R16 specifies this, so the survival check requires more than the protocol provides. The cost is a miss. Proposed, not tried:
+resend the call of a kept entry, re-run its dependents on the response as for a probe, and move those whose output is unchanged. That
+changes a safety rule, so `migration.pml` has to cover it first.
 
 ## Keeping the searches small
 

@@ -400,6 +400,11 @@ public final class HolderLink extends ProtocolLink {
     if (state == State.UNLEASED || state == State.IDLE) {
       flushReplies();
     }
+    if (state == State.AWAITING_LEASE
+        && !isClosed
+        && nowNs - lastSampleNs >= manager.settings.clockIntervalNs()) {
+      sendClockSample(); // R9: a grantor sends no lease to a silent holder.
+    }
     if (!isRenewed()) {
       return;
     }

@@ -50,6 +50,17 @@ class SilentLinkTest {
   }
 
   @Test
+  void unansweredLeaseRequestIsRepeatedEveryClockInterval() {
+    var grantor = new ScriptedLink(chain.gateway);
+    for (int expectedCount = 1; expectedCount <= 3; expectedCount++) {
+      assertThat(grantor.output.frames)
+          .filteredOn(Frame.ClockSample.class::isInstance)
+          .hasSize(expectedCount);
+      chain.advanceMs(2200);
+    }
+  }
+
+  @Test
   void bothEndsCloseAfterTheRetentionTime() {
     assertThat(chain.serviceToOrigin.toGrantor.closeReason).isNull();
     assertThat(chain.serviceToOrigin.toHolder.closeReason).isNull();

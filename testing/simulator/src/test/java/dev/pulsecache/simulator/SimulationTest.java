@@ -23,6 +23,12 @@ class SimulationTest {
             counter -> faults.coverage.getCount(counter) + outages.coverage.getCount(counter) > 0);
   }
 
+  /** Without repeated lease requests, this seed leaves a link in AWAITING_LEASE permanently. */
+  @Test
+  void hitsResumeAfterAnUnansweredLeaseRequest() {
+    assertThat(SeedRange.runSeeds(Scenario.FAULTS, 545_269, 1, 1).failuresBySeed).isEmpty();
+  }
+
   @Test
   void seedDeterminesTheTrace() {
     assertThat(recordTrace(1)).isEqualTo(recordTrace(1)).isNotEqualTo(recordTrace(2));
