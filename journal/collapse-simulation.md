@@ -63,7 +63,7 @@ Cells are the failed share 10 to 15 s after the fault; * marks a run that was st
 | Also the election policy and `SUSPEND` | | | 0.07% after 6 s; no election, results kept |
 
 With the second fit, `1567f24` and 4 s leases, all three had no error from 10 s after the fault, with and without retrying clients. The surge made no progress in 28 GiB at a key share of 0.07. At 0.04 and `ad580aa` it had no error from 10 s
-after its end either, with and without retries.
+after its end either, with and without retries. With `d5c9077` and 4 s leases, a slow leader at scale 0.02 kept its term and failed 71 of 208,000 requests.
 
 Open: on `d5c9077`, errors lasted 5, 5, 6 and 13 s after the 4 s loss of a majority in four runs of `fault-mix.yaml` at scale 0.01. The last (4 s leases, seed 2) is not diagnosed.
 
