@@ -2,7 +2,7 @@ package dev.pulsecache.checker;
 
 import dev.pulsecache.checker.Pattern.Wildcard;
 import dev.pulsecache.checker.history.Invocation;
-import dev.pulsecache.checker.history.RowKey;
+import dev.pulsecache.checker.history.RowId;
 import dev.pulsecache.checker.history.Witness;
 import dev.pulsecache.workload.EndpointSpec;
 import dev.pulsecache.workload.Step;
@@ -59,14 +59,14 @@ final class HandlerEvaluation {
     this.resultPattern = resultPattern == Wildcard.UNUSED ? Wildcard.ANY : resultPattern;
   }
 
-  List<Outcome> evaluateHandler(ListValue arguments, Progress start) {
+  List<StepOutcome> evaluateHandler(ListValue arguments, Progress start) {
     var first = new Frame(new Value[endpoint.slotCount()], start.addRuns(1), null);
     first.bindings.setArguments(arguments);
     List<Frame> frames = List.of(first);
     for (Step step : endpoint.steps()) {
       frames = expandFrames(frames, (frame, output) -> evaluateStep(step, frame, output));
     }
-    return Outcome.mergeEqual(expandFrames(frames, this::evaluateResult));
+    return StepOutcome.mergeEqual(expandFrames(frames, this::evaluateResult));
   }
 
   private <T> List<T> expandFrames(List<Frame> frames, BiConsumer<Frame, List<T>> expansion) {
@@ -97,10 +97,10 @@ final class HandlerEvaluation {
         });
   }
 
-  private void evaluateResult(Frame frame, List<Outcome> output) {
+  private void evaluateResult(Frame frame, List<StepOutcome> output) {
     Value result = plan.needsResult() ? endpoint.returns().evaluate(frame.bindings) : Value.ZERO;
     if (resultPattern.matches(result)) {
-      output.add(new Outcome(result, frame.progress));
+      output.add(new StepOutcome(result, frame.progress));
     }
   }
 
@@ -161,18 +161,19 @@ final class HandlerEvaluation {
 
   private void evaluateAction(Step step, Pattern pattern, Frame frame, List<Frame> output) {
     Bindings bindings = frame.bindings;
-    List<Outcome> outcomes =
+    List<StepOutcome> outcomes =
         switch (step.action()) {
-          case Step.Let let -> List.of(new Outcome(let.value().evaluate(bindings), frame.progress));
+          case Step.Let let ->
+              List.of(new StepOutcome(let.value().evaluate(bindings), frame.progress));
           case Step.Get get ->
               search.readRow(
-                  new RowKey(get.table().index(), Expression.evaluateAll(get.key(), bindings)),
+                  new RowId(get.table().index(), Expression.evaluateAll(get.key(), bindings)),
                   frame.progress,
                   pattern);
           case Step.Put put ->
               search.applyPut(
                   put,
-                  new RowKey(put.table().index(), Expression.evaluateAll(put.key(), bindings)),
+                  new RowId(put.table().index(), Expression.evaluateAll(put.key(), bindings)),
                   frame.slots,
                   frame.progress,
                   pattern);
@@ -193,7 +194,7 @@ final class HandlerEvaluation {
         search.countFork();
         successor = new Frame(frame.slots.clone(), frame.progress, frame.loopResult);
       }
-      Outcome outcome = outcomes.get(index);
+      StepOutcome outcome = outcomes.get(index);
       successor.progress = outcome.progress();
       if (step.loop() == null) {
         setResult(step, successor, outcome.value());

@@ -2,7 +2,7 @@ package dev.pulsecache.checker;
 
 import dev.pulsecache.checker.PossiblePut.Update;
 import dev.pulsecache.checker.history.Invocation;
-import dev.pulsecache.checker.history.RowKey;
+import dev.pulsecache.checker.history.RowId;
 import dev.pulsecache.workload.EndpointSpec;
 import dev.pulsecache.workload.Step;
 import dev.pulsecache.workload.expression.Value;
@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 /** A superset of the puts that the failed writes of a run applied. Thread-safe. */
 final class InDoubtPuts {
   private final Model model;
-  private final Map<RowKey, List<PossiblePut>> putsByRow = new HashMap<>();
+  private final Map<RowId, List<PossiblePut>> putsByRow = new HashMap<>();
 
   /** The puts of writes whose executions could not be enumerated; they can have any key. */
   private final Map<Integer, List<PossiblePut>> putsByTable = new HashMap<>();
@@ -39,14 +39,14 @@ final class InDoubtPuts {
     }
   }
 
-  synchronized List<PossiblePut> listPuts(RowKey row) {
+  synchronized List<PossiblePut> listPuts(RowId row) {
     return Stream.concat(
             putsByRow.getOrDefault(row, List.of()).stream(),
             putsByTable.getOrDefault(row.tableIndex(), List.of()).stream())
         .toList();
   }
 
-  private synchronized void addPut(RowKey row, PossiblePut put) {
+  private synchronized void addPut(RowId row, PossiblePut put) {
     putsByRow.computeIfAbsent(row, _ -> new ArrayList<>()).add(put);
   }
 

@@ -2,7 +2,7 @@ package dev.pulsecache.checker;
 
 import dev.pulsecache.checker.PossiblePut.Update;
 import dev.pulsecache.checker.history.Invocation;
-import dev.pulsecache.checker.history.RowKey;
+import dev.pulsecache.checker.history.RowId;
 import dev.pulsecache.workload.Step;
 import dev.pulsecache.workload.expression.Value;
 import java.util.HashMap;
@@ -16,7 +16,7 @@ final class InDoubtSearch extends Search {
   private static final int MAX_FORK_COUNT = 5_000;
 
   /** The put at {@code index} of an execution, which can be applied at most once. */
-  record Target(RowKey row, int index) {}
+  record Target(RowId row, int index) {}
 
   private final Map<Target, Set<Update>> updates = new HashMap<>();
 
@@ -38,7 +38,7 @@ final class InDoubtSearch extends Search {
   }
 
   @Override
-  List<Outcome> readAmbiguousRow(
+  List<StepOutcome> readAmbiguousRow(
       RowTimeline timeline, int first, int last, Progress progress, Pattern pattern) {
     if (last - first > MAX_FORK_COUNT) {
       throw new UndecidedException();
@@ -52,8 +52,8 @@ final class InDoubtSearch extends Search {
   }
 
   @Override
-  List<Outcome> applyPut(
-      Step.Put put, RowKey row, Value[] slots, Progress progress, Pattern pattern) {
+  List<StepOutcome> applyPut(
+      Step.Put put, RowId row, Value[] slots, Progress progress, Pattern pattern) {
     updates
         .computeIfAbsent(new Target(row, progress.putCount()), _ -> new HashSet<>())
         .add(Update.of(put, slots));

@@ -1,6 +1,6 @@
 package dev.pulsecache.checker;
 
-import dev.pulsecache.checker.history.RowKey;
+import dev.pulsecache.checker.history.RowId;
 import dev.pulsecache.workload.EndpointSpec;
 import dev.pulsecache.workload.Workload;
 import dev.pulsecache.workload.expression.Value;
@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** The state that all searches of one check share. Thread-safe within a phase of the check. */
 final class Model {
   private final Workload workload;
-  private final Map<RowKey, RowTimeline> timelines = new ConcurrentHashMap<>();
+  private final Map<RowId, RowTimeline> timelines = new ConcurrentHashMap<>();
   private final List<RowTimeline> timelinesById = new ArrayList<>();
   private final ResultMemo memo;
   private final List<List<HandlerPlan>> plans;
@@ -32,7 +32,7 @@ final class Model {
             .toList();
   }
 
-  RowTimeline getOrCreateTimeline(RowKey row) {
+  RowTimeline getOrCreateTimeline(RowId row) {
     return timelines.computeIfAbsent(row, _ -> new RowTimeline(computeInitialValue(row)));
   }
 
@@ -48,7 +48,7 @@ final class Model {
    *
    * @throws UndecidedException if the row violates durability
    */
-  @Nullable RowTimeline findTimeline(RowKey row) {
+  @Nullable RowTimeline findTimeline(RowId row) {
     RowTimeline timeline = timelines.get(row);
     if (timeline != null && timeline.getContradiction() != null) {
       throw new UndecidedException();
@@ -60,15 +60,15 @@ final class Model {
     return timelinesById.get(id);
   }
 
-  Map<RowKey, RowTimeline> getTimelines() {
+  Map<RowId, RowTimeline> getTimelines() {
     return timelines;
   }
 
-  Value computeInitialValue(RowKey row) {
+  Value computeInitialValue(RowId row) {
     return workload.tables().get(row.tableIndex()).computeInitialValue(row.key());
   }
 
-  String formatRow(RowKey row) {
+  String formatRow(RowId row) {
     return workload.tables().get(row.tableIndex()).name() + row.key();
   }
 

@@ -2,7 +2,7 @@ package dev.pulsecache.checker;
 
 import dev.pulsecache.checker.history.Event;
 import dev.pulsecache.checker.history.Invocation;
-import dev.pulsecache.checker.history.RowKey;
+import dev.pulsecache.checker.history.RowId;
 import dev.pulsecache.workload.Workload;
 import java.util.List;
 import java.util.Map;
@@ -81,7 +81,7 @@ final class ModelLoader {
   }
 
   private void fillGaps() {
-    List<Map.Entry<RowKey, RowTimeline>> incompleteRows =
+    List<Map.Entry<RowId, RowTimeline>> incompleteRows =
         model.getTimelines().entrySet().stream().filter(row -> row.getValue().hasGaps()).toList();
     if (incompleteRows.isEmpty()) {
       return;

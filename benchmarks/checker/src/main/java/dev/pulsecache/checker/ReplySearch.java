@@ -1,7 +1,7 @@
 package dev.pulsecache.checker;
 
 import dev.pulsecache.checker.history.Event;
-import dev.pulsecache.checker.history.RowKey;
+import dev.pulsecache.checker.history.RowId;
 import dev.pulsecache.checker.history.Witness;
 import dev.pulsecache.workload.Step;
 import dev.pulsecache.workload.expression.Bindings;
@@ -41,7 +41,7 @@ class ReplySearch extends Search {
    * @throws UndecidedException if the search is incomplete
    */
   final @Nullable Progress findExecution() {
-    for (Outcome outcome :
+    for (StepOutcome outcome :
         evaluateHandler(reply.invocation(), Progress.START, Pattern.of(reply.result()))) {
       Progress progress = outcome.progress();
       if (progress.putCount() == reply.witness().puts().size()
@@ -58,7 +58,7 @@ class ReplySearch extends Search {
   }
 
   @Override
-  List<Outcome> readAmbiguousRow(
+  List<StepOutcome> readAmbiguousRow(
       RowTimeline timeline, int first, int last, Progress progress, Pattern pattern) {
     return listValues(
         timeline, Math.max(first, findMinVersion(timeline, progress)), last, progress, pattern);
@@ -83,8 +83,8 @@ class ReplySearch extends Search {
   }
 
   @Override
-  final List<Outcome> applyPut(
-      Step.Put put, RowKey row, Value[] slots, Progress progress, Pattern pattern) {
+  final List<StepOutcome> applyPut(
+      Step.Put put, RowId row, Value[] slots, Progress progress, Pattern pattern) {
     List<Witness.Put> puts = reply.witness().puts();
     if (progress.putCount() == puts.size() || !puts.get(progress.putCount()).row().equals(row)) {
       return List.of();

@@ -2,7 +2,7 @@ package dev.pulsecache.checker;
 
 import dev.pulsecache.checker.Pattern.Wildcard;
 import dev.pulsecache.checker.history.Invocation;
-import dev.pulsecache.checker.history.RowKey;
+import dev.pulsecache.checker.history.RowId;
 import dev.pulsecache.workload.EndpointSpec;
 import dev.pulsecache.workload.Step;
 import dev.pulsecache.workload.expression.Value;
@@ -24,7 +24,7 @@ abstract class Search {
 
   final Model model;
   final Window window;
-  private final Map<AmbiguousCall, List<Outcome>> ambiguousCalls = new HashMap<>();
+  private final Map<AmbiguousCall, List<StepOutcome>> ambiguousCalls = new HashMap<>();
   private long remainingForkCount;
 
   // The open interval in which every row that the current call has read has one possible version.
@@ -41,15 +41,15 @@ abstract class Search {
   abstract HandlerPlan.Goal selectGoal(Pattern pattern);
 
   /** Returns the outcomes of reading one of the versions {@code first} to {@code last}. */
-  abstract List<Outcome> readAmbiguousRow(
+  abstract List<StepOutcome> readAmbiguousRow(
       RowTimeline timeline, int first, int last, Progress progress, Pattern pattern);
 
   /** Returns the state after an access to version {@code number}. */
   abstract Progress accessVersion(RowTimeline timeline, int number, Progress progress);
 
   /** Returns the possible old values of a put whose variables are in {@code slots}. */
-  abstract List<Outcome> applyPut(
-      Step.Put put, RowKey row, Value[] slots, Progress progress, Pattern pattern);
+  abstract List<StepOutcome> applyPut(
+      Step.Put put, RowId row, Value[] slots, Progress progress, Pattern pattern);
 
   abstract long getDraw(int index);
 
@@ -70,26 +70,29 @@ abstract class Search {
     return stableAfterNs == Long.MAX_VALUE;
   }
 
-  final List<Outcome> evaluateCall(Invocation invocation, Progress progress, Pattern pattern) {
+  final List<StepOutcome> evaluateCall(Invocation invocation, Progress progress, Pattern pattern) {
     EndpointSpec endpoint = invocation.endpoint();
-    List<Outcome> outcomes =
+    List<StepOutcome> outcomes =
         endpoint.isWrite() || !endpoint.isDeterministic()
             ? evaluateHandler(invocation, progress, pattern)
             : evaluateDeterministicRead(invocation, progress, pattern);
     return pattern == Wildcard.UNUSED && outcomes.size() > 1
-        ? Outcome.mergeEqual(
-            outcomes.stream().map(outcome -> new Outcome(Value.ZERO, outcome.progress())).toList())
+        ? StepOutcome.mergeEqual(
+            outcomes.stream()
+                .map(outcome -> new StepOutcome(Value.ZERO, outcome.progress()))
+                .toList())
         : outcomes;
   }
 
-  final List<Outcome> evaluateHandler(Invocation invocation, Progress progress, Pattern pattern) {
+  final List<StepOutcome> evaluateHandler(
+      Invocation invocation, Progress progress, Pattern pattern) {
     EndpointSpec endpoint = invocation.endpoint();
     return new HandlerEvaluation(
             this, endpoint, model.getPlan(endpoint, selectGoal(pattern)), pattern)
         .evaluateHandler(invocation.arguments(), progress);
   }
 
-  private List<Outcome> evaluateDeterministicRead(
+  private List<StepOutcome> evaluateDeterministicRead(
       Invocation invocation, Progress progress, Pattern pattern) {
     ResultMemo.Entry entry = model.getMemo().findEntry(invocation, window);
     if (entry != null) {
@@ -97,34 +100,34 @@ abstract class Search {
       return selectMatch(entry.value(), progress.addRuns(entry.runCount()), pattern);
     }
     var call = new AmbiguousCall(invocation, progress.frontier(), pattern);
-    List<Outcome> relativeOutcomes = ambiguousCalls.isEmpty() ? null : ambiguousCalls.get(call);
+    List<StepOutcome> relativeOutcomes = ambiguousCalls.isEmpty() ? null : ambiguousCalls.get(call);
     if (relativeOutcomes == null) {
       relativeOutcomes = evaluateAndMemoize(call);
     } else {
       markAmbiguous();
     }
-    List<Outcome> outcomes = new ArrayList<>(relativeOutcomes.size());
-    for (Outcome outcome : relativeOutcomes) {
+    List<StepOutcome> outcomes = new ArrayList<>(relativeOutcomes.size());
+    for (StepOutcome outcome : relativeOutcomes) {
       Progress relative = outcome.progress();
       outcomes.add(
-          new Outcome(
+          new StepOutcome(
               outcome.value(),
               progress.withFrontier(relative.frontier()).addRuns(relative.runCount())));
     }
     return outcomes;
   }
 
-  private List<Outcome> evaluateAndMemoize(AmbiguousCall call) {
+  private List<StepOutcome> evaluateAndMemoize(AmbiguousCall call) {
     long callerAfterNs = stableAfterNs;
     long callerBeforeNs = stableBeforeNs;
     stableAfterNs = Long.MIN_VALUE;
     stableBeforeNs = Long.MAX_VALUE;
-    List<Outcome> outcomes =
+    List<StepOutcome> outcomes =
         evaluateHandler(call.invocation, Progress.START.withFrontier(call.frontier), call.pattern);
     if (hasReadAmbiguousRow()) {
       ambiguousCalls.put(call, outcomes);
     } else if (!outcomes.isEmpty() && selectGoal(call.pattern) == HandlerPlan.Goal.ALL_STEPS) {
-      Outcome outcome = outcomes.getFirst();
+      StepOutcome outcome = outcomes.getFirst();
       model
           .getMemo()
           .addEntry(
@@ -136,13 +139,13 @@ abstract class Search {
     return outcomes;
   }
 
-  final List<Outcome> readRow(RowKey row, Progress progress, Pattern pattern) {
+  final List<StepOutcome> readRow(RowId row, Progress progress, Pattern pattern) {
     RowTimeline timeline = model.findTimeline(row);
     if (timeline == null) {
       return selectMatch(model.computeInitialValue(row), progress, pattern);
     }
     if (pattern == Wildcard.UNUSED) {
-      return List.of(new Outcome(Value.ZERO, progress));
+      return List.of(new StepOutcome(Value.ZERO, progress));
     }
     int first = timeline.findFirstVersion(window.startNs());
     Version version = timeline.getVersion(first);
@@ -164,20 +167,20 @@ abstract class Search {
   }
 
   /** Returns an outcome for each matching value of the versions {@code first} to {@code last}. */
-  final List<Outcome> listValues(
+  final List<StepOutcome> listValues(
       RowTimeline timeline, int first, int last, Progress progress, Pattern pattern) {
-    List<Outcome> outcomes = new ArrayList<>();
+    List<StepOutcome> outcomes = new ArrayList<>();
     // Of the versions with one value, the first constrains later steps least.
     for (int number = first;
         number <= last && (outcomes.isEmpty() || !pattern.isExact());
         number++) {
       for (Value candidate : listCandidates(timeline.getVersion(number))) {
         if (pattern.matches(candidate)) {
-          outcomes.add(new Outcome(candidate, accessVersion(timeline, number, progress)));
+          outcomes.add(new StepOutcome(candidate, accessVersion(timeline, number, progress)));
         }
       }
     }
-    return Outcome.mergeEqual(outcomes);
+    return StepOutcome.mergeEqual(outcomes);
   }
 
   /** Returns the values to try for {@code version}. */
@@ -188,8 +191,8 @@ abstract class Search {
     return version.candidates;
   }
 
-  static List<Outcome> selectMatch(Value value, Progress progress, Pattern pattern) {
-    return pattern.matches(value) ? List.of(new Outcome(value, progress)) : List.of();
+  static List<StepOutcome> selectMatch(Value value, Progress progress, Pattern pattern) {
+    return pattern.matches(value) ? List.of(new StepOutcome(value, progress)) : List.of();
   }
 
   private void markAmbiguous() {

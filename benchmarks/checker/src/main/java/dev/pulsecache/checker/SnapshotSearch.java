@@ -24,7 +24,7 @@ final class SnapshotSearch extends ReplySearch {
   }
 
   @Override
-  List<Outcome> readAmbiguousRow(
+  List<StepOutcome> readAmbiguousRow(
       RowTimeline timeline, int first, int last, Progress progress, Pattern pattern) {
     boolean isOnGrid = attemptIndex < GRID_SIZE * GRID_SIZE;
     double readFraction =

@@ -12,7 +12,7 @@ import dev.pulsecache.checker.HistoryChecker.Source;
 import dev.pulsecache.checker.history.Event;
 import dev.pulsecache.checker.history.HistoryWriter;
 import dev.pulsecache.checker.history.Invocation;
-import dev.pulsecache.checker.history.RowKey;
+import dev.pulsecache.checker.history.RowId;
 import dev.pulsecache.checker.history.Witness;
 import dev.pulsecache.workload.Overrides;
 import dev.pulsecache.workload.Workload;
@@ -389,7 +389,7 @@ class HistoryCheckerTest {
     return new Witness(
         List.of(
             new Witness.Put(
-                new RowKey(0, ListValue.ofLongs(key)),
+                new RowId(0, ListValue.ofLongs(key)),
                 oldVersion,
                 Value.of(oldValue),
                 Value.of(newValue))),
@@ -397,6 +397,6 @@ class HistoryCheckerTest {
   }
 
   private static Event createFinalRow(long key, long version, long value) {
-    return new Event.FinalRow(new RowKey(0, ListValue.ofLongs(key)), version, Value.of(value));
+    return new Event.FinalRow(new RowId(0, ListValue.ofLongs(key)), version, Value.of(value));
   }
 }

@@ -2,7 +2,7 @@ package dev.pulsecache.checker;
 
 import dev.pulsecache.checker.history.Event;
 import dev.pulsecache.checker.history.Invocation;
-import dev.pulsecache.checker.history.RowKey;
+import dev.pulsecache.checker.history.RowId;
 import dev.pulsecache.checker.history.Witness;
 import dev.pulsecache.workload.EndpointSpec;
 import dev.pulsecache.workload.Step;
@@ -64,7 +64,7 @@ final class ReferenceExecutor {
   private final SplittableRandom random;
   private final Consumer<Event> history;
   private final Queue<Timer> timers = new PriorityQueue<>(Comparator.comparingLong(Timer::timeNs));
-  private final Map<RowKey, Event.FinalRow> rows = new HashMap<>();
+  private final Map<RowId, Event.FinalRow> rows = new HashMap<>();
   private final Map<Invocation, CachedResult> cache = new HashMap<>();
   private long nowNs;
   private long uid;
@@ -220,7 +220,7 @@ final class ReferenceExecutor {
 
   private CompletableFuture<Value> accessRow(
       int tableIndex, List<Expression> key, Branch branch, Consumer<Event.FinalRow> action) {
-    var row = new RowKey(tableIndex, Expression.evaluateAll(key, branch.bindings));
+    var row = new RowId(tableIndex, Expression.evaluateAll(key, branch.bindings));
     if (branch.isFailing && random.nextInt(8) == 0) {
       return new CompletableFuture<>();
     }

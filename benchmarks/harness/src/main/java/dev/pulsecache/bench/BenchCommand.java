@@ -4,7 +4,7 @@ import dev.pulsecache.bench.cluster.ServerBuild;
 import dev.pulsecache.bench.cluster.WorkloadDeployment;
 import dev.pulsecache.bench.fault.RandomFaults;
 import dev.pulsecache.bench.goodput.OverloadExperiment;
-import dev.pulsecache.bench.process.CacheMode;
+import dev.pulsecache.bench.process.BenchmarkMode;
 import dev.pulsecache.bench.report.BenchReport;
 import dev.pulsecache.bench.report.GoodputResult;
 import dev.pulsecache.bench.report.HtmlReport;
@@ -169,7 +169,8 @@ public final class BenchCommand implements Callable<Integer> {
 
   private static BenchReport readBaseline(Path file, Workload workload) {
     BenchReport baseline = BenchReport.readJson(file);
-    List<Object> expected = List.of(workload.name(), CacheMode.OFF.toString(), workload.scale());
+    List<Object> expected =
+        List.of(workload.name(), BenchmarkMode.OFF.toString(), workload.scale());
     List<Object> actual = Arrays.asList(baseline.workload(), baseline.mode(), baseline.scale());
     if (!actual.equals(expected)) {
       throw new InvalidInputException(

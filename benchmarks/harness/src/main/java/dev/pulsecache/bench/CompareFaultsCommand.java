@@ -3,7 +3,7 @@ package dev.pulsecache.bench;
 import dev.pulsecache.bench.cluster.WorkloadDeployment;
 import dev.pulsecache.bench.goodput.OverloadExperiment;
 import dev.pulsecache.bench.goodput.StreamRates;
-import dev.pulsecache.bench.process.CacheMode;
+import dev.pulsecache.bench.process.BenchmarkMode;
 import dev.pulsecache.bench.report.BenchReport;
 import dev.pulsecache.bench.report.FaultComparison;
 import dev.pulsecache.bench.report.GoodputResult;
@@ -62,7 +62,7 @@ public final class CompareFaultsCommand implements Callable<Integer> {
       Files.createDirectories(reportDirectory);
     }
     BenchReport cached = runFaults(deployment, cachedCapacity);
-    BenchReport uncached = runFaults(deployment.withMode(CacheMode.OFF), uncachedCapacity);
+    BenchReport uncached = runFaults(deployment.withMode(BenchmarkMode.OFF), uncachedCapacity);
     var comparison = new FaultComparison(cached, uncached);
     System.out.print(comparison.formatTable());
     return comparison.hasPassed() ? ExitCode.OK : ExitCode.SOFTWARE;

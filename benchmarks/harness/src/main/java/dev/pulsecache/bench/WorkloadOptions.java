@@ -1,7 +1,7 @@
 package dev.pulsecache.bench;
 
 import dev.pulsecache.bench.cluster.WorkloadDeployment;
-import dev.pulsecache.bench.process.CacheMode;
+import dev.pulsecache.bench.process.BenchmarkMode;
 import dev.pulsecache.config.ClusterFile;
 import dev.pulsecache.config.InvalidInputException;
 import dev.pulsecache.launcher.local.LocalCluster;
@@ -25,7 +25,7 @@ public final class WorkloadOptions {
       names = "--mode",
       paramLabel = "MODE",
       description = "strict (default), off, or the unsafe comparisons async and ttl.")
-  CacheMode mode = CacheMode.STRICT;
+  BenchmarkMode mode = BenchmarkMode.STRICT;
 
   @Option(
       names = "--scale",

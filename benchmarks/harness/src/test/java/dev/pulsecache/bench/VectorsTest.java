@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.pulsecache.bench.cluster.WorkloadDeployment;
-import dev.pulsecache.bench.process.CacheMode;
+import dev.pulsecache.bench.process.BenchmarkMode;
 import dev.pulsecache.config.Address;
 import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.config.ClusterFile;
@@ -51,7 +51,7 @@ class VectorsTest {
 
   @ParameterizedTest
   @EnumSource(names = {"STRICT", "OFF"})
-  void answersTheVectorsOverHttp(CacheMode mode) throws Exception {
+  void answersTheVectorsOverHttp(BenchmarkMode mode) throws Exception {
     var file =
         WorkloadFile.read(
             List.of(Path.of("../workloads/pullwick-peak.yaml")), Overrides.ofScale(0.00002));
@@ -85,7 +85,7 @@ class VectorsTest {
     }
   }
 
-  private Address startCluster(WorkloadFile file, CacheMode mode) throws IOException {
+  private Address startCluster(WorkloadFile file, BenchmarkMode mode) throws IOException {
     Address gateway = PortAllocator.allocateAddress();
     List<ProcessConfig> members = new ArrayList<>();
     for (String id : List.of("store-0-0", "store-0-1", "store-0-2")) {

@@ -46,7 +46,7 @@ class WorkloadFileTest {
   }
 
   @Test
-  void reportsEveryMistakeWithLineAndField() {
+  void reportsEveryErrorWithLineAndField() {
     String text =
         """
         name: broken

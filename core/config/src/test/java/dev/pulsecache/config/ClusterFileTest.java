@@ -28,7 +28,7 @@ class ClusterFileTest {
   }
 
   @Test
-  void reportsEveryMistakeInLineOrder() {
+  void reportsEveryErrorInLineOrder() {
     String text =
         """
         caching: ttl

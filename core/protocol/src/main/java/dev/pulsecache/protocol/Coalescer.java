@@ -82,7 +82,7 @@ public final class Coalescer<R> {
   /** Submits a read that has missed the cache. */
   public void submit(CallKey key, R read) {
     if (unshareableEndpoints.contains(key.getEndpoint())) {
-      startAlone(key, read);
+      startUncoalesced(key, read);
       return;
     }
     Group<R> group = groups.computeIfAbsent(key, Group::new);
@@ -109,8 +109,11 @@ public final class Coalescer<R> {
     if (outcome instanceof Outcome.Unsaved unsaved && !unsaved.reason().isShareable()) {
       unshareableEndpoints.add(key.getEndpoint());
       driver.deliver(execution.reads.getFirst(), outcome);
-      execution.reads.subList(1, execution.reads.size()).forEach(read -> startAlone(key, read));
-      lateReads.forEach(read -> startAlone(key, read));
+      execution
+          .reads
+          .subList(1, execution.reads.size())
+          .forEach(read -> startUncoalesced(key, read));
+      lateReads.forEach(read -> startUncoalesced(key, read));
       return;
     }
     unshareableEndpoints.remove(key.getEndpoint());
@@ -155,7 +158,7 @@ public final class Coalescer<R> {
     driver.start(new Execution<>(group.key, reads, group));
   }
 
-  private void startAlone(CallKey key, R read) {
+  private void startUncoalesced(CallKey key, R read) {
     driver.start(new Execution<>(key, List.of(read), null));
   }
 }

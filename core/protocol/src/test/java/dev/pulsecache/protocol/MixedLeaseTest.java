@@ -24,7 +24,7 @@ class MixedLeaseTest {
   }
 
   @Test
-  void shortLeaseDownstreamIsRenewedUpstreamBeforeItLapses() {
+  void shortLeaseOfCalleeIsRenewedAtCallerBeforeItLapses() {
     var chain = new TestChain(TestChain.LARGE);
     var shortLink = new ScriptedLink(chain.service);
     shortLink.receiveLeaseOfDuration(400, 400);

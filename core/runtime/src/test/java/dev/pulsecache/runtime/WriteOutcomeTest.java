@@ -104,13 +104,13 @@ class WriteOutcomeTest {
 
   @Test
   void readHandlerCannotWrite() {
-    var disguisedWrite = ReadEndpoint.of(LEAF_WRITE.getName(), Integer.class, Integer.class);
+    var indirectWrite = ReadEndpoint.of(LEAF_WRITE.getName(), Integer.class, Integer.class);
     cluster.addRead(
         FRONT,
         (context, value) ->
             value == 1
                 ? ((WriteContext) context).call(LEAF_WRITE, value)
-                : context.call(disguisedWrite, value));
+                : context.call(indirectWrite, value));
     startCluster((_, value) -> value);
 
     assertThat(cluster.getStatus(FRONT, 1)).isEqualTo(Status.FAILED);

@@ -2,8 +2,8 @@ package dev.pulsecache.bridge;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import dev.pulsecache.http.client.ClientRequest;
 import dev.pulsecache.http.client.ConnectionPool;
+import dev.pulsecache.http.client.PooledRequest;
 import dev.pulsecache.sidecar.api.HttpMessage;
 import dev.pulsecache.transport.ChannelFactory;
 import dev.pulsecache.transport.IoLoop;
@@ -176,7 +176,7 @@ public final class ApplicationClient {
     exchange.response.completeExceptionally(cause);
   }
 
-  private final class Attempt extends ClientRequest {
+  private final class Attempt extends PooledRequest {
     private final Exchange exchange;
 
     Attempt(Exchange exchange) {

@@ -9,7 +9,7 @@ import org.springframework.data.jpa.repository.config.EnableJpaRepositories;
 @EnableAutoConfiguration
 @EnableJpaRepositories(considerNestedRepositories = true)
 @Import({
-  SecurityConfiguration.class,
+  TestSecurityConfiguration.class,
   PriceController.class,
   JpaController.class,
   ContextController.class,

@@ -91,7 +91,7 @@ class ReplicaRecoveryTest extends GroupTestBase {
   }
 
   @Test
-  void leaderForgetsWhatARestartedFollowerAcknowledged() throws IOException {
+  void leaderDiscardsAcknowledgementsOfARestartedFollower() throws IOException {
     group.leaderTimeout = Duration.ofSeconds(3);
     group.startAll();
     TestReplica leader = group.waitForLeader();

@@ -62,21 +62,21 @@ final class StressTest {
 
     try (var clients = new StressClients(cluster, SEED)) {
       for (int round = 0; round < ROUND_COUNT && !clients.hasFailed(); round++) {
-        runUndisturbed(clients);
+        runWithoutFaults(clients);
         switchMode(clients);
         String instanceId = selectProcessId("views", "rows");
         partitionNetwork(
             (sender, receiver) -> sender.equals(instanceId) || receiver.equals(instanceId));
-        runUndisturbed(clients);
+        runWithoutFaults(clients);
         String leaderId = cluster.awaitLeaderId(random.nextInt(2));
         partitionNetwork(
             (sender, receiver) -> sender.equals(leaderId) || receiver.equals(leaderId));
-        runUndisturbed(clients);
+        runWithoutFaults(clients);
         restartLeader(clients);
         String relayedLeaderId = cluster.awaitLeaderId(random.nextInt(2));
         partitionNetwork(
             (sender, receiver) -> sender.equals(relayedLeaderId) && receiver.startsWith("rows"));
-        runUndisturbed(clients);
+        runWithoutFaults(clients);
         String senderId = selectProcessId("");
         String receiverPrefix = SERVICES.get(random.nextInt(SERVICES.size()));
         partitionNetwork(
@@ -84,7 +84,7 @@ final class StressTest {
       }
       cluster.resizeStore(3);
       cluster.reshardStore("rows-0", 3, Map.of());
-      runUndisturbed(clients);
+      runWithoutFaults(clients);
       assertThat(clients.hitCount.get()).as("hits at the gateways").isPositive();
     }
 
@@ -95,7 +95,7 @@ final class StressTest {
     assertThat(maxResultBytes).as("peak of the bodies").isGreaterThan(RESULT_BYTES * 7 / 8);
   }
 
-  private void runUndisturbed(StressClients clients) {
+  private void runWithoutFaults(StressClients clients) {
     clients.waitForProgress();
     maxGatewayGuardCount =
         Math.max(maxGatewayGuardCount, GuardControls.countGuards(cluster.getInstance("gateway-0")));
@@ -124,7 +124,7 @@ final class StressTest {
                 .flatMap(shard -> shard.replicas().stream())
                 .allMatch(replica -> cluster.getReplica(replica.id()).isReady()));
     cluster.stopProcess(leaderId);
-    runUndisturbed(clients);
+    runWithoutFaults(clients);
     cluster.startProcess(leaderId);
     StoreCluster.waitUntil(cluster.getReplica(leaderId)::isReady);
   }

@@ -56,7 +56,7 @@ final class WriteQueuesTest {
   }
 
   @Test
-  void fullKeyLeavesRoomForOthers() {
+  void fullKeyLeavesCapacityForOtherKeys() {
     for (int key = 0; key < 10; key++) {
       long initialCount = writeCount;
       while (queues.offerWrite(createWrite(key))) {

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class InMemoryLink implements Link {
   private final InMemoryTransport transport;
-  private final SimulatedProcess process;
+  private final InMemoryProcess process;
   private @Nullable LinkListener listener;
   private IoLoop.@Nullable Timer handshakeTimer;
 
@@ -107,7 +107,7 @@ final class InMemoryLink implements Link {
     process.loop.requestFlush(this::writeOutput);
   }
 
-  @Nullable SimulatedProcess findCallee() {
+  @Nullable InMemoryProcess findCallee() {
     return isOutbound && remote != null ? remote.process : null;
   }
 

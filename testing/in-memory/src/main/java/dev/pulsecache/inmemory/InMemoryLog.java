@@ -42,7 +42,7 @@ final class InMemoryLog implements ReplicatedLog {
     }
   }
 
-  final SimulatedProcess process;
+  final InMemoryProcess process;
 
   private final String id;
   private final List<String> peerIds;
@@ -64,7 +64,7 @@ final class InMemoryLog implements ReplicatedLog {
 
   private LogNode appliedEntry = LogNode.EMPTY;
   private volatile @Nullable String leaderId;
-  private @Nullable Leadership leadership;
+  private @Nullable InMemoryLeaderTerm leadership;
   private @Nullable Ballot ballot;
   private boolean isLeadershipReported;
   private boolean hasLed;
@@ -75,7 +75,7 @@ final class InMemoryLog implements ReplicatedLog {
   InMemoryLog(
       ReplicaSettings settings,
       Map<String, InMemoryLog> replicasById,
-      SimulatedProcess process,
+      InMemoryProcess process,
       StateMachine stateMachine) {
     this.id = settings.localId();
     this.peerIds = settings.getPeerIds();
@@ -179,7 +179,7 @@ final class InMemoryLog implements ReplicatedLog {
   }
 
   private void becomeFollower() {
-    Leadership ended = leadership;
+    InMemoryLeaderTerm ended = leadership;
     leadership = null;
     ballot = null;
     setLeader(null);
@@ -250,7 +250,7 @@ final class InMemoryLog implements ReplicatedLog {
     }
     hasLed = true;
     lastEntry = lastEntry.appendEntry(term, new byte[0]);
-    leadership = new Leadership(this, term, peerIds);
+    leadership = new InMemoryLeaderTerm(this, term, peerIds);
     var _ =
         leadership
             .startRound(false)

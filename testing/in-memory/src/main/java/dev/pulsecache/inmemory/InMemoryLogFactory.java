@@ -8,7 +8,7 @@ import dev.pulsecache.transport.IoLoop;
 import java.util.HashMap;
 import java.util.Map;
 
-/** Opens {@link InMemoryLog}s on the loops of {@link SimulatedProcess}es. Driver only. */
+/** Opens {@link InMemoryLog}s on the loops of {@link InMemoryProcess}es. Driver only. */
 public final class InMemoryLogFactory implements ReplicatedLog.Factory {
   private final Map<String, Map<String, InMemoryLog>> replicasByGroupId = new HashMap<>();
 

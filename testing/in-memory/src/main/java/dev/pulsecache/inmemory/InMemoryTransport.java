@@ -17,11 +17,11 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The links of a {@link SimulatedProcess}. Addresses are compared as text and never resolved. */
+/** The links of a {@link InMemoryProcess}. Addresses are compared as text and never resolved. */
 final class InMemoryTransport implements Transport {
   private static final int FIRST_EPHEMERAL_PORT = 32_768;
 
-  final SimulatedProcess process;
+  final InMemoryProcess process;
   final String clusterName;
   final String instanceId;
   final LinkSettings settings;
@@ -33,7 +33,7 @@ final class InMemoryTransport implements Transport {
   private final Set<InMemoryLink> openLinks = new LinkedHashSet<>();
 
   InMemoryTransport(
-      SimulatedProcess process, String clusterName, String instanceId, LinkSettings settings) {
+      InMemoryProcess process, String clusterName, String instanceId, LinkSettings settings) {
     this.process = process;
     this.clusterName = clusterName;
     this.instanceId = instanceId;
@@ -79,7 +79,7 @@ final class InMemoryTransport implements Transport {
     statistics.addOpenLinks(-1);
   }
 
-  Stream<SimulatedProcess> streamCallees() {
+  Stream<InMemoryProcess> streamCallees() {
     return openLinks.stream().map(InMemoryLink::findCallee).filter(Objects::nonNull);
   }
 

@@ -3,7 +3,7 @@ package dev.pulsecache.inmemory;
 import org.jspecify.annotations.Nullable;
 
 /** One socket write. Its time is that of its next step, and its owner the host that takes it. */
-final class Packet extends Event {
+final class Packet extends ScheduledEvent {
   final TcpStream stream;
   final Runnable delivery;
 

@@ -64,7 +64,7 @@ final class PacketQueue implements SimulatedThread {
 
   @Override
   public long getRunnableNs() {
-    return Math.max(sliceEndNs, Event.getFirstTimeNs(queuedPackets));
+    return Math.max(sliceEndNs, ScheduledEvent.getFirstTimeNs(queuedPackets));
   }
 
   @Override
@@ -89,7 +89,7 @@ final class PacketQueue implements SimulatedThread {
   }
 
   long getNextDepartureNs() {
-    return Event.getFirstTimeNs(departingPackets);
+    return ScheduledEvent.getFirstTimeNs(departingPackets);
   }
 
   Packet removeDepartingPacket() {
@@ -98,7 +98,7 @@ final class PacketQueue implements SimulatedThread {
 
   /** Returns how long the oldest queued packet has waited. */
   long getDelayNs(long nowNs) {
-    return Math.max(0, nowNs - Event.getFirstTimeNs(queuedPackets));
+    return Math.max(0, nowNs - ScheduledEvent.getFirstTimeNs(queuedPackets));
   }
 
   long getDropCount() {

@@ -17,7 +17,7 @@ public final class SimulatedHost {
 
   final HostCapacity capacity;
 
-  private final Simulation simulation;
+  private final InMemorySimulation simulation;
   private final List<SimulatedThread> threads = new ArrayList<>();
   private final long[] coreIdleTimesNs;
 
@@ -34,7 +34,7 @@ public final class SimulatedHost {
   private long busyNs;
   private long sentPacketCount;
 
-  SimulatedHost(Simulation simulation, HostCapacity capacity, RandomGenerator random) {
+  SimulatedHost(InMemorySimulation simulation, HostCapacity capacity, RandomGenerator random) {
     this.simulation = simulation;
     this.capacity = capacity;
     this.coreIdleTimesNs = new long[capacity.coreCount()];
@@ -86,7 +86,7 @@ public final class SimulatedHost {
 
   private long getNextPacketStepNs() {
     return Math.min(
-        Event.getFirstTimeNs(scheduledPackets),
+        ScheduledEvent.getFirstTimeNs(scheduledPackets),
         Math.min(sendQueue.getNextDepartureNs(), receiveQueue.getNextDepartureNs()));
   }
 

@@ -11,7 +11,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The event loop of a {@link SimulatedProcess}. It has no thread: its host runs it, one time slice
+ * The event loop of a {@link InMemoryProcess}. It has no thread: its host runs it, one time slice
  * at a time. An iteration executes at once, and is charged for its work. Its writes leave when the
  * host has given it that much CPU time. What arrives meanwhile is batched into the next iteration.
  */
@@ -26,7 +26,7 @@ final class SimulatedLoop implements IoLoop, SimulatedThread {
   /** Code that a JVM has never run is this much slower. */
   private static final long UNCOMPILED_SLOWDOWN = 10;
 
-  final SimulatedProcess process;
+  final InMemoryProcess process;
 
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final List<Runnable> iterationHooks = new CopyOnWriteArrayList<>();
@@ -52,7 +52,7 @@ final class SimulatedLoop implements IoLoop, SimulatedThread {
   private long remainingCpuNs;
   private long remainingBlockedNs;
 
-  SimulatedLoop(SimulatedProcess process) {
+  SimulatedLoop(InMemoryProcess process) {
     this.process = process;
     this.nextPauseBusyNs = process.getRandom().nextLong(CPU_NS_PER_PAUSE);
   }
@@ -126,13 +126,13 @@ final class SimulatedLoop implements IoLoop, SimulatedThread {
     while (!receivedPackets.isEmpty()) {
       readPacket(receivedPackets.remove());
     }
-    while (Event.getFirstTimeNs(timers) <= startNs) {
+    while (ScheduledEvent.getFirstTimeNs(timers) <= startNs) {
       Runnable task = timers.remove().task;
       if (task != null) {
         runTask(task);
       }
     }
-    nextEventNs = Event.getFirstTimeNs(timers);
+    nextEventNs = ScheduledEvent.getFirstTimeNs(timers);
     for (int count = 0; count < MAX_TASKS_PER_ITERATION && !tasks.isEmpty(); count++) {
       consumeCpu(TASK_NS);
       runTask(tasks.remove());
@@ -302,11 +302,11 @@ final class SimulatedLoop implements IoLoop, SimulatedThread {
     iterationHooks.clear();
   }
 
-  private static final class OneShotTimer extends Event implements Timer {
+  private static final class OneShotTimer extends ScheduledEvent implements Timer {
     /** Null once it is cancelled. */
     volatile @Nullable Runnable task;
 
-    OneShotTimer(long timeNs, SimulatedProcess process, Runnable task) {
+    OneShotTimer(long timeNs, InMemoryProcess process, Runnable task) {
       super(timeNs, process);
       this.task = task;
     }

@@ -2,8 +2,8 @@ package dev.pulsecache.inmemory;
 
 /** One direction of a connection. It delivers every write, in order. */
 final class TcpStream {
-  final SimulatedProcess sender;
-  final SimulatedProcess receiver;
+  final InMemoryProcess sender;
+  final InMemoryProcess receiver;
 
   // Confined to the sender's host.
   long lastSendNs;
@@ -11,7 +11,7 @@ final class TcpStream {
   // Confined to the receiver's host.
   long lastReadIteration;
 
-  TcpStream(SimulatedProcess sender, SimulatedProcess receiver) {
+  TcpStream(InMemoryProcess sender, InMemoryProcess receiver) {
     this.sender = sender;
     this.receiver = receiver;
   }

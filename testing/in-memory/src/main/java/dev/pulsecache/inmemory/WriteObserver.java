@@ -6,5 +6,5 @@ import java.util.List;
 /** Sees each socket write of one process, on its event loop. */
 @FunctionalInterface
 public interface WriteObserver {
-  void recordWrite(SimulatedProcess receiver, List<Frame> frames);
+  void recordWrite(InMemoryProcess receiver, List<Frame> frames);
 }

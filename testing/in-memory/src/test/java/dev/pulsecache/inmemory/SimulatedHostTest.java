@@ -14,16 +14,17 @@ class SimulatedHostTest {
   private static final long MILLISECOND_NS = 1_000_000;
 
   @AutoClose
-  private final Simulation simulation = new Simulation(0, CostModel.ofLatencyNs(MILLISECOND_NS), 1);
+  private final InMemorySimulation simulation =
+      new InMemorySimulation(0, CostModel.ofLatencyNs(MILLISECOND_NS), 1);
 
-  private final SimulatedProcess receiver = simulation.createProcess("receiver");
+  private final InMemoryProcess receiver = simulation.createProcess("receiver");
 
   @Test
   void processesShareTheCoresOfTheirHost() {
     SimulatedHost host = simulation.createHost(new HostCapacity(2, 0.5, 0, 0, 0, 100));
     List<Long> arrivalTimesMs = new ArrayList<>();
     for (int index = 0; index < 4; index++) {
-      SimulatedProcess process = simulation.createProcess("sender-" + index, host);
+      InMemoryProcess process = simulation.createProcess("sender-" + index, host);
       process
           .getLoop()
           .execute(
@@ -41,7 +42,7 @@ class SimulatedHostTest {
   @Test
   void fullQueueLimitsThePacketRateButLosesAndReordersNoWrite() {
     SimulatedHost host = simulation.createHost(new HostCapacity(4, 1, MILLISECOND_NS, 0, 0, 50));
-    SimulatedProcess sender = simulation.createProcess("sender", host);
+    InMemoryProcess sender = simulation.createProcess("sender", host);
     List<List<Integer>> receivedByStream = new ArrayList<>();
     for (int streamIndex = 0; streamIndex < 100; streamIndex++) {
       var stream = new TcpStream(sender, receiver);

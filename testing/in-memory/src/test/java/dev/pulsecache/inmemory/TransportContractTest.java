@@ -41,7 +41,9 @@ class TransportContractTest {
 
   @Parameter boolean isSimulated;
 
-  @AutoClose private final Simulation simulation = new Simulation(0, CostModel.DEFAULT, 1);
+  @AutoClose
+  private final InMemorySimulation simulation = new InMemorySimulation(0, CostModel.DEFAULT, 1);
+
   private final List<Endpoint> endpoints = new ArrayList<>();
   private Endpoint holder;
   private Endpoint grantor;
@@ -206,7 +208,7 @@ class TransportContractTest {
     final Queue<RecordedLink> acceptedLinks = new LinkedBlockingQueue<>();
 
     Endpoint(String clusterName, String id) throws IOException {
-      SimulatedProcess process = simulation.createProcess(id);
+      InMemoryProcess process = simulation.createProcess(id);
       TransportFactory factory = isSimulated ? process : ChannelFactory.LOOPBACK;
       loop = isSimulated ? process.getLoop() : new EpollLoop(id);
       transport =

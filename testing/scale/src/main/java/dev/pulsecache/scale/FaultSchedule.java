@@ -2,8 +2,8 @@ package dev.pulsecache.scale;
 
 import dev.pulsecache.config.ProcessConfig;
 import dev.pulsecache.config.StoreConfig;
-import dev.pulsecache.inmemory.SimulatedProcess;
-import dev.pulsecache.inmemory.Simulation;
+import dev.pulsecache.inmemory.InMemoryProcess;
+import dev.pulsecache.inmemory.InMemorySimulation;
 import dev.pulsecache.workload.Fault;
 import dev.pulsecache.workload.TableSpec;
 import dev.pulsecache.workload.expression.ListValue;
@@ -19,7 +19,7 @@ final class FaultSchedule {
   private static final long RESTART_DELAY_NS = 1_000_000_000;
 
   private final SimulatedCluster cluster;
-  private final Simulation simulation;
+  private final InMemorySimulation simulation;
 
   private FaultSchedule(SimulatedCluster cluster) {
     this.cluster = cluster;
@@ -62,7 +62,7 @@ final class FaultSchedule {
       findTargets(fault.target()).stream()
           .collect(Collectors.groupingBy(Node::getServiceName, TreeMap::new, Collectors.toList()))
           .values()
-          .forEach(nodes -> restartInTurn(nodes, durationNs / nodes.size()));
+          .forEach(nodes -> restartSequentially(nodes, durationNs / nodes.size()));
     } else {
       findTargetsInScope(fault)
           .forEach(
@@ -72,7 +72,7 @@ final class FaultSchedule {
 
   /** Returns what undoes the action. */
   private Runnable applyAction(Fault.Action action, Node node) {
-    SimulatedProcess process = node.process;
+    InMemoryProcess process = node.process;
     return switch (action) {
       case Fault.Crash _, Fault.DiskLoss _ -> {
         cluster.stopNode(node);
@@ -109,7 +109,7 @@ final class FaultSchedule {
     }
   }
 
-  private void restartInTurn(List<Node> nodes, long intervalNs) {
+  private void restartSequentially(List<Node> nodes, long intervalNs) {
     if (nodes.isEmpty()) {
       return;
     }
@@ -119,7 +119,7 @@ final class FaultSchedule {
         () -> {
           restartIfStopped(config);
           simulation.scheduleAction(
-              () -> restartInTurn(nodes.subList(1, nodes.size()), intervalNs),
+              () -> restartSequentially(nodes.subList(1, nodes.size()), intervalNs),
               Math.max(0, nextStartNs - simulation.getTimeNs()));
         };
     cluster.stopGracefully(

@@ -3,7 +3,7 @@ package dev.pulsecache.scale;
 import dev.pulsecache.bench.service.HandlerEnvironment;
 import dev.pulsecache.config.InstanceConfig;
 import dev.pulsecache.config.ProcessConfig;
-import dev.pulsecache.inmemory.SimulatedProcess;
+import dev.pulsecache.inmemory.InMemoryProcess;
 import dev.pulsecache.protocol.ManagerStats;
 import dev.pulsecache.runtime.ServiceNode;
 import dev.pulsecache.runtime.handler.HostedEndpoint;
@@ -22,7 +22,7 @@ final class Node implements HandlerEnvironment {
   static final String STORE = "store";
 
   final ProcessConfig config;
-  final SimulatedProcess process;
+  final InMemoryProcess process;
   final TrafficCounters traffic;
   final int serviceIndex;
 
@@ -36,7 +36,7 @@ final class Node implements HandlerEnvironment {
 
   private @Nullable MeterRegistry registry;
 
-  Node(ProcessConfig config, SimulatedProcess process, SimulatedCluster cluster) {
+  Node(ProcessConfig config, InMemoryProcess process, SimulatedCluster cluster) {
     this.config = config;
     this.process = process;
     this.traffic = new TrafficCounters(this, cluster);

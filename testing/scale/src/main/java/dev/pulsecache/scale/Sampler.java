@@ -1,7 +1,7 @@
 package dev.pulsecache.scale;
 
+import dev.pulsecache.inmemory.InMemoryProcess;
 import dev.pulsecache.inmemory.SimulatedHost;
-import dev.pulsecache.inmemory.SimulatedProcess;
 import dev.pulsecache.protocol.ManagerStats;
 import io.micrometer.core.instrument.Meter;
 import java.time.Duration;
@@ -105,7 +105,7 @@ final class Sampler {
   Map<String, Long> countLinksByEdge() {
     Map<String, Long> counts = new TreeMap<>();
     for (Node node : cluster.getNodes()) {
-      for (SimulatedProcess callee : node.process.listCallees()) {
+      for (InMemoryProcess callee : node.process.listCallees()) {
         counts.merge(
             node.getServiceName() + " -> " + cluster.getNode(callee).getServiceName(),
             1L,

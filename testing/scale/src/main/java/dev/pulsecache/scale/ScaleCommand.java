@@ -3,7 +3,7 @@ package dev.pulsecache.scale;
 import dev.pulsecache.bench.WorkloadOptions;
 import dev.pulsecache.bench.cluster.WorkloadDeployment;
 import dev.pulsecache.bench.multihost.LoadEstimator;
-import dev.pulsecache.bench.process.CacheMode;
+import dev.pulsecache.bench.process.BenchmarkMode;
 import dev.pulsecache.bench.report.ObjectiveOutcome;
 import dev.pulsecache.checker.HistoryChecker;
 import dev.pulsecache.checker.history.HistoryWriter;
@@ -12,7 +12,7 @@ import dev.pulsecache.config.InvalidInputException;
 import dev.pulsecache.config.ShardConfig;
 import dev.pulsecache.inmemory.CostModel;
 import dev.pulsecache.inmemory.HostCapacity;
-import dev.pulsecache.inmemory.Simulation;
+import dev.pulsecache.inmemory.InMemorySimulation;
 import dev.pulsecache.launcher.local.Directories;
 import dev.pulsecache.workload.Overrides;
 import dev.pulsecache.workload.Workload;
@@ -211,7 +211,7 @@ public final class ScaleCommand implements Callable<Integer> {
     var deployment =
         new WorkloadDeployment(
             scaled.file(),
-            isCacheOff ? CacheMode.OFF : CacheMode.STRICT,
+            isCacheOff ? BenchmarkMode.OFF : BenchmarkMode.STRICT,
             shardCount != null
                 ? shardCount
                 : Math.ceilDiv(countInstances(workload), INSTANCES_PER_SHARD),
@@ -244,7 +244,7 @@ public final class ScaleCommand implements Callable<Integer> {
         "%s at scale %s: %,d processes on %,d hosts, key share %.3g%n",
         workload.name(), scale, processCount, capacities.size(), scaled.keyShare());
     try (var simulation =
-            new Simulation(
+            new InMemorySimulation(
                 seed,
                 CostModel.DEFAULT.withLatencyNs(Math.round(roundTripMs * 1e6 / 2)),
                 threadCount);

@@ -34,7 +34,7 @@ final class ScaleRun {
   private final SimulatedCluster cluster;
   private final @Nullable HistoryWriter history;
   private final Consumer<String> printer;
-  private final List<Client> clients = new ArrayList<>();
+  private final List<LoadClient> clients = new ArrayList<>();
   private final Sampler sampler;
   private final List<Summary> timeline = new ArrayList<>();
   private final LoadStatistics statistics;
@@ -62,7 +62,7 @@ final class ScaleRun {
     sampler.runAndSample(START_UP_NS);
     for (int index = 0; index < CLIENT_COUNT; index++) {
       clients.add(
-          new Client(
+          new LoadClient(
               cluster,
               scaled,
               index,
@@ -84,7 +84,7 @@ final class ScaleRun {
         new ScaleReport.Idle(
             idle.linkCount, idle.toRate(idle.frameCount), idle.toRate(idle.getBusyNs()) / 1e9);
     reportEndedIntervals();
-    while (!openIntervals.isEmpty() || !clients.stream().allMatch(Client::isIdle)) {
+    while (!openIntervals.isEmpty() || !clients.stream().allMatch(LoadClient::isIdle)) {
       cluster.simulation.runFor(Duration.ofSeconds(1));
       reportEndedIntervals();
     }

@@ -13,9 +13,9 @@ import dev.pulsecache.config.ProcessConfig;
 import dev.pulsecache.config.ReplicaConfig;
 import dev.pulsecache.inmemory.HostCapacity;
 import dev.pulsecache.inmemory.InMemoryLogFactory;
+import dev.pulsecache.inmemory.InMemoryProcess;
+import dev.pulsecache.inmemory.InMemorySimulation;
 import dev.pulsecache.inmemory.SimulatedHost;
-import dev.pulsecache.inmemory.SimulatedProcess;
-import dev.pulsecache.inmemory.Simulation;
 import dev.pulsecache.protocol.Manager;
 import dev.pulsecache.runtime.ApplicationRegistry;
 import dev.pulsecache.runtime.ServiceNode;
@@ -44,7 +44,7 @@ final class SimulatedCluster {
   private static final long STORE_REQUEST_CPU_NS = 20_000;
   private static final long UNCOMPILED_WORK_NS = 300_000_000;
 
-  final Simulation simulation;
+  final InMemorySimulation simulation;
   final Workload workload;
   final WorkloadSchema schema;
 
@@ -68,7 +68,7 @@ final class SimulatedCluster {
    * {@code loads}, and starts them.
    */
   SimulatedCluster(
-      Simulation simulation,
+      InMemorySimulation simulation,
       Workload workload,
       ClusterFile counts,
       Map<String, Double> loads,
@@ -124,7 +124,7 @@ final class SimulatedCluster {
     return requireNonNull(nodesById.get(id), id);
   }
 
-  Node getNode(SimulatedProcess process) {
+  Node getNode(InMemoryProcess process) {
     return requireNonNull(nodesByProcessIndex.get(process.getIndex()));
   }
 
@@ -166,7 +166,7 @@ final class SimulatedCluster {
   }
 
   void startNode(ProcessConfig config) {
-    SimulatedProcess process =
+    InMemoryProcess process =
         simulation.createProcess(
             config.id(), requireNonNull(hostsByName.get(config.linkAddress().host())));
     // Real processes do not tick at the same instant.

@@ -1,6 +1,6 @@
 package dev.pulsecache.scale;
 
-import dev.pulsecache.inmemory.SimulatedProcess;
+import dev.pulsecache.inmemory.InMemoryProcess;
 import dev.pulsecache.inmemory.WriteObserver;
 import dev.pulsecache.protocol.Frame;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
@@ -61,7 +61,7 @@ final class TrafficCounters implements WriteObserver {
   }
 
   @Override
-  public void recordWrite(SimulatedProcess process, List<Frame> frames) {
+  public void recordWrite(InMemoryProcess process, List<Frame> frames) {
     Node receiver = cluster.getNode(process);
     writeCount++;
     packetCount += process.getHost().equals(sender.process.getHost()) ? 0 : 1;

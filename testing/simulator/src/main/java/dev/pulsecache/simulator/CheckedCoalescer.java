@@ -5,14 +5,14 @@ import dev.pulsecache.protocol.Coalescer;
 import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.simulator.environment.SimulatedProcess;
-import dev.pulsecache.simulator.model.Call;
+import dev.pulsecache.simulator.model.CallNode;
 import java.util.ArrayDeque;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** Drives a {@link Coalescer}, and checks every outcome that it delivers (R11). */
 final class CheckedCoalescer {
-  private record Read(Call call, long sequence, int startVersion, Consumer<Outcome> listener) {}
+  private record Read(CallNode call, long sequence, int startVersion, Consumer<Outcome> listener) {}
 
   /** An execution whose outcome is being delivered. */
   private static final class Completion {
@@ -26,7 +26,7 @@ final class CheckedCoalescer {
 
     @Override
     public void start(Coalescer.Execution<Read> execution) {
-      Call call = execution.getReads().getFirst().call();
+      CallNode call = execution.getReads().getFirst().call();
       var completion = new Completion();
       completion.startSequence = nextSequence++;
       executor.accept(
@@ -64,20 +64,20 @@ final class CheckedCoalescer {
 
   private final Cluster cluster;
   private final SimulatedProcess process;
-  private final BiConsumer<Call, Consumer<Outcome>> executor;
+  private final BiConsumer<CallNode, Consumer<Outcome>> executor;
   private final Coalescer<Read> coalescer;
   private long nextSequence;
 
   /** Creates a coalescer whose {@code executor} runs a call and reports its outcome once. */
   CheckedCoalescer(
-      Cluster cluster, SimulatedProcess process, BiConsumer<Call, Consumer<Outcome>> executor) {
+      Cluster cluster, SimulatedProcess process, BiConsumer<CallNode, Consumer<Outcome>> executor) {
     this.cluster = cluster;
     this.process = process;
     this.executor = executor;
     this.coalescer = new Coalescer<>(process.getClock(), new Driver());
   }
 
-  void submitRead(Call call, Consumer<Outcome> listener) {
+  void submitRead(CallNode call, Consumer<Outcome> listener) {
     coalescer.submit(
         call.key(), new Read(call, nextSequence++, cluster.freshness.getVersion(), listener));
   }

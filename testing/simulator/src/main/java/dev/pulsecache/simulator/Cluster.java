@@ -6,8 +6,8 @@ import dev.pulsecache.simulator.environment.Scheduler;
 import dev.pulsecache.simulator.environment.SeededRandom;
 import dev.pulsecache.simulator.environment.SimulatedClock;
 import dev.pulsecache.simulator.environment.SimulatedProcess;
-import dev.pulsecache.simulator.model.Call;
 import dev.pulsecache.simulator.model.CallGraph;
+import dev.pulsecache.simulator.model.CallNode;
 import dev.pulsecache.simulator.model.ServiceCall;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,7 +22,7 @@ final class Cluster {
   final Coverage coverage = new Coverage();
   final FreshnessInvariant freshness;
   final Network network;
-  final List<Shard> shards = new ArrayList<>();
+  final List<SimulatedShard> shards = new ArrayList<>();
 
   /** The latest run of each instance, by service index and instance index. */
   final List<List<ServiceInstance>> services = new ArrayList<>();
@@ -40,7 +40,7 @@ final class Cluster {
     this.freshness = new FreshnessInvariant(scheduler, graph, coverage);
     this.network = new Network(scheduler, random, this::nextNetworkDelayNs);
     for (int shardIndex = 0; shardIndex < graph.getShardCount(); shardIndex++) {
-      shards.add(new Shard(this, shardIndex));
+      shards.add(new SimulatedShard(this, shardIndex));
     }
     for (int serviceIndex = 0; serviceIndex < graph.getServiceCount(); serviceIndex++) {
       List<ServiceInstance> instances = new ArrayList<>();
@@ -86,10 +86,10 @@ final class Cluster {
   /**
    * Returns the call of {@code key}, or a read of any row of the shard whose leader it looks for.
    */
-  Call findResentCall(CallKey key) {
+  CallNode findResentCall(CallKey key) {
     return graph.getRows().stream()
         .filter(row -> shards.get(row.getShardIndex()).leaderRead.equals(key))
-        .<Call>map(row -> row)
+        .<CallNode>map(row -> row)
         .findFirst()
         .orElseGet(() -> graph.getCall(key));
   }

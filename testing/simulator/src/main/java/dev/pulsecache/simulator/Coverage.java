@@ -66,7 +66,7 @@ final class Coverage {
   static List<Enum<?>> getCounters() {
     return Stream.<Enum<?>[]>of(
             Path.values(),
-            FaultInjector.Fault.values(),
+            RandomFaultInjector.Fault.values(),
             OutageInjector.Outage.values(),
             UnsavedReason.values())
         .flatMap(Stream::of)

@@ -8,8 +8,8 @@ import dev.pulsecache.simulator.Coverage.Path;
 import dev.pulsecache.simulator.environment.Scheduler;
 import dev.pulsecache.simulator.environment.SimulatedProcess;
 import dev.pulsecache.simulator.model.Body;
-import dev.pulsecache.simulator.model.Call;
 import dev.pulsecache.simulator.model.CallGraph;
+import dev.pulsecache.simulator.model.CallNode;
 import dev.pulsecache.simulator.model.RowUpdate;
 import dev.pulsecache.simulator.model.Snapshot;
 import dev.pulsecache.simulator.model.StoreRead;
@@ -25,7 +25,7 @@ import java.util.List;
  */
 final class FreshnessInvariant {
   private record TrackedResponse(
-      SimulatedProcess process, Call call, CachedResponse response, Body body) {
+      SimulatedProcess process, CallNode call, CachedResponse response, Body body) {
     boolean isValid() {
       return process.isAlive() && response.isValid();
     }
@@ -84,7 +84,7 @@ final class FreshnessInvariant {
   }
 
   /** Starts checking a new entry or result of {@code process}. */
-  void trackResponse(SimulatedProcess process, Call call, CachedResponse response) {
+  void trackResponse(SimulatedProcess process, CallNode call, CachedResponse response) {
     if (Body.isExternal(response)) {
       return;
     }
@@ -160,7 +160,7 @@ final class FreshnessInvariant {
   }
 
   /** Checks that {@code outcome} was the answer at some version since {@code startVersion}. */
-  void checkAnswer(SimulatedProcess process, Call call, Outcome outcome, int startVersion) {
+  void checkAnswer(SimulatedProcess process, CallNode call, Outcome outcome, int startVersion) {
     if (!outcome.status().isCacheable() || Body.isExternal(outcome)) {
       return;
     }

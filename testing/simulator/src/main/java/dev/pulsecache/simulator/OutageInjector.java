@@ -63,7 +63,7 @@ final class OutageInjector {
   void injectOutage(Outage outage, long durationNs) {
     cluster.scheduler.writeTrace(() -> "outage " + outage + " for " + durationNs + " ns");
     cluster.coverage.increment(outage);
-    Shard shard = random.nextElement(cluster.shards);
+    SimulatedShard shard = random.nextElement(cluster.shards);
     switch (outage) {
       case LONG_PAUSE -> cluster.selectProcess().pause(durationNs);
       case LONG_PARTITION -> cluster.network.addPartition(cluster.selectRoute(), durationNs);

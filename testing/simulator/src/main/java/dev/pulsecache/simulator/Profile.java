@@ -29,7 +29,7 @@ record Profile(
     long maxSliceDelayNs,
     double maxClockDrift,
     boolean hasMixedLeases,
-    double tinyBudgetShare,
+    double smallBudgetShare,
     boolean hasExternalRows,
     double probeShare,
     int guardThreshold,
@@ -40,7 +40,7 @@ record Profile(
   static final LeaseSettings LONGEST_LEASE =
       new LeaseSettings(2_000_000_000L, 500_000_000L, 1_000_000_000L, 2_000_000_000L, 0.01);
 
-  static final MemoryLimits AMPLE_LIMITS = new MemoryLimits(1 << 20, 1 << 18);
+  static final MemoryLimits LARGE_LIMITS = new MemoryLimits(1 << 20, 1 << 18);
 
   /** One instance per service, short delays and no adverse condition. */
   static final Profile HEALTHY =
@@ -92,7 +92,7 @@ record Profile(
         HEALTHY.maxSliceDelayNs,
         maxClockDrift,
         hasMixedLeases,
-        tinyBudgetShare,
+        smallBudgetShare,
         hasExternalRows,
         probeShare,
         guardThreshold,
@@ -112,8 +112,8 @@ record Profile(
   }
 
   MemoryLimits generateMemoryLimits(SeededRandom random) {
-    return random.nextBoolean(tinyBudgetShare)
+    return random.nextBoolean(smallBudgetShare)
         ? new MemoryLimits(random.nextLogUniform(64, 1024), random.nextLogUniform(400, 8192))
-        : AMPLE_LIMITS;
+        : LARGE_LIMITS;
   }
 }

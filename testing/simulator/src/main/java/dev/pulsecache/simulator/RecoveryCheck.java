@@ -7,7 +7,7 @@ import static dev.pulsecache.simulator.environment.Scheduler.SECOND_NS;
 import static java.util.Objects.requireNonNull;
 
 import dev.pulsecache.protocol.ManagerStats;
-import dev.pulsecache.simulator.model.Call;
+import dev.pulsecache.simulator.model.CallNode;
 import dev.pulsecache.simulator.model.RowUpdate;
 import dev.pulsecache.simulator.model.ServiceCall;
 import dev.pulsecache.simulator.model.ServiceCall.Trait;
@@ -54,17 +54,17 @@ final class RecoveryCheck {
     checkGrantsAgree();
     checkHitsResume();
     if (scenario == Scenario.OUTAGES
-        && faultProfile.tinyBudgetShare() == 0
+        && faultProfile.smallBudgetShare() == 0
         && faultProfile.version2Share() == 0) {
       new SurvivalCheck(cluster)
           .run(cluster.graph.getServiceCalls().stream().filter(this::isHitRequired).toList());
     }
     checkWriteCompletes(cluster.random.nextElement(cluster.graph.getRows()));
-    checkDrainFreesEverything();
+    checkDrainReleasesAllRecords();
   }
 
   private void checkBarriersReleased() {
-    for (Shard shard : cluster.shards) {
+    for (SimulatedShard shard : cluster.shards) {
       int pendingWriteCount = getLeadership(shard).getPendingWriteCount();
       if (pendingWriteCount > 0) {
         throw new InvariantViolation(
@@ -75,16 +75,16 @@ final class RecoveryCheck {
 
   private void checkLinksAgree() {
     for (int retryCount = 0; ; retryCount++) {
-      int upstreamCount = sumGauge(ManagerStats::grantorLinkCount);
-      int downstreamCount = sumGauge(ManagerStats::holderLinkCount);
-      if (upstreamCount == downstreamCount) {
+      int grantorLinkCount = sumGauge(ManagerStats::grantorLinkCount);
+      int holderLinkCount = sumGauge(ManagerStats::holderLinkCount);
+      if (grantorLinkCount == holderLinkCount) {
         return;
       } else if (retryCount == MAX_LINK_RETRY_COUNT) {
         throw new InvariantViolation(
             LEAK,
             "the idle cluster has %d upstream links but %d downstream links",
-            upstreamCount,
-            downstreamCount);
+            grantorLinkCount,
+            holderLinkCount);
       }
       cluster.scheduler.runFor(SECOND_NS);
     }
@@ -148,11 +148,11 @@ final class RecoveryCheck {
     return isHit;
   }
 
-  private boolean isHitRequired(Call call) {
-    return faultProfile.tinyBudgetShare() == 0 && isAlwaysCacheable(call);
+  private boolean isHitRequired(CallNode call) {
+    return faultProfile.smallBudgetShare() == 0 && isAlwaysCacheable(call);
   }
 
-  private static boolean isAlwaysCacheable(Call call) {
+  private static boolean isAlwaysCacheable(CallNode call) {
     return !(call instanceof ServiceCall serviceCall)
         || (call.height() <= MAX_HEIGHT
             && !serviceCall.traits().contains(Trait.NONDETERMINISTIC)
@@ -172,7 +172,7 @@ final class RecoveryCheck {
                     List.of(update), usesEarlyCutoff, TrafficGenerator.NO_TIMEOUT_NS, onDone));
   }
 
-  private void checkDrainFreesEverything() {
+  private void checkDrainReleasesAllRecords() {
     for (ServiceInstance instance : cluster.getInstances()) {
       awaitOperation(
           "drain",
@@ -213,7 +213,7 @@ final class RecoveryCheck {
     return loops;
   }
 
-  private static Leadership getLeadership(Shard shard) {
+  private static SimulatedLeaderTerm getLeadership(SimulatedShard shard) {
     return requireNonNull(shard.getLeader().leadership);
   }
 }

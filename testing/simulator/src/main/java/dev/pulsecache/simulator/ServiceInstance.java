@@ -12,7 +12,7 @@ import dev.pulsecache.simulator.Coverage.Path;
 import dev.pulsecache.simulator.environment.SimulatedProcess;
 import dev.pulsecache.simulator.environment.SimulatedSocket;
 import dev.pulsecache.simulator.model.Body;
-import dev.pulsecache.simulator.model.Call;
+import dev.pulsecache.simulator.model.CallNode;
 import dev.pulsecache.simulator.model.ServiceCall;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,7 +27,7 @@ final class ServiceInstance implements Server {
   final CacheManager manager;
   final ManagerLoop loop;
 
-  private final Client client;
+  private final SimulatedCaller client;
   private final CheckedCoalescer outgoingReads;
   private final CheckedCoalescer incomingReads;
   private final List<SimulatedSocket> inboundSockets = new ArrayList<>();
@@ -43,7 +43,7 @@ final class ServiceInstance implements Server {
         new CacheManager(
             process.getClock(), settings, limits, cluster.random.nextLong(Long.MAX_VALUE));
     this.loop = new ManagerLoop(cluster, process, manager, limits);
-    this.client = new Client(cluster, manager, loop);
+    this.client = new SimulatedCaller(cluster, manager, loop);
     this.outgoingReads = new CheckedCoalescer(cluster, process, client::sendRequest);
     this.incomingReads = new CheckedCoalescer(cluster, process, this::executeRead);
     manager.setGuardThreshold(cluster.profile.guardThreshold());
@@ -85,8 +85,8 @@ final class ServiceInstance implements Server {
     loop.schedule(0, () -> serveRead(call, listener));
   }
 
-  private void executeRead(Call call, Consumer<Outcome> listener) {
-    Runnable handler = () -> new HandlerRun(this, (ServiceCall) call, listener).start();
+  private void executeRead(CallNode call, Consumer<Outcome> listener) {
+    Runnable handler = () -> new SimulatedHandlerRun(this, (ServiceCall) call, listener).start();
     int startVersion = cluster.freshness.getVersion();
     Consumer<@Nullable CachedResponse> onRenewed =
         renewed -> {
@@ -103,18 +103,18 @@ final class ServiceInstance implements Server {
     }
   }
 
-  private void serveRead(Call call, Consumer<Outcome> listener) {
+  private void serveRead(CallNode call, Consumer<Outcome> listener) {
     readThrough(manager.findResult(call.key()), incomingReads, call, listener);
   }
 
-  void callDownstream(Call call, Consumer<Outcome> listener) {
+  void callDependency(CallNode call, Consumer<Outcome> listener) {
     readThrough(manager.findEntry(call.key()), outgoingReads, call, listener);
   }
 
   private void readThrough(
       @Nullable CachedResponse hit,
       CheckedCoalescer misses,
-      Call call,
+      CallNode call,
       Consumer<Outcome> listener) {
     if (hit == null) {
       misses.submitRead(call, listener);
@@ -149,9 +149,9 @@ final class ServiceInstance implements Server {
     rerun.complete(Status.OK, new Body(call.getOutput(sum), Body.NO_EXPIRY).encode(call));
   }
 
-  private static long sumAnswers(Rerun rerun, List<Call> inputs) {
+  private static long sumAnswers(Rerun rerun, List<CallNode> inputs) {
     long sum = 0;
-    for (Call input : inputs) {
+    for (CallNode input : inputs) {
       Outcome answer = rerun.findAnswer(input.key());
       if (answer == null || !answer.status().isCacheable()) {
         rerun.fail();

@@ -2,8 +2,8 @@ package dev.pulsecache.simulator;
 
 import dev.pulsecache.simulator.environment.Scheduler;
 import dev.pulsecache.simulator.environment.SeededRandom;
-import dev.pulsecache.simulator.model.Call;
 import dev.pulsecache.simulator.model.CallGraph;
+import dev.pulsecache.simulator.model.CallNode;
 import dev.pulsecache.simulator.model.GraphGenerator;
 import dev.pulsecache.simulator.model.ServiceCall;
 import java.util.function.Consumer;
@@ -30,13 +30,13 @@ final class Simulation {
                   + " "
                   + call.traits()
                   + " calls "
-                  + call.getPossibleInputs().stream().map(Call::key).toList());
+                  + call.getPossibleInputs().stream().map(CallNode::key).toList());
     }
 
     var cluster = new Cluster(scheduler, random, graph, profile);
     var traffic = new TrafficGenerator(cluster);
     traffic.scheduleTraffic(scenario.faultPeriodNs);
-    new FaultInjector(cluster, scenario.faultPeriodNs).scheduleFaults();
+    new RandomFaultInjector(cluster, scenario.faultPeriodNs).scheduleFaults();
     if (scenario == Scenario.OUTAGES) {
       new OutageInjector(cluster).scheduleOutages(traffic, scenario.faultPeriodNs);
     }

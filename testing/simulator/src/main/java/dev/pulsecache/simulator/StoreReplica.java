@@ -11,13 +11,13 @@ import org.jspecify.annotations.Nullable;
 final class StoreReplica implements Server {
   final SimulatedProcess process;
   final LeaseSettings settings;
-  final Shard shard;
-  @Nullable Leadership leadership;
+  final SimulatedShard shard;
+  @Nullable SimulatedLeaderTerm leadership;
 
   private final Cluster cluster;
   private int observedTerm;
 
-  StoreReplica(Cluster cluster, Shard shard, String role) {
+  StoreReplica(Cluster cluster, SimulatedShard shard, String role) {
     this.cluster = cluster;
     this.shard = shard;
     this.process = cluster.createProcess(role);
@@ -51,7 +51,7 @@ final class StoreReplica implements Server {
   void startLeading(int term, Snapshot state, OriginState originState) {
     observeTerm(term);
     if (term == observedTerm) {
-      leadership = new Leadership(cluster, this, term, state, originState);
+      leadership = new SimulatedLeaderTerm(cluster, this, term, state, originState);
     }
   }
 }

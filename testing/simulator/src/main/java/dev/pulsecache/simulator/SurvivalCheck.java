@@ -4,7 +4,7 @@ import static dev.pulsecache.simulator.InvariantViolation.Kind.SURVIVAL;
 import static dev.pulsecache.simulator.environment.Scheduler.SECOND_NS;
 
 import dev.pulsecache.simulator.OutageInjector.Outage;
-import dev.pulsecache.simulator.model.Call;
+import dev.pulsecache.simulator.model.CallNode;
 import dev.pulsecache.simulator.model.RowUpdate;
 import dev.pulsecache.simulator.model.ServiceCall;
 import dev.pulsecache.simulator.model.StoreRead;
@@ -50,7 +50,7 @@ final class SurvivalCheck {
     // Closed links are replaced level by level, each after the new link's lease has caught up (R6).
     int levelCount =
         outage == Outage.PARTITION_WITH_RESET
-            ? unchangedCalls.stream().mapToInt(Call::height).max().orElse(1)
+            ? unchangedCalls.stream().mapToInt(CallNode::height).max().orElse(1)
             : 1;
     // A result that is too high for its lease is servable for only a part of each round.
     if (!cluster.scheduler.runUntil(
@@ -73,7 +73,7 @@ final class SurvivalCheck {
     return calls.isEmpty();
   }
 
-  private static boolean mayRead(Call call, StoreRead row) {
+  private static boolean mayRead(CallNode call, StoreRead row) {
     return switch (call) {
       case StoreRead read -> read.equals(row) || read.scannedRows().contains(row);
       case ServiceCall serviceCall ->

@@ -84,8 +84,8 @@ final class TrafficGenerator {
 
   /** Sends {@code updates}, which belong to one shard, to a replica that believes that it leads. */
   void sendWrite(List<RowUpdate> updates) {
-    Shard shard = cluster.shards.get(updates.getFirst().row().getShardIndex());
-    Leadership leadership = shard.selectReplica().leadership;
+    SimulatedShard shard = cluster.shards.get(updates.getFirst().row().getShardIndex());
+    SimulatedLeaderTerm leadership = shard.selectReplica().leadership;
     if (leadership != null) {
       long timeoutNs =
           random.nextBoolean(0.2) ? random.nextLogUniform(100_000, SECOND_NS) : NO_TIMEOUT_NS;

@@ -29,7 +29,7 @@ class HandoverRecoveryTest {
     graph.addServiceCall(1, List.of(row), List.of(), 1, Set.of());
     var scheduler = new Scheduler(null);
     var cluster = new Cluster(scheduler, new SeededRandom(0), graph, Profile.HEALTHY);
-    Shard shard = cluster.shards.getFirst();
+    SimulatedShard shard = cluster.shards.getFirst();
     scheduler.runFor(SECOND_NS);
     for (ServiceCall call : graph.getServiceCalls()) {
       cluster.getPreferredInstance(call).submitRead(call, _ -> {});
@@ -39,7 +39,7 @@ class HandoverRecoveryTest {
     long faultNs = scheduler.getNowNs();
     cluster.killProcess(cluster.getInstances().getFirst().process, 0);
     scheduler.runFor(MILLISECOND_NS);
-    Leadership predecessor = shard.getLeader().leadership;
+    SimulatedLeaderTerm predecessor = shard.getLeader().leadership;
     predecessor.beginHandover(50 * MILLISECOND_NS);
     scheduler.runUntil(
         () ->

@@ -8,8 +8,8 @@ import dev.pulsecache.config.ReplicaConfig;
 import dev.pulsecache.config.ShardConfig;
 import dev.pulsecache.inmemory.CostModel;
 import dev.pulsecache.inmemory.InMemoryLogFactory;
-import dev.pulsecache.inmemory.SimulatedProcess;
-import dev.pulsecache.inmemory.Simulation;
+import dev.pulsecache.inmemory.InMemoryProcess;
+import dev.pulsecache.inmemory.InMemorySimulation;
 import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Clock;
 import dev.pulsecache.protocol.Outcome;
@@ -55,7 +55,7 @@ final class InMemoryCluster implements AutoCloseable {
   /** Long enough for the frames that follow a response, such as acknowledgements, to arrive. */
   private static final Duration QUIESCENCE_DURATION = Duration.ofNanos(100_000);
 
-  private final Simulation simulation = new Simulation(0, COSTS, 1);
+  private final InMemorySimulation simulation = new InMemorySimulation(0, COSTS, 1);
   private final Map<String, ServiceNode> nodesByService = new LinkedHashMap<>();
   private final List<StoreNode> replicas = new ArrayList<>();
   private final LongSupplier wallClockMs;
@@ -74,7 +74,7 @@ final class InMemoryCluster implements AutoCloseable {
     var logFactory = new InMemoryLogFactory();
     try {
       for (ProcessConfig processConfig : config.getProcesses()) {
-        SimulatedProcess process = simulation.createProcess(processConfig.id());
+        InMemoryProcess process = simulation.createProcess(processConfig.id());
         NodeOptions options = process.createNodeOptions().withClock(createClock(process));
         switch (processConfig) {
           case ReplicaConfig replica ->
@@ -159,7 +159,7 @@ final class InMemoryCluster implements AutoCloseable {
     simulation.close();
   }
 
-  private Clock createClock(SimulatedProcess process) {
+  private Clock createClock(InMemoryProcess process) {
     return new Clock() {
       @Override
       public long getMonotonicNs() {

@@ -19,7 +19,7 @@ public sealed interface Event {
   record QuiescentReply(Reply reply) implements Event {}
 
   /** A stored row, read after the last reply. A row without this event was never changed. */
-  record FinalRow(RowKey row, long version, Value value) implements Event {}
+  record FinalRow(RowId row, long version, Value value) implements Event {}
 
   /** The memory use of one process. */
   record MemorySample(String processId, long timeNs, long resultBytes, long dependencyBytes)

@@ -47,7 +47,7 @@ final class EventCodec {
       case IN_DOUBT_WRITE ->
           new Event.InDoubtWrite(readInvocation(input, workload), input.readLong());
       case FINAL_ROW ->
-          new Event.FinalRow(RowKey.readFrom(input), input.readLong(), input.readValue());
+          new Event.FinalRow(RowId.readFrom(input), input.readLong(), input.readValue());
       case MEMORY_SAMPLE ->
           new Event.MemorySample(
               input.readText(), input.readLong(), input.readLong(), input.readLong());

@@ -27,7 +27,7 @@ public record Witness(List<Put> puts, List<Long> draws) {
    *
    * @param oldVersion the number of earlier puts that changed the row's value
    */
-  public record Put(RowKey row, long oldVersion, Value oldValue, Value newValue) {
+  public record Put(RowId row, long oldVersion, Value oldValue, Value newValue) {
     public boolean changesValue() {
       return !oldValue.equals(newValue);
     }
@@ -78,7 +78,7 @@ public record Witness(List<Put> puts, List<Long> draws) {
     List<Put> puts = new ArrayList<>();
     for (int remaining = input.readCount(); remaining > 0; remaining--) {
       puts.add(
-          new Put(RowKey.readFrom(input), input.readLong(), input.readValue(), input.readValue()));
+          new Put(RowId.readFrom(input), input.readLong(), input.readValue(), input.readValue()));
     }
     List<Long> draws = new ArrayList<>();
     for (int remaining = input.readCount(); remaining > 0; remaining--) {

@@ -28,8 +28,8 @@ final class AotTraining {
     for (ProcessConfig process : config.getProcesses()) {
       PulseProcess.start(config, process, ProcessOptions.DEFAULT);
     }
-    try (var client = new GatewayClient(config.getHttpAddresses());
-        var traffic = new Traffic(client)) {
+    try (var client = new ShopClient(config.getHttpAddresses());
+        var traffic = new DemoTraffic(client)) {
       traffic.start();
       Thread.sleep(TRAFFIC_DURATION);
     }

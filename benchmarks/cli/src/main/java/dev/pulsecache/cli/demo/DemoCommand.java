@@ -92,8 +92,8 @@ public final class DemoCommand implements Callable<Integer> {
 
   private void runDashboard() throws IOException, InterruptedException {
     try (LocalCluster cluster = startCluster(true);
-        var client = new GatewayClient(cluster.getConfig().getHttpAddresses());
-        var traffic = new Traffic(client);
+        var client = new ShopClient(cluster.getConfig().getHttpAddresses());
+        var traffic = new DemoTraffic(client);
         var server =
             new DashboardServer(
                 cluster.getConfig().name(),
@@ -107,17 +107,17 @@ public final class DemoCommand implements Callable<Integer> {
 
   private DemoReport runCluster(boolean cachingEnabled) throws IOException, InterruptedException {
     try (LocalCluster cluster = startCluster(cachingEnabled);
-        var client = new GatewayClient(cluster.getConfig().getHttpAddresses())) {
+        var client = new ShopClient(cluster.getConfig().getHttpAddresses())) {
       System.out.printf(
           "%d processes, %d shoppers%n",
-          cluster.getConfig().getProcesses().size(), Traffic.SHOPPER_COUNT);
+          cluster.getConfig().getProcesses().size(), DemoTraffic.SHOPPER_COUNT);
       return runTraffic(cluster.getConfig(), client);
     }
   }
 
-  private DemoReport runTraffic(ClusterConfig config, GatewayClient client)
+  private DemoReport runTraffic(ClusterConfig config, ShopClient client)
       throws IOException, InterruptedException {
-    var traffic = new Traffic(client);
+    var traffic = new DemoTraffic(client);
     Histogram readLatencyNs;
     double initialHandlerRunCount;
     try (traffic) {
@@ -140,7 +140,7 @@ public final class DemoCommand implements Callable<Integer> {
 
   /** Prints one line per second, and returns the read latencies of the whole phase. */
   private static Histogram showProgress(
-      String phase, int phaseDurationS, GatewayClient client, Traffic traffic)
+      String phase, int phaseDurationS, ShopClient client, DemoTraffic traffic)
       throws InterruptedException {
     var phaseLatencyNs = new Histogram(3);
     for (int second = 1; second <= phaseDurationS; second++) {

@@ -1,7 +1,7 @@
 package dev.pulsecache.bench.cluster;
 
 import dev.pulsecache.bench.process.BenchProcessMain;
-import dev.pulsecache.bench.process.CacheMode;
+import dev.pulsecache.bench.process.BenchmarkMode;
 import dev.pulsecache.bench.service.WorkloadApplication;
 import dev.pulsecache.config.ClusterFile;
 import dev.pulsecache.launcher.local.LaunchOptions;
@@ -22,7 +22,7 @@ import java.util.stream.Stream;
  */
 public record WorkloadDeployment(
     WorkloadFile workloadFile,
-    CacheMode mode,
+    BenchmarkMode mode,
     int shardCount,
     ClusterFile baseFile,
     List<String> jvmOptions) {
@@ -48,7 +48,7 @@ public record WorkloadDeployment(
         .withField("application", WorkloadApplication.createConfigSection(copy, workload.scale()))
         .withField("services", services)
         .withField("store", Map.of("shards", shardCount))
-        .withField("caching", mode != CacheMode.OFF && mode != CacheMode.TTL)
+        .withField("caching", mode != BenchmarkMode.OFF && mode != BenchmarkMode.TTL)
         .withField(
             "memory",
             Map.of(
@@ -59,7 +59,7 @@ public record WorkloadDeployment(
         .withField("request_timeout", workload.client().timeout().toMillis() + "ms");
   }
 
-  public WorkloadDeployment withMode(CacheMode newMode) {
+  public WorkloadDeployment withMode(BenchmarkMode newMode) {
     return new WorkloadDeployment(workloadFile, newMode, shardCount, baseFile, jvmOptions);
   }
 

@@ -83,7 +83,7 @@ record FaultActions(Workload workload, BenchCluster servers, ClusterInspector in
       case Fault.RollingRestart _ -> {
         runOnAll(
             groupByService(allTargets).values(),
-            instances -> restartInTurn(instances, fault.durationS().orElseThrow()));
+            instances -> restartSequentially(instances, fault.durationS().orElseThrow()));
         yield Undo.NOTHING;
       }
     };
@@ -142,7 +142,7 @@ record FaultActions(Workload workload, BenchCluster servers, ClusterInspector in
     Directories.deleteRecursively(replica.dataDirectory());
   }
 
-  private void restartInTurn(List<InstanceConfig> instances, double durationS)
+  private void restartSequentially(List<InstanceConfig> instances, double durationS)
       throws IOException, InterruptedException {
     var clock = RunClock.startAfter(Duration.ZERO);
     for (int index = 0; index < instances.size(); index++) {

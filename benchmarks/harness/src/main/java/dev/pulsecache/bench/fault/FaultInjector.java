@@ -31,7 +31,7 @@ import java.util.function.Consumer;
  */
 public final class FaultInjector implements AutoCloseable {
   /** A host that joins a run again skips the faults that are older than this. */
-  private static final double MAX_LATENESS_S = 2;
+  private static final double MAX_START_DELAY_S = 2;
 
   private final BenchCluster servers;
   private final FaultTargets faultTargets;
@@ -88,7 +88,7 @@ public final class FaultInjector implements AutoCloseable {
 
   private Optional<FaultOutcome> runFault(int faultId, Fault fault, boolean isRandom)
       throws InterruptedException {
-    if (servers.isDistributed() && clock.getTimeS() > fault.atS() + MAX_LATENESS_S) {
+    if (servers.isDistributed() && clock.getTimeS() > fault.atS() + MAX_START_DELAY_S) {
       return Optional.empty();
     }
     if (!waitUntil(fault.atS() - faultTargets.getLeadTimeS())) {

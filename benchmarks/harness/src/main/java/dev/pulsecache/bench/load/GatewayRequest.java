@@ -4,7 +4,7 @@ import dev.pulsecache.bench.service.CallResult;
 import dev.pulsecache.bench.service.JsonResultCodec;
 import dev.pulsecache.checker.history.Invocation;
 import dev.pulsecache.config.Address;
-import dev.pulsecache.http.client.ClientRequest;
+import dev.pulsecache.http.client.PooledRequest;
 import dev.pulsecache.workload.EndpointSpec;
 import dev.pulsecache.workload.expression.Value;
 import io.netty.buffer.ByteBuf;
@@ -16,7 +16,7 @@ import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
 /** An {@link Attempt} as an HTTP request to one gateway. */
-final class GatewayRequest extends ClientRequest {
+final class GatewayRequest extends PooledRequest {
   private final GatewayClient client;
   private final Attempt attempt;
   private final Address gateway;

@@ -1,7 +1,7 @@
 package dev.pulsecache.bench.multihost;
 
 import dev.pulsecache.bench.load.RunClock;
-import dev.pulsecache.bench.multihost.Messages.Arrival;
+import dev.pulsecache.bench.multihost.CoordinatorMessages.Arrival;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.EnumMap;
@@ -45,7 +45,9 @@ final class Barriers {
   List<String> waitForArrivals(Stage stage, Collection<String> names, Duration timeout)
       throws InterruptedException {
     var clock = RunClock.startAfter(Duration.ZERO);
-    for (int nextLogS = Messages.PROGRESS_INTERVAL_S; ; Thread.sleep(Duration.ofMillis(50))) {
+    for (int nextLogS = CoordinatorMessages.PROGRESS_INTERVAL_S;
+        ;
+        Thread.sleep(Duration.ofMillis(50))) {
       List<String> missing = listMissing(stage, names);
       boolean hasFailedStart =
           stage == Stage.READY
@@ -55,7 +57,7 @@ final class Barriers {
       }
       if (clock.getTimeS() > nextLogS) {
         progressLog.accept("waiting for stage " + stage + " of " + formatNames(missing));
-        nextLogS += Messages.PROGRESS_INTERVAL_S;
+        nextLogS += CoordinatorMessages.PROGRESS_INTERVAL_S;
       }
     }
   }

@@ -1,6 +1,6 @@
 package dev.pulsecache.bench.multihost;
 
-import dev.pulsecache.bench.multihost.Messages.Arrival;
+import dev.pulsecache.bench.multihost.CoordinatorMessages.Arrival;
 import dev.pulsecache.launcher.local.ConcurrentTasks;
 import java.io.IOException;
 import java.net.InetSocketAddress;

@@ -6,8 +6,8 @@ import dev.pulsecache.bench.cluster.ClusterInspector;
 import dev.pulsecache.bench.fault.FaultOutcome;
 import dev.pulsecache.bench.load.LoadStatistics;
 import dev.pulsecache.bench.load.RunClock;
-import dev.pulsecache.bench.multihost.Messages.Arrival;
-import dev.pulsecache.bench.multihost.Messages.FileKind;
+import dev.pulsecache.bench.multihost.CoordinatorMessages.Arrival;
+import dev.pulsecache.bench.multihost.CoordinatorMessages.FileKind;
 import dev.pulsecache.bench.report.BenchReport;
 import dev.pulsecache.bench.report.Measurements;
 import dev.pulsecache.bench.report.RunRecord;
@@ -122,7 +122,7 @@ final class CoordinatedRun {
   private void followTraffic(RunClock clock, ProgressMonitor monitor) throws InterruptedException {
     barriers.openBarrier(Stage.READY);
     progressLog.accept("second 0 of the run is " + Instant.now().minusNanos(clock.getTimeNs()));
-    int intervalS = Messages.PROGRESS_INTERVAL_S;
+    int intervalS = CoordinatorMessages.PROGRESS_INTERVAL_S;
     for (int endS = intervalS; endS < workload.durationS(); endS += intervalS) {
       clock.sleepUntil(endS + PROGRESS_LAG_S);
       progressLog.accept(monitor.formatProgress(endS - intervalS, endS));

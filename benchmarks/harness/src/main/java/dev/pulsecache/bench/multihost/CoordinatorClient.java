@@ -2,8 +2,8 @@ package dev.pulsecache.bench.multihost;
 
 import dev.pulsecache.bench.fault.FaultOutcome;
 import dev.pulsecache.bench.load.RunClock;
-import dev.pulsecache.bench.multihost.Messages.Arrival;
-import dev.pulsecache.bench.multihost.Messages.FileKind;
+import dev.pulsecache.bench.multihost.CoordinatorMessages.Arrival;
+import dev.pulsecache.bench.multihost.CoordinatorMessages.FileKind;
 import dev.pulsecache.checker.SampledClockBounds;
 import dev.pulsecache.config.Address;
 import dev.pulsecache.config.ClusterConfig;
@@ -40,7 +40,7 @@ final class CoordinatorClient implements AutoCloseable {
   private static final int ATTEMPTS_PER_LOG_LINE = 25;
 
   final Address address;
-  final Messages.Sender sender;
+  final CoordinatorMessages.Sender sender;
 
   private final AdminClient client;
   private volatile Duration timeout = START_TIMEOUT;
@@ -48,7 +48,8 @@ final class CoordinatorClient implements AutoCloseable {
   CoordinatorClient(Plan plan, ClusterConfig config, String participantName) {
     client = new AdminClient(config, REQUEST_TIMEOUT);
     address = Address.parse(plan.coordinatorAddress());
-    sender = new Messages.Sender(participantName, ThreadLocalRandom.current().nextLong());
+    sender =
+        new CoordinatorMessages.Sender(participantName, ThreadLocalRandom.current().nextLong());
   }
 
   /** Reports {@code stage}, and waits until its barrier is open. */
@@ -58,7 +59,8 @@ final class CoordinatorClient implements AutoCloseable {
 
   void passBarrier(Stage stage, List<String> problems, Map<Integer, FaultOutcome> faults)
       throws IOException, InterruptedException {
-    while (!postMessage(Messages.ARRIVE, new Arrival(sender, stage, problems, List.of(), faults))) {
+    while (!postMessage(
+        CoordinatorMessages.ARRIVE, new Arrival(sender, stage, problems, List.of(), faults))) {
       Thread.sleep(POLL_INTERVAL);
     }
   }
@@ -66,11 +68,13 @@ final class CoordinatorClient implements AutoCloseable {
   /** Reports {@code stage} without waiting. */
   void reportStage(Stage stage, List<String> problems, List<String> outOfMemoryIds)
       throws IOException, InterruptedException {
-    postMessage(Messages.ARRIVE, new Arrival(sender, stage, problems, outOfMemoryIds, Map.of()));
+    postMessage(
+        CoordinatorMessages.ARRIVE, new Arrival(sender, stage, problems, outOfMemoryIds, Map.of()));
   }
 
-  void sendProgress(Messages.Progress progress) throws IOException, InterruptedException {
-    postMessage(Messages.PROGRESS, progress);
+  void sendProgress(CoordinatorMessages.Progress progress)
+      throws IOException, InterruptedException {
+    postMessage(CoordinatorMessages.PROGRESS, progress);
   }
 
   /** Returns a clock close to the coordinator's. */
@@ -90,7 +94,7 @@ final class CoordinatorClient implements AutoCloseable {
         () -> {
           long sentNs = clock.getTimeNs();
           return client
-              .getText(address, Messages.CLOCK)
+              .getText(address, CoordinatorMessages.CLOCK)
               .thenApply(
                   text ->
                       new SampledClockBounds.Exchange(
@@ -107,7 +111,8 @@ final class CoordinatorClient implements AutoCloseable {
     byte[] bytes;
     do {
       bytes = input.readNBytes(CHUNK_BYTES);
-      postMessage(Messages.UPLOAD, new Messages.Chunk(sender, kind, offset, bytes));
+      postMessage(
+          CoordinatorMessages.UPLOAD, new CoordinatorMessages.Chunk(sender, kind, offset, bytes));
       offset += bytes.length;
     } while (bytes.length == CHUNK_BYTES);
   }

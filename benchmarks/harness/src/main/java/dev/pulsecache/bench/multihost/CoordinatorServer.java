@@ -1,10 +1,10 @@
 package dev.pulsecache.bench.multihost;
 
 import dev.pulsecache.bench.load.RunClock;
-import dev.pulsecache.bench.multihost.Messages.Arrival;
-import dev.pulsecache.bench.multihost.Messages.Chunk;
-import dev.pulsecache.bench.multihost.Messages.Progress;
-import dev.pulsecache.bench.multihost.Messages.Sender;
+import dev.pulsecache.bench.multihost.CoordinatorMessages.Arrival;
+import dev.pulsecache.bench.multihost.CoordinatorMessages.Chunk;
+import dev.pulsecache.bench.multihost.CoordinatorMessages.Progress;
+import dev.pulsecache.bench.multihost.CoordinatorMessages.Sender;
 import dev.pulsecache.config.Address;
 import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.http.AdminServer;
@@ -22,8 +22,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Receives the {@link Messages} of a run, under the cluster's security settings. It tells the
- * participants only the time and which barriers are open; the plan tells them what to do.
+ * Receives the {@link CoordinatorMessages} of a run, under the cluster's security settings. It
+ * tells the participants only the time and which barriers are open; the plan tells them what to do.
  * Thread-safe.
  */
 final class CoordinatorServer implements AutoCloseable {
@@ -54,10 +54,11 @@ final class CoordinatorServer implements AutoCloseable {
             new PrometheusMeterRegistry(PrometheusConfig.DEFAULT),
             () -> true,
             CONNECTIONS_PER_PARTICIPANT * plan.listParticipants().size());
-    server.addQuery(Messages.CLOCK, _ -> readClock());
-    server.addAction(Messages.UPLOAD, request -> writeChunk(request.decodeBody(Chunk.class)));
+    server.addQuery(CoordinatorMessages.CLOCK, _ -> readClock());
     server.addAction(
-        Messages.PROGRESS,
+        CoordinatorMessages.UPLOAD, request -> writeChunk(request.decodeBody(Chunk.class)));
+    server.addAction(
+        CoordinatorMessages.PROGRESS,
         request -> {
           Progress progress = request.decodeBody(Progress.class);
           checkSender(progress.sender());
@@ -65,7 +66,7 @@ final class CoordinatorServer implements AutoCloseable {
           return true;
         });
     server.addAction(
-        Messages.ARRIVE,
+        CoordinatorMessages.ARRIVE,
         request -> {
           Arrival arrival = request.decodeBody(Arrival.class);
           checkSender(arrival.sender());

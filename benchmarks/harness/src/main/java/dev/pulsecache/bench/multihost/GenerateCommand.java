@@ -74,7 +74,7 @@ final class GenerateCommand implements Callable<Integer> {
         offerTraffic(plan, config, coordinator, history);
       }
       try (InputStream history = Files.newInputStream(historyFile)) {
-        coordinator.uploadFile(Messages.FileKind.HISTORY, history);
+        coordinator.uploadFile(CoordinatorMessages.FileKind.HISTORY, history);
       }
       coordinator.reportStage(Stage.FINISHED, List.of(), List.of());
     }
@@ -124,12 +124,12 @@ final class GenerateCommand implements Callable<Integer> {
       threads.add(builder.start(() -> reportProgress(reporter, clock, generator.getStatistics())));
       generator.runStreams(workload.streams(), workload.durationS());
       coordinator.uploadJson(
-          Messages.FileKind.STATISTICS, generator.getStatistics().createSnapshot());
+          CoordinatorMessages.FileKind.STATISTICS, generator.getStatistics().createSnapshot());
       coordinator.passBarrier(Stage.TRAFFIC_ENDED, List.of());
       List<String> failures =
           new FinalStateRecorder(workload, history)
               .replayRecentReads(generator, workload.durationS());
-      coordinator.uploadJson(Messages.FileKind.CLOCK_EXCHANGES, List.copyOf(exchanges));
+      coordinator.uploadJson(CoordinatorMessages.FileKind.CLOCK_EXCHANGES, List.copyOf(exchanges));
       // An upload would compete with the final rows for the coordinator's network.
       coordinator.passBarrier(Stage.REPLAYED, failures);
     } finally {
@@ -140,7 +140,7 @@ final class GenerateCommand implements Callable<Integer> {
   /** Reports the requests of each interval a second after its end, when most are complete. */
   private static void reportProgress(
       ProgressReporter reporter, RunClock clock, LoadStatistics load) {
-    int intervalS = Messages.PROGRESS_INTERVAL_S;
+    int intervalS = CoordinatorMessages.PROGRESS_INTERVAL_S;
     try {
       for (int timeS = 0; ; timeS++) {
         clock.sleepUntil(timeS);

@@ -3,7 +3,7 @@ package dev.pulsecache.bench.multihost;
 import dev.pulsecache.bench.TrafficOptions;
 import dev.pulsecache.bench.WorkloadOptions;
 import dev.pulsecache.bench.cluster.WorkloadDeployment;
-import dev.pulsecache.bench.process.CacheMode;
+import dev.pulsecache.bench.process.BenchmarkMode;
 import dev.pulsecache.config.Address;
 import dev.pulsecache.config.ClusterFile;
 import dev.pulsecache.config.InvalidInputException;
@@ -104,7 +104,7 @@ final class PlaceCommand implements Callable<Integer> {
         new Placement(
             firstPort + 1,
             LoadEstimator.estimateLoad(
-                deployment.workloadFile(), deployment.mode() != CacheMode.OFF));
+                deployment.workloadFile(), deployment.mode() != BenchmarkMode.OFF));
     Address coordinator = placement.allocateAddress(coordinatorHost);
     List<ProcessConfig> processes =
         placement.placeProcesses(

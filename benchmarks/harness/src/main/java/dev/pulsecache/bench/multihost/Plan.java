@@ -1,7 +1,7 @@
 package dev.pulsecache.bench.multihost;
 
 import dev.pulsecache.bench.load.Balancing;
-import dev.pulsecache.bench.process.CacheMode;
+import dev.pulsecache.bench.process.BenchmarkMode;
 import dev.pulsecache.config.ClusterFile;
 import dev.pulsecache.config.InvalidInputException;
 import dev.pulsecache.launcher.local.LaunchOptions;
@@ -27,7 +27,7 @@ import tools.jackson.databind.json.JsonMapper;
 record Plan(
     String workloadText,
     Overrides overrides,
-    CacheMode mode,
+    BenchmarkMode mode,
     Balancing balancing,
     LaunchOptions launchOptions,
     List<String> hosts,

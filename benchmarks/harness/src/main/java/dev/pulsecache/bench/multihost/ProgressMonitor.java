@@ -40,7 +40,7 @@ final class ProgressMonitor {
             .collect(Collectors.groupingBy(process -> process.linkAddress().host()));
   }
 
-  synchronized void addProgress(Messages.Progress progress) {
+  synchronized void addProgress(CoordinatorMessages.Progress progress) {
     long timeNs = progress.host().timeNs();
     if (!isRecording
         || timeNs <= lastReportNs.getOrDefault(progress.sender().name(), Long.MIN_VALUE)) {

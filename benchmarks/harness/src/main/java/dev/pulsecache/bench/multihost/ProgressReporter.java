@@ -29,7 +29,7 @@ final class ProgressReporter implements AutoCloseable {
   private final RunClock clock;
   private final int endS;
   private final HostCounters counters;
-  private final BlockingQueue<Messages.Progress> queue = new LinkedBlockingQueue<>();
+  private final BlockingQueue<CoordinatorMessages.Progress> queue = new LinkedBlockingQueue<>();
   private final CountDownLatch endSent = new CountDownLatch(1);
   private final Thread thread;
 
@@ -51,7 +51,7 @@ final class ProgressReporter implements AutoCloseable {
               coordinator.sender.nonce(),
               clock.getTimeNs(),
               counters.readValues());
-      queue.add(new Messages.Progress(coordinator.sender, host, processes, requests));
+      queue.add(new CoordinatorMessages.Progress(coordinator.sender, host, processes, requests));
     } catch (IOException e) {
       logger.warn("Cannot read the counters of this host", e);
     }
@@ -70,7 +70,7 @@ final class ProgressReporter implements AutoCloseable {
   private void sendQueuedProgress() {
     try {
       while (true) {
-        Messages.Progress progress = queue.take();
+        CoordinatorMessages.Progress progress = queue.take();
         long timeNs = progress.host().timeNs();
         TimeUnit.NANOSECONDS.sleep(timeNs + sendOffset.toNanos() - clock.getTimeNs());
         coordinator.sendProgress(progress);

@@ -15,7 +15,7 @@ public final class BenchProcessMain {
   private BenchProcessMain() {}
 
   /** Returns the JVM options that select {@code mode} and enable clock and network faults. */
-  public static List<String> getJvmOptions(CacheMode mode, boolean acceptsFaults) {
+  public static List<String> getJvmOptions(BenchmarkMode mode, boolean acceptsFaults) {
     return List.of(
         "-D" + MODE_PROPERTY + "=" + mode.name(), "-D" + FAULTS_PROPERTY + "=" + acceptsFaults);
   }
@@ -25,13 +25,15 @@ public final class BenchProcessMain {
   }
 
   private static ProcessOptions createOptions(ClusterConfig config, ProcessConfig processConfig) {
-    var mode = CacheMode.valueOf(System.getProperty(MODE_PROPERTY, CacheMode.STRICT.name()));
-    TtlCache ttlCache = mode == CacheMode.TTL ? new TtlCache(config.memory().resultBytes()) : null;
+    var mode =
+        BenchmarkMode.valueOf(System.getProperty(MODE_PROPERTY, BenchmarkMode.STRICT.name()));
+    TtlCache ttlCache =
+        mode == BenchmarkMode.TTL ? new TtlCache(config.memory().resultBytes()) : null;
     ActiveFaults faults = Boolean.getBoolean(FAULTS_PROPERTY) ? new ActiveFaults() : null;
     ProcessOptions options =
         ProcessOptions.DEFAULT.withStartListener(
             process -> BenchRoutes.addRoutes(process, ttlCache, faults));
-    if (mode == CacheMode.ASYNC && processConfig instanceof ReplicaConfig) {
+    if (mode == BenchmarkMode.ASYNC && processConfig instanceof ReplicaConfig) {
       options = options.withTransportDecorator(AsyncInvalidation::new);
     }
     return faults == null ? options : options.withClock(faults).withChannelCustomizer(faults);

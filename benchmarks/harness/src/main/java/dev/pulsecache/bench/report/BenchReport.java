@@ -5,7 +5,7 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.pulsecache.bench.fault.FaultOutcome;
-import dev.pulsecache.bench.process.CacheMode;
+import dev.pulsecache.bench.process.BenchmarkMode;
 import dev.pulsecache.checker.CheckReport;
 import dev.pulsecache.config.InvalidInputException;
 import dev.pulsecache.workload.Objective;
@@ -144,7 +144,7 @@ public record BenchReport(
         .filter(
             _ ->
                 !check.hasViolation()
-                    || CacheMode.valueOf(mode.toUpperCase(Locale.ROOT)).isUnsafe())
+                    || BenchmarkMode.valueOf(mode.toUpperCase(Locale.ROOT)).isUnsafe())
         .flatMap(search -> Optional.ofNullable(selector.apply(search)));
   }
 

@@ -4,7 +4,7 @@ import dev.pulsecache.bench.fault.FaultOutcome;
 import dev.pulsecache.bench.load.Balancing;
 import dev.pulsecache.bench.load.ObjectiveStatistics;
 import dev.pulsecache.bench.load.RequestStatistics;
-import dev.pulsecache.bench.process.CacheMode;
+import dev.pulsecache.bench.process.BenchmarkMode;
 import dev.pulsecache.bench.process.Metric;
 import dev.pulsecache.workload.Objective;
 import dev.pulsecache.workload.Workload;
@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record RunRecord(
     Workload workload,
-    CacheMode mode,
+    BenchmarkMode mode,
     Balancing balancing,
     int processCount,
     int serverCoreCount,

@@ -6,7 +6,7 @@ import dev.pulsecache.api.ReadContext;
 import dev.pulsecache.api.ReadEndpoint;
 import dev.pulsecache.api.WriteContext;
 import dev.pulsecache.api.WriteEndpoint;
-import dev.pulsecache.checker.history.RowKey;
+import dev.pulsecache.checker.history.RowId;
 import dev.pulsecache.checker.history.Witness;
 import dev.pulsecache.workload.EndpointSpec;
 import dev.pulsecache.workload.Step;
@@ -140,7 +140,7 @@ final class Interpreter {
           StoredRow old = change.oldRow();
           var applied =
               new Witness.Put(
-                  new RowKey(put.table().index(), key),
+                  new RowId(put.table().index(), key),
                   old.version(),
                   old.value(),
                   change.newValue());

@@ -7,7 +7,7 @@ import dev.pulsecache.api.ReadEndpoint;
 import dev.pulsecache.api.Table;
 import dev.pulsecache.api.WriteEndpoint;
 import dev.pulsecache.checker.history.Event;
-import dev.pulsecache.checker.history.RowKey;
+import dev.pulsecache.checker.history.RowId;
 import dev.pulsecache.checker.history.Witness;
 import dev.pulsecache.workload.EndpointSpec;
 import dev.pulsecache.workload.Step;
@@ -58,7 +58,7 @@ public final class WorkloadSchema {
       if (Arrays.equals(key, 0, Math.min(key.length, prefix.length), prefix, 0, prefix.length)) {
         StoredRow row = tables.get(index).getCodec().decode(value);
         return new Event.FinalRow(
-            new RowKey(index, decodeKey(Key.decode(tables.get(index), key))),
+            new RowId(index, decodeKey(Key.decode(tables.get(index), key))),
             row.version(),
             row.value());
       }

@@ -37,7 +37,7 @@ final class ClientConnection extends SimpleChannelInboundHandler<HttpObject> {
   private final ConnectionPool pool;
   private final Channel channel;
   private final Decoder decoder = new Decoder();
-  private @Nullable ClientRequest request;
+  private @Nullable PooledRequest request;
   private @Nullable HttpResponse head;
   private @Nullable CompositeByteBuf body;
   private boolean isCloseDelimited;
@@ -53,7 +53,7 @@ final class ClientConnection extends SimpleChannelInboundHandler<HttpObject> {
     channel.closeFuture().addListener(_ -> pool.removeConnection(this));
   }
 
-  void sendRequest(ClientRequest newRequest) {
+  void sendRequest(PooledRequest newRequest) {
     request = newRequest;
     requestCount++;
     newRequest.connection = this;
@@ -112,7 +112,7 @@ final class ClientConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
   }
 
-  private void finishResponse(ClientRequest completed, HttpResponse response, ByteBuf content) {
+  private void finishResponse(PooledRequest completed, HttpResponse response, ByteBuf content) {
     request = null;
     head = null;
     body = null;
@@ -156,7 +156,7 @@ final class ClientConnection extends SimpleChannelInboundHandler<HttpObject> {
     if (!(cause instanceof IOException)) {
       context.fireExceptionCaught(cause);
     }
-    ClientRequest failed = request;
+    PooledRequest failed = request;
     request = null;
     if (body != null) {
       body.release();

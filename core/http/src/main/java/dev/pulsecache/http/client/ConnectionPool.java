@@ -39,7 +39,7 @@ public final class ConnectionPool {
   /** The most recently used connection is last. */
   private final Deque<ClientConnection> idleConnections = new ArrayDeque<>();
 
-  private final Queue<ClientRequest> waitingRequests = new ArrayDeque<>();
+  private final Queue<PooledRequest> waitingRequests = new ArrayDeque<>();
   private final IoLoop.Timer timer;
   private int connectingCount;
   private int generation;
@@ -66,7 +66,7 @@ public final class ConnectionPool {
     this.timer = loop.scheduleWithFixedDelay(this::trimIdleConnections, IDLE_CHECK_INTERVAL_NS);
   }
 
-  public void sendRequest(ClientRequest request) {
+  public void sendRequest(PooledRequest request) {
     ClientConnection connection = idleConnections.pollLast();
     if (connection != null) {
       connection.sendRequest(request);
@@ -147,7 +147,7 @@ public final class ConnectionPool {
   }
 
   private void failWaitingRequests(Throwable cause) {
-    List<ClientRequest> requests = List.copyOf(waitingRequests);
+    List<PooledRequest> requests = List.copyOf(waitingRequests);
     waitingRequests.clear();
     requests.forEach(request -> request.fail(cause));
   }

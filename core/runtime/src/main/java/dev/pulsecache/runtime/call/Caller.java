@@ -179,17 +179,17 @@ public final class Caller {
           deadlines.add(call);
           coalescer.submit(call.key, call);
         } else {
-          sendAlone(call, RequestKind.READ_UNSAVED, call::complete);
+          sendUncoalesced(call, RequestKind.READ_UNSAVED, call::complete);
         }
       }
       case READ_UNSAVED ->
           interceptor.interceptRead(
-              call.key, responder -> sendAlone(call, call.kind, responder), call::complete);
-      case READ_UNCACHED, WRITE -> sendAlone(call, call.kind, call::complete);
+              call.key, responder -> sendUncoalesced(call, call.kind, responder), call::complete);
+      case READ_UNCACHED, WRITE -> sendUncoalesced(call, call.kind, call::complete);
     }
   }
 
-  private void sendAlone(Call<?> call, RequestKind kind, Consumer<Outcome> responder) {
+  private void sendUncoalesced(Call<?> call, RequestKind kind, Consumer<Outcome> responder) {
     startExchange(new Exchange(call, kind, call.getDeadlineNs(), responder));
   }
 
@@ -198,7 +198,7 @@ public final class Caller {
    */
   void auditHit(Call<?> uncachedCall, CachedResponse hit) {
     long startNs = clock.getMonotonicNs();
-    sendAlone(
+    sendUncoalesced(
         uncachedCall,
         uncachedCall.kind,
         fresh -> auditor.compareOutcome(uncachedCall.callee.name, hit, startNs, fresh));

@@ -48,7 +48,7 @@ public final class ReuseFilter implements ReuseObserver {
   private static final int MAX_LOSS_DIVISOR = 8;
 
   /** After this many nondeterministic outcomes in a row, asking for a save only costs a lease. */
-  private static final int MAX_UNSHAREABLE_STREAK_LENGTH = 32;
+  private static final int MAX_CONSECUTIVE_UNSHAREABLE_COUNT = 32;
 
   private static final int MIN_BACKOFF_WINDOW_COUNT = 8;
   private static final int MAX_BACKOFF_WINDOW_COUNT = 256;
@@ -65,7 +65,7 @@ public final class ReuseFilter implements ReuseObserver {
   private @Nullable MissHistory sampledHistory;
   private int maxEarlierDistance = MAX_EARLIER_DISTANCE;
   private boolean areHitsCommon;
-  private int unshareableStreakLength;
+  private int consecutiveUnshareableCount;
 
   /** The hits and repeated misses in a window from which a selective filter saves everything. */
   private int minReuseCount = MIN_WINDOW_REUSE_COUNT;
@@ -94,7 +94,7 @@ public final class ReuseFilter implements ReuseObserver {
 
   /** Records a miss and returns whether to save its response. */
   public boolean admitMiss(CallKey key) {
-    if (unshareableStreakLength == MAX_UNSHAREABLE_STREAK_LENGTH) {
+    if (consecutiveUnshareableCount == MAX_CONSECUTIVE_UNSHAREABLE_COUNT) {
       return false;
     }
     if (++missCount == WINDOW_MISS_COUNT) {
@@ -122,8 +122,10 @@ public final class ReuseFilter implements ReuseObserver {
   public void observeOutcome(Outcome outcome) {
     boolean isUnshareable =
         outcome instanceof Outcome.Unsaved unsaved && !unsaved.reason().isShareable();
-    unshareableStreakLength =
-        isUnshareable ? Math.min(unshareableStreakLength + 1, MAX_UNSHAREABLE_STREAK_LENGTH) : 0;
+    consecutiveUnshareableCount =
+        isUnshareable
+            ? Math.min(consecutiveUnshareableCount + 1, MAX_CONSECUTIVE_UNSHAREABLE_COUNT)
+            : 0;
     if (history == null && outcome instanceof CachedResponse saved) {
       saved.observeReuse(this);
     } else if (outcome instanceof Outcome.Unsaved unsaved

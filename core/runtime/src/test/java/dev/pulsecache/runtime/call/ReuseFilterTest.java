@@ -72,7 +72,7 @@ class ReuseFilterTest {
   }
 
   @Test
-  void findsWasteThatArrivesInBatches() {
+  void detectsUnusedResultsThatAreReportedInBatches() {
     int admittedCount = 0;
     for (int batch = 0; batch < 100; batch++) {
       for (int index = 0; index < 400; index++) {

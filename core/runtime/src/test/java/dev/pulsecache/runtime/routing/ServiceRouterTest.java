@@ -210,10 +210,10 @@ class ServiceRouterTest {
         .isEqualTo(Route.NO_RETRY);
 
     assertThat(route.handleFailedResponse(owner, Status.OVERLOADED, Failures.SHED.body())).isZero();
-    Peer runnerUp = route.selectPeer();
+    Peer secondChoice = route.selectPeer();
 
-    assertThat(runnerUp).isNotEqualTo(owner);
-    assertThat(route.handleFailedResponse(runnerUp, Status.OVERLOADED, Failures.SHED.body()))
+    assertThat(secondChoice).isNotEqualTo(owner);
+    assertThat(route.handleFailedResponse(secondChoice, Status.OVERLOADED, Failures.SHED.body()))
         .isEqualTo(Route.NO_RETRY);
   }
 }

@@ -138,7 +138,7 @@ final class ElectionTrigger {
     var remote = new LogPosition(request.getLastLogTerm(), request.getLastLogIndex());
     boolean hasPriority =
         local.equals(remote)
-            ? localId.compareTo(Endpoint.getIdOf(request.getSender())) < 0
+            ? localId.compareTo(MemberEndpoint.getIdOf(request.getSender())) < 0
             : remote.isBefore(local);
     if (hasPriority) {
       mayPreempt = false;
@@ -158,6 +158,6 @@ final class ElectionTrigger {
   }
 
   private boolean isLeader(String id) {
-    return new Endpoint(id).equals(node.get().getLeaderEndpoint());
+    return new MemberEndpoint(id).equals(node.get().getLeaderEndpoint());
   }
 }

@@ -85,7 +85,7 @@ final class MessageCodec {
         long lastLogIndex = input.readLong();
         byte[] chunk = readArray(input);
         yield new PeerMessage.Raft(
-            lastLogIndex, chunk, decodeRaftMessage(new Endpoint(senderId), chunk, input));
+            lastLogIndex, chunk, decodeRaftMessage(new MemberEndpoint(senderId), chunk, input));
       }
       case PING -> new PeerMessage.Ping(input.readLong());
       case PONG -> new PeerMessage.Pong(input.readLong());
@@ -177,7 +177,7 @@ final class MessageCodec {
     }
   }
 
-  private RaftMessage decodeRaftMessage(Endpoint sender, byte[] chunk, ByteBuf input) {
+  private RaftMessage decodeRaftMessage(MemberEndpoint sender, byte[] chunk, ByteBuf input) {
     int term = input.readInt();
     byte type = input.readByte();
     return switch (type) {
@@ -277,7 +277,7 @@ final class MessageCodec {
   }
 
   private RaftMessage decodeSnapshotRequest(
-      Endpoint sender, int term, byte[] chunk, ByteBuf input) {
+      MemberEndpoint sender, int term, byte[] chunk, ByteBuf input) {
     int snapshotTerm = input.readInt();
     long snapshotIndex = input.readLong();
     int chunkIndex = input.readInt();

@@ -30,7 +30,7 @@ final class RaftModels {
   RaftModels(ReplicaSettings settings) {
     localId = settings.localId();
     List<RaftEndpoint> endpoints =
-        settings.getMemberIds().stream().<RaftEndpoint>map(Endpoint::new).toList();
+        settings.getMemberIds().stream().<RaftEndpoint>map(MemberEndpoint::new).toList();
     membersView =
         FACTORY
             .createRaftGroupMembersViewBuilder()
@@ -118,14 +118,15 @@ final class RaftModels {
     return new RestoredRaftState(
         FACTORY
             .createRaftEndpointPersistentStateBuilder()
-            .setLocalEndpoint(new Endpoint(localId))
+            .setLocalEndpoint(new MemberEndpoint(localId))
             .setVoting(true)
             .build(),
         membersView,
         FACTORY
             .createRaftTermPersistentStateBuilder()
             .setTerm(vote.term())
-            .setVotedFor(vote.candidateId().isEmpty() ? null : new Endpoint(vote.candidateId()))
+            .setVotedFor(
+                vote.candidateId().isEmpty() ? null : new MemberEndpoint(vote.candidateId()))
             .build(),
         snapshot == null ? null : createSnapshotEntry(snapshot),
         state.entries().stream()

@@ -184,7 +184,7 @@ public final class RaftReplica implements ReplicatedLog {
   @Override
   public CompletableFuture<Void> transferLeadership(String memberId) {
     return callAsLeader(
-        () -> node.transferLeadership(new Endpoint(memberId)), () -> null, cause -> cause);
+        () -> node.transferLeadership(new MemberEndpoint(memberId)), () -> null, cause -> cause);
   }
 
   @Override
@@ -193,7 +193,7 @@ public final class RaftReplica implements ReplicatedLog {
     return driver.getLeadershipTerm() == 0 || leader == null
         ? List.of()
         : settings.getPeerIds().stream()
-            .filter(id -> isFollowerReady(leader, new Endpoint(id)))
+            .filter(id -> isFollowerReady(leader, new MemberEndpoint(id)))
             .toList();
   }
 
@@ -217,7 +217,7 @@ public final class RaftReplica implements ReplicatedLog {
   @Override
   public @Nullable String getLeaderId() {
     RaftEndpoint leader = node.getLeaderEndpoint();
-    return leader == null || termination.isDone() ? null : Endpoint.getIdOf(leader);
+    return leader == null || termination.isDone() ? null : MemberEndpoint.getIdOf(leader);
   }
 
   @Override
@@ -398,10 +398,10 @@ public final class RaftReplica implements ReplicatedLog {
     }
   }
 
-  private boolean isFollowerReady(LeaderState leader, Endpoint endpoint) {
+  private boolean isFollowerReady(LeaderState leader, MemberEndpoint endpoint) {
     FollowerState follower = leader.getFollowerState(endpoint);
     return transport.isReachable(endpoint)
-        && policy.isResponsive(Endpoint.getIdOf(endpoint))
+        && policy.isResponsive(MemberEndpoint.getIdOf(endpoint))
         && follower.matchIndex() >= Math.max(1, commitIndexAtTick);
   }
 

@@ -97,7 +97,8 @@ final class RaftStorage implements RaftStore, Closeable {
   public void persistAndFlushTerm(RaftTermPersistentState state) throws IOException {
     RaftEndpoint candidate = state.getVotedFor();
     vote =
-        new LogRecord.Vote(state.getTerm(), candidate == null ? "" : Endpoint.getIdOf(candidate));
+        new LogRecord.Vote(
+            state.getTerm(), candidate == null ? "" : MemberEndpoint.getIdOf(candidate));
     writer.appendRecords(List.of(vote));
     flush();
   }

@@ -109,7 +109,7 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
    * a busy event loop that outlasts the follower's timeout.
    */
   private void sendOverdueRequest(String peerId) {
-    var peer = new Endpoint(peerId);
+    var peer = new MemberEndpoint(peerId);
     FollowerState follower = findFollower(peer);
     if (follower != null
         && network.isWritable(peerId)
@@ -125,7 +125,7 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
     if (runner.isStopped() || !gate.isAllowed(message)) {
       return;
     }
-    String peerId = Endpoint.getIdOf(target);
+    String peerId = MemberEndpoint.getIdOf(target);
     switch (message) {
       case AppendEntriesRequest request -> sendAppendRequest(peerId, request);
       case InstallSnapshotRequest request ->
@@ -136,14 +136,14 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
 
   @Override
   public boolean isReachable(RaftEndpoint endpoint) {
-    return network.isWritable(Endpoint.getIdOf(endpoint));
+    return network.isWritable(MemberEndpoint.getIdOf(endpoint));
   }
 
   @Override
   public void onConnected(String peerId) {
     runner.runTask(
         () -> {
-          FollowerState follower = findFollower(new Endpoint(peerId));
+          FollowerState follower = findFollower(new MemberEndpoint(peerId));
           if (follower != null) {
             // The peer may have restarted without the entries that it acknowledged.
             follower.matchIndex(0);
@@ -187,7 +187,7 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
   }
 
   private void handleRaftMessage(RaftMessage message, long senderLastIndex) throws IOException {
-    policy.recordMessage(Endpoint.getIdOf(message.getSender()));
+    policy.recordMessage(MemberEndpoint.getIdOf(message.getSender()));
     if (!gate.isAllowed(message) || (gate.isRecovered() && !elections.admitMessage(message))) {
       return;
     }
@@ -209,7 +209,7 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
       raft.handle(message);
     }
     if (message instanceof AppendEntriesRequest || message instanceof InstallSnapshotRequest) {
-      elections.recordHeartbeat(Endpoint.getIdOf(message.getSender()));
+      elections.recordHeartbeat(MemberEndpoint.getIdOf(message.getSender()));
     }
     if (!runner.isStopped()) {
       if (follower != null && message instanceof AppendEntriesSuccessResponse) {
@@ -244,7 +244,7 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
    */
   private void handleChunkRequest(FollowerState follower, InstallSnapshotResponse response) {
     RaftNodeImpl raft = node.get();
-    SendState sent = getSendState(Endpoint.getIdOf(response.getSender()));
+    SendState sent = getSendState(MemberEndpoint.getIdOf(response.getSender()));
     long sequenceNumber = response.getFlowControlSequenceNumber();
     follower.responseReceived(sequenceNumber, raft.getClock().millis());
     if (sent.chunkTerm != response.getTerm() || sequenceNumber >= sent.chunkSequenceNumber) {

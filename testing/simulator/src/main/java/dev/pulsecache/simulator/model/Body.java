@@ -26,7 +26,7 @@ public record Body(long value, long expiryNs) {
   }
 
   /** Encodes the response to {@code call}. The length varies between calls. */
-  public byte[] encode(Call call) {
+  public byte[] encode(CallNode call) {
     int length = 2 * Long.BYTES * (1 + call.index() % 4);
     return ByteBuffer.allocate(length).putLong(value).putLong(expiryNs).array();
   }

@@ -13,10 +13,10 @@ import java.util.stream.Stream;
 
 /** An acyclic graph of calls, built from the store upwards. Services may call in cycles. */
 public final class CallGraph {
-  private final List<Call> calls = new ArrayList<>();
+  private final List<CallNode> calls = new ArrayList<>();
   private final List<StoreRead> rows = new ArrayList<>();
   private final List<ServiceCall> serviceCalls = new ArrayList<>();
-  private final Map<CallKey, Call> callsByKey = new HashMap<>();
+  private final Map<CallKey, CallNode> callsByKey = new HashMap<>();
 
   public StoreRead addRow(byte... storeKey) {
     var row = new StoreRead(calls.size(), new CallKey("store.get", storeKey), List.of(), 0);
@@ -43,8 +43,8 @@ public final class CallGraph {
 
   public ServiceCall addServiceCall(
       int serviceIndex,
-      List<Call> inputs,
-      List<Call> conditionalInputs,
+      List<CallNode> inputs,
+      List<CallNode> conditionalInputs,
       long divisor,
       Set<ServiceCall.Trait> traits) {
     int index = calls.size();
@@ -52,7 +52,7 @@ public final class CallGraph {
     int height =
         1
             + Stream.concat(inputs.stream(), conditionalInputs.stream())
-                .mapToInt(Call::height)
+                .mapToInt(CallNode::height)
                 .max()
                 .orElse(0);
     var call =
@@ -62,17 +62,17 @@ public final class CallGraph {
     return addCall(call);
   }
 
-  private <C extends Call> C addCall(C call) {
+  private <C extends CallNode> C addCall(C call) {
     calls.add(call);
     callsByKey.put(call.key(), call);
     return call;
   }
 
-  public Call getCall(CallKey key) {
+  public CallNode getCall(CallKey key) {
     return requireNonNull(callsByKey.get(key));
   }
 
-  public List<Call> getCalls() {
+  public List<CallNode> getCalls() {
     return calls;
   }
 

@@ -64,7 +64,7 @@ public final class GraphGenerator {
         random.nextBoolean(0.02) ? EXCESSIVE_DEPTH : (int) random.nextLogUniform(2, MAX_DEPTH);
     int levelStart = 0;
     for (int level = 1; level <= depth; level++) {
-      List<Call> lowerCalls = List.copyOf(graph.getCalls());
+      List<CallNode> lowerCalls = List.copyOf(graph.getCalls());
       for (int count = random.nextInt(1, 4); count > 0; count--) {
         addCall(random.nextElement(lowerCalls.subList(levelStart, lowerCalls.size())), lowerCalls);
       }
@@ -72,12 +72,12 @@ public final class GraphGenerator {
     }
   }
 
-  private void addCall(Call firstInput, List<Call> lowerCalls) {
-    List<Call> inputs = new ArrayList<>(List.of(firstInput));
-    List<Call> conditionalInputs = new ArrayList<>();
+  private void addCall(CallNode firstInput, List<CallNode> lowerCalls) {
+    List<CallNode> inputs = new ArrayList<>(List.of(firstInput));
+    List<CallNode> conditionalInputs = new ArrayList<>();
     int treeSize = getTreeSize(firstInput);
     while (random.nextBoolean(0.5)) {
-      Call input = random.nextElement(lowerCalls);
+      CallNode input = random.nextElement(lowerCalls);
       treeSize += getTreeSize(input);
       if (treeSize <= MAX_TREE_SIZE) {
         (random.nextBoolean(0.7) ? inputs : conditionalInputs).add(input);
@@ -99,10 +99,10 @@ public final class GraphGenerator {
     graph.addServiceCall(random.nextInt(serviceCount), inputs, conditionalInputs, divisor, traits);
   }
 
-  private static int getTreeSize(Call call) {
+  private static int getTreeSize(CallNode call) {
     int size = 1;
     if (call instanceof ServiceCall serviceCall) {
-      for (Call input : serviceCall.getPossibleInputs()) {
+      for (CallNode input : serviceCall.getPossibleInputs()) {
         size += getTreeSize(input);
       }
     }

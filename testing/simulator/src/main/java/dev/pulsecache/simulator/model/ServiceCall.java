@@ -16,11 +16,11 @@ public record ServiceCall(
     CallKey key,
     int height,
     int serviceIndex,
-    List<Call> inputs,
-    List<Call> conditionalInputs,
+    List<CallNode> inputs,
+    List<CallNode> conditionalInputs,
     long divisor,
     Set<Trait> traits)
-    implements Call {
+    implements CallNode {
 
   /** Optional behavior of a handler. */
   public enum Trait {
@@ -32,11 +32,11 @@ public record ServiceCall(
     EXPIRES
   }
 
-  public List<Call> getPossibleInputs() {
+  public List<CallNode> getPossibleInputs() {
     return Stream.concat(inputs.stream(), conditionalInputs.stream()).toList();
   }
 
-  public List<Call> getConditionalInputs(long inputSum) {
+  public List<CallNode> getConditionalInputs(long inputSum) {
     return inputSum % 2 == 0 ? List.of() : conditionalInputs;
   }
 

@@ -15,7 +15,7 @@ public final class Snapshot {
   private Snapshot(CallGraph graph, long[] values) {
     this.graph = graph;
     this.values = values;
-    for (Call call : graph.getCalls()) {
+    for (CallNode call : graph.getCalls()) {
       if (call instanceof ServiceCall serviceCall) {
         long sum = sumValues(serviceCall.inputs());
         values[call.index()] =
@@ -27,7 +27,7 @@ public final class Snapshot {
     }
   }
 
-  public long getValue(Call call) {
+  public long getValue(CallNode call) {
     return values[call.index()];
   }
 
@@ -37,9 +37,9 @@ public final class Snapshot {
     return new Snapshot(graph, newValues);
   }
 
-  private long sumValues(List<? extends Call> calls) {
+  private long sumValues(List<? extends CallNode> calls) {
     long sum = 0;
-    for (Call call : calls) {
+    for (CallNode call : calls) {
       sum += getValue(call);
     }
     return sum;

@@ -12,7 +12,7 @@ import java.util.function.ToLongFunction;
  * @param pageOrder 0 for all of them; 1 or -1 for a page of the first or the last one that exists
  */
 public record StoreRead(int index, CallKey key, List<StoreRead> scannedRows, int pageOrder)
-    implements Call {
+    implements CallNode {
   /** The value of a row that does not exist. */
   public static final long ABSENT = 0;
 

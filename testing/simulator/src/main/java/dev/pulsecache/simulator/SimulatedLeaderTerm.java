@@ -26,7 +26,7 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /** One term of a store leader: a production {@link OriginManager} on a simulated log. */
-final class Leadership implements OriginLog {
+final class SimulatedLeaderTerm implements OriginLog {
   /** The longest backlog of reclaims, which reads and writes pass. */
   private static final int RECLAIM_SLICE_COUNT = 10;
 
@@ -123,7 +123,7 @@ final class Leadership implements OriginLog {
   final ManagerLoop loop;
 
   private final Cluster cluster;
-  private final Shard shard;
+  private final SimulatedShard shard;
   private final int term;
   private final OrderedChannel quorumAnswers;
   private final OrderedChannel reclaims;
@@ -134,7 +134,7 @@ final class Leadership implements OriginLog {
   private int pendingWriteCount;
   private boolean isRevokingByFilter;
 
-  Leadership(
+  SimulatedLeaderTerm(
       Cluster cluster, StoreReplica replica, int term, Snapshot state, OriginState originState) {
     OriginRecord inherited = originState.exportRecord();
     this.originState = originState;

@@ -22,7 +22,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tracking follows DDL, and DDL that could change a cached result must pass the barrier. */
-final class MigrationTest extends TrackerTestBase {
+final class SchemaMigrationTest extends TrackerTestBase {
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',

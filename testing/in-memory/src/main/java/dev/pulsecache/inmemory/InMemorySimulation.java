@@ -27,8 +27,8 @@ import org.slf4j.LoggerFactory;
  * <p>Handlers need {@code --add-opens java.base/java.lang=ALL-UNNAMED}, without which their virtual
  * threads cannot run on the simulated loops.
  */
-public final class Simulation implements AutoCloseable {
-  private static final Logger logger = LoggerFactory.getLogger(Simulation.class);
+public final class InMemorySimulation implements AutoCloseable {
+  private static final Logger logger = LoggerFactory.getLogger(InMemorySimulation.class);
 
   final CostModel costs;
 
@@ -38,12 +38,12 @@ public final class Simulation implements AutoCloseable {
   private final SplittableRandom random;
   private final WindowRunner windowRunner;
   private final List<SimulatedHost> hosts = new ArrayList<>();
-  private final List<SimulatedProcess> processes = new ArrayList<>();
+  private final List<InMemoryProcess> processes = new ArrayList<>();
   private final TreeMap<Long, List<Runnable>> actionsByTimeNs = new TreeMap<>();
   private final AtomicReference<@Nullable Throwable> firstFailure = new AtomicReference<>();
   private volatile long timeNs;
 
-  public Simulation(long seed, CostModel costs, int threadCount) {
+  public InMemorySimulation(long seed, CostModel costs, int threadCount) {
     this.costs = costs;
     this.random = new SplittableRandom(seed);
     this.windowRunner = new WindowRunner(threadCount);
@@ -55,12 +55,12 @@ public final class Simulation implements AutoCloseable {
   }
 
   /** Creates a process on a {@linkplain HostCapacity#ofDedicatedHost dedicated} host. */
-  public SimulatedProcess createProcess(String id) {
+  public InMemoryProcess createProcess(String id) {
     return createProcess(id, createHost(HostCapacity.ofDedicatedHost(1)));
   }
 
-  public SimulatedProcess createProcess(String id, SimulatedHost host) {
-    processes.add(new SimulatedProcess(this, host, id, processes.size(), random.split()));
+  public InMemoryProcess createProcess(String id, SimulatedHost host) {
+    processes.add(new InMemoryProcess(this, host, id, processes.size(), random.split()));
     return processes.getLast();
   }
 
@@ -128,7 +128,7 @@ public final class Simulation implements AutoCloseable {
     processes.forEach(process -> process.loop.retryBlockedMessages());
   }
 
-  void recordFailure(SimulatedProcess process, Throwable failure) {
+  void recordFailure(InMemoryProcess process, Throwable failure) {
     if (firstFailure.compareAndSet(null, failure)) {
       logger.error("A task of {} failed at {} ns", process, process.getTimeNs(), failure);
     }

@@ -13,7 +13,7 @@ import dev.pulsecache.protocol.Status;
 import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.simulator.Coverage.Path;
 import dev.pulsecache.simulator.environment.SimulatedSocket;
-import dev.pulsecache.simulator.model.Call;
+import dev.pulsecache.simulator.model.CallNode;
 import dev.pulsecache.simulator.model.ServiceCall;
 import dev.pulsecache.simulator.model.StoreRead;
 import java.util.LinkedHashMap;
@@ -24,7 +24,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** The outgoing requests of a service instance: routing, connections and timeouts. */
-final class Client {
+final class SimulatedCaller {
   private static final long MIN_TIMEOUT_NS = 300 * MILLISECOND_NS;
   private static final long MAX_TIMEOUT_NS = 4000 * MILLISECOND_NS;
 
@@ -33,7 +33,7 @@ final class Client {
   private record PendingRequest(
       long id,
       HolderLink link,
-      Call call,
+      CallNode call,
       int startVersion,
       long deadlineNs,
       Consumer<Outcome> listener) {}
@@ -46,7 +46,7 @@ final class Client {
   private final Set<Connection> leavingConnections = new LinkedHashSet<>();
   private long nextRequestId;
 
-  Client(Cluster cluster, CacheManager manager, ManagerLoop loop) {
+  SimulatedCaller(Cluster cluster, CacheManager manager, ManagerLoop loop) {
     this.cluster = cluster;
     this.manager = manager;
     this.loop = loop;
@@ -54,7 +54,7 @@ final class Client {
   }
 
   private void resendCall(Resend resend) {
-    Call call = cluster.findResentCall(resend.key());
+    CallNode call = cluster.findResentCall(resend.key());
     Server server = selectServer(call);
     // Like the runtime's router, this usually avoids an instance that is late or leaving.
     for (int attempt = 0;
@@ -80,11 +80,11 @@ final class Client {
             || !(connection.link().isLate() || leavingConnections.contains(connection)));
   }
 
-  void sendRequest(Call call, Consumer<Outcome> listener) {
+  void sendRequest(CallNode call, Consumer<Outcome> listener) {
     sendRequest(selectServer(call), call, listener);
   }
 
-  private void sendRequest(Server server, Call call, Consumer<Outcome> listener) {
+  private void sendRequest(Server server, CallNode call, Consumer<Outcome> listener) {
     Connection connection = connections.computeIfAbsent(server, this::openConnection);
     HolderLink link = connection.link();
     long id = nextRequestId++;
@@ -105,7 +105,7 @@ final class Client {
                 link.pollClockSample(loop.process.getClock().getMonotonicNs())));
   }
 
-  private Server selectServer(Call call) {
+  private Server selectServer(CallNode call) {
     return switch (call) {
       case StoreRead read -> cluster.shards.get(read.getShardIndex()).selectReplica();
       case ServiceCall serviceCall ->

@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Injects random faults of a few kinds. All but wall-clock steps end with the fault period. */
-final class FaultInjector {
+final class RandomFaultInjector {
   enum Fault {
     CRASH,
     DRAIN,
@@ -36,7 +36,7 @@ final class FaultInjector {
   private final long endNs;
 
   /** Creates an injector for the period from time zero to {@code endNs}. */
-  FaultInjector(Cluster cluster, long endNs) {
+  RandomFaultInjector(Cluster cluster, long endNs) {
     this.cluster = cluster;
     this.random = cluster.random;
     this.endNs = endNs;
@@ -70,7 +70,7 @@ final class FaultInjector {
     cluster.scheduler.writeTrace(() -> "fault " + fault + " for " + durationNs + " ns");
     cluster.coverage.increment(fault);
     ServiceInstance instance = random.nextElement(cluster.getInstances());
-    Shard shard = random.nextElement(cluster.shards);
+    SimulatedShard shard = random.nextElement(cluster.shards);
     switch (fault) {
       case CRASH -> crashInstance(instance, durationNs);
       case DRAIN -> instance.drain(durationNs, () -> finishDrain(instance));
@@ -81,7 +81,7 @@ final class FaultInjector {
       case HANDLER_STALL -> instance.stallHandlers(durationNs);
       case EXCEPTION -> {
         StoreReplica leader = shard.getLeader();
-        Leadership leadership = leader.leadership;
+        SimulatedLeaderTerm leadership = leader.leadership;
         if (leadership != null && random.nextBoolean(0.25)) {
           injectException(leadership.loop, durationNs, () -> shard.restartReplica(leader, 0));
         } else {
@@ -108,13 +108,14 @@ final class FaultInjector {
       }
       case BULK_REVOCATION -> {
         StoreRead row = random.nextElement(cluster.graph.getRows());
-        Leadership leadership = cluster.shards.get(row.getShardIndex()).getLeader().leadership;
+        SimulatedLeaderTerm leadership =
+            cluster.shards.get(row.getShardIndex()).getLeader().leadership;
         if (leadership != null) {
           leadership.revokeByFilter(row);
         }
       }
       case HANDOVER -> {
-        Leadership leadership = shard.selectReplica().leadership;
+        SimulatedLeaderTerm leadership = shard.selectReplica().leadership;
         if (leadership != null) {
           leadership.beginHandover(0);
         }

@@ -3,7 +3,7 @@ package dev.pulsecache.bench.process;
 import java.util.Locale;
 
 /** How a benchmark cluster caches. */
-public enum CacheMode {
+public enum BenchmarkMode {
   /** The product. */
   STRICT,
   /** No caching and no bookkeeping. */

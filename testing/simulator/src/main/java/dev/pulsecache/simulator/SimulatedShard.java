@@ -18,7 +18,7 @@ import java.util.function.Consumer;
  * without their leader's knowledge, and the rest is lost. A quorum round succeeds if it reaches the
  * quorum before the next election, however late its answer arrives.
  */
-final class Shard {
+final class SimulatedShard {
   private static final int REPLICA_COUNT = 3;
 
   private record Proposal(Runnable commitAction, Runnable onCommitted) {}
@@ -35,7 +35,7 @@ final class Shard {
   private int leaderIndex;
   private long stalledUntilNs;
 
-  Shard(Cluster cluster, int shardIndex) {
+  SimulatedShard(Cluster cluster, int shardIndex) {
     this.cluster = cluster;
     this.role = "store" + shardIndex;
     this.leaderRead = new CallKey(role, new byte[0]);

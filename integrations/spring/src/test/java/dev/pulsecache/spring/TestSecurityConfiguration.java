@@ -12,7 +12,7 @@ import org.springframework.security.web.SecurityFilterChain;
 
 @Configuration(proxyBeanMethods = false)
 @EnableMethodSecurity
-class SecurityConfiguration {
+class TestSecurityConfiguration {
   @Bean
   SecurityFilterChain filterChain(HttpSecurity http) {
     return http.httpBasic(Customizer.withDefaults())

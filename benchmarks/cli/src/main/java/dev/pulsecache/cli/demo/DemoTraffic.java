@@ -22,7 +22,7 @@ import tools.jackson.databind.JsonNode;
  * was sent. Each cart has one writer, so a read is also stale if the cart differs from that
  * writer's copy.
  */
-final class Traffic implements AutoCloseable {
+final class DemoTraffic implements AutoCloseable {
   static final int SHOPPER_COUNT = 16;
   private static final Duration SHOPPER_DELAY = Duration.ofMillis(50);
   private static final Duration PRICE_CHANGE_DELAY = Duration.ofMillis(200);
@@ -45,7 +45,7 @@ final class Traffic implements AutoCloseable {
   final LongAdder priceChangeCount = new LongAdder();
   final LongAdder orderCount = new LongAdder();
 
-  private final GatewayClient client;
+  private final ShopClient client;
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
   private final Map<String, Integer> sentPricesCents = new ConcurrentHashMap<>();
   private final Map<String, Integer> acknowledgedPricesCents = new ConcurrentHashMap<>();
@@ -56,7 +56,7 @@ final class Traffic implements AutoCloseable {
     void run() throws IOException, InterruptedException;
   }
 
-  Traffic(GatewayClient client) {
+  DemoTraffic(ShopClient client) {
     this.client = client;
   }
 

@@ -7,14 +7,14 @@ import dev.pulsecache.protocol.Status;
 import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.simulator.environment.SimulatedClock;
 import dev.pulsecache.simulator.model.Body;
-import dev.pulsecache.simulator.model.Call;
+import dev.pulsecache.simulator.model.CallNode;
 import dev.pulsecache.simulator.model.ServiceCall;
 import dev.pulsecache.simulator.model.ServiceCall.Trait;
 import java.util.List;
 import java.util.function.Consumer;
 
 /** One run of the handler that a {@link ServiceCall} describes, up to its save. */
-final class HandlerRun {
+final class SimulatedHandlerRun {
   private static final long EXPIRY_PERIOD_MS = 1500;
 
   private final ServiceInstance instance;
@@ -27,7 +27,7 @@ final class HandlerRun {
   private boolean hasFallbackInput;
   private int pendingInputCount;
 
-  HandlerRun(ServiceInstance instance, ServiceCall call, Consumer<Outcome> listener) {
+  SimulatedHandlerRun(ServiceInstance instance, ServiceCall call, Consumer<Outcome> listener) {
     this.instance = instance;
     this.call = call;
     this.listener = listener;
@@ -47,14 +47,14 @@ final class HandlerRun {
     callInputs(call.inputs(), () -> callInputs(call.getConditionalInputs(sum), this::saveOutput));
   }
 
-  private void callInputs(List<Call> inputs, Runnable nextStep) {
+  private void callInputs(List<CallNode> inputs, Runnable nextStep) {
     if (inputs.isEmpty()) {
       nextStep.run();
       return;
     }
     pendingInputCount = inputs.size();
-    for (Call input : inputs) {
-      instance.callDownstream(
+    for (CallNode input : inputs) {
+      instance.callDependency(
           input,
           outcome -> {
             consumeInput(input, outcome);
@@ -65,7 +65,7 @@ final class HandlerRun {
     }
   }
 
-  private void consumeInput(Call input, Outcome outcome) {
+  private void consumeInput(CallNode input, Outcome outcome) {
     readSet.add(outcome);
     if (Body.isExternal(outcome)) {
       instance.cluster.coverage.increment(Coverage.Path.EXTERNAL_READ);

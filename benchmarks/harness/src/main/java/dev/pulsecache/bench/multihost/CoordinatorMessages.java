@@ -9,7 +9,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What hosts and generators send to the coordinator. Every request is idempotent. */
-final class Messages {
+final class CoordinatorMessages {
   /** POST an {@link Arrival}; the answer is whether its barrier is open. */
   static final String ARRIVE = "/multihost/arrive";
 
@@ -24,7 +24,7 @@ final class Messages {
 
   static final int PROGRESS_INTERVAL_S = 5;
 
-  private Messages() {}
+  private CoordinatorMessages() {}
 
   /** A participant; {@code nonce} distinguishes two generators that claim one index. */
   record Sender(String name, long nonce) {}

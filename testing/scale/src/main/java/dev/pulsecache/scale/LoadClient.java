@@ -11,7 +11,7 @@ import dev.pulsecache.checker.history.Event;
 import dev.pulsecache.checker.history.Invocation;
 import dev.pulsecache.checker.history.Recorder;
 import dev.pulsecache.inmemory.HostCapacity;
-import dev.pulsecache.inmemory.SimulatedProcess;
+import dev.pulsecache.inmemory.InMemoryProcess;
 import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.Status;
@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * every n-th arrival of each stream, with its retries and follow-ups. Confined to its loop, and to
  * the driver.
  */
-final class Client {
+final class LoadClient {
   private static final long TIMEOUT_CHECK_INTERVAL_NS = 20_000_000;
 
   /** A gateway's CPU time to read an HTTP request and write its reply. */
@@ -46,7 +46,7 @@ final class Client {
   private final LoadStatistics statistics;
   private final SimulatedCluster cluster;
   private final ScaledWorkload scaled;
-  private final SimulatedProcess process;
+  private final InMemoryProcess process;
   private final boolean hasAffinity;
   private final int clientIndex;
   private final int clientCount;
@@ -65,7 +65,7 @@ final class Client {
       long dueNs,
       LoadStatistics.Measurement measurement) {}
 
-  Client(
+  LoadClient(
       SimulatedCluster cluster,
       ScaledWorkload scaled,
       int clientIndex,

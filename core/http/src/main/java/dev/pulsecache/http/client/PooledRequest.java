@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * One attempt to send a request through a {@link ConnectionPool}. Unless it is cancelled, exactly
  * one of the two handlers runs. Confined to the pool's event loop.
  */
-public abstract class ClientRequest {
+public abstract class PooledRequest {
   @Nullable ClientConnection connection;
   boolean isDone;
 

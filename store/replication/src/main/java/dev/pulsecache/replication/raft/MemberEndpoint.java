@@ -3,9 +3,9 @@ package dev.pulsecache.replication.raft;
 import io.microraft.RaftEndpoint;
 
 /** A member as MicroRaft identifies it. */
-record Endpoint(String id) implements RaftEndpoint {
+record MemberEndpoint(String id) implements RaftEndpoint {
   static String getIdOf(RaftEndpoint endpoint) {
-    return ((Endpoint) endpoint).id;
+    return ((MemberEndpoint) endpoint).id;
   }
 
   @Override

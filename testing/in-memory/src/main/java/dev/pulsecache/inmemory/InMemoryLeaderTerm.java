@@ -12,7 +12,7 @@ import java.util.concurrent.CompletableFuture;
  * round, which an append request confirms with all earlier ones. As in MicroRaft, a follower has
  * one request in flight, apart from heartbeats.
  */
-final class Leadership {
+final class InMemoryLeaderTerm {
 
   private record Round(
       long number, long lastIndex, boolean isCheck, CompletableFuture<Long> future) {}
@@ -36,7 +36,7 @@ final class Leadership {
   private boolean isFlushRequested;
   private boolean hasEnded;
 
-  Leadership(InMemoryLog log, long term, List<String> followerIds) {
+  InMemoryLeaderTerm(InMemoryLog log, long term, List<String> followerIds) {
     this.log = log;
     this.term = term;
     this.followers = followerIds.stream().map(Follower::new).toList();

@@ -23,11 +23,11 @@ import java.util.random.RandomGenerator;
  * One life of a process: its event loop, clock, random generator and links. Only the simulation's
  * driver may inject faults. A restart is a new process that listens on the same address.
  */
-public final class SimulatedProcess implements Clock, TransportFactory {
+public final class InMemoryProcess implements Clock, TransportFactory {
   private static final long START_EPOCH_MS = 1_800_000_000_000L;
   private static final int SEQUENCE_BITS = 40;
 
-  final Simulation simulation;
+  final InMemorySimulation simulation;
   final SimulatedHost host;
   final SimulatedLoop loop;
   final List<InMemoryTransport> transports = new ArrayList<>();
@@ -39,7 +39,7 @@ public final class SimulatedProcess implements Clock, TransportFactory {
   private final RandomGenerator random;
   private final long clockOriginNs;
   private final AtomicLong nextSequence;
-  private final Set<SimulatedProcess> unreachablePeers = new HashSet<>();
+  private final Set<InMemoryProcess> unreachablePeers = new HashSet<>();
   private long wallClockOffsetMs;
   private long sendDelayNs;
   private long sendJitterNs;
@@ -48,8 +48,12 @@ public final class SimulatedProcess implements Clock, TransportFactory {
   private boolean isPaused;
   private volatile boolean isStopped;
 
-  SimulatedProcess(
-      Simulation simulation, SimulatedHost host, String id, int index, SplittableRandom random) {
+  InMemoryProcess(
+      InMemorySimulation simulation,
+      SimulatedHost host,
+      String id,
+      int index,
+      SplittableRandom random) {
     this.simulation = simulation;
     this.host = host;
     this.id = id;
@@ -166,7 +170,7 @@ public final class SimulatedProcess implements Clock, TransportFactory {
   }
 
   /** Runs {@code task} on the loop of {@code receiver}, as one packet arrives. Event loop only. */
-  public void sendMessage(SimulatedProcess receiver, Runnable task) {
+  public void sendMessage(InMemoryProcess receiver, Runnable task) {
     new TcpStream(this, receiver).write(task);
   }
 
@@ -188,7 +192,7 @@ public final class SimulatedProcess implements Clock, TransportFactory {
   }
 
   /** Returns the peer of each established link that this process opened. */
-  public List<SimulatedProcess> listCallees() {
+  public List<InMemoryProcess> listCallees() {
     return transports.stream().flatMap(InMemoryTransport::streamCallees).toList();
   }
 
@@ -226,7 +230,7 @@ public final class SimulatedProcess implements Clock, TransportFactory {
   }
 
   /** Cuts or restores the traffic from this process to {@code peer}. */
-  public void setReachable(SimulatedProcess peer, boolean isReachable) {
+  public void setReachable(InMemoryProcess peer, boolean isReachable) {
     if (isReachable) {
       unreachablePeers.remove(peer);
       peer.loop.retryBlockedMessages();
@@ -235,7 +239,7 @@ public final class SimulatedProcess implements Clock, TransportFactory {
     }
   }
 
-  public boolean canReach(SimulatedProcess peer) {
+  public boolean canReach(InMemoryProcess peer) {
     return equals(peer)
         || !(dropsOutbound
             || peer.dropsInbound

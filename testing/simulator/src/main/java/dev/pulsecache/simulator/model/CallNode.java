@@ -3,7 +3,7 @@ package dev.pulsecache.simulator.model;
 import dev.pulsecache.protocol.CallKey;
 
 /** A node of the call graph. */
-public sealed interface Call permits StoreRead, ServiceCall {
+public sealed interface CallNode permits StoreRead, ServiceCall {
   /** Returns the position in {@link CallGraph#getCalls}, which is after those of all inputs. */
   int index();
 
