@@ -15,6 +15,7 @@
     <module>core/transport</module>
     <module>core/runtime</module>
     <module>core/http</module>
+    <module>store/client</module>
     <module>store/replication</module>
     <module>store/server</module>
     <module>integrations/http-bridge</module>

@@ -38,6 +38,11 @@
       </dependency>
       <dependency>
         <groupId>dev.pulsecache</groupId>
+        <artifactId>pulse-store-client</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.pulsecache</groupId>
         <artifactId>pulse-replication</artifactId>
         <version>${project.version}</version>
       </dependency>

@@ -14,7 +14,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.pulsecache</groupId>
-      <artifactId>pulse-runtime</artifactId>
+      <artifactId>pulse-store-client</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -33,7 +33,6 @@ import dev.pulsecache.runtime.handler.Registration;
 import dev.pulsecache.runtime.integration.EmbeddedEndpoint;
 import dev.pulsecache.runtime.routing.Membership;
 import dev.pulsecache.runtime.scheduler.HandlerScheduler;
-import dev.pulsecache.runtime.store.StoreClient;
 import dev.pulsecache.transport.IoLoop;
 import dev.pulsecache.transport.LinkSettings;
 import dev.pulsecache.transport.Transport;
@@ -43,6 +42,8 @@ import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
+import java.util.ServiceLoader;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -58,6 +59,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class ServiceNode implements MeterBinder, AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(ServiceNode.class);
+  private static final Optional<NodeStoreFactory> STORE_FACTORY =
+      ServiceLoader.load(NodeStoreFactory.class, ServiceNode.class.getClassLoader()).findFirst();
 
   /**
    * A random load balancer over this many instances seldom sends a request to the same one twice.
@@ -78,7 +81,7 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
   private final IoLoop loop;
   private final Clock clock;
   private final Membership membership;
-  private final StoreClient storeClient;
+  private final Optional<NodeStore> store;
   private final HandlerServices services;
   private final InboundLinks inboundLinks;
   private final IoLoop.Timer tickTimer;
@@ -104,9 +107,10 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
     this.scheduler = new HandlerScheduler(loop, options.handlerCarrier());
     this.caller = new Caller(transport, manager, clock, options.random());
     this.membership = new Membership(loop, caller, instanceId, options.nameResolver(), config);
-    this.storeClient = new StoreClient(caller, clock, config.store());
+    this.store = STORE_FACTORY.map(factory -> factory.create(caller, clock, config.store()));
     this.services =
-        new HandlerServices(loop, scheduler, caller, membership, storeClient::createStore);
+        new HandlerServices(
+            loop, scheduler, caller, membership, scope -> getStore().createStore(scope));
     this.dispatcher = new Dispatcher(services, manager, clock, config);
     caller.getAuditor().setSampleRate(config.auditSampleRate());
     this.inboundLinks = new InboundLinks(manager, dispatcher, services);
@@ -252,8 +256,9 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
     caller.setInterceptor(interceptor);
   }
 
-  public StoreClient getStoreClient() {
-    return storeClient;
+  public NodeStore getStore() {
+    return store.orElseThrow(
+        () -> new IllegalStateException("pulse-store-client is not on the class path"));
   }
 
   public ClusterConfig getConfig() {
@@ -264,7 +269,7 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
   public void updateConfig(ClusterConfig newConfig) {
     config = newConfig;
     membership.updateConfig(newConfig);
-    loop.execute(() -> storeClient.updateConfig(newConfig.store()));
+    store.ifPresent(client -> loop.execute(() -> client.updateConfig(newConfig.store())));
     loop.execute(() -> dispatcher.getCacheSwitch().setConfiguredModes(config.cacheModes()));
     caller.getAuditor().setSampleRate(newConfig.auditSampleRate());
   }

@@ -3,6 +3,7 @@ package dev.pulsecache.postgres;
 import static java.util.Objects.requireNonNull;
 
 import dev.pulsecache.runtime.ServiceNode;
+import dev.pulsecache.store.client.StoreClient;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -67,7 +68,7 @@ public final class Attachment {
   public static void attachDatabase(Connection connection, ServiceNode node) throws SQLException {
     PostgresSchema.checkVersion(connection);
     Connections.executeSql(connection, LOCK_SQL);
-    var store = new StoreAccess(node.getStoreClient());
+    var store = new StoreAccess(StoreClient.fromNode(node));
     long clusterId =
         new SourceRegistry(store, _ -> {})
             .registerServer(

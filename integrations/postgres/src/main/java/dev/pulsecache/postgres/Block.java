@@ -3,7 +3,7 @@ package dev.pulsecache.postgres;
 import dev.pulsecache.api.Batch;
 import dev.pulsecache.api.Key;
 import dev.pulsecache.api.Table;
-import dev.pulsecache.runtime.store.ExternalKeys;
+import dev.pulsecache.store.client.ExternalKeys;
 import java.util.List;
 
 /**

@@ -5,7 +5,7 @@ import dev.pulsecache.api.ServiceException;
 import dev.pulsecache.postgres.Connections.SqlCloseable;
 import dev.pulsecache.postgres.PostgresDriver.TransactionState;
 import dev.pulsecache.protocol.UnsavedReason;
-import dev.pulsecache.runtime.store.StoreClient;
+import dev.pulsecache.store.client.StoreClient;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;

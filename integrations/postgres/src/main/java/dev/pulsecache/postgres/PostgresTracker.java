@@ -9,7 +9,7 @@ import dev.pulsecache.runtime.ServiceNode;
 import dev.pulsecache.runtime.call.CallScope;
 import dev.pulsecache.runtime.call.ExternalReads;
 import dev.pulsecache.runtime.handler.HandlerContext;
-import dev.pulsecache.runtime.store.StoreClient;
+import dev.pulsecache.store.client.StoreClient;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -329,7 +329,7 @@ public final class PostgresTracker implements AutoCloseable {
   }
 
   private Commits createCommits(ServiceNode node) {
-    StoreClient client = node.getStoreClient();
+    StoreClient client = StoreClient.fromNode(node);
     return new Commits(
         () -> getMonitor(client).blockWriter,
         () ->

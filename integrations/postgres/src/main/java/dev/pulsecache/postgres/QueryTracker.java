@@ -9,7 +9,7 @@ import dev.pulsecache.postgres.ReadPlan.RowSet;
 import dev.pulsecache.postgres.ReadPlan.TableKey;
 import dev.pulsecache.postgres.ReadPlan.Value;
 import dev.pulsecache.protocol.UnsavedReason;
-import dev.pulsecache.runtime.store.ExternalKeys;
+import dev.pulsecache.store.client.ExternalKeys;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;

@@ -5,7 +5,7 @@ import dev.pulsecache.api.CallFuture;
 import dev.pulsecache.api.ServiceException;
 import dev.pulsecache.api.StoreWriter;
 import dev.pulsecache.runtime.call.ExternalReads;
-import dev.pulsecache.runtime.store.StoreClient;
+import dev.pulsecache.store.client.StoreClient;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;

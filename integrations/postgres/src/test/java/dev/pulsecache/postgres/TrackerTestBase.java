@@ -15,6 +15,7 @@ import dev.pulsecache.api.WriteEndpoint;
 import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.store.StoreCluster;
+import dev.pulsecache.store.client.StoreClient;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -201,9 +202,7 @@ abstract class TrackerTestBase {
     long sourceId =
         Long.parseLong(executeSql(connection, "SELECT source_id FROM pulse.installation"));
     StoreWriter store =
-        cluster
-            .getInstance(WRITER)
-            .getStoreClient()
+        StoreClient.fromNode(cluster.getInstance(WRITER))
             .createDetachedStore(StoreCluster.TIMEOUT.toNanos());
     return store.scan(Block.INDEX.getKey(sourceId)).stream().map(Row::value).toList();
   }

@@ -12,7 +12,7 @@ import dev.pulsecache.http.CacheRoutes.ExplainRequest;
 import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.runtime.diagnostics.AwaitedHolder;
 import dev.pulsecache.runtime.diagnostics.CallExplanation;
-import dev.pulsecache.runtime.store.Shard;
+import dev.pulsecache.store.client.Shard;
 import java.io.IOException;
 import java.util.Base64;
 import java.util.HashSet;

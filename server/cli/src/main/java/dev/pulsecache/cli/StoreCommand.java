@@ -14,6 +14,7 @@ import dev.pulsecache.store.BackupManifest;
 import dev.pulsecache.store.Reshard;
 import dev.pulsecache.store.Restore;
 import dev.pulsecache.store.ShardUsage;
+import dev.pulsecache.store.client.StoreClient;
 import dev.pulsecache.transport.ChannelCustomizer;
 import dev.pulsecache.transport.ChannelFactory;
 import dev.pulsecache.transport.EpollLoop;
@@ -111,7 +112,7 @@ final class StoreCommand {
         BackupManifest manifest =
             Restore.restoreBackup(
                 directory,
-                node.getStoreClient().listShardClients(),
+                StoreClient.fromNode(node).listShardClients(),
                 usages,
                 new Restore.Options(mayReplace, partCounts.parseCounts(), mayRepartition));
         System.out.printf(
@@ -154,7 +155,7 @@ final class StoreCommand {
       }
       try (var loop = new EpollLoop("pulse-reshard");
           var node = startClient(loop, config)) {
-        new Reshard(node.getStoreClient().listShardClients(), System.out::println)
+        new Reshard(StoreClient.fromNode(node).listShardClients(), System.out::println)
             .spreadPartitions(shardCount, UsageRoute.fetchUsages(client, shards), declaredCounts);
       }
       resizeLocalStore(shardCount);

@@ -1,8 +1,8 @@
 package dev.pulsecache.store;
 
 import dev.pulsecache.config.InvalidInputException;
-import dev.pulsecache.runtime.store.KeyValue;
-import dev.pulsecache.runtime.store.Shard;
+import dev.pulsecache.store.client.KeyValue;
+import dev.pulsecache.store.client.Shard;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;

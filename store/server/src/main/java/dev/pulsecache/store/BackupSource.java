@@ -1,6 +1,6 @@
 package dev.pulsecache.store;
 
-import dev.pulsecache.runtime.store.KeyValue;
+import dev.pulsecache.store.client.KeyValue;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 

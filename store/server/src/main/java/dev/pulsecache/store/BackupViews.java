@@ -2,7 +2,7 @@ package dev.pulsecache.store;
 
 import dev.pulsecache.protocol.Clock;
 import dev.pulsecache.replication.ReplicatedLog;
-import dev.pulsecache.runtime.store.KeyValue;
+import dev.pulsecache.store.client.KeyValue;
 import dev.pulsecache.transport.IoLoop;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -3,7 +3,7 @@ package dev.pulsecache.store;
 import static java.util.Objects.requireNonNull;
 
 import dev.pulsecache.protocol.Status;
-import dev.pulsecache.runtime.store.WriteId;
+import dev.pulsecache.store.client.WriteId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

@@ -1,9 +1,9 @@
 package dev.pulsecache.store;
 
 import dev.pulsecache.api.CallFuture;
-import dev.pulsecache.runtime.store.KeyValue;
-import dev.pulsecache.runtime.store.ShardClient;
-import dev.pulsecache.runtime.store.WriteOperation;
+import dev.pulsecache.store.client.KeyValue;
+import dev.pulsecache.store.client.ShardClient;
+import dev.pulsecache.store.client.WriteOperation;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,8 +1,8 @@
 package dev.pulsecache.store;
 
 import dev.pulsecache.protocol.OriginRecord;
-import dev.pulsecache.runtime.store.KeyValue;
-import dev.pulsecache.runtime.store.WriteId;
+import dev.pulsecache.store.client.KeyValue;
+import dev.pulsecache.store.client.WriteId;
 import io.netty.buffer.ByteBuf;
 
 /**

@@ -2,7 +2,7 @@ package dev.pulsecache.store;
 
 import dev.pulsecache.protocol.Clock;
 import dev.pulsecache.protocol.Frame;
-import dev.pulsecache.runtime.store.Shard;
+import dev.pulsecache.store.client.Shard;
 import dev.pulsecache.transport.LinkListener;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;

@@ -2,8 +2,8 @@ package dev.pulsecache.store;
 
 import dev.pulsecache.protocol.OriginManager;
 import dev.pulsecache.protocol.WriteBarrier;
-import dev.pulsecache.runtime.store.ExternalKeys;
-import dev.pulsecache.runtime.store.KeyValue;
+import dev.pulsecache.store.client.ExternalKeys;
+import dev.pulsecache.store.client.KeyValue;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

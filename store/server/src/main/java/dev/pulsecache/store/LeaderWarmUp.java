@@ -25,6 +25,7 @@ import dev.pulsecache.runtime.NodeOptions;
 import dev.pulsecache.runtime.ServiceNode;
 import dev.pulsecache.runtime.handler.HostedEndpoint;
 import dev.pulsecache.runtime.handler.Registration;
+import dev.pulsecache.store.client.StoreClient;
 import dev.pulsecache.transport.EpollLoop;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -124,7 +125,7 @@ public final class LeaderWarmUp {
           var call = new CallKey(READ_PAGE.getName(), READ_PAGE.getRequestCodec().encode(page));
           client.invoke(endpoint, call, TIMEOUT_NS, null, read::complete);
           writePage(
-              client.getStoreClient().createDetachedStore(TIMEOUT_NS),
+              StoreClient.fromNode(client).createDetachedStore(TIMEOUT_NS),
               (page + 1) % PAGE_COUNT,
               term);
           read.join();

@@ -1,6 +1,6 @@
 package dev.pulsecache.store;
 
-import dev.pulsecache.runtime.store.FieldCodec;
+import dev.pulsecache.store.client.FieldCodec;
 import java.util.List;
 
 /**

@@ -5,7 +5,8 @@ import static java.util.Objects.requireNonNull;
 import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.runtime.NodeOptions;
 import dev.pulsecache.runtime.ServiceNode;
-import dev.pulsecache.runtime.store.PartitionRange;
+import dev.pulsecache.store.client.PartitionRange;
+import dev.pulsecache.store.client.StoreClient;
 import dev.pulsecache.transport.EpollLoop;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -62,7 +63,8 @@ final class MoveDriver {
         range.shardIndex());
     try (var loop = new EpollLoop("pulse-move-client");
         var client = ServiceNode.startClient(loop, config, clientId, options)) {
-      new RangeMove(context, term, range, client.getStoreClient().listShardClients(), stepListener)
+      new RangeMove(
+              context, term, range, StoreClient.fromNode(client).listShardClients(), stepListener)
           .runAttempt(attemptNumber);
     } catch (RuntimeException e) {
       logger.warn(

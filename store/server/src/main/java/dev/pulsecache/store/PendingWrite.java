@@ -1,8 +1,8 @@
 package dev.pulsecache.store;
 
-import dev.pulsecache.runtime.store.CallExtent;
-import dev.pulsecache.runtime.store.WriteOperation;
-import dev.pulsecache.runtime.store.WriteRequest;
+import dev.pulsecache.store.client.CallExtent;
+import dev.pulsecache.store.client.WriteOperation;
+import dev.pulsecache.store.client.WriteRequest;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

@@ -1,10 +1,10 @@
 package dev.pulsecache.store;
 
 import dev.pulsecache.api.Key;
-import dev.pulsecache.runtime.store.KeyValue;
-import dev.pulsecache.runtime.store.PartitionRange;
-import dev.pulsecache.runtime.store.ShardClient;
-import dev.pulsecache.runtime.store.WriteOperation;
+import dev.pulsecache.store.client.KeyValue;
+import dev.pulsecache.store.client.PartitionRange;
+import dev.pulsecache.store.client.ShardClient;
+import dev.pulsecache.store.client.WriteOperation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;

@@ -8,7 +8,7 @@ import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Frame;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.protocol.UnsavedReason;
-import dev.pulsecache.runtime.store.Shard;
+import dev.pulsecache.store.client.Shard;
 import dev.pulsecache.transport.Link;
 import dev.pulsecache.transport.LinkListener;
 import dev.pulsecache.transport.Transport;

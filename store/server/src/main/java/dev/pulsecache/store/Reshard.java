@@ -1,10 +1,10 @@
 package dev.pulsecache.store;
 
 import dev.pulsecache.api.ServiceException;
-import dev.pulsecache.runtime.store.PartitionMap;
-import dev.pulsecache.runtime.store.PartitionRange;
-import dev.pulsecache.runtime.store.ShardClient;
-import dev.pulsecache.runtime.store.WriteOperation;
+import dev.pulsecache.store.client.PartitionMap;
+import dev.pulsecache.store.client.PartitionRange;
+import dev.pulsecache.store.client.ShardClient;
+import dev.pulsecache.store.client.WriteOperation;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -3,7 +3,7 @@ package dev.pulsecache.store;
 import dev.pulsecache.protocol.OriginRead;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.runtime.ApplicationRegistry;
-import dev.pulsecache.runtime.store.KeyValue;
+import dev.pulsecache.store.client.KeyValue;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.pulsecache.api.Key;
 import dev.pulsecache.protocol.KeyRange;
-import dev.pulsecache.runtime.store.KeyValue;
-import dev.pulsecache.runtime.store.ScanAnswer;
-import dev.pulsecache.runtime.store.ShardClient;
+import dev.pulsecache.store.client.KeyValue;
+import dev.pulsecache.store.client.ScanAnswer;
+import dev.pulsecache.store.client.ShardClient;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Predicate;

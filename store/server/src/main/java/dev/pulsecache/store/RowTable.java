@@ -4,7 +4,7 @@ import static dev.pulsecache.store.StoredValues.unpackValue;
 import static java.util.Objects.requireNonNull;
 
 import dev.pulsecache.protocol.KeyRange;
-import dev.pulsecache.runtime.store.KeyValue;
+import dev.pulsecache.store.client.KeyValue;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

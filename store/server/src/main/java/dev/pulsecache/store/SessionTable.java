@@ -1,7 +1,7 @@
 package dev.pulsecache.store;
 
-import dev.pulsecache.runtime.store.SessionId;
-import dev.pulsecache.runtime.store.WriteId;
+import dev.pulsecache.store.client.SessionId;
+import dev.pulsecache.store.client.WriteId;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -2,7 +2,7 @@ package dev.pulsecache.store;
 
 import dev.pulsecache.protocol.OriginState;
 import dev.pulsecache.replication.StateMachine;
-import dev.pulsecache.runtime.store.KeyValue;
+import dev.pulsecache.store.client.KeyValue;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;

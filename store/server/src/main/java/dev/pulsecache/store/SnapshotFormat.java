@@ -1,7 +1,7 @@
 package dev.pulsecache.store;
 
-import dev.pulsecache.runtime.store.FieldCodec;
-import dev.pulsecache.runtime.store.StoreLimits;
+import dev.pulsecache.store.client.FieldCodec;
+import dev.pulsecache.store.client.StoreLimits;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;

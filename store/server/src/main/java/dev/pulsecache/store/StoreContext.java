@@ -3,7 +3,7 @@ package dev.pulsecache.store;
 import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.protocol.Clock;
 import dev.pulsecache.runtime.ApplicationRegistry;
-import dev.pulsecache.runtime.store.Shard;
+import dev.pulsecache.store.client.Shard;
 import dev.pulsecache.transport.IoLoop;
 
 /** The parts of a replica that outlive its terms. {@code config} is the one it started with. */

@@ -6,7 +6,7 @@ import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Clock;
 import dev.pulsecache.protocol.Frame;
 import dev.pulsecache.protocol.RequestKind;
-import dev.pulsecache.runtime.store.Shard;
+import dev.pulsecache.store.client.Shard;
 import dev.pulsecache.transport.LinkListener;
 import java.util.ArrayList;
 import java.util.List;

@@ -9,6 +9,7 @@ import static dev.pulsecache.store.TestApplication.WRITER;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pulsecache.protocol.Status;
+import dev.pulsecache.store.client.StoreClient;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -73,9 +74,7 @@ class FailoverTest {
   @Test
   void clientWithoutALeaseRetiresItsLinkToAPartitionedLeader() {
     cluster = TestApplication.startCluster(directory, 1, TestApplication.LONG_LEASE);
-    cluster
-        .getInstance(WRITER)
-        .getStoreClient()
+    StoreClient.fromNode(cluster.getInstance(WRITER))
         .createDetachedStore(StoreCluster.TIMEOUT.toNanos())
         .get(TestApplication.COUNTERS.getKey("key"));
 

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
 import dev.pulsecache.api.Key;
-import dev.pulsecache.runtime.store.PartitionMap;
-import dev.pulsecache.runtime.store.PartitionRange;
+import dev.pulsecache.store.client.PartitionMap;
+import dev.pulsecache.store.client.PartitionRange;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

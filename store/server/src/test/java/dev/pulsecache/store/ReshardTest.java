@@ -12,12 +12,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pulsecache.api.ReadEndpoint;
 import dev.pulsecache.config.ReplicaConfig;
-import dev.pulsecache.runtime.store.ExternalKeys;
-import dev.pulsecache.runtime.store.KeyValue;
-import dev.pulsecache.runtime.store.PartitionRange;
-import dev.pulsecache.runtime.store.Shard;
-import dev.pulsecache.runtime.store.ShardClient;
 import dev.pulsecache.store.RangeMove.Step;
+import dev.pulsecache.store.client.ExternalKeys;
+import dev.pulsecache.store.client.KeyValue;
+import dev.pulsecache.store.client.PartitionRange;
+import dev.pulsecache.store.client.Shard;
+import dev.pulsecache.store.client.ShardClient;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -21,7 +21,8 @@ import dev.pulsecache.runtime.ServiceNode;
 import dev.pulsecache.runtime.call.Failures;
 import dev.pulsecache.runtime.handler.HostedEndpoint;
 import dev.pulsecache.runtime.handler.Registration;
-import dev.pulsecache.runtime.store.ShardClient;
+import dev.pulsecache.store.client.ShardClient;
+import dev.pulsecache.store.client.StoreClient;
 import dev.pulsecache.transport.ChannelFactory;
 import dev.pulsecache.transport.EpollLoop;
 import dev.pulsecache.transport.IoLoop;
@@ -148,7 +149,7 @@ public final class StoreCluster implements AutoCloseable {
   }
 
   List<ShardClient> listShardClients(String instanceId) {
-    return getInstance(instanceId).getStoreClient().listShardClients();
+    return StoreClient.fromNode(getInstance(instanceId)).listShardClients();
   }
 
   List<ShardUsage> listUsages() {

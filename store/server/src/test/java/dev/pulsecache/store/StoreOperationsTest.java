@@ -20,7 +20,7 @@ import dev.pulsecache.api.RejectedException;
 import dev.pulsecache.api.Row;
 import dev.pulsecache.api.StoreWriter;
 import dev.pulsecache.api.UpdateFunction;
-import dev.pulsecache.runtime.store.StoreLimits;
+import dev.pulsecache.store.client.StoreLimits;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.nio.file.Path;

@@ -2,12 +2,12 @@ package dev.pulsecache.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pulsecache.runtime.store.CallExtent;
-import dev.pulsecache.runtime.store.KeyValue;
-import dev.pulsecache.runtime.store.SessionId;
-import dev.pulsecache.runtime.store.WriteId;
-import dev.pulsecache.runtime.store.WriteOperation;
-import dev.pulsecache.runtime.store.WriteRequest;
+import dev.pulsecache.store.client.CallExtent;
+import dev.pulsecache.store.client.KeyValue;
+import dev.pulsecache.store.client.SessionId;
+import dev.pulsecache.store.client.WriteId;
+import dev.pulsecache.store.client.WriteOperation;
+import dev.pulsecache.store.client.WriteRequest;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

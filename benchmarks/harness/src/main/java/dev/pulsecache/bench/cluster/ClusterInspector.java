@@ -9,7 +9,7 @@ import dev.pulsecache.config.ShardConfig;
 import dev.pulsecache.http.AdminClient;
 import dev.pulsecache.launcher.ProcessReport;
 import dev.pulsecache.launcher.local.ConcurrentTasks;
-import dev.pulsecache.runtime.store.KeyValue;
+import dev.pulsecache.store.client.KeyValue;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Proxy;

@@ -1,7 +1,0 @@
-/**
- * Internal: the store's wire format and its client. Applications use {@code dev.pulsecache.api}.
- */
-@NullMarked
-package dev.pulsecache.runtime.store;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,125 @@
+package dev.pulsecache.store.client;
+
+import dev.pulsecache.protocol.CallKey;
+import dev.pulsecache.protocol.RequestKind;
+import dev.pulsecache.protocol.Status;
+import dev.pulsecache.runtime.call.Peer;
+import dev.pulsecache.runtime.call.Route;
+import dev.pulsecache.store.client.StoreClient.ShardTarget;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends a call to the shard that owns its partition, through that shard's own route. Event loop
+ * only.
+ *
+ * <p>A call leaves a shard only when that shard names a later owner in its answer. For a write, the
+ * shard has then recorded that answer, so no attempt applies there, and the write can take a new
+ * id.
+ */
+final class PartitionRoute implements Route {
+  private static final long MIN_RETRY_DELAY_NS = 2_000_000;
+  private static final long MAX_RETRY_DELAY_NS = 64_000_000;
+
+  private final StoreClient client;
+  private final Function<Shard, String> endpoint;
+  private final CallExtent extent;
+  private final RequestKind kind;
+  private ShardTarget target;
+  private Route route;
+  private int rangeVersion;
+  private boolean isOwnerListed = true;
+  private long retryDelayNs;
+
+  PartitionRoute(
+      StoreClient client,
+      ShardTarget target,
+      Function<Shard, String> endpoint,
+      CallExtent extent,
+      RequestKind kind) {
+    this.client = client;
+    this.endpoint = endpoint;
+    this.extent = extent;
+    this.kind = kind;
+    this.target = target;
+    this.route = selectShard();
+  }
+
+  private Route selectShard() {
+    if (extent instanceof CallExtent.Partition(int partition, _)) {
+      PartitionRange range = client.getMap().findRange(partition);
+      rangeVersion = range.version();
+      target = client.getTarget(range.shardIndex());
+      isOwnerListed = target.shard().getIndex() == range.shardIndex();
+    }
+    return target.router().createRoute(0, kind);
+  }
+
+  @Override
+  public CallKey prepareAttempt(CallKey key, boolean isEarlierAttemptInDoubt) {
+    byte[] argument = new RoutedArgument(extent, rangeVersion, key.getArgument()).encode();
+    return route.prepareAttempt(
+        new CallKey(endpoint.apply(target.shard()), argument), isEarlierAttemptInDoubt);
+  }
+
+  @Override
+  public long handleFailedResponse(Peer peer, Status status, byte[] body) {
+    long delayNs = route.handleFailedResponse(peer, status, body);
+    if (status != Status.WRONG_SHARD) {
+      return delayNs;
+    }
+    if (body.length > 0) {
+      List<PartitionRange> ranges = PartitionRange.decodeList(body);
+      client.mergeRanges(ranges);
+      if (ranges.stream().anyMatch(this::isRedirect)) {
+        route.handleCompletion();
+        route = selectShard();
+        return 0;
+      }
+      if (!isOwnerListed
+          || (extent instanceof CallExtent.WholeShard(long ownershipHash)
+              && ownershipHash != client.getMap().getOwnershipHash(target.shard().getIndex()))) {
+        return NO_RETRY;
+      }
+    }
+    retryDelayNs = Math.clamp(2 * retryDelayNs, MIN_RETRY_DELAY_NS, MAX_RETRY_DELAY_NS);
+    return retryDelayNs;
+  }
+
+  private boolean isRedirect(PartitionRange range) {
+    return extent instanceof CallExtent.Partition(int partition, _)
+        && range.contains(partition)
+        && range.version() > rangeVersion;
+  }
+
+  @Override
+  public boolean tryDeferAttempt(DeferredCall call) {
+    return route.tryDeferAttempt(call);
+  }
+
+  @Override
+  public @Nullable Peer selectPeer() {
+    return route.selectPeer();
+  }
+
+  @Override
+  public long handleLinkFailure(Peer peer, boolean wasSent) {
+    return route.handleLinkFailure(peer, wasSent);
+  }
+
+  @Override
+  public boolean shouldRetryStalled(Peer peer) {
+    return route.shouldRetryStalled(peer);
+  }
+
+  @Override
+  public void handleAnswer(Peer peer) {
+    route.handleAnswer(peer);
+  }
+
+  @Override
+  public void handleCompletion() {
+    route.handleCompletion();
+  }
+}

@@ -1,0 +1,26 @@
+package dev.pulsecache.store.client;
+
+import java.util.List;
+
+/**
+ * The answer to a {@link ScanRequest}.
+ *
+ * @param isTruncated whether the scan stopped at the last row, and did not read the rest of its
+ *     range
+ */
+public record ScanAnswer(List<KeyValue> rows, boolean isTruncated) {
+  public static ScanAnswer decode(byte[] message) {
+    return FieldCodec.decodeMessage(
+        message,
+        input ->
+            new ScanAnswer(FieldCodec.readList(input, KeyValue::readFrom), input.readBoolean()));
+  }
+
+  public byte[] encode() {
+    return FieldCodec.encodeMessage(
+        output -> {
+          FieldCodec.writeList(output, rows, KeyValue::writeTo);
+          output.writeBoolean(isTruncated);
+        });
+  }
+}

@@ -1,0 +1,232 @@
+package dev.pulsecache.store.client;
+
+import dev.pulsecache.api.Batch;
+import dev.pulsecache.api.CallFuture;
+import dev.pulsecache.api.Codec;
+import dev.pulsecache.api.Key;
+import dev.pulsecache.api.Page;
+import dev.pulsecache.api.Row;
+import dev.pulsecache.api.Scan;
+import dev.pulsecache.api.ServiceException;
+import dev.pulsecache.api.StoreWriter;
+import dev.pulsecache.api.Table;
+import dev.pulsecache.api.UpdateFunction;
+import dev.pulsecache.api.internal.JsonCodec;
+import dev.pulsecache.api.internal.RowSchema;
+import dev.pulsecache.runtime.call.CallScope;
+import dev.pulsecache.runtime.call.ResponseDecoder;
+import dev.pulsecache.store.client.StoreClient.ShardTarget;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Translates one handler run's store operations into calls of its scope. Thread-safe. */
+final class ScopedStore implements StoreWriter {
+
+  final StoreClient client;
+
+  private final CallScope scope;
+
+  ScopedStore(StoreClient client, CallScope scope) {
+    this.client = client;
+    this.scope = scope;
+  }
+
+  @Override
+  public <V> CallFuture<Optional<V>> getAsync(Key<V> key) {
+    return startGet(key, key.getTable().getCodec());
+  }
+
+  private <V> CallFuture<Optional<V>> startGet(Key<?> key, Codec<V> codec) {
+    byte[] bytes = key.toBytes();
+    CallExtent.Partition extent = computeExtent(key.getTable(), bytes);
+    ShardTarget target = findTarget(extent);
+    return scope.startRead(
+        target.get(),
+        target.shard().createGetCall(bytes),
+        extent.encode(),
+        new ValueDecoder<>(codec));
+  }
+
+  private CallExtent.Partition computeExtent(Table<?> table, byte[] key) {
+    int partCount = table.getPartitionPartCount();
+    return new CallExtent.Partition(client.getMap().computePartition(key, partCount), partCount);
+  }
+
+  private ShardTarget findTarget(CallExtent.Partition extent) {
+    return client.getTarget(client.getMap().findRange(extent.partition()).shardIndex());
+  }
+
+  @Override
+  public <V> List<Optional<V>> getAll(Collection<Key<V>> keys) {
+    return scope.joinAll(keys.stream().map(this::getAsync).toList());
+  }
+
+  @Override
+  public <V> CallFuture<List<Row<V>>> scanAsync(Key<V> prefix) {
+    CallFuture<Page<V>> page = startScans(prefix, Scans.createRequest(prefix));
+    return () -> page.join().rows();
+  }
+
+  @Override
+  public <V> CallFuture<Page<V>> scanPageAsync(Scan<V> scan) {
+    return startScans(scan.prefix(), Scans.createRequest(scan));
+  }
+
+  private <V> CallFuture<Page<V>> startScans(Key<V> prefix, ScanRequest request) {
+    if (!prefix.isWithinOnePartition()) {
+      CallFuture<List<ScanAnswer>> answers = startShardScans(request);
+      return () -> Scans.mergeAnswers(prefix, request, answers.join());
+    }
+    CallExtent.Partition extent = computeExtent(prefix.getTable(), prefix.toBytes());
+    CallFuture<ScanAnswer> answer = startScan(findTarget(extent), extent, request);
+    return () -> Scans.mergeAnswers(prefix, request, scope.joinAll(List.of(answer)));
+  }
+
+  /**
+   * Each shard answers only if it owns exactly what one version of the map says, so the answers
+   * cover every partition once. Otherwise the map is corrected, and all scans start again.
+   */
+  private CallFuture<List<ScanAnswer>> startShardScans(ScanRequest request) {
+    PartitionMap map = client.getMap();
+    List<CallFuture<ScanAnswer>> answers = new ArrayList<>();
+    for (int shardIndex : map.listOwners()) {
+      long hash = map.getOwnershipHash(shardIndex);
+      answers.add(
+          startScan(
+              client.getTarget(shardIndex),
+              new CallExtent.WholeShard(hash),
+              request.withOwnershipHash(hash)));
+    }
+    return () -> {
+      try {
+        return scope.joinAll(answers);
+      } catch (ServiceException e) {
+        if (map.equals(client.getMap())) {
+          throw e;
+        }
+        return startShardScans(request).join();
+      }
+    };
+  }
+
+  CallFuture<ScanAnswer> startScan(ShardTarget target, CallExtent extent, ScanRequest request) {
+    return scope.startRead(
+        target.scan(), target.shard().createScanCall(request), extent.encode(), ScanAnswer::decode);
+  }
+
+  @Override
+  public <V, A, R> CallFuture<R> updateAsync(
+      Key<V> key, UpdateFunction<V, A, R> function, A argument) {
+    var operand = new KeyValue(key.toBytes(), function.argumentCodec().encode(argument));
+    return startWrite(
+        key,
+        List.of(new WriteOperation.Apply(operand, function.name())),
+        Map.of(),
+        function.resultCodec()::decode);
+  }
+
+  @Override
+  public CallFuture<Boolean> commitAsync(Batch batch) {
+    List<Batch.Operation> operations = batch.getOperations();
+    if (operations.isEmpty()) {
+      return () -> true;
+    }
+    CallFuture<Boolean> attempt = startCommit(operations);
+    if (operations.stream().noneMatch(ConditionalCommit::expectsValue)) {
+      return attempt;
+    }
+    var commit = new ConditionalCommit(this, operations, attempt);
+    scope.addDeferredCall(commit::finish);
+    return commit;
+  }
+
+  CallFuture<Boolean> startCommit(List<Batch.Operation> operations) {
+    Key<?> firstKey = operations.getFirst().key();
+    Map<String, Integer> partCounts = new HashMap<>();
+    for (Batch.Operation operation : operations) {
+      Table<?> table = operation.key().getTable();
+      if (!table.getName().equals(firstKey.getTable().getName())) {
+        partCounts.put(table.getName(), table.getPartitionPartCount());
+      }
+    }
+    return startWrite(
+        firstKey,
+        operations.stream().map(ScopedStore::encodeOperation).toList(),
+        partCounts,
+        new CommitDecoder());
+  }
+
+  /** Returns the stored bytes of each key. */
+  List<Optional<byte[]>> getAllEncoded(List<? extends Key<?>> keys) {
+    return scope.joinAll(keys.stream().map(key -> startGet(key, Codec.bytes())).toList());
+  }
+
+  private <R> CallFuture<R> startWrite(
+      Key<?> key,
+      List<WriteOperation> operations,
+      Map<String, Integer> partCounts,
+      ResponseDecoder<R> decoder) {
+    CallExtent.Partition extent = computeExtent(key.getTable(), key.toBytes());
+    ShardTarget target = findTarget(extent);
+    return scope.startWrite(
+        target.write(),
+        target.shard().createWriteCall(operations, partCounts),
+        extent.encode(),
+        decoder);
+  }
+
+  CallFuture<Boolean> startUncheckedCommit(ShardTarget target, List<WriteOperation> operations) {
+    return scope.startWrite(
+        target.write(),
+        target.shard().createWriteCall(operations, Map.of()),
+        new CallExtent.Unchecked().encode(),
+        new CommitDecoder());
+  }
+
+  private static WriteOperation encodeOperation(Batch.Operation operation) {
+    byte[] key = operation.key().toBytes();
+    return switch (operation) {
+      case Batch.Expect expect -> new WriteOperation.Expect(new KeyValue(key, expect.value()));
+      case Batch.Put put -> {
+        RowSchema schema = JsonCodec.findSchema(put.key().getTable().getCodec());
+        yield new WriteOperation.Put(
+            new KeyValue(key, put.value()), schema == null ? null : schema.toString());
+      }
+      case Batch.Apply apply ->
+          new WriteOperation.Apply(new KeyValue(key, apply.argument()), apply.functionName());
+    };
+  }
+
+  private record ValueDecoder<V>(Codec<V> codec) implements ResponseDecoder<Optional<V>> {
+    @Override
+    public Optional<V> decode(byte[] body) {
+      return Optional.of(codec.decode(body));
+    }
+
+    @Override
+    public Optional<V> decodeNotFound(byte[] body) {
+      return Optional.empty();
+    }
+
+    @Override
+    public boolean isShareable(Optional<V> value) {
+      return value.map(codec::isShareable).orElse(true);
+    }
+  }
+
+  private record CommitDecoder() implements ResponseDecoder<Boolean> {
+    @Override
+    public Boolean decode(byte[] body) {
+      return true;
+    }
+
+    @Override
+    public Boolean decodeNotFound(byte[] body) {
+      return false;
+    }
+  }
+}

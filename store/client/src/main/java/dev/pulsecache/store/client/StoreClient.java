@@ -1,0 +1,133 @@
+package dev.pulsecache.store.client;
+
+import dev.pulsecache.api.ReadContext;
+import dev.pulsecache.api.StoreWriter;
+import dev.pulsecache.config.ShardConfig;
+import dev.pulsecache.config.StoreConfig;
+import dev.pulsecache.protocol.Clock;
+import dev.pulsecache.runtime.NodeStore;
+import dev.pulsecache.runtime.NodeStoreFactory;
+import dev.pulsecache.runtime.ServiceNode;
+import dev.pulsecache.runtime.call.CallPolicy;
+import dev.pulsecache.runtime.call.CallScope;
+import dev.pulsecache.runtime.call.Callee;
+import dev.pulsecache.runtime.call.Caller;
+import dev.pulsecache.runtime.call.ExternalReads;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
+
+/** One instance's client of the store. Thread-safe unless a method says otherwise. */
+public final class StoreClient implements NodeStore {
+
+  private final Caller caller;
+  private final Clock clock;
+  private final int initialShardCount;
+
+  /** Includes shards that have left the cluster file, to which calls may still be in flight. */
+  private final List<ShardTarget> targets = new CopyOnWriteArrayList<>();
+
+  private volatile int listedShardCount;
+  private volatile PartitionMap map;
+
+  /** The callees of one shard. */
+  record ShardTarget(Shard shard, ShardRouter router, Callee get, Callee scan, Callee write) {}
+
+  /** Gives every {@link ServiceNode} a client. */
+  public static final class Provider implements NodeStoreFactory {
+    @Override
+    public NodeStore create(Caller caller, Clock clock, StoreConfig config) {
+      return new StoreClient(caller, clock, config);
+    }
+  }
+
+  private StoreClient(Caller caller, Clock clock, StoreConfig config) {
+    this.caller = caller;
+    this.clock = clock;
+    this.initialShardCount = config.initialShardCount();
+    this.map = PartitionMap.createInitial(initialShardCount);
+    updateConfig(config);
+  }
+
+  private ShardTarget createTarget(ShardConfig config) {
+    var shard = new Shard(config.index(), initialShardCount);
+    return new ShardTarget(
+        shard,
+        new ShardRouter(caller, clock, shard, config.replicas()),
+        addCallee(shard, Shard::getValueEndpoint),
+        addCallee(shard, Shard::getScanEndpoint),
+        addCallee(shard, Shard::getWriteEndpoint));
+  }
+
+  private Callee addCallee(Shard shard, Function<Shard, String> endpoint) {
+    return caller.addCallee(
+        endpoint.apply(shard),
+        (routingHash, kind) ->
+            new PartitionRoute(
+                this,
+                targets.get(shard.getIndex()),
+                endpoint,
+                CallExtent.decode(routingHash),
+                kind));
+  }
+
+  @Override
+  public StoreWriter createStore(CallScope scope) {
+    if (targets.isEmpty()) {
+      throw new IllegalStateException("the cluster has no store; set store.shards");
+    }
+    return new ScopedStore(this, scope);
+  }
+
+  public static StoreClient fromNode(ServiceNode node) {
+    return (StoreClient) node.getStore();
+  }
+
+  /** Returns the client of the instance that runs the handler of {@code context}. */
+  public static StoreClient fromContext(ReadContext context) {
+    return ((ScopedStore) context.getStore()).client;
+  }
+
+  public ExternalReads getExternalReads() {
+    return caller.getExternalReads();
+  }
+
+  /** Returns an uncached store for work outside a handler. Its calls share one deadline. */
+  public StoreWriter createDetachedStore(long timeoutNs) {
+    var policy = CallPolicy.createDetached(clock.getMonotonicNs() + timeoutNs);
+    return createStore(new CallScope(caller, null, policy));
+  }
+
+  @Override
+  public void updateConfig(StoreConfig config) {
+    for (ShardConfig shard : config.shards()) {
+      if (shard.index() < targets.size()) {
+        targets.get(shard.index()).router().updateReplicas(shard.replicas());
+      } else {
+        targets.add(createTarget(shard));
+      }
+    }
+    listedShardCount = config.shards().size();
+  }
+
+  public List<ShardClient> listShardClients() {
+    return targets.stream()
+        .limit(listedShardCount)
+        .map(target -> new ShardClient(this, target))
+        .toList();
+  }
+
+  PartitionMap getMap() {
+    return map;
+  }
+
+  /** Event loop only. */
+  void mergeRanges(List<PartitionRange> ranges) {
+    map = getMap().mergeRanges(ranges);
+  }
+
+  /** Shard 0, which learns of every move, redirects the calls for a shard that was removed. */
+  ShardTarget getTarget(int shardIndex) {
+    return targets.get(shardIndex < listedShardCount ? shardIndex : 0);
+  }
+}

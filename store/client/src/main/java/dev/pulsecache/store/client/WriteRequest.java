@@ -1,0 +1,79 @@
+package dev.pulsecache.store.client;
+
+import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The argument of a call to a shard's write endpoint: operations that apply in order, atomically.
+ *
+ * <p>The response is {@code OK} with the result of the last update function if the write applied,
+ * and {@code NOT_FOUND} if an expectation did not hold.
+ *
+ * @param partCounts the partition part count of each table other than that of the first operation
+ */
+public record WriteRequest(
+    WriteId id, List<WriteOperation> operations, Map<String, Integer> partCounts) {
+  public WriteRequest(WriteId id, List<WriteOperation> operations) {
+    this(id, operations, Map.of());
+  }
+
+  public WriteRequest {
+    checkOperationCount(operations);
+  }
+
+  public static WriteRequest decode(byte[] message) {
+    return FieldCodec.decodeMessage(
+        message,
+        input -> {
+          List<String> schemas = new ArrayList<>();
+          List<WriteOperation> operations =
+              FieldCodec.readList(input, _ -> WriteOperation.readFrom(input, schemas));
+          Map<String, Integer> partCounts = new HashMap<>();
+          while (input.readableBytes() > WriteId.ENCODED_BYTES) {
+            partCounts.put(FieldCodec.readString(input), input.readInt());
+          }
+          return new WriteRequest(WriteId.readFrom(input), operations, partCounts);
+        });
+  }
+
+  /** Encodes all but the id, which is assigned later, on the event loop. */
+  static byte[] encodeOperations(List<WriteOperation> operations, Map<String, Integer> partCounts) {
+    checkOperationCount(operations);
+    List<String> schemas = new ArrayList<>();
+    byte[] message =
+        FieldCodec.encodeMessage(
+            output -> {
+              FieldCodec.writeList(
+                  output, operations, (operation, _) -> operation.writeTo(output, schemas));
+              partCounts.forEach(
+                  (table, partCount) -> {
+                    FieldCodec.writeString(output, table);
+                    output.writeInt(partCount);
+                  });
+            });
+    StoreLimits.checkSize(
+        "write length in bytes",
+        (long) message.length + WriteId.ENCODED_BYTES,
+        StoreLimits.MAX_WRITE_BYTES);
+    return message;
+  }
+
+  static byte[] appendId(byte[] encodedOperations, WriteId id) {
+    byte[] message =
+        Arrays.copyOf(encodedOperations, encodedOperations.length + WriteId.ENCODED_BYTES);
+    id.writeTo(Unpooled.wrappedBuffer(message).writerIndex(encodedOperations.length));
+    return message;
+  }
+
+  private static void checkOperationCount(List<WriteOperation> operations) {
+    if (operations.isEmpty()) {
+      throw new IllegalArgumentException("write has no operations");
+    }
+    StoreLimits.checkSize(
+        "batch operation count", operations.size(), StoreLimits.MAX_BATCH_OPERATIONS);
+  }
+}
