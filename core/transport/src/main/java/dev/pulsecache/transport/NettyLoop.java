@@ -8,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,10 @@ final class NettyLoop extends SingleThreadIoEventLoop {
   private final Queue<PreemptibleTask> preemptibleTasks = new ArrayDeque<>();
   private @Nullable PreemptibleTask currentTask;
   private boolean isTerminating;
+  private long eventCount;
+  private long windowStartNs = System.nanoTime();
+  private long eventGapNs = Integer.MAX_VALUE;
+  private long lastPollNs = windowStartNs;
 
   /**
    * Creates the loop.
@@ -66,7 +71,10 @@ final class NettyLoop extends SingleThreadIoEventLoop {
   protected void run() {
     owner = Thread.currentThread();
     while (preemptibleTasks.isEmpty() && !isShuttingDown()) {
-      runIo();
+      if (!hasTasks()) {
+        delayPoll();
+      }
+      eventCount += runIo();
       runAllTasks(TASK_QUANTUM_NS);
       iterationFinisher.run();
     }
@@ -76,6 +84,25 @@ final class NettyLoop extends SingleThreadIoEventLoop {
     isTerminating = true;
     execute(() -> {}); // Keeps the next poll from blocking.
     super.run();
+  }
+
+  private void delayPoll() {
+    int intervalNs = Experiments.getValue(Experiments.POLL_INTERVAL_NS, 0);
+    if (intervalNs == 0) {
+      return;
+    }
+    long nowNs = System.nanoTime();
+    if (nowNs - windowStartNs > 20_000_000) {
+      eventGapNs = (nowNs - windowStartNs) / Math.max(1, eventCount);
+      windowStartNs = nowNs;
+      eventCount = 0;
+    }
+    long delayNs = lastPollNs + intervalNs - nowNs;
+    if (delayNs > eventGapNs * 3 / 2 && delayNs > 60_000) {
+      LockSupport.parkNanos(delayNs);
+      nowNs = System.nanoTime();
+    }
+    lastPollNs = nowNs;
   }
 
   private void runWatchdog() {
@@ -116,8 +143,10 @@ final class NettyLoop extends SingleThreadIoEventLoop {
     private void runIteration() {
       if (!preemptibleTasks.isEmpty()) {
         execute(() -> {}); // Keeps the next poll from blocking.
+      } else if (!hasTasks()) {
+        delayPoll();
       }
-      runIo();
+      eventCount += runIo();
       runAllTasks(TASK_QUANTUM_NS);
       while (!preemptibleTasks.isEmpty()) {
         runPreemptibleTask(preemptibleTasks.remove());

@@ -9,6 +9,7 @@ import dev.pulsecache.protocol.WriteBarrier;
 import dev.pulsecache.runtime.call.TraceSpan;
 import dev.pulsecache.store.client.KeyValue;
 import dev.pulsecache.store.client.WriteId;
+import dev.pulsecache.transport.Experiments;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -218,7 +219,9 @@ final class WritePipeline {
       context.loop().schedule(() -> isTimerScheduled = false, nextEntryNs - proposedNs);
       return;
     }
-    nextEntryNs = proposedNs + MIN_ENTRY_INTERVAL_NS;
+    nextEntryNs =
+        proposedNs
+            + Experiments.getValue(Experiments.ENTRY_INTERVAL_NS, (int) MIN_ENTRY_INTERVAL_NS);
     List<WriteBatch> batches = new ArrayList<>();
     List<Command> commands = new ArrayList<>();
     for (long entryBytes = 0; entryBytes < TARGET_BYTES && !readyBatches.isEmpty(); ) {
