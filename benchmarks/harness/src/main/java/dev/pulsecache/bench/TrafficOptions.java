@@ -44,7 +44,7 @@ public final class TrafficOptions {
       names = "--balancer",
       paramLabel = "POLICY",
       description =
-          "random (default), or affinity: by consistent hash of each request's first argument.")
+          "random (default); least-requests: the less busy of two random gateways; or affinity: by consistent hash of each request's first argument.")
   Balancing balancing = Balancing.RANDOM;
 
   public Balancing getBalancing() {

@@ -3,13 +3,16 @@ package dev.pulsecache.scale;
 import static java.util.Objects.requireNonNull;
 
 import dev.pulsecache.bench.load.ArrivalSchedule;
+import dev.pulsecache.bench.load.Balancing;
 import dev.pulsecache.bench.load.Failure;
+import dev.pulsecache.bench.load.GatewaySelector;
 import dev.pulsecache.bench.load.LoadStatistics;
 import dev.pulsecache.bench.service.CallResult;
 import dev.pulsecache.bench.service.JsonResultCodec;
 import dev.pulsecache.checker.history.Event;
 import dev.pulsecache.checker.history.Invocation;
 import dev.pulsecache.checker.history.Recorder;
+import dev.pulsecache.config.Address;
 import dev.pulsecache.inmemory.HostCapacity;
 import dev.pulsecache.inmemory.InMemoryProcess;
 import dev.pulsecache.protocol.CallKey;
@@ -30,9 +33,8 @@ import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A load generator behind a load balancer, which is random or hashes the first argument. It sends
- * every n-th arrival of each stream, with its retries and follow-ups. Confined to its loop, and to
- * the driver.
+ * A load generator with its own load balancer. It sends every n-th arrival of each stream, with its
+ * retries and follow-ups. Confined to its loop, and to the driver.
  */
 final class LoadClient {
   private static final long TIMEOUT_CHECK_INTERVAL_NS = 20_000_000;
@@ -47,7 +49,7 @@ final class LoadClient {
   private final SimulatedCluster cluster;
   private final ScaledWorkload scaled;
   private final InMemoryProcess process;
-  private final boolean hasAffinity;
+  private final GatewaySelector selector;
   private final int clientIndex;
   private final int clientCount;
   private final @Nullable Recorder recorder;
@@ -70,11 +72,11 @@ final class LoadClient {
       ScaledWorkload scaled,
       int clientIndex,
       int clientCount,
-      boolean hasAffinity,
+      Balancing balancing,
       LoadStatistics statistics,
       @Nullable Recorder recorder) {
     this.statistics = statistics;
-    this.hasAffinity = hasAffinity;
+    this.selector = new GatewaySelector(balancing);
     this.cluster = cluster;
     this.scaled = scaled;
     this.process =
@@ -129,7 +131,7 @@ final class LoadClient {
       int streamIndex,
       List<StreamSpec.Request> specs,
       Bindings bindings,
-      @Nullable Node previousGateway) {
+      @Nullable Address previousGateway) {
     StreamSpec.Request spec = specs.getFirst();
     var invocation =
         new Invocation(spec.endpoint(), Expression.evaluateAll(spec.arguments(), bindings));
@@ -147,28 +149,15 @@ final class LoadClient {
         previousGateway);
   }
 
-  private void sendAttempt(Request request, int retryCount, @Nullable Node previousGateway) {
+  private void sendAttempt(Request request, int retryCount, @Nullable Address previousGateway) {
+    selector.setCandidates(cluster.getHealthyGateways());
     var attempt =
-        new Attempt(request, retryCount, selectGateway(request.invocation, previousGateway));
+        new Attempt(
+            request,
+            retryCount,
+            selector.acquireGateway(request.invocation, previousGateway, process.getRandom()));
     attempts.add(attempt);
     process.sendMessage(attempt.gateway.process, attempt::handleAtGateway);
-  }
-
-  /** A stopped gateway refuses the connection, and a follow-up goes through another gateway. */
-  private Node selectGateway(Invocation invocation, @Nullable Node previousGateway) {
-    List<Node> gateways = cluster.getHealthyGateways();
-    int firstIndex =
-        hasAffinity && invocation.arguments().size() > 0
-            ? new SplittableRandom(invocation.arguments().get(0).hashCode())
-                .nextInt(gateways.size())
-            : process.getRandom().nextInt(gateways.size());
-    for (int offset = 0; offset < gateways.size(); offset++) {
-      Node gateway = gateways.get((firstIndex + offset) % gateways.size());
-      if (!gateway.equals(previousGateway) && !gateway.process.isStopped()) {
-        return gateway;
-      }
-    }
-    return gateways.get(firstIndex);
   }
 
   private void failOverdueAttempts() {
@@ -188,13 +177,15 @@ final class LoadClient {
   private final class Attempt {
     final Request request;
     final int retryCount;
+    final Address address;
     final Node gateway;
     final long sentNs = getTimeNs();
 
-    Attempt(Request request, int retryCount, Node gateway) {
+    Attempt(Request request, int retryCount, Address address) {
       this.request = request;
       this.retryCount = retryCount;
-      this.gateway = gateway;
+      this.address = address;
+      this.gateway = cluster.getGateway(address);
     }
 
     /** Does what the HTTP gateway does, on its loop. */
@@ -232,8 +223,16 @@ final class LoadClient {
           });
     }
 
+    private boolean tryComplete() {
+      boolean wasOutstanding = attempts.remove(this);
+      if (wasOutstanding) {
+        selector.releaseGateway(address);
+      }
+      return wasOutstanding;
+    }
+
     void handleFailure(Failure failure) {
-      if (!attempts.remove(this)) {
+      if (!tryComplete()) {
         return;
       }
       boolean isWrite = request.invocation.endpoint().isWrite();
@@ -242,7 +241,7 @@ final class LoadClient {
         process
             .getLoop()
             .schedule(
-                () -> sendAttempt(request, retryCount + 1, gateway),
+                () -> sendAttempt(request, retryCount + 1, address),
                 settings.retryDelay().toNanos());
       } else {
         request.measurement.recordFailure(failure);
@@ -253,7 +252,7 @@ final class LoadClient {
     }
 
     private void handleReply(byte[] body) {
-      if (!attempts.remove(this)) {
+      if (!tryComplete()) {
         return;
       }
       // The due time is in the schedule, and the latency is not shortened.
@@ -270,7 +269,7 @@ final class LoadClient {
         process
             .getLoop()
             .schedule(
-                () -> startRequest(request.streamIndex, specs, request.bindings, gateway),
+                () -> startRequest(request.streamIndex, specs, request.bindings, address),
                 specs.getFirst().delay().toNanos());
       }
     }

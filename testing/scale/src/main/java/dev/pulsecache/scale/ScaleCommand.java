@@ -2,6 +2,7 @@ package dev.pulsecache.scale;
 
 import dev.pulsecache.bench.WorkloadOptions;
 import dev.pulsecache.bench.cluster.WorkloadDeployment;
+import dev.pulsecache.bench.load.Balancing;
 import dev.pulsecache.bench.multihost.LoadEstimator;
 import dev.pulsecache.bench.process.BenchmarkMode;
 import dev.pulsecache.bench.report.ObjectiveOutcome;
@@ -109,9 +110,10 @@ public final class ScaleCommand implements Callable<Integer> {
   boolean isCacheOff;
 
   @Option(
-      names = "--affinity",
-      description = "Balances by a hash of the first argument, not at random.")
-  boolean hasAffinity;
+      names = "--balancer",
+      paramLabel = "POLICY",
+      description = "As in pulse bench: ${COMPLETION-CANDIDATES}.")
+  Balancing balancing = Balancing.RANDOM;
 
   @Option(
       names = "--round-trip-ms",
@@ -257,7 +259,7 @@ public final class ScaleCommand implements Callable<Integer> {
               LoadEstimator.estimateLoad(scaled.file(), !isCacheOff),
               capacities);
       return new ScaleRun(scaled, cluster, history, meterNames, System.out::println)
-          .runWorkload(seed, hasAffinity, Duration.ofSeconds(idleS));
+          .runWorkload(seed, balancing, Duration.ofSeconds(idleS));
     }
   }
 

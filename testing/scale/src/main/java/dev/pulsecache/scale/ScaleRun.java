@@ -2,6 +2,7 @@ package dev.pulsecache.scale;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.pulsecache.bench.load.Balancing;
 import dev.pulsecache.bench.load.LoadStatistics;
 import dev.pulsecache.bench.load.ObjectiveStatistics;
 import dev.pulsecache.bench.load.RequestStatistics;
@@ -56,7 +57,7 @@ final class ScaleRun {
     this.statistics = new LoadStatistics(cluster.workload.objectives());
   }
 
-  ScaleReport runWorkload(long seed, boolean hasAffinity, Duration idleDuration) {
+  ScaleReport runWorkload(long seed, Balancing balancing, Duration idleDuration) {
     Workload workload = cluster.workload;
     int processCount = cluster.getNodes().size();
     sampler.runAndSample(START_UP_NS);
@@ -67,7 +68,7 @@ final class ScaleRun {
               scaled,
               index,
               CLIENT_COUNT,
-              hasAffinity,
+              balancing,
               statistics,
               history == null ? null : history.createRecorder()));
     }

@@ -28,6 +28,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,12 +56,13 @@ final class SimulatedCluster {
   private final Int2ObjectMap<Node> nodesByProcessIndex = new Int2ObjectLinkedOpenHashMap<>();
 
   private final Map<String, Node> nodesById = new LinkedHashMap<>();
+  private final Map<Address, Node> nodesByAddress = new HashMap<>();
   private final InMemoryLogFactory logFactory = new InMemoryLogFactory();
   private final Map<String, SimulatedHost> hostsByName = new LinkedHashMap<>();
   private final Map<String, SimulatedHost> hostsByDescription = new TreeMap<>();
   private ClusterFile file;
   private int stoppedCount;
-  private List<Node> healthyGateways = List.of();
+  private List<Address> healthyGateways = List.of();
   private int nextAddedPort = FIRST_ADDED_PORT;
 
   /**
@@ -145,8 +147,13 @@ final class SimulatedCluster {
   }
 
   /** Returns the load balancer's candidates. Any loop may call it. */
-  List<Node> getHealthyGateways() {
+  List<Address> getHealthyGateways() {
     return healthyGateways;
+  }
+
+  /** Any loop may call it. */
+  Node getGateway(Address linkAddress) {
+    return requireNonNull(nodesByAddress.get(linkAddress));
   }
 
   private void probeGateways() {
@@ -162,7 +169,9 @@ final class SimulatedCluster {
                         && node.process.isRunning()
                         && requireNonNull(node.service).isReady())
             .toList();
-    healthyGateways = healthy.isEmpty() ? gateways : healthy;
+    healthyGateways =
+        (healthy.isEmpty() ? gateways : healthy)
+            .stream().map(node -> node.config.linkAddress()).toList();
   }
 
   void startNode(ProcessConfig config) {
@@ -178,6 +187,7 @@ final class SimulatedCluster {
     var node = new Node(config, process, this);
     nodesByProcessIndex.put(process.getIndex(), node);
     nodesById.put(config.id(), node);
+    nodesByAddress.put(config.linkAddress(), node);
     var registry =
         ApplicationRegistry.load(
             target -> WorkloadApplication.registerWorkload(target, workload, schema, node),
@@ -210,6 +220,7 @@ final class SimulatedCluster {
   void stopNode(Node node) {
     node.process.stop();
     stoppedCount++;
+    probeGateways(); // A stopped gateway refuses connections, so no request waits for a probe.
   }
 
   /** Returns the number of calls to {@link #stopNode}. Any loop may call it. */

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,12 +91,15 @@ final class GatewayClient {
     if (++attempt.connectFailureCount == MAX_CONNECT_FAILURE_COUNT) {
       failAttempt(attempt, Failure.NOT_SENT);
     } else {
+      balancer.selector.releaseGateway(gateway);
       dispatchAttempt(attempt, gateway);
     }
   }
 
   private void dispatchAttempt(Attempt attempt, @Nullable Address excludedGateway) {
-    Address gateway = balancer.chooseGateway(attempt.invocation, excludedGateway);
+    Address gateway =
+        balancer.selector.acquireGateway(
+            attempt.invocation, excludedGateway, ThreadLocalRandom.current());
     attempt.request = new GatewayRequest(this, attempt, gateway);
     pools.computeIfAbsent(gateway, this::createPool).sendRequest(attempt.request);
   }
@@ -112,7 +116,11 @@ final class GatewayClient {
   }
 
   private boolean markComplete(Attempt attempt) {
-    return incompleteAttempts.remove(attempt);
+    boolean wasIncomplete = incompleteAttempts.remove(attempt);
+    if (wasIncomplete) {
+      balancer.selector.releaseGateway(requireNonNull(attempt.request).gateway);
+    }
+    return wasIncomplete;
   }
 
   private void expireAttempts() {

@@ -17,9 +17,10 @@ import org.jspecify.annotations.Nullable;
 
 /** An {@link Attempt} as an HTTP request to one gateway. */
 final class GatewayRequest extends PooledRequest {
+  final Address gateway;
+
   private final GatewayClient client;
   private final Attempt attempt;
-  private final Address gateway;
 
   GatewayRequest(GatewayClient client, Attempt attempt, Address gateway) {
     this.client = client;

@@ -344,7 +344,9 @@ public final class TextReport {
   /** Returns the mode, and the balancer unless it is the default. */
   static String describeMode(BenchReport report) {
     return report.mode()
-        + (Balancing.AFFINITY.toString().equals(report.balancer()) ? " with affinity" : "");
+        + (report.balancer() == null || Balancing.RANDOM.toString().equals(report.balancer())
+            ? ""
+            : " with " + report.balancer());
   }
 
   private static String formatHighest(Map<String, Double> values) {

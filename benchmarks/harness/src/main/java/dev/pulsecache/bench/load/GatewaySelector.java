@@ -1,0 +1,81 @@
+package dev.pulsecache.bench.load;
+
+import dev.pulsecache.checker.history.Invocation;
+import dev.pulsecache.config.Address;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Applies a {@link Balancing} policy to the requests of one load balancer. Thread-safe. */
+public final class GatewaySelector {
+  private final Balancing balancing;
+  private final Map<Address, AtomicInteger> outstandingCounts = new ConcurrentHashMap<>();
+  private volatile List<Address> candidates = List.of();
+
+  /** Null without affinity. */
+  private volatile @Nullable HashRing ring;
+
+  public GatewaySelector(Balancing balancing) {
+    this.balancing = balancing;
+  }
+
+  public synchronized void setCandidates(List<Address> gateways) {
+    if (balancing == Balancing.AFFINITY && !gateways.equals(candidates)) {
+      ring = new HashRing(gateways);
+    }
+    candidates = gateways;
+  }
+
+  /**
+   * Returns a gateway, other than {@code excluded} if there is another. The request is outstanding
+   * there until {@link #releaseGateway}.
+   */
+  public Address acquireGateway(
+      Invocation invocation, @Nullable Address excluded, RandomGenerator random) {
+    Address gateway = selectGateway(invocation, excluded, random);
+    getOutstandingCount(gateway).incrementAndGet();
+    return gateway;
+  }
+
+  public void releaseGateway(Address gateway) {
+    getOutstandingCount(gateway).decrementAndGet();
+  }
+
+  private Address selectGateway(
+      Invocation invocation, @Nullable Address excluded, RandomGenerator random) {
+    HashRing currentRing = ring;
+    if (currentRing != null && invocation.arguments().size() > 0) {
+      return currentRing.findOwner(
+          URLEncoder.encode(invocation.arguments().get(0).toString(), StandardCharsets.US_ASCII),
+          excluded);
+    }
+    List<Address> gateways = candidates;
+    Address first = drawGateway(gateways, gateways.size() > 1 ? excluded : null, null, random);
+    if (balancing != Balancing.LEAST_REQUESTS || gateways.size() <= (excluded == null ? 1 : 2)) {
+      return first;
+    }
+    Address second = drawGateway(gateways, excluded, first, random);
+    return getOutstandingCount(second).get() < getOutstandingCount(first).get() ? second : first;
+  }
+
+  private static Address drawGateway(
+      List<Address> gateways,
+      @Nullable Address excluded,
+      @Nullable Address alsoExcluded,
+      RandomGenerator random) {
+    Address gateway;
+    do {
+      gateway = gateways.get(random.nextInt(gateways.size()));
+    } while (gateway.equals(excluded) || gateway.equals(alsoExcluded));
+    return gateway;
+  }
+
+  private AtomicInteger getOutstandingCount(Address gateway) {
+    return outstandingCounts.computeIfAbsent(gateway, _ -> new AtomicInteger());
+  }
+}
