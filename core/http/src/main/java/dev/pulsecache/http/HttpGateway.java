@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +36,7 @@ public final class HttpGateway implements AutoCloseable {
   private final ServiceNode node;
   private final Map<String, GatewayRoute> routesByPath = new ConcurrentHashMap<>();
   private final @Nullable GatewayAuthentication authentication;
+  private final OutcomeFetcher fetcher;
   private final HttpServer server;
 
   /**
@@ -49,9 +51,14 @@ public final class HttpGateway implements AutoCloseable {
       ChannelFactory channelFactory,
       InetSocketAddress address,
       ServiceNode node,
-      @Nullable Authenticator authenticator)
+      @Nullable Authenticator authenticator,
+      UnaryOperator<OutcomeFetcher> fetcherDecorator)
       throws IOException {
     this.node = node;
+    this.fetcher =
+        fetcherDecorator.apply(
+            (endpoint, key, traceContext, responder) ->
+                Outcomes.fetchOutcome(node, endpoint, key, traceContext, responder));
     this.authentication = GatewayAuthentication.create(loop, node, authenticator);
     this.server =
         new HttpServer(
@@ -104,7 +111,7 @@ public final class HttpGateway implements AutoCloseable {
       if (endpoint.getEndpoint().requiresIdentity()) {
         requireNonNull(authentication).fetchOutcome(exchange, endpoint, key, responder);
       } else {
-        Outcomes.fetchOutcome(node, endpoint, key, exchange.getTraceparent(), responder);
+        fetcher.fetchOutcome(endpoint, key, exchange.getTraceparent(), responder);
       }
     } catch (ProblemException problem) {
       throw problem.withHeader(Outcomes.CACHE_STATUS, "pulse; detail=invalid_request");

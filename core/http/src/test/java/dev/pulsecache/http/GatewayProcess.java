@@ -27,6 +27,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** One service instance with a gateway and an admin server on ephemeral loopback ports. */
@@ -60,7 +61,12 @@ final class GatewayProcess implements AutoCloseable {
             NodeOptions.DEFAULT.withChannelFactory(factory));
     gateway =
         new HttpGateway(
-            loop, factory, ANY_PORT.toSocketAddress(), node, registry.getAuthenticator());
+            loop,
+            factory,
+            ANY_PORT.toSocketAddress(),
+            node,
+            registry.getAuthenticator(),
+            UnaryOperator.identity());
     admin = new AdminServer(factory, ANY_PORT.toSocketAddress(), meters, node::isReady);
   }
 

@@ -22,7 +22,6 @@ import dev.pulsecache.runtime.call.CallPolicy;
 import dev.pulsecache.runtime.call.Caller;
 import dev.pulsecache.runtime.call.ExecutionMode;
 import dev.pulsecache.runtime.call.ExecutionMode.CacheUse;
-import dev.pulsecache.runtime.call.ReadInterceptor;
 import dev.pulsecache.runtime.handler.Dispatcher;
 import dev.pulsecache.runtime.handler.EmbeddedRuns;
 import dev.pulsecache.runtime.handler.HandlerContext;
@@ -250,10 +249,6 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
     } else {
       loop.execute(() -> dispatcher.handleLocalRequest(endpoint, request, responder));
     }
-  }
-
-  public void setReadInterceptor(ReadInterceptor interceptor) {
-    caller.setInterceptor(interceptor);
   }
 
   public NodeStore getStore() {

@@ -16,16 +16,13 @@ import dev.pulsecache.api.ReadContext;
 import dev.pulsecache.api.ReadEndpoint;
 import dev.pulsecache.api.RejectedException;
 import dev.pulsecache.api.ServiceException;
-import dev.pulsecache.config.CacheMode;
 import dev.pulsecache.protocol.CachedResponse;
 import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.ManagerStats;
 import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.Status;
-import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.runtime.call.CallScope;
 import dev.pulsecache.runtime.call.Callee;
-import dev.pulsecache.runtime.call.ReadInterceptor;
 import dev.pulsecache.runtime.handler.HandlerContext;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
@@ -296,30 +293,6 @@ class CachingTest {
           ManagerStats stats = cluster.getNode("middle-0").getStats().join();
           return stats.entryCount() + stats.resultCount() + stats.grantCount() == 0;
         });
-  }
-
-  @Test
-  void interceptorAnswersOnlyReadsThatNoCacheHandles() {
-    var stub =
-        new ReadInterceptor.Answer(
-            new Outcome.Unsaved(
-                Status.OK, LEAF.getResponseCodec().encode(-1), UnsavedReason.DISABLED));
-    startChain((_, key) -> key);
-    cluster
-        .getNode("middle-0")
-        .setReadInterceptor(
-            new ReadInterceptor() {
-              @Override
-              public Answer findAnswer(CallKey key) {
-                return stub;
-              }
-            });
-    assertThat(cluster.call(FRONT, 1)).isEqualTo(1);
-
-    cluster.getNode("middle-0").overrideCacheMode("middle", CacheMode.OFF).join();
-
-    assertThat(cluster.call(FRONT, 2)).isEqualTo(-1);
-    assertThat(cluster.getRunCount(LEAF)).isOne();
   }
 
   @Test

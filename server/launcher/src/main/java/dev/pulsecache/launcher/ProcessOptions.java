@@ -1,5 +1,6 @@
 package dev.pulsecache.launcher;
 
+import dev.pulsecache.http.OutcomeFetcher;
 import dev.pulsecache.protocol.Clock;
 import dev.pulsecache.transport.ChannelCustomizer;
 import dev.pulsecache.transport.SystemClock;
@@ -13,30 +14,45 @@ import java.util.function.UnaryOperator;
  *
  * @param channelCustomizer applied to every link and Raft connection
  * @param transportDecorator wraps the transport, and so sees every link and frame of the process
+ * @param fetcherDecorator wraps the gateway's access to its node
  * @param startListener runs before the process reports ready, and may add admin routes
  */
 public record ProcessOptions(
     Clock clock,
     ChannelCustomizer channelCustomizer,
     UnaryOperator<Transport> transportDecorator,
+    UnaryOperator<OutcomeFetcher> fetcherDecorator,
     Consumer<PulseProcess> startListener) {
   public static final ProcessOptions DEFAULT =
       new ProcessOptions(
-          SystemClock.INSTANCE, ChannelCustomizer.NONE, UnaryOperator.identity(), _ -> {});
+          SystemClock.INSTANCE,
+          ChannelCustomizer.NONE,
+          UnaryOperator.identity(),
+          UnaryOperator.identity(),
+          _ -> {});
 
   public ProcessOptions withClock(Clock clock) {
-    return new ProcessOptions(clock, channelCustomizer, transportDecorator, startListener);
+    return new ProcessOptions(
+        clock, channelCustomizer, transportDecorator, fetcherDecorator, startListener);
   }
 
   public ProcessOptions withChannelCustomizer(ChannelCustomizer channelCustomizer) {
-    return new ProcessOptions(clock, channelCustomizer, transportDecorator, startListener);
+    return new ProcessOptions(
+        clock, channelCustomizer, transportDecorator, fetcherDecorator, startListener);
   }
 
   public ProcessOptions withTransportDecorator(UnaryOperator<Transport> transportDecorator) {
-    return new ProcessOptions(clock, channelCustomizer, transportDecorator, startListener);
+    return new ProcessOptions(
+        clock, channelCustomizer, transportDecorator, fetcherDecorator, startListener);
+  }
+
+  public ProcessOptions withFetcherDecorator(UnaryOperator<OutcomeFetcher> fetcherDecorator) {
+    return new ProcessOptions(
+        clock, channelCustomizer, transportDecorator, fetcherDecorator, startListener);
   }
 
   public ProcessOptions withStartListener(Consumer<PulseProcess> startListener) {
-    return new ProcessOptions(clock, channelCustomizer, transportDecorator, startListener);
+    return new ProcessOptions(
+        clock, channelCustomizer, transportDecorator, fetcherDecorator, startListener);
   }
 }

@@ -59,7 +59,8 @@ public final class PulseProcess implements AutoCloseable {
             case InstanceConfig instance when isSidecar ->
                 new SidecarRole(new Sidecar(loop, config, instance, nodeOptions));
             case InstanceConfig instance ->
-                ServiceRole.start(loop, config, instance, application, nodeOptions);
+                ServiceRole.start(
+                    loop, config, instance, application, nodeOptions, options.fetcherDecorator());
             case ReplicaConfig replica ->
                 new ReplicaRole(StoreNode.start(loop, config, replica, application, nodeOptions));
           };

@@ -7,6 +7,7 @@ import dev.pulsecache.config.InvalidInputException;
 import dev.pulsecache.http.AdminServer;
 import dev.pulsecache.http.CacheRoutes;
 import dev.pulsecache.http.HttpGateway;
+import dev.pulsecache.http.OutcomeFetcher;
 import dev.pulsecache.runtime.ApplicationRegistry;
 import dev.pulsecache.runtime.NodeOptions;
 import dev.pulsecache.runtime.ServiceNode;
@@ -15,6 +16,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A service node and, for an entry service, its HTTP gateway. */
@@ -30,7 +32,8 @@ record ServiceRole(ServiceNode node, @Nullable HttpGateway gateway) implements P
       ClusterConfig config,
       InstanceConfig instance,
       ApplicationRegistry application,
-      NodeOptions options)
+      NodeOptions options,
+      UnaryOperator<OutcomeFetcher> fetcherDecorator)
       throws IOException {
     if (application.getRegistrations(instance.service()).isEmpty()) {
       throw new InvalidInputException(
@@ -49,7 +52,8 @@ record ServiceRole(ServiceNode node, @Nullable HttpGateway gateway) implements P
                   options.channelFactory(),
                   http.toSocketAddress(),
                   node,
-                  application.getAuthenticator()));
+                  application.getAuthenticator(),
+                  fetcherDecorator));
     } catch (IOException | RuntimeException e) {
       node.close();
       throw e;

@@ -1,5 +1,7 @@
 package dev.pulsecache.bench.process;
 
+import dev.pulsecache.bench.service.TtlCache;
+import dev.pulsecache.bench.service.WorkloadApplication;
 import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.config.ProcessConfig;
 import dev.pulsecache.config.ReplicaConfig;
@@ -33,6 +35,10 @@ public final class BenchProcessMain {
     ProcessOptions options =
         ProcessOptions.DEFAULT.withStartListener(
             process -> BenchRoutes.addRoutes(process, ttlCache, faults));
+    if (ttlCache != null) {
+      WorkloadApplication.setTtlCache(ttlCache);
+      options = options.withFetcherDecorator(ttlCache::decorateFetcher);
+    }
     if (mode == BenchmarkMode.ASYNC && processConfig instanceof ReplicaConfig) {
       options = options.withTransportDecorator(AsyncInvalidation::new);
     }

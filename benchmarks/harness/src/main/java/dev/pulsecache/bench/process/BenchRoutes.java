@@ -1,5 +1,6 @@
 package dev.pulsecache.bench.process;
 
+import dev.pulsecache.bench.service.TtlCache;
 import dev.pulsecache.http.AdminServer;
 import dev.pulsecache.launcher.PulseProcess;
 import dev.pulsecache.runtime.ServiceNode;
@@ -27,9 +28,6 @@ public final class BenchRoutes {
   static void addRoutes(
       PulseProcess process, @Nullable TtlCache ttlCache, @Nullable ActiveFaults faults) {
     AdminServer server = process.getAdminServer();
-    if (ttlCache != null) {
-      process.findServiceNode().ifPresent(node -> node.setReadInterceptor(ttlCache));
-    }
     server.addQuery(SAMPLE, new SampleHandler(process.getMeterRegistry(), ttlCache));
     process
         .findStoreNode()

@@ -1,5 +1,6 @@
 package dev.pulsecache.bench.process;
 
+import dev.pulsecache.bench.service.TtlCache;
 import dev.pulsecache.http.AdminHandler;
 import dev.pulsecache.http.AdminRequest;
 import io.micrometer.core.instrument.Meter;

@@ -2,6 +2,7 @@ package dev.pulsecache.bench.service;
 
 import dev.pulsecache.api.CallFuture;
 import dev.pulsecache.api.Endpoint;
+import dev.pulsecache.api.Key;
 import dev.pulsecache.api.ReadContext;
 import dev.pulsecache.api.ReadEndpoint;
 import dev.pulsecache.api.WriteContext;
@@ -16,8 +17,10 @@ import dev.pulsecache.workload.expression.ListValue;
 import dev.pulsecache.workload.expression.Value;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One run of a workload handler, on one thread.
@@ -31,6 +34,7 @@ final class Interpreter {
   private final EndpointSpec endpoint;
   private final ReadContext context;
   private final HandlerEnvironment environment;
+  private final @Nullable TtlCache ttlCache;
   private final Bindings bindings;
 
   /** The draws that no operation has taken yet. */
@@ -40,7 +44,9 @@ final class Interpreter {
       WorkloadSchema schema,
       EndpointSpec endpoint,
       ReadContext context,
-      HandlerEnvironment environment) {
+      HandlerEnvironment environment,
+      @Nullable TtlCache ttlCache) {
+    this.ttlCache = ttlCache;
     this.environment = environment;
     this.schema = schema;
     this.endpoint = endpoint;
@@ -113,16 +119,29 @@ final class Interpreter {
     Endpoint<ListValue, CallResult> callee = schema.getEndpoint(call.endpoint());
     return new Remote(
         callee instanceof ReadEndpoint<ListValue, CallResult> read
-            ? context.callAsync(read, arguments)
+            ? startRead(call.endpoint(), read, arguments)
             : ((WriteContext) context)
                 .callAsync((WriteEndpoint<ListValue, CallResult>) callee, arguments));
   }
 
+  private CallFuture<CallResult> startRead(
+      EndpointSpec spec, ReadEndpoint<ListValue, CallResult> callee, ListValue arguments) {
+    return ttlCache == null || !spec.isDeterministic()
+        ? context.callAsync(callee, arguments)
+        : ttlCache.startRead(
+            context,
+            Map.entry(callee.getName(), arguments),
+            spec.responseBytes(),
+            () -> context.callAsync(callee, arguments));
+  }
+
   private Operation startGet(Step.Get get) {
+    Key<StoredRow> key = schema.getKey(get.table(), Expression.evaluateAll(get.key(), bindings));
     var row =
-        context
-            .getStore()
-            .getAsync(schema.getKey(get.table(), Expression.evaluateAll(get.key(), bindings)));
+        ttlCache == null
+            ? context.getStore().getAsync(key)
+            : ttlCache.startRead(
+                context, key, get.table().valueBytes(), () -> context.getStore().getAsync(key));
     return new Remote(() -> new CallResult(row.join().orElseThrow().value(), Witness.EMPTY));
   }
 

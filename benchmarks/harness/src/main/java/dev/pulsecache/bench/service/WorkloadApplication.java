@@ -15,9 +15,12 @@ import dev.pulsecache.workload.expression.ListValue;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The application whose services, tables and handlers a workload file describes. */
 public final class WorkloadApplication implements Application {
+  private static volatile @Nullable TtlCache ttlCache;
+
   /** The {@code application.settings} of the cluster file. */
   public record Settings(String workloadFile, double scale) {}
 
@@ -27,6 +30,11 @@ public final class WorkloadApplication implements Application {
         "class", WorkloadApplication.class.getName(),
         "settings",
             Map.of("workload_file", workloadFile.toString(), "scale", Double.toString(scale)));
+  }
+
+  /** Makes the handlers that this process registers later read through {@code cache}. */
+  public static void setTtlCache(TtlCache cache) {
+    ttlCache = cache;
   }
 
   @Override
@@ -60,7 +68,8 @@ public final class WorkloadApplication implements Application {
 
   private static <C extends ReadContext> Handler<C, ListValue, CallResult> createHandler(
       WorkloadSchema schema, EndpointSpec spec, HandlerEnvironment environment) {
+    TtlCache cache = ttlCache;
     return (context, arguments) ->
-        new Interpreter(schema, spec, context, environment).runHandler(arguments);
+        new Interpreter(schema, spec, context, environment, cache).runHandler(arguments);
   }
 }

@@ -17,7 +17,6 @@ import dev.pulsecache.runtime.scheduler.HandlerThread;
 import dev.pulsecache.transport.WireLimits;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -92,11 +91,9 @@ public final class CallScope {
     if (policy.mode() instanceof ExecutionMode.EarlyCutoff(Rerun rerun)) {
       return answerFromProbe(callee, rerun.findAnswer(key), decoder);
     }
-    return switch (policy.mode().cacheUse()) {
-      case ON -> findEntry(callee, key, routingHash, decoder);
-      case OFF -> findInterceptedAnswer(callee, key, decoder);
-      case SHADOW, BYPASS -> null;
-    };
+    return policy.mode().cacheUse() == ExecutionMode.CacheUse.ON
+        ? findEntry(callee, key, routingHash, decoder)
+        : null;
   }
 
   private <R> @Nullable CallFuture<R> findEntry(
@@ -113,22 +110,7 @@ public final class CallScope {
               this, callee, key, routingHash.getAsLong(), RequestKind.READ_UNCACHED, decoder);
       caller.loop.execute(() -> caller.auditHit(call, entry));
     }
-    return shared != null
-        ? new CompletedCall<>(shared)
-        : decodeOnJoin(callee, entry, decoder, entry::setAttachment);
-  }
-
-  private <R> @Nullable CallFuture<R> findInterceptedAnswer(
-      Callee callee, CallKey key, ResponseDecoder<R> decoder) {
-    ReadInterceptor.Answer answer = caller.getInterceptor().findAnswer(key);
-    if (answer == null) {
-      return null;
-    }
-    R shared = DecodedValue.find(answer.attachment, decoder);
-    recordHit(callee, answer.getOutcome(), shared != null);
-    return shared != null
-        ? new CompletedCall<>(shared)
-        : decodeOnJoin(callee, answer.getOutcome(), decoder, value -> answer.attachment = value);
+    return shared != null ? new CompletedCall<>(shared) : decodeOnJoin(callee, entry, decoder);
   }
 
   private synchronized void recordHit(Callee callee, Outcome hit, boolean isDecoded) {
@@ -170,11 +152,11 @@ public final class CallScope {
   }
 
   private static <R> CallFuture<R> decodeOnJoin(
-      Callee callee, Outcome hit, ResponseDecoder<R> decoder, Consumer<DecodedValue> attacher) {
+      Callee callee, CachedResponse hit, ResponseDecoder<R> decoder) {
     return () -> {
       R value = Call.decode(callee, hit, decoder);
       if (decoder.isShareable(value)) {
-        attacher.accept(new DecodedValue(decoder, value));
+        hit.setAttachment(new DecodedValue(decoder, value));
       }
       return value;
     };

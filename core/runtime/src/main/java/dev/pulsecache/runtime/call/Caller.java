@@ -56,7 +56,6 @@ public final class Caller {
   private final RandomGenerator random;
   private final RetryBudget retryBudget;
   private long nextIdleScanNs = Long.MIN_VALUE;
-  private volatile ReadInterceptor interceptor = ReadInterceptor.NONE;
 
   public Caller(Transport transport, CacheManager manager, Clock clock, RandomGenerator random) {
     this.loop = transport.getLoop();
@@ -142,16 +141,6 @@ public final class Caller {
     return retryCount;
   }
 
-  /** Thread-safe. */
-  public ReadInterceptor getInterceptor() {
-    return interceptor;
-  }
-
-  /** Thread-safe. */
-  public void setInterceptor(ReadInterceptor interceptor) {
-    this.interceptor = interceptor;
-  }
-
   public void tick(long nowNs) {
     deadlines.expireOverdue(nowNs);
     coalescer.tick();
@@ -182,10 +171,7 @@ public final class Caller {
           sendUncoalesced(call, RequestKind.READ_UNSAVED, call::complete);
         }
       }
-      case READ_UNSAVED ->
-          interceptor.interceptRead(
-              call.key, responder -> sendUncoalesced(call, call.kind, responder), call::complete);
-      case READ_UNCACHED, WRITE -> sendUncoalesced(call, call.kind, call::complete);
+      case READ_UNSAVED, READ_UNCACHED, WRITE -> sendUncoalesced(call, call.kind, call::complete);
     }
   }
 

@@ -28,7 +28,6 @@ import dev.pulsecache.runtime.call.DeadlineList;
 import dev.pulsecache.runtime.call.ExecutionMode;
 import dev.pulsecache.runtime.call.ExecutionMode.CacheUse;
 import dev.pulsecache.runtime.call.Failures;
-import dev.pulsecache.runtime.call.ReadInterceptor;
 import dev.pulsecache.runtime.call.TraceSpan;
 import java.util.Collection;
 import java.util.Collections;
@@ -117,8 +116,7 @@ public final class Dispatcher {
 
   /** Returns the cached answer to a local client's read. Lock-free, on any thread. */
   public @Nullable Outcome findHit(HostedEndpoint endpoint, CallKey key) {
-    ReadInterceptor.Answer answer = caller.getInterceptor().findAnswer(key);
-    Outcome hit = answer != null ? answer.getOutcome() : findResult(endpoint, key);
+    Outcome hit = findResult(endpoint, key);
     if (hit != null) {
       endpoint.counters.recordHit(hit);
     }
@@ -144,18 +142,11 @@ public final class Dispatcher {
   public void handleLocalRequest(
       HostedEndpoint endpoint, Frame.Request frame, Consumer<Outcome> responder) {
     long nowNs = clock.getMonotonicNs();
-    Consumer<Consumer<Outcome>> sender =
-        next ->
-            admissionController.admitRequest(
-                new ClientRequest(endpoint, frame, nowNs, this, next),
-                endpoint.getName(),
-                nowNs,
-                frame.timeoutNs());
-    if (endpoint.isWrite()) {
-      sender.accept(responder);
-    } else {
-      caller.getInterceptor().interceptRead(frame.key(), sender, responder);
-    }
+    admissionController.admitRequest(
+        new ClientRequest(endpoint, frame, nowNs, this, responder),
+        endpoint.getName(),
+        nowNs,
+        frame.timeoutNs());
   }
 
   void handleLinkRequest(InboundLinks.CallerLink link, Frame.Request frame) {
