@@ -14,6 +14,10 @@ final class ChangeGenerator {
           "SET ROLE reader",
           "");
 
+  /** DDL that passes no barrier. */
+  static final String ROW_TYPE_CHANGE =
+      "ALTER TABLE row_type RENAME low TO swap; ALTER TABLE row_type RENAME high TO low; ALTER TABLE row_type RENAME swap TO high";
+
   private static final List<String> TABLES = List.of("a", "b", "c", "d", "untracked");
 
   private static final String SHARED_POLICY =
@@ -44,7 +48,7 @@ final class ChangeGenerator {
             CREATE TABLE d_parent (LIKE a INCLUDING ALL) PARTITION BY RANGE (id);
             SELECT pulse.track_table('d');
             ALTER TABLE d_parent ATTACH PARTITION d DEFAULT;
-            CREATE TABLE row_type (low int);
+            CREATE TABLE row_type (low int, high int);
             CREATE FUNCTION format_mood(mood) RETURNS json LANGUAGE sql AS 'SELECT to_json(sum(val)) FROM untracked';
             CREATE CAST (mood AS json) WITH FUNCTION format_mood;
             """
@@ -106,7 +110,7 @@ final class ChangeGenerator {
           "ALTER TABLE d_parent RENAME ref TO swap; ALTER TABLE d_parent RENAME val TO ref; ALTER TABLE d_parent RENAME swap TO val";
       case 13 -> "SELECT pulse.track_table('d_parent')";
       case 14 -> "DROP OWNED BY readers";
-      case 15 -> "ALTER TABLE row_type RENAME " + choices.pick("low TO high", "high TO low");
+      case 15 -> ROW_TYPE_CHANGE;
       case 16 -> "DROP POLICY IF EXISTS shared ON b;" + SHARED_POLICY;
       default -> "TRUNCATE " + choices.pick("c_low", "tenant.a");
     };

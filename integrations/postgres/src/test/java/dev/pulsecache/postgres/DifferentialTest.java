@@ -108,6 +108,9 @@ final class DifferentialTest extends TrackerTestBase {
       boolean isMigration = step % MIGRATION_INTERVAL == MIGRATION_INTERVAL / 2;
       change = isMigration ? changes.generateMigration() : changes.generateWrite();
       applyChange(change);
+      if (step % MIGRATION_INTERVAL == 0) {
+        applyChange(ChangeGenerator.ROW_TYPE_CHANGE);
+      }
       if (isMigration) {
         // A prepared statement would otherwise miss that a new table hides the one that it reads.
         for (Connection session : sessions) {

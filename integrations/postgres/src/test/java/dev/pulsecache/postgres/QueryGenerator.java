@@ -65,7 +65,7 @@ final class QueryGenerator {
 
   /** Returns an expression with an input that is no table or function of the query tree. */
   private String generateImplicitInput() {
-    return choices.pick("to_json('sad'::mood)::text", "to_json(ROW(1)::row_type)::text");
+    return choices.pick("to_json('sad'::mood)::text", "to_json(ROW(1, 2)::row_type)::text");
   }
 
   private String createAlias() {
