@@ -72,8 +72,8 @@ public final class Attachment {
     long clusterId =
         new SourceRegistry(store, _ -> {})
             .registerServer(
-                queryLong(connection, "SELECT source_id FROM pulse.installation"),
-                queryLong(connection, "SELECT pulse.get_server_id()"),
+                Connections.queryLong(connection, "SELECT source_id FROM pulse.installation"),
+                Connections.queryLong(connection, "SELECT pulse.get_server_id()"),
                 0,
                 store.getMonotonicNs() + STORE_TIMEOUT.toNanos());
     Connections.queryText(connection, "SELECT pulse.bind_cluster(?, 0)", clusterId);
@@ -111,9 +111,5 @@ public final class Attachment {
         }
       }
     }
-  }
-
-  private static long queryLong(Connection connection, String sql) throws SQLException {
-    return Long.parseLong(requireNonNull(Connections.queryText(connection, sql)));
   }
 }

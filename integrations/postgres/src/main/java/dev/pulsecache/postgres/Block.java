@@ -17,6 +17,12 @@ import java.util.List;
 record Block(long sourceId, String blockId, long systemId, long transactionId) {
   static final long SHARED = 0;
 
+  /** The {@code systemId} of a block that covers no transaction. */
+  static final long NO_SERVER = 0;
+
+  /** The key on which every result depends. */
+  static final long SCHEMA_KEY = 0;
+
   /** Lists the blocks without their keys, which keeps a scan small. */
   static final Table<Block> INDEX =
       Table.of("pulse.postgres_transactions", Block.class).withPartitionParts(1);

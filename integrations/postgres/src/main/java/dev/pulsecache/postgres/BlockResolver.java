@@ -1,7 +1,5 @@
 package dev.pulsecache.postgres;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.pulsecache.api.Row;
 import dev.pulsecache.api.StoreWriter;
 import java.sql.SQLException;
@@ -59,6 +57,9 @@ final class BlockResolver {
   }
 
   private boolean haveTransactionsEnded(Block block, Observation observation) throws SQLException {
+    if (block.systemId() == Block.NO_SERVER) {
+      return true;
+    }
     if (block.transactionId() != Block.SHARED) {
       return hasEnded(block.systemId(), block.transactionId(), /* includesEarlier= */ false);
     }
@@ -67,10 +68,7 @@ final class BlockResolver {
           Connections.useConnection(
               dataSource,
               /* isAutoCommit= */ true,
-              connection ->
-                  Long.valueOf(
-                      requireNonNull(
-                          Connections.queryText(connection, "SELECT pg_current_xact_id()"))));
+              connection -> Connections.queryLong(connection, "SELECT pg_current_xact_id()"));
     }
     return hasEnded(block.systemId(), observation.transactionIdBound, /* includesEarlier= */ true);
   }

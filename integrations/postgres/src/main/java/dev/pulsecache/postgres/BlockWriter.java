@@ -152,8 +152,7 @@ final class BlockWriter {
             UUID.randomUUID().toString(),
             target.systemId,
             isShared ? Block.SHARED : transaction.id());
-    store.runCall(
-        () -> store.createStore(deadlineNs).commitAsync(block.createInsertion(transaction.keys())));
+    insertBlock(block, transaction.keys(), deadlineNs);
     var heldBlock = new HeldBlock(block, target.clusterId, nowNs);
     if (isShared) {
       heldBlock.referenceCount.incrementAndGet();
@@ -161,6 +160,20 @@ final class BlockWriter {
       history.sharedBlock = heldBlock;
     }
     return createBarrier(transaction, heldBlock, history);
+  }
+
+  /** Waits until no result that was derived from the database before this call is servable. */
+  void invalidateDatabase(long sourceId, long deadlineNs) {
+    var block = new Block(sourceId, UUID.randomUUID().toString(), Block.NO_SERVER, Block.SHARED);
+    insertBlock(block, List.of(Block.SCHEMA_KEY), deadlineNs);
+    resolver.deleteBlock(block);
+  }
+
+  private void insertBlock(Block block, List<Long> keys, long deadlineNs) {
+    store.runBarrier(
+        keys,
+        () -> store.createStore(deadlineNs).commitAsync(block.createInsertion(keys)),
+        () -> resolver.deleteBlock(block));
   }
 
   private CommitBarrier createBarrier(

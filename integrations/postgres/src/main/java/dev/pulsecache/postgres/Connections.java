@@ -1,5 +1,7 @@
 package dev.pulsecache.postgres;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -27,6 +29,11 @@ final class Connections {
       throws SQLException {
     List<String> values = queryColumn(connection, sql, parameters);
     return values.isEmpty() ? null : values.getFirst();
+  }
+
+  static long queryLong(Connection connection, String sql, Object... parameters)
+      throws SQLException {
+    return Long.parseLong(requireNonNull(queryText(connection, sql, parameters)));
   }
 
   static List<String> queryColumn(Connection connection, String sql, Object... parameters)

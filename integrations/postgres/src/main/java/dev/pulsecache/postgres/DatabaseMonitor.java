@@ -37,9 +37,10 @@ final class DatabaseMonitor implements AutoCloseable {
   private static final long POLL_INTERVAL_MS = 250;
   private static final long RESOLVER_INTERVAL_MS = 1000;
   private static final long TICK_INTERVAL_MS = 100;
-  private static final long POOL_EXHAUSTION_THRESHOLD_NS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final long NO_LEASE = Long.MIN_VALUE;
   private static final long NOT_WAITING = Long.MAX_VALUE;
+  private static final String LOCK_WAITERS_SQL =
+      "SELECT count(*) FROM pg_catalog.pg_locks WHERE extract(epoch FROM clock_timestamp() - waitstart) * 1e9 >= ?";
 
   final StoreAccess store;
   final BlockWriter blockWriter;
@@ -68,6 +69,10 @@ final class DatabaseMonitor implements AutoCloseable {
   private volatile Session.@Nullable Database confirmedDatabase;
   private volatile @Nullable String attachmentProblem;
   private volatile long connectionRequestedAtNs = NOT_WAITING;
+  private volatile long lockWaiterCount;
+
+  /** The number of changes of defaults that a barrier has followed. */
+  private volatile long invalidatedChangeCount;
 
   DatabaseMonitor(DataSource dataSource, Set<String> poolSettings, StoreClient client) {
     this.dataSource = dataSource;
@@ -170,9 +175,20 @@ final class DatabaseMonitor implements AutoCloseable {
       Session session = Session.fetch(new InternalQueries(connection, 0));
       if (!session.isStandby() && session.database().sourceId() == sourceId.get()) {
         confirmAttachment(session, startNs);
+        invalidateEarlierDefaults();
       }
     } catch (SQLException | UncacheableException | ServiceException e) {
       logger.debug("Cannot inspect a new connection", e);
+    }
+  }
+
+  /** Unlike {@link #revokeResults}, this waits for the callers' caches. */
+  private void invalidateEarlierDefaults() {
+    long changeCount = sessions.getDefaultsChangeCount();
+    if (changeCount != invalidatedChangeCount) {
+      blockWriter.invalidateDatabase(
+          sourceId.get(), store.getMonotonicNs() + StoreAccess.READ_TIMEOUT_NS);
+      invalidatedChangeCount = changeCount;
     }
   }
 
@@ -238,7 +254,7 @@ final class DatabaseMonitor implements AutoCloseable {
   }
 
   private synchronized void pollDatabase() {
-    connectionRequestedAtNs = store.getMonotonicNs();
+    connectionRequestedAtNs = Math.min(connectionRequestedAtNs, store.getMonotonicNs());
     try {
       Connections.useConnection(dataSource, /* isAutoCommit= */ true, this::pollSession);
     } catch (SQLException | ServiceException e) {
@@ -249,6 +265,11 @@ final class DatabaseMonitor implements AutoCloseable {
   private boolean pollSession(Connection connection) throws SQLException {
     connectionRequestedAtNs = NOT_WAITING;
     long startNs = store.getMonotonicNs();
+    lockWaiterCount =
+        store.stalledCommits.countStalledCalls(startNs) == 0
+            ? 0
+            : Connections.queryLong(
+                connection, LOCK_WAITERS_SQL, StalledCommits.STALL_THRESHOLD_NS);
     try {
       Session session = Session.fetch(new InternalQueries(connection, 0));
       if (session.isStandby()) {
@@ -293,9 +314,10 @@ final class DatabaseMonitor implements AutoCloseable {
 
   private void checkTimeouts() {
     long nowNs = store.getMonotonicNs();
-    if (connectionRequestedAtNs < nowNs - POOL_EXHAUSTION_THRESHOLD_NS) {
-      store.reportPoolExhaustion();
-    }
+    store.stalledCommits.updateState(
+        nowNs,
+        connectionRequestedAtNs <= nowNs - StalledCommits.STALL_THRESHOLD_NS,
+        lockWaiterCount);
     long confirmedNs = confirmedAtNs.get();
     if (confirmedNs != NO_LEASE
         && nowNs - confirmedNs > LEASE_DURATION.toNanos()

@@ -33,7 +33,6 @@ import org.jspecify.annotations.Nullable;
  * the query needs other keys, the result is invalid anyway. Not thread-safe.
  */
 final class QueryTracker {
-  private static final long SCHEMA_KEY = 0;
   private static final int MAX_ATTEMPT_COUNT = 4;
 
   private final DatabaseMonitor monitor;
@@ -126,7 +125,7 @@ final class QueryTracker {
       CallFuture<Optional<SourceRecord>> sourceRecord =
           store.getAsync(SourceRecord.TABLE.getKey(database.sourceId()));
       CallFuture<?> schema =
-          store.getAsync(ExternalKeys.KEYS.getKey(database.sourceId(), SCHEMA_KEY));
+          store.getAsync(ExternalKeys.KEYS.getKey(database.sourceId(), Block.SCHEMA_KEY));
       // DDL revokes the grant of the schema key.
       boolean wereGrantsHeld = monitor.store.joinReads(List.of(sourceRecord, schema));
       monitor.store.instance.labelRead(schema, () -> "PostgreSQL schema");

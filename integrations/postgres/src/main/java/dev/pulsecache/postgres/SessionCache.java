@@ -2,6 +2,7 @@ package dev.pulsecache.postgres;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.pulsecache.protocol.UnsavedReason;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,9 @@ final class SessionCache {
   private final Cache<Object, Optional<Session>> sessionsByConnection =
       Caffeine.newBuilder().weakKeys().executor(Runnable::run).build();
   private final Map<String, List<String>> defaultsByLoginRole = new ConcurrentHashMap<>();
+
+  @GuardedBy("this")
+  private long defaultsChangeCount;
 
   SessionCache(Set<String> poolSettings) {
     this.poolSettings = poolSettings;
@@ -61,9 +65,15 @@ final class SessionCache {
   }
 
   /** Returns whether the defaults of an earlier session with that login role were different. */
-  boolean updateDefaults(Session session) {
+  synchronized boolean updateDefaults(Session session) {
     List<String> previous = defaultsByLoginRole.put(session.loginRole(), session.defaults());
-    return previous != null && !areEquivalent(previous, session.defaults());
+    boolean isChanged = previous != null && !areEquivalent(previous, session.defaults());
+    defaultsChangeCount += isChanged ? 1 : 0;
+    return isChanged;
+  }
+
+  synchronized long getDefaultsChangeCount() {
+    return defaultsChangeCount;
   }
 
   boolean hasCurrentDefaults(Session session) {

@@ -7,6 +7,7 @@ import dev.pulsecache.api.StoreWriter;
 import dev.pulsecache.runtime.call.ExternalReads;
 import dev.pulsecache.store.client.StoreClient;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -20,8 +21,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Waits for the store with a circuit breaker, so that an outage of the store holds no database
  * connection for long. While it is open, reads skip the store. Commits still wait for the time that
- * an election takes, or less if they exhaust the pool, and then fail at once. A probe closes it.
- * Thread-safe.
+ * an election takes, unless {@link StalledCommits} sheds them, and then fail at once. A probe
+ * closes it. Thread-safe.
  */
 final class StoreAccess {
   static final long READ_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
@@ -31,14 +32,13 @@ final class StoreAccess {
 
   private static final Logger logger = LoggerFactory.getLogger(StoreAccess.class);
   private static final long OUTAGE_THRESHOLD_NS = TimeUnit.SECONDS.toNanos(3);
-  private static final long EXHAUSTED_POOL_OUTAGE_THRESHOLD_NS =
-      TimeUnit.MILLISECONDS.toNanos(1200);
   private static final long PROBE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
   private static final long BACKGROUND_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
-  private static final long CHECK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long CHECK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long NOT_FAILING = Long.MAX_VALUE;
 
   final ExternalReads instance;
+  final StalledCommits stalledCommits = new StalledCommits();
 
   private final StoreClient client;
 
@@ -47,9 +47,6 @@ final class StoreAccess {
 
   /** Whether a request has failed since the last successful probe, which the log then says. */
   private final AtomicBoolean isOutageLogged = new AtomicBoolean();
-
-  /** The value of {@link #failingSinceNs} with which the pool was last exhausted. */
-  private volatile long exhaustedOutageStartNs = NOT_FAILING;
 
   private volatile long nextProbeNs;
 
@@ -119,12 +116,31 @@ final class StoreAccess {
   /** Starts a call and waits for it, unless the store has been unavailable for too long. */
   @CanIgnoreReturnValue
   <R> R runCall(Supplier<CallFuture<R>> start) {
-    checkNoOutage();
+    return runBarrier(List.of(), start, () -> {});
+  }
+
+  /**
+   * Like {@link #runCall}, for a call that blocks {@code keys}.
+   *
+   * @param cleanup runs when the call completes, if this method has stopped waiting for it
+   */
+  @CanIgnoreReturnValue
+  <R> R runBarrier(List<Long> keys, Supplier<CallFuture<R>> start, Runnable cleanup) {
+    long startNs = getMonotonicNs();
+    checkMayWait(stalledCommits.shouldShedKeys(keys, startNs));
     CallFuture<R> call = start.get();
-    Future<?> completion = instance.observeCalls(List.of(call));
-    while (!awaitCompletion(completion, CHECK_INTERVAL_NS)) {
-      nextProbeNs = getMonotonicNs();
-      checkNoOutage();
+    CompletableFuture<?> completion = instance.observeCalls(List.of(call));
+    if (!awaitCompletion(completion, CHECK_INTERVAL_NS)) {
+      stalledCommits.addSlowCall(completion, startNs, keys);
+      try {
+        do {
+          nextProbeNs = getMonotonicNs();
+          checkMayWait(stalledCommits.isShedding(getMonotonicNs()));
+        } while (!awaitCompletion(completion, CHECK_INTERVAL_NS));
+      } catch (ServiceException e) {
+        var _ = completion.thenRun(cleanup);
+        throw e;
+      }
     }
     return call.join();
   }
@@ -150,19 +166,14 @@ final class StoreAccess {
     }
   }
 
-  /** Shortens the wait of commits in the current outage, since reads need their connections. */
-  void reportPoolExhaustion() {
-    exhaustedOutageStartNs = failingSinceNs.get();
-  }
-
-  private void checkNoOutage() {
-    long startNs = failingSinceNs.get();
-    long thresholdNs =
-        startNs == exhaustedOutageStartNs
-            ? EXHAUSTED_POOL_OUTAGE_THRESHOLD_NS
-            : OUTAGE_THRESHOLD_NS;
-    if (startNs < getMonotonicNs() - thresholdNs) {
+  private void checkMayWait(boolean isShed) {
+    if (failingSinceNs.get() < getMonotonicNs() - (isShed ? 0 : OUTAGE_THRESHOLD_NS)) {
       throw reportOutage();
+    }
+    if (isShed) {
+      throw new ServiceException(
+          ServiceException.Kind.UNAVAILABLE,
+          "the store does not answer yet, and waiting commits hold too many database connections");
     }
   }
 

@@ -41,6 +41,8 @@ final class TrackedConnection extends JdbcProxy {
    */
   private boolean hasRunCommand;
 
+  private boolean mayHaveChangedRoles;
+
   TrackedConnection(
       PostgresTracker tracker, Connection connection, SqlScope scope, Commits commits) {
     this.tracker = tracker;
@@ -92,6 +94,7 @@ final class TrackedConnection extends JdbcProxy {
     }
     rollBackOnFailure(
         () -> {
+          markRoleChanges();
           commits.commitTransaction(connection);
           return true;
         });
@@ -101,10 +104,27 @@ final class TrackedConnection extends JdbcProxy {
    * Runs a {@code COMMIT} that is sent as text, once any open transaction has passed the barrier.
    */
   <T> T runCommit(SqlAction<T> commit) throws SQLException {
-    Optional<CommitBarrier> barrier = rollBackOnFailure(() -> commits.prepareCommit(connection));
+    Optional<CommitBarrier> barrier =
+        rollBackOnFailure(
+            () -> {
+              markRoleChanges();
+              return commits.prepareCommit(connection);
+            });
     T result = commit.run();
     barrier.ifPresent(CommitBarrier::release);
     return result;
+  }
+
+  /** Observes a text that runs now or in the next batch, and is no query. */
+  void recordCommand(String sql) {
+    mayHaveChangedRoles |= RoleChanges.containsCommand(sql);
+  }
+
+  private void markRoleChanges() throws SQLException {
+    if (mayHaveChangedRoles) {
+      mayHaveChangedRoles = false;
+      RoleChanges.markTransaction(connection);
+    }
   }
 
   /** A failed commit must end the transaction. */

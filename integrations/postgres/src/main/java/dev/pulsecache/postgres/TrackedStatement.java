@@ -98,6 +98,7 @@ final class TrackedStatement extends JdbcProxy {
         && arguments.length > 0
         && arguments[0] instanceof String sql) {
       batchKinds.add(StatementKind.classify(sql));
+      connection.recordCommand(sql);
     } else if (name.equals("close")) {
       closeSubstitute();
     }
@@ -139,8 +140,10 @@ final class TrackedStatement extends JdbcProxy {
         connection.recordSettingChange();
         return execution.run();
       }
-      case SCRIPT, PROCEDURE, OTHER ->
-          markUncacheable(UnsavedReason.UNTRACKED_STATEMENT, "a statement is not a single query");
+      case SCRIPT, PROCEDURE, OTHER -> {
+        connection.recordCommand(sql);
+        markUncacheable(UnsavedReason.UNTRACKED_STATEMENT, "a statement is not a single query");
+      }
     }
     if (!AutoCommits.needsTransaction(connection.getDelegate(), kind, sql)) {
       return execution.run();

@@ -118,6 +118,57 @@ final class SessionTest extends TrackerTestBase {
     }
   }
 
+  /** Only a new session has the new default, so until then a hit equals an uncached read. */
+  @ParameterizedTest
+  @ValueSource(strings = {"ROLE app", "DATABASE postgres"})
+  void dropsResultsEverywhereBeforeNewSessionShowsDefaults(String target) throws Exception {
+    int script = addPoolScript(INTERVAL_SQL);
+    cluster.callUntilCached(WRITER, SCRIPT, script);
+    waitUntil(() -> pool.getHikariPoolMXBean().getTotalConnections() == 3);
+    cluster.callUntilCached(READER, SCRIPT, script);
+
+    try (AutoCloseable _ = () -> changeDefaults("ALTER " + target + " RESET IntervalStyle")) {
+      executeSql(connection, "ALTER " + target + " SET IntervalStyle = iso_8601");
+      try (Connection oldSession = pool.getConnection()) {
+        assertThat(executeSql(oldSession, INTERVAL_SQL)).isEqualTo("100 days");
+      }
+      try (Connection newSession =
+          pooledTracker.wrapConnection(
+              DriverManager.getConnection(pool.getJdbcUrl()),
+              cluster.getInstance(WRITER),
+              () -> null)) {
+        assertThat(executeSql(newSession, INTERVAL_SQL)).isEqualTo("P100D");
+        assertThat(cluster.isCached(READER, SCRIPT, script)).isFalse();
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "ALTER ROLE app RESET IntervalStyle, true",
+    "alter database \"postgres\" reset all, true",
+    "ALTER USER app NOBYPASSRLS, true",
+    "BEGIN; REVOKE readers FROM app; GRANT readers TO app, true",
+    "CREATE ROLE owners; CREATE SCHEMA AUTHORIZATION owners; REASSIGN OWNED BY owners TO app, true",
+    "ALTER ROLE app PASSWORD 'SET ', false",
+    "GRANT SELECT ON prices TO app, false",
+    "UPDATE prices SET category = '; DROP ROLE app' WHERE id = 2, false"
+  })
+  void roleChangeOnWrappedConnectionPassesBarrier(String sql, boolean isRoleChange)
+      throws SQLException {
+    executeSql(
+        connection,
+        "ALTER ROLE app SET work_mem = '4MB'; ALTER DATABASE postgres SET work_mem = '4MB'");
+    assertThat(RoleChanges.containsCommand(sql)).isEqualTo(isRoleChange);
+    cacheQuery(createPriceQuery(1));
+    Connection writer = tracker.wrapConnection(connection, cluster.getInstance(WRITER), () -> null);
+
+    executeSql(writer, sql);
+    executeSql(writer, "COMMIT");
+
+    assertThat(isRoleChange && isCached(createPriceQuery(1))).isFalse();
+  }
+
   private void changeDefaults(String sql) throws SQLException {
     executeSql(connection, sql);
     executeSql(connection, "SELECT pg_reload_conf()");
