@@ -89,6 +89,24 @@ What went wrong on the way:
 - "It did network I/O" after start-up was the driver's lookup of column types, which Hibernate asks for on native queries, once per
   connection and through a result set that has no proxy.
 
+## Refusals without an exception, and the audit
+
+Three cases had only been documented. Each got a test before any change.
+
+| Case | What the test showed | Outcome |
+|---|---|---|
+| A pool leaves one tenant on the defaults | No fault. The pool runs inside the method, so the header or thread-local that it reads is in the key, even when it is unset. | The test stays. |
+| A fallback without an exception | Lettuce's `isOpen()` gave a cached fallback. By reading, so did `getNow`, since the 5 ms wait for tasks hid that it came too early. | A hook on the *result* of such checks. Marking every call would exclude each successful `tryAcquire`, which a bulkhead makes for all requests. |
+| A plain map as a cache | A stale hit, which the audit finds once the map has changed. | It is a mutable field. Hooking `Map.get` would need a stack walk per call, and could not tell a cache from a constant table. |
+
+A timer counts if it became due before the run ended, whether or not it ran. Observing it would need a registration per timer, and
+Reactor's `timeout(duration, fallback)` creates no exception.
+
+Wrong guess: the audit finds whatever depends on a field. It skipped the comparison if its own run had an untracked input. So the fallback in
+`isAvailable ? callOutside() : "fallback"` stayed cached for good, at a sample rate of 1. The starter now compares such a run. For a
+result that a caller holds, and in the Java API, the mismatch revokes the endpoint's results without an alarm, since the untracked
+input may be a callee that has failed its own audit.
+
 ## Measurements
 
 The previous example (JDBC and `RestClient`, unchanged sources) on the released starter and on this one. All processes and the

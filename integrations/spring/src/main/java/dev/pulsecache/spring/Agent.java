@@ -2,6 +2,7 @@ package dev.pulsecache.spring;
 
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
+import java.lang.classfile.CodeTransform;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.MethodTransform;
 import java.lang.classfile.constantpool.ClassEntry;
@@ -202,16 +203,19 @@ final class Agent implements ClassFileTransformer {
     return classFile.transformClass(
         model,
         (builder, element) -> {
+          CodeTransform inserters = null;
           for (Target target : matches) {
             if (element instanceof MethodModel method && target.matchesMethod(method)) {
-              builder.transformMethod(
-                  method,
-                  MethodTransform.transformingCode(
-                      new HookInserter(LISTENERS, target.hook, method)));
-              return;
+              var inserter = new HookInserter(LISTENERS, target.hook, method);
+              inserters = inserters == null ? inserter : inserters.andThen(inserter);
             }
           }
-          builder.with(element);
+          if (inserters == null) {
+            builder.with(element);
+          } else {
+            builder.transformMethod(
+                (MethodModel) element, MethodTransform.transformingCode(inserters));
+          }
         });
   }
 }

@@ -26,6 +26,7 @@ final class CallerClassifier {
           "io.micrometer.observation.",
           "io.micrometer.tracing.",
           "io.opentelemetry.",
+          "io.prometheus.",
           "org.apache.catalina.",
           "org.apache.coyote.",
           "org.apache.logging.",
@@ -90,6 +91,11 @@ final class CallerClassifier {
                 .findFirst()
                 .filter(type -> !isInfrastructure(type.getName()))
                 .isPresent());
+  }
+
+  static boolean isCalledDirectlyByApplication() {
+    return WALKER.walk(
+        frames -> listCallers(frames).limit(1).noneMatch(type -> isInfrastructure(type.getName())));
   }
 
   static boolean isCatalogLookup() {

@@ -42,6 +42,7 @@ enum Hook {
       "java/util/concurrent/PriorityBlockingQueue offer",
       "java/util/concurrent/SynchronousQueue offer put",
       "java/util/concurrent/CompletableFuture completeOnTimeout",
+      "java/util/concurrent/CompletableFuture$DelayedExecutor execute",
       "*/util/concurrent/SingleThreadEventExecutor execute"),
 
   /** Receives the result of a task. */
@@ -104,6 +105,31 @@ enum Hook {
       "org/hibernate/cache/spi/support/AbstractCachedDomainDataAccess get",
       "org/hibernate/cache/spi/support/AbstractReadWriteAccess get",
       "org/hibernate/cache/spi/support/DirectAccessRegionTemplate getFromCache"),
+
+  /** Has the method's result as its argument. False or null is a refusal without an exception. */
+  STATUS_CHECK(
+      "java/lang/Thread join",
+      "java/util/concurrent/CompletableFuture isDone state",
+      "java/util/concurrent/FutureTask isDone state",
+      "java/util/concurrent/ForkJoinTask isDone state",
+      "java/util/concurrent/CountDownLatch await",
+      "java/util/concurrent/Semaphore tryAcquire",
+      "java/util/concurrent/locks/ReentrantLock tryLock",
+      "java/util/concurrent/locks/ReentrantReadWriteLock$ReadLock tryLock",
+      "java/util/concurrent/locks/ReentrantReadWriteLock$WriteLock tryLock",
+      "java/util/concurrent/ArrayBlockingQueue poll",
+      "java/util/concurrent/LinkedBlockingQueue poll",
+      "java/util/concurrent/LinkedBlockingDeque poll pollFirst",
+      "java/util/concurrent/LinkedTransferQueue poll",
+      "java/util/concurrent/SynchronousQueue poll",
+      "java/util/concurrent/ExecutorCompletionService poll",
+      "com/google/common/util/concurrent/RateLimiter tryAcquire",
+      "+io/github/resilience4j/circuitbreaker/CircuitBreaker tryAcquirePermission getState",
+      "+io/github/resilience4j/ratelimiter/RateLimiter acquirePermission",
+      "io/lettuce/core/RedisChannelHandler isOpen"),
+
+  /** Returns its argument in place of the result of an incomplete future. */
+  FUTURE_POLL("java/util/concurrent/CompletableFuture getNow"),
 
   /** A fallback after a refusal or a timeout has no I/O that would reveal it. */
   EXCEPTION_CREATION("java/lang/Throwable <init>");

@@ -1,6 +1,8 @@
 package dev.pulsecache.spring;
 
+import static java.lang.constant.ConstantDescs.CD_Boolean;
 import static java.lang.constant.ConstantDescs.CD_Object;
+import static java.lang.constant.ConstantDescs.CD_boolean;
 import static java.lang.constant.ConstantDescs.CD_void;
 
 import java.lang.classfile.Attributes;
@@ -8,6 +10,7 @@ import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeTransform;
 import java.lang.classfile.MethodModel;
+import java.lang.classfile.TypeKind;
 import java.lang.classfile.attribute.StackMapTableAttribute;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.ReturnInstruction;
@@ -26,7 +29,7 @@ record HookInserter(ClassDesc listeners, Hook hook, MethodModel method) implemen
 
   @Override
   public void atStart(CodeBuilder code) {
-    if (hook != Hook.EXCEPTION_CREATION && hook != Hook.TASK_START) {
+    if (hook != Hook.EXCEPTION_CREATION && hook != Hook.TASK_START && hook != Hook.STATUS_CHECK) {
       loadArgument(code);
       callListener(code, hook);
     }
@@ -36,6 +39,15 @@ record HookInserter(ClassDesc listeners, Hook hook, MethodModel method) implemen
   public void accept(CodeBuilder code, CodeElement element) {
     if (hook == Hook.EXCEPTION_CREATION && element instanceof ReturnInstruction) {
       callListener(code.aconst_null(), hook); // The receiver is initialized only now.
+      code.with(element);
+    } else if (hook == Hook.STATUS_CHECK
+        && element instanceof ReturnInstruction exit
+        && (exit.typeKind() == TypeKind.INT || exit.typeKind() == TypeKind.REFERENCE)) {
+      code.dup();
+      if (exit.typeKind() == TypeKind.INT) {
+        code.invokestatic(CD_Boolean, "valueOf", MethodTypeDesc.of(CD_Boolean, CD_boolean));
+      }
+      callListener(code, hook);
       code.with(element);
     } else if (hook == Hook.TASK_START
         && element instanceof InvokeInstruction call

@@ -1,5 +1,7 @@
 package dev.pulsecache.spring;
 
+import java.util.Set;
+import java.util.concurrent.Future;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -8,6 +10,10 @@ import org.jspecify.annotations.Nullable;
  * JDK methods on any thread, so they must be fast and must not throw.
  */
 final class HookListeners {
+  /** The states of a future that has a result, and of a circuit breaker that permits all calls. */
+  private static final Set<String> AVAILABLE_STATE_NAMES =
+      Set.of("SUCCESS", "CLOSED", "DISABLED", "METRICS_ONLY");
+
   private HookListeners() {}
 
   static BiConsumer<@Nullable Object, @Nullable Object> createListener(Hook hook) {
@@ -17,8 +23,21 @@ final class HookListeners {
       case TASK_END -> ScopedTask::handleEnd;
       case THREAD_LOCAL_READ -> (variable, _) -> handleVariable(variable, /* isRead= */ true);
       case THREAD_LOCAL_WRITE -> (variable, _) -> handleVariable(variable, /* isRead= */ false);
+      case STATUS_CHECK ->
+          (receiver, status) -> {
+            if (isRefusal(status)) {
+              handleEvent(hook, receiver, status);
+            }
+          };
       default -> (receiver, argument) -> handleEvent(hook, receiver, argument);
     };
+  }
+
+  private static boolean isRefusal(@Nullable Object status) {
+    if (status instanceof Enum<?> state) {
+      return !AVAILABLE_STATE_NAMES.contains(state.name());
+    }
+    return status == null || (status instanceof Boolean isAvailable && !isAvailable);
   }
 
   private static void handleEvent(Hook hook, @Nullable Object receiver, @Nullable Object argument) {
@@ -142,6 +161,15 @@ final class HookListeners {
       }
       case RESULT_WAIT -> scope.recordResultWait();
       case THREAD_EXCHANGE -> scope.recordThreadExchange();
+      case STATUS_CHECK, FUTURE_POLL -> {
+        if (receiver != null
+            && !(hook == Hook.FUTURE_POLL && ((Future<?>) receiver).isDone())
+            && CallerClassifier.isCalledDirectlyByApplication()) {
+          scope.markUncacheable(
+              MissCause.createFallback(
+                  "found a " + receiver.getClass().getName() + " unavailable"));
+        }
+      }
       case CACHE_READ -> scope.markUncacheable(MissCause.OTHER_CACHE);
       case EXCEPTION_CREATION -> {
         if (receiver != null && !DeterministicExceptions.contains(receiver.getClass())) {

@@ -215,7 +215,10 @@ final class MethodRun {
   /** Returns why the node did not save {@code output}, or null. The response needs no node. */
   private @Nullable UnsavedReason saveOutput(byte[] key, byte[] output, @Nullable MissCause cause) {
     try {
-      var saving = run.finish(key, output, cause == null ? null : cause.reason());
+      // The saved run had no untracked input, so one in an audit run does not excuse a difference.
+      boolean isCompared =
+          cause == null || (isAudit && output.length > 0 && cause.reason() != UnsavedReason.ERROR);
+      var saving = run.finish(key, output, isCompared ? null : requireNonNull(cause).reason());
       return cause == null ? saving.get(SAVE_TIMEOUT_MS, TimeUnit.MILLISECONDS) : cause.reason();
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();

@@ -81,6 +81,10 @@ record MissCause(String tag, String description, UnsavedReason reason) {
           "it is not yet known whether the request reads what it left on its thread",
           UnsavedReason.NOT_REQUESTED);
 
+  static MissCause createFallback(String event) {
+    return createError("error", "it " + event + ", so its result may be a fallback");
+  }
+
   static MissCause createSideEffect(String state) {
     return create("side_effect", "it changed " + state + ", which a hit would not do");
   }

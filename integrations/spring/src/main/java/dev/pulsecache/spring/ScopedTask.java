@@ -78,6 +78,14 @@ final class ScopedTask {
     if (state == null || !state.propagatesScope()) {
       return;
     }
+    long nowNs = System.nanoTime();
+    long delayNs = argument instanceof Delayed timer ? timer.getDelay(TimeUnit.NANOSECONDS) : 0;
+    if (delayNs > 0) {
+      if (state.scope.findContext() != null && CallerClassifier.isCalledByApplication()) {
+        state.scope.recordTimer(nowNs, delayNs);
+      }
+      return;
+    }
     var task = new ScopedTask(state.scope, Identity.of(receiver, argument), false);
     ScopedTask other = queuedTasks.putIfAbsent(task.identity, task);
     if (!task.scope.addTask(task)) {
@@ -89,13 +97,9 @@ final class ScopedTask {
     }
   }
 
-  /**
-   * Matches a timer, a pool's new worker, a delegating overload, and a virtual thread's scheduling.
-   */
+  /** Matches a pool's new worker, a delegating overload, and a virtual thread's scheduling. */
   private static boolean isExcluded(@Nullable Object receiver, @Nullable Object argument) {
-    if (argument instanceof Delayed timer) {
-      return timer.getDelay(TimeUnit.NANOSECONDS) > 0;
-    } else if (receiver instanceof Thread thread) {
+    if (receiver instanceof Thread thread) {
       return argument == null
           ? thread.isVirtual()
           : argument.getClass().getName().equals("jdk.internal.vm.SharedThreadContainer");
@@ -134,6 +138,9 @@ final class ScopedTask {
   private static void finishTask(Identity identity) {
     ThreadState state = ThreadState.find();
     if (state != null && state.task != null && state.task.identity.equals(identity)) {
+      if (identity.task instanceof Future<?> future && future.isCancelled()) {
+        state.task.scope.markUncacheable(MissCause.createFallback("cancelled a task"));
+      }
       state.task.scope.removeTask(state.task);
       state.close();
     }

@@ -56,6 +56,10 @@ final class TrackingScope {
   @GuardedBy("this")
   private @Nullable Set<ScopedTask> unfinishedTasks;
 
+  /** The time from {@link #startNs} until the first of the run's timers is due. */
+  @GuardedBy("this")
+  private long timerOffsetNs = Long.MAX_VALUE;
+
   TrackingScope(@Nullable IntegrationContext context, boolean isCacheable) {
     this.context = context;
     this.isCacheable = isCacheable;
@@ -99,6 +103,12 @@ final class TrackingScope {
       markUncacheable(MissCause.UNTRACKED_THREAD);
     }
     hasAwaitedResult = true;
+  }
+
+  /** A timer that is due before the scope closes may have replaced a result by a fallback. */
+  synchronized void recordTimer(long nowNs, long delayNs) {
+    long elapsedNs = nowNs - startNs;
+    timerOffsetNs = elapsedNs + Math.min(timerOffsetNs - elapsedNs, delayNs);
   }
 
   boolean isClosed() {
@@ -153,6 +163,9 @@ final class TrackingScope {
   /** Returns why the result must not be saved, or null. */
   @CanIgnoreReturnValue
   synchronized @Nullable MissCause close() {
+    if (System.nanoTime() - startNs >= timerOffsetNs) {
+      markUncacheable(MissCause.createFallback("outlasted one of its timers"));
+    }
     if (unfinishedTasks != null) {
       if (findContext() != null && !awaitTasks(unfinishedTasks)) {
         markUncacheable(MissCause.UNFINISHED_TASK);

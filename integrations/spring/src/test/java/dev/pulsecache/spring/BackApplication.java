@@ -16,6 +16,7 @@ import org.springframework.data.jpa.repository.config.EnableJpaRepositories;
   ContextController.TenantFilter.class,
   ContextController.TenantBean.class,
   InnerCacheController.class,
+  MutableFieldTest.FieldController.class,
   StateController.class,
   StateController.Discount.class,
   StateController.Settings.class,

@@ -90,10 +90,30 @@ class CallTest {
     assertThat(getCacheStatus(timedOut)).endsWith("detail=error");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "breaker-permission",
+        "breaker-state",
+        "rate-limiter",
+        "semaphore",
+        "lock",
+        "queue",
+        "latch",
+        "is-done",
+        "get-now",
+        "cancellation",
+        "reactor-timeout"
+      })
+  void doesNotCacheFallbackWithoutException(String kind) {
+    assertThat(readUncached("error", front, "/silent-fallback/" + kind)).isEqualTo("fallback");
+  }
+
   @Test
   void doesNotCacheFallbackOfDisconnectedClient() throws IOException {
     front.getBean(FallbackController.class).disconnectRedis();
     assertThat(readUncached("error", front, "/redis")).isEqualTo("fallback");
+    assertThat(readUncached("error", front, "/silent-fallback/redis")).isEqualTo("fallback");
   }
 
   @Test

@@ -139,6 +139,19 @@ class OperationTest {
   }
 
   @Test
+  void servesDefaultTenantsResultToNoOtherTenant() throws Exception {
+    try (var _ =
+        TestServices.restartBack("--spring.datasource.type=" + TenantDataSource.class.getName())) {
+      for (String target : List.of("/price", "/transactional-price", "/native-price")) {
+        assertThat(waitForHit(back, target)).isEqualTo("100");
+        assertThat(readUncached("untracked_session", back, target, "Schema", "a")).isEqualTo("1");
+        assertThat(readUncached("untracked_session", back, target, "Tenant", "b")).isEqualTo("2");
+        assertThat(waitForHit(back, target)).isEqualTo("100");
+      }
+    }
+  }
+
+  @Test
   void refusesRequestsBeyondConcurrencyLimit() throws Exception {
     try (var _ = TestServices.restartBack("--pulse.max-concurrent-requests=1");
         Connection connection = TestServices.server.openConnection();

@@ -7,7 +7,7 @@ import java.sql.Statement;
 import org.springframework.web.context.request.RequestContextHolder;
 import org.springframework.web.context.request.ServletRequestAttributes;
 
-/** A pool that selects the schema that the current request's header names, or else the default. */
+/** A pool that selects the schema that a header or a thread-local names, or else the default. */
 public class TenantDataSource extends HikariDataSource {
   @Override
   public Connection getConnection() throws SQLException {
@@ -15,6 +15,9 @@ public class TenantDataSource extends HikariDataSource {
         RequestContextHolder.getRequestAttributes() instanceof ServletRequestAttributes attributes
             ? attributes.getRequest().getHeader("Schema")
             : null;
+    if (tenant == null) {
+      tenant = ContextController.TENANT.get();
+    }
     Connection connection = super.getConnection();
     try (Statement statement = connection.createStatement()) {
       statement.execute("SET search_path = " + (tenant == null ? "DEFAULT" : tenant));

@@ -1,13 +1,17 @@
 package dev.pulsecache.spring;
 
+import static dev.pulsecache.store.StoreCluster.waitUntil;
+
 import dev.pulsecache.config.ClusterFile;
 import dev.pulsecache.postgres.PostgresSchema;
 import dev.pulsecache.postgres.PostgresServer;
 import dev.pulsecache.store.StoreCluster;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.Statement;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.extension.BeforeAllCallback;
@@ -55,12 +59,30 @@ final class TestServices implements AutoCloseable {
     cluster = new StoreCluster(directory, 1, Map.of("front", 1, "back", 1), Map.of(), _ -> {});
     cluster.stopProcess("front-0");
     cluster.stopProcess("back-0");
-    ClusterFile.parse("services: {front: {}, back: {}}")
-        .withField("audit_sample_rate", 0)
-        .withProcesses(cluster.getConfig().getProcesses())
-        .write(directory.resolve("cluster.yaml"));
+    writeClusterFile(0);
     startBack();
     startFront();
+  }
+
+  private static void writeClusterFile(int auditSampleRate) throws IOException {
+    ClusterFile.parse("services: {front: {}, back: {}}")
+        .withField("audit_sample_rate", auditSampleRate)
+        .withProcesses(cluster.getConfig().getProcesses())
+        .write(directory.resolve("cluster.yaml"));
+  }
+
+  /** Closing the result disables the audit again. */
+  static AutoCloseable enableAudit() throws IOException {
+    setAuditSampleRate(1);
+    return () -> setAuditSampleRate(0);
+  }
+
+  private static void setAuditSampleRate(int rate) throws IOException {
+    writeClusterFile(rate);
+    for (ConfigurableApplicationContext service : List.of(front, back)) {
+      var node = service.getBean(EmbeddedNode.class).serviceNode;
+      waitUntil(() -> node.getConfig().auditSampleRate() == rate);
+    }
   }
 
   static void startBack(String... extraSettings) {

@@ -67,23 +67,30 @@ public final class Auditor {
 
   /**
    * Compares {@code fresh} with the response that was cached when its execution began at {@code
-   * startNs}, if any. An outcome that met an error or a known untracked input proves nothing, so
-   * only the deepest faulty endpoint of a chain fails. Event loop only.
+   * startNs}, if any. An outcome that met an error proves nothing. One that met a known untracked
+   * input only revokes the results, so only the deepest faulty endpoint of a chain fails. Event
+   * loop only.
    */
   public void compareOutcome(
       String endpoint, @Nullable CachedResponse cached, long startNs, Outcome fresh) {
     if (cached == null
         || !cached.isComparable(clock, startNs)
         || !fresh.status().isCacheable()
-        || (fresh instanceof Outcome.Unsaved unsaved
-            && (unsaved.reason() == UnsavedReason.ERROR || !unsaved.reason().isShareable()))) {
+        || (fresh instanceof Outcome.Unsaved unsaved && unsaved.reason() == UnsavedReason.ERROR)) {
+      return;
+    }
+    boolean isMismatch =
+        cached.status() != fresh.status() || !Arrays.equals(cached.body(), fresh.body());
+    if (isMismatch) {
+      manager.clear(key -> key.getEndpoint().equals(endpoint), () -> {});
+    }
+    if (fresh instanceof Outcome.Unsaved unsaved && !unsaved.reason().isShareable()) {
       return;
     }
     comparisonCount++;
-    if (cached.status() != fresh.status() || !Arrays.equals(cached.body(), fresh.body())) {
+    if (isMismatch) {
       mismatchCount++;
       failedEndpoints.add(endpoint);
-      manager.clear(key -> key.getEndpoint().equals(endpoint), () -> {});
       logger.error(
           "Audit failed: {} returned other bytes although no tracked input changed. This instance"
               + " no longer caches it. Track the input or call markUncacheable().",
