@@ -58,7 +58,7 @@ final class Benchmark {
           new Workload("100% reads", "/products/", 100),
           new Workload("chain, 85%", "/offers/", 85));
 
-  private record Result(double requestsPerS, double hitRate) {}
+  private record Result(double requestsPerS, double hitRate, String cpuPerRequest) {}
 
   private final double[] cumulativeWeights =
       IntStream.rangeClosed(1, PRODUCT_COUNT).mapToDouble(id -> Math.pow(id, -ZIPF_EXPONENT)).toArray();
@@ -78,8 +78,10 @@ final class Benchmark {
         runWorkload(workload, host, workload.isChain() ? 10 * warmUpS : warmUpS);
       }
     }
-    System.out.println("| Workload | No cache, requests/s | Pulse Cache | Hits | Ratio of each run |");
-    System.out.println("|---|--:|--:|--:|--:|");
+    System.out.println("CPU is in microseconds per request: services + PostgreSQL + store + this client.");
+    System.out.println("| Workload | No cache, requests/s | Pulse Cache | Hits | Ratio of each run"
+        + " | CPU without the cache | CPU with it |");
+    System.out.println("|---|--:|--:|--:|--:|--:|--:|");
     for (Workload workload : workloads) {
       List<Result> baseline = new ArrayList<>();
       List<Result> cached = new ArrayList<>();
@@ -94,14 +96,16 @@ final class Benchmark {
 
   private static void printRow(Workload workload, List<Result> baseline, List<Result> cached) {
     System.out.printf(
-        "| %s | %,.0f | %,.0f | %.0f%% | %s |%n",
+        "| %s | %,.0f | %,.0f | %.0f%% | %s | %s | %s |%n",
         workload.name,
         getMedian(baseline).requestsPerS,
         getMedian(cached).requestsPerS,
         100 * getMedian(cached).hitRate,
         IntStream.range(0, RUN_COUNT)
             .mapToObj(run -> "%.2f".formatted(cached.get(run).requestsPerS / baseline.get(run).requestsPerS))
-            .collect(Collectors.joining(", ")));
+            .collect(Collectors.joining(", ")),
+        getMedian(baseline).cpuPerRequest,
+        getMedian(cached).cpuPerRequest);
   }
 
   private static Result getMedian(List<Result> results) {
@@ -113,6 +117,7 @@ final class Benchmark {
     var writeCount = new LongAdder();
     var hitCount = new LongAdder();
     var readCount = new AtomicInteger();
+    var cpuMeter = new CpuMeter();
     long startNs = System.nanoTime();
     Callable<Void> sendRequests =
         () -> {
@@ -139,9 +144,11 @@ final class Benchmark {
         task.get();
       }
     }
+    long requestCount = readCount.get() + writeCount.sum();
     return new Result(
-        (readCount.get() + writeCount.sum()) * 1e9 / (System.nanoTime() - startNs),
-        hitCount.doubleValue() / Math.max(1, readCount.get()));
+        requestCount * 1e9 / (System.nanoTime() - startNs),
+        hitCount.doubleValue() / Math.max(1, readCount.get()),
+        cpuMeter.formatUsage(requestCount));
   }
 
   private int chooseId() {
