@@ -9,7 +9,6 @@ import dev.pulsecache.protocol.RequestKind;
 import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.runtime.admission.TransitMonitor;
 import dev.pulsecache.transport.LinkListener;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -29,11 +28,12 @@ import org.jspecify.annotations.Nullable;
 final class Connection implements LinkListener {
   private static final long PING_DELAY_NS = 100_000_000;
   private static final long STALL_TIMEOUT_NS = 300_000_000;
-  private static final long CLOSE_TIMEOUT_NS = 30_000_000_000L;
   private static final long IDLE_TIMEOUT_NS = 60_000_000_000L;
 
   /** Both ping times grow by this multiple of the process's mean transit time. */
   private static final int TRANSIT_MULTIPLIER = 4;
+
+  private record SentRequest(Exchange exchange, long sentNs) {}
 
   final Peer peer;
   final HolderLink protocolLink;
@@ -41,9 +41,7 @@ final class Connection implements LinkListener {
   private final Caller caller;
   private final BatchingLink link;
   private final TransitMonitor.LinkTransit transit;
-  private final Long2ObjectOpenHashMap<Exchange> exchangesByRequestId =
-      new Long2ObjectOpenHashMap<>();
-  private final Long2LongOpenHashMap sentNsByRequestId = new Long2LongOpenHashMap(4);
+  private final Long2ObjectOpenHashMap<SentRequest> requestsById = new Long2ObjectOpenHashMap<>(4);
   private long lastRequestId;
   private long lastRequestNs;
   private boolean isActive;
@@ -53,6 +51,7 @@ final class Connection implements LinkListener {
 
   private boolean isPingOutstanding;
   private long pingSentNs;
+  private boolean isPingDelayed;
   private boolean isPingOverdue;
 
   private boolean isGoingAway;
@@ -91,7 +90,7 @@ final class Connection implements LinkListener {
   boolean tryDeactivate() {
     isActive =
         link.isOpen()
-            && (!exchangesByRequestId.isEmpty()
+            && (!requestsById.isEmpty()
                 || isPingOutstanding
                 || isPingOverdue
                 || isGoingAway
@@ -113,7 +112,7 @@ final class Connection implements LinkListener {
   }
 
   int getPendingCount() {
-    return exchangesByRequestId.size();
+    return requestsById.size();
   }
 
   boolean trySend(Exchange exchange, long nowNs) {
@@ -127,11 +126,10 @@ final class Connection implements LinkListener {
     lastRequestNs = nowNs;
     activate();
     long timeoutNs = exchange.getDeadlineNs() - nowNs;
-    if (exchangesByRequestId.isEmpty()) {
+    if (requestsById.isEmpty()) {
       lastProgressNs = nowNs;
     }
-    exchangesByRequestId.put(++lastRequestId, exchange);
-    sentNsByRequestId.put(lastRequestId, nowNs);
+    requestsById.put(++lastRequestId, new SentRequest(exchange, nowNs));
     link.send(
         new Frame.Request(
             lastRequestId,
@@ -140,6 +138,9 @@ final class Connection implements LinkListener {
             timeoutNs,
             exchange.traceContext,
             protocolLink.pollClockSample(nowNs)));
+    if (isPingDelayed) {
+      reportCongestion(exchange);
+    }
     return true;
   }
 
@@ -173,7 +174,7 @@ final class Connection implements LinkListener {
   void closeAfterWrites() {
     isPeerRemoved = true;
     activate();
-    if (exchangesByRequestId.values().stream()
+    if (listExchanges().stream()
         .noneMatch(exchange -> exchange.kind == RequestKind.WRITE && !exchange.isDone())) {
       link.close("the peer is no longer a member");
     }
@@ -204,16 +205,15 @@ final class Connection implements LinkListener {
   }
 
   private void closeIfDrained() {
-    if (isGoingAway && exchangesByRequestId.isEmpty() && protocolLink.isUnused()) {
+    if (isGoingAway && requestsById.isEmpty() && protocolLink.isUnused()) {
       link.close("the peer is draining");
     }
   }
 
   private void handleResponse(Frame.Response response) {
     peer.recordResponse(this);
-    Exchange exchange = exchangesByRequestId.remove(response.requestId());
-    long sentNs = sentNsByRequestId.remove(response.requestId());
-    if (exchange == null) {
+    SentRequest request = requestsById.remove(response.requestId());
+    if (request == null) {
       protocolLink.discard(response);
       if (response.requestId() == probeRequestId) {
         completeProbe(
@@ -223,11 +223,11 @@ final class Connection implements LinkListener {
     }
     if (response.serviceTimeNs() != Frame.Response.UNKNOWN_SERVICE_TIME) {
       long nowNs = caller.clock.getMonotonicNs();
-      long transitNs = Math.max(0, nowNs - sentNs - response.serviceTimeNs());
+      long transitNs = Math.max(0, nowNs - request.sentNs - response.serviceTimeNs());
       peer.getKeyShare().recordCall(caller.transitMonitor.isOutlier(transitNs), nowNs);
       recordTransit(transitNs, nowNs);
     }
-    exchange.handleResponse(this, response);
+    request.exchange.handleResponse(this, response);
   }
 
   private void handlePong() {
@@ -236,6 +236,7 @@ final class Connection implements LinkListener {
     recordTransit(nowNs - pingSentNs, nowNs);
     lastProgressNs = nowNs;
     isPingOutstanding = false;
+    isPingDelayed = false;
     isPingOverdue &= nowNs - pingSentNs >= STALL_TIMEOUT_NS;
   }
 
@@ -252,9 +253,9 @@ final class Connection implements LinkListener {
   }
 
   private void handleCongestion(Frame.Congestion notice) {
-    Exchange exchange = exchangesByRequestId.get(notice.requestId());
-    if (exchange != null) {
-      exchange.policy.congestionListener().accept(notice.sourceId());
+    SentRequest request = requestsById.get(notice.requestId());
+    if (request != null) {
+      request.exchange.policy.congestionListener().accept(notice.sourceId());
     }
   }
 
@@ -264,9 +265,18 @@ final class Connection implements LinkListener {
     caller.connections.remove(this);
     peer.detachConnection(this);
     completeProbe(peer.createLinkFailure(reason));
-    for (Exchange exchange : List.copyOf(exchangesByRequestId.values())) {
+    for (Exchange exchange : listExchanges()) {
       exchange.handleLinkFailure(this, link.wasEstablished(), reason);
     }
+  }
+
+  /** Returns a copy, because an exchange may send again on this link. */
+  private List<Exchange> listExchanges() {
+    return requestsById.values().stream().map(SentRequest::exchange).toList();
+  }
+
+  private void reportCongestion(Exchange exchange) {
+    exchange.policy.congestionListener().accept(transit.getHostId());
   }
 
   void tick(long nowNs) {
@@ -275,22 +285,20 @@ final class Connection implements LinkListener {
       closeAfterWrites();
     }
     if (!isPingOutstanding
-        && (isPingOverdue || !exchangesByRequestId.isEmpty())
+        && (isPingOverdue || !requestsById.isEmpty())
         && nowNs - lastProgressNs >= extendTimeout(PING_DELAY_NS)) {
       sendPing();
     }
     long pingAgeNs = isPingOutstanding ? nowNs - pingSentNs : 0;
     isPingOverdue |= pingAgeNs >= extendTimeout(STALL_TIMEOUT_NS);
-    if (pingAgeNs >= extendTimeout(PING_DELAY_NS)) {
-      int sourceId = transit.getHostId();
-      exchangesByRequestId
-          .values()
-          .forEach(exchange -> exchange.policy.congestionListener().accept(sourceId));
+    if (!isPingDelayed && pingAgeNs >= extendTimeout(PING_DELAY_NS)) {
+      isPingDelayed = true;
+      listExchanges().forEach(this::reportCongestion);
     }
-    if (pingAgeNs >= CLOSE_TIMEOUT_NS) {
+    if (pingAgeNs >= caller.manager.getSettings().getRetentionNs()) {
       link.close("no response for " + TimeUnit.NANOSECONDS.toMillis(pingAgeNs) + " ms");
     } else if (isPingOverdue || protocolLink.isLate()) {
-      List.copyOf(exchangesByRequestId.values()).forEach(exchange -> exchange.handleStall(this));
+      listExchanges().forEach(exchange -> exchange.handleStall(this));
     }
   }
 }

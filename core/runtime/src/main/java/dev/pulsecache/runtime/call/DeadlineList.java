@@ -2,16 +2,18 @@ package dev.pulsecache.runtime.call;
 
 import dev.pulsecache.protocol.Outcome;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 
 /**
- * Times operations out without a timer each: adding one is an array append, and a periodic sweep
- * drops the completed ones. Confined to the event loop.
+ * Times operations out without a timer each. Adding one is an array append. The next tick drops it
+ * if it is done; older ones are swept in amortized constant time. Confined to the event loop.
  */
 public final class DeadlineList {
   /** An operation with a deadline. */
   public interface Operation {
+    /** May become later, but not earlier. */
     long getDeadlineNs();
 
     boolean isDone();
@@ -20,7 +22,14 @@ public final class DeadlineList {
     void complete(Outcome outcome);
   }
 
-  private final Queue<Operation> operations = new ArrayDeque<>();
+  private final List<Operation> operations = new ArrayList<>();
+  private final Queue<Operation> overdueOperations = new ArrayDeque<>();
+
+  /** The operations before this index have survived a sweep. */
+  private int oldCount;
+
+  private long earliestOldDeadlineNs = Long.MAX_VALUE;
+  private int fullSweepOldCount;
 
   /** Returns the latest deadline of the operations that share one execution. */
   public static long getLatestDeadlineNs(List<? extends Operation> sharers) {
@@ -37,13 +46,34 @@ public final class DeadlineList {
 
   /** Completes each operation whose deadline is not after {@code nowNs} with a timeout. */
   public void expireOverdue(long nowNs) {
-    for (int remaining = operations.size(); remaining > 0; remaining--) {
-      Operation operation = operations.remove();
-      if (nowNs >= operation.getDeadlineNs()) {
-        operation.complete(Failures.TIMEOUT);
-      } else if (!operation.isDone()) {
-        operations.add(operation);
+    if (oldCount >= fullSweepOldCount || nowNs >= earliestOldDeadlineNs) {
+      oldCount = 0;
+      earliestOldDeadlineNs = Long.MAX_VALUE;
+      sweepNewOperations(nowNs);
+      // Bounds the completed operations, and thus the responses, that the list retains.
+      fullSweepOldCount = oldCount + oldCount / 4;
+    } else {
+      sweepNewOperations(nowNs);
+    }
+  }
+
+  private void sweepNewOperations(long nowNs) {
+    for (int index = oldCount; index < operations.size(); index++) {
+      Operation operation = operations.get(index);
+      if (operation.isDone()) {
+        continue;
       }
+      long deadlineNs = operation.getDeadlineNs();
+      if (nowNs >= deadlineNs) {
+        overdueOperations.add(operation);
+      } else {
+        earliestOldDeadlineNs = Math.min(earliestOldDeadlineNs, deadlineNs);
+        operations.set(oldCount++, operation);
+      }
+    }
+    operations.subList(oldCount, operations.size()).clear();
+    while (!overdueOperations.isEmpty()) {
+      overdueOperations.remove().complete(Failures.TIMEOUT);
     }
   }
 }
