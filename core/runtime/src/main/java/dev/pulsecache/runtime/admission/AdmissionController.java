@@ -14,15 +14,12 @@ import org.jspecify.annotations.Nullable;
  * <p>A request needs a slot of the {@link ConcurrencyLimit}, and waits for it in arrival order, so
  * that all endpoints have the same share of successes. Only an endpoint that causes most of the
  * work waits behind the others. A burst or a failover ends by itself, so waiting requests are
- * refused only once the queue has been long for seconds. From then on the excess is refused at
- * once.
+ * refused only once the queue has been long for seconds and still grows. From then on the excess is
+ * refused at once.
  */
 public final class AdmissionController {
   /** Fewer requests than this in a whole cluster overload nothing, however slow it is. */
   private static final double MIN_CLUSTER_LIMIT = 16;
-
-  /** A younger request is not delayed, whatever queues it has met. */
-  private static final long MIN_DELAYED_AGE_NS = 20_000_000;
 
   /** An older request with no reported delay waits for something else, and frees its slot. */
   private static final long SLOT_TIMEOUT_NS = 300_000_000;
@@ -33,10 +30,13 @@ public final class AdmissionController {
   /** However low the limit is, a request is admitted this long after the previous one. */
   private static final double MAX_IDLE_NS = 1e9;
 
-  /** Overload is sustained once the wait has stayed above this for {@link #MAX_BURST_NS}. */
-  private static final long MAX_STANDING_WAIT_NS = 100_000_000;
+  /** A burst lasts while the wait is above this. */
+  private static final long SHORT_WAIT_NS = 100_000_000;
 
+  // A burst whose queue grows beyond both of these is sustained overload.
   private static final long MAX_BURST_NS = 2_000_000_000L;
+  private static final long MAX_BURST_WAIT_NS = 1_000_000_000;
+
   private static final int MAX_WAITING_COUNT = 8192;
 
   /** The longest wait in sustained overload. */
@@ -57,6 +57,7 @@ public final class AdmissionController {
 
   private final Clock clock;
   private final ConcurrencyLimit limit = new ConcurrencyLimit();
+  private final DelayThreshold delayThreshold = new DelayThreshold();
   private final Map<String, EndpointLoad> endpoints = new LinkedHashMap<>();
   private final Queue<WaitingRequest> queue = new ArrayDeque<>();
   private final Queue<WaitingRequest> lowPriorityQueue = new ArrayDeque<>();
@@ -71,6 +72,10 @@ public final class AdmissionController {
   private boolean isServingQueues;
   private long intervalEndNs = Long.MIN_VALUE;
   private long lastShortWaitNs;
+
+  /** The queue has grown when it exceeds this, which is an eighth above its last peak. */
+  private int growthThresholdCount;
+
   private long overloadEndNs = Long.MIN_VALUE;
 
   public AdmissionController(Clock clock) {
@@ -155,18 +160,29 @@ public final class AdmissionController {
     if (nowNs >= intervalEndNs) {
       intervalEndNs = nowNs + ConcurrencyLimit.INTERVAL_NS;
       limit.finishInterval(slotCount);
+      delayThreshold.finishInterval();
       updatePriorities();
     }
-    if (hasShortWait(queue, nowNs) && hasShortWait(lowPriorityQueue, nowNs)) {
-      lastShortWaitNs = nowNs;
-    } else if (nowNs - lastShortWaitNs > MAX_BURST_NS) {
-      overloadEndNs = nowNs + RECOVERY_PERIOD_NS;
-    }
+    detectSustainedOverload(nowNs);
     serveQueues(nowNs);
   }
 
-  private static boolean hasShortWait(Queue<WaitingRequest> requests, long nowNs) {
-    return requests.isEmpty() || nowNs - requests.element().arrivalNs <= MAX_STANDING_WAIT_NS;
+  /** Clients that wait for their answers form a queue that does not grow, and need no refusals. */
+  private void detectSustainedOverload(long nowNs) {
+    long waitNs = Math.max(getWaitNs(queue, nowNs), getWaitNs(lowPriorityQueue, nowNs));
+    if (waitNs <= SHORT_WAIT_NS) {
+      lastShortWaitNs = nowNs;
+      growthThresholdCount = 0;
+    } else if (getWaitingCount() > growthThresholdCount) {
+      growthThresholdCount = getWaitingCount() + getWaitingCount() / 8;
+      if (waitNs > MAX_BURST_WAIT_NS && nowNs - lastShortWaitNs > MAX_BURST_NS) {
+        overloadEndNs = nowNs + RECOVERY_PERIOD_NS;
+      }
+    }
+  }
+
+  private static long getWaitNs(Queue<WaitingRequest> requests, long nowNs) {
+    return requests.isEmpty() ? 0 : nowNs - requests.element().arrivalNs;
   }
 
   private void updatePriorities() {
@@ -191,7 +207,9 @@ public final class AdmissionController {
   public final class Permit {
     private final EndpointLoad endpoint;
     private final long startNs;
+    private final double startConcurrency;
     private boolean hasSlot = true;
+    private boolean wasReported;
     private boolean isDelayed;
     private @Nullable Integer congestionSourceId;
 
@@ -200,17 +218,19 @@ public final class AdmissionController {
       this.startNs = nowNs;
       endpoint.recordStart();
       limit.recordSlotCount(++slotCount);
+      this.startConcurrency = Math.min(slotCount, limit.getValue());
       permits.add(this);
     }
 
     /** Records that the request has met congestion at a {@link CongestionSource}. */
     public void recordCongestion(int sourceId) {
+      wasReported = true;
       congestionSourceId = sourceId;
       checkDelay(clock.getMonotonicNs());
     }
 
     private void checkDelay(long nowNs) {
-      if (congestionSourceId != null && nowNs - startNs >= MIN_DELAYED_AGE_NS) {
+      if (congestionSourceId != null && delayThreshold.isExceeded(nowNs - startNs)) {
         recordDelay(congestionSourceId);
       }
     }
@@ -218,7 +238,7 @@ public final class AdmissionController {
     private void recordDelay(int sourceId) {
       if (!isDelayed) {
         congestionSourceId = null;
-        isDelayed = limit.recordDelayedRequest(sourceId);
+        isDelayed = limit.recordDelayedRequest(sourceId, startConcurrency);
       }
     }
 
@@ -227,6 +247,7 @@ public final class AdmissionController {
       long nowNs = clock.getMonotonicNs();
       if (status == Status.OK) {
         endpoint.recordSuccess(nowNs - startNs);
+        delayThreshold.recordLatency(nowNs - startNs, wasReported);
       } else if (status == Status.OVERLOADED) {
         recordDelay(CongestionSource.QUEUE);
       }

@@ -44,6 +44,7 @@ final class ConcurrencyLimit {
   private int peakSlotCount;
   private int timelyCount;
   private int delayedCount;
+  private double delayedConcurrencySum;
 
   double getValue() {
     return limit;
@@ -69,8 +70,12 @@ final class ConcurrencyLimit {
     }
   }
 
-  /** Records a delay, and returns false if it is ignored because only that one host is slow. */
-  boolean recordDelayedRequest(int sourceId) {
+  /**
+   * Records a delay, and returns false if it is ignored because only that one host is slow.
+   *
+   * @param startConcurrency the concurrency at which the request was admitted
+   */
+  boolean recordDelayedRequest(int sourceId, double startConcurrency) {
     if (sourceId == CongestionSource.LEASE) {
       return true;
     }
@@ -84,7 +89,10 @@ final class ConcurrencyLimit {
         sourceId != CongestionSource.QUEUE
             && sourceId == slowHostId
             && slowHostVoteCount >= MIN_SLOW_HOST_VOTE_COUNT;
-    delayedCount += isOnlySlowHost ? 0 : 1;
+    if (!isOnlySlowHost) {
+      delayedCount++;
+      delayedConcurrencySum += startConcurrency;
+    }
     return !isOnlySlowHost;
   }
 
@@ -98,9 +106,9 @@ final class ConcurrencyLimit {
       if (delayedShare > TARGET_DELAYED_SHARE + 0.5 / Math.sqrt(sampleCount)) {
         double excess = (delayedShare - TARGET_DELAYED_SHARE) / (1 - TARGET_DELAYED_SHARE);
         streak = excess > 0.5 ? Math.clamp(streak - 1, -MAX_FALL_STREAK, -1) : -1;
-        limit =
-            Math.min(limit, Math.max(1, peakSlotCount))
-                * Math.pow(2, excess * streak / MAX_FALL_STREAK);
+        // Requests that were admitted before a fall say nothing about the limit after it.
+        double concurrency = delayedConcurrencySum / delayedCount;
+        limit = Math.min(limit, concurrency * Math.pow(2, excess * streak / MAX_FALL_STREAK));
       } else if (delayedShare <= TARGET_DELAYED_SHARE) {
         double headroom = 1 - delayedShare / TARGET_DELAYED_SHARE;
         streak = headroom > 0.5 ? Math.clamp(streak + 1, 1, MAX_RISE_STREAK) : Math.max(1, streak);
@@ -111,5 +119,6 @@ final class ConcurrencyLimit {
     peakSlotCount = slotCount;
     timelyCount = 0;
     delayedCount = 0;
+    delayedConcurrencySum = 0;
   }
 }
