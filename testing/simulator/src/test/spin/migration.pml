@@ -11,6 +11,7 @@
  * flight.
  *
  * -DSTORE            The grantors are the leaders of one shard, not the instances of one service.
+ * -DNO_CONTENT       With -DSTORE: responses have no bytes, and handlers read the value elsewhere.
  * -DGUARDS           A response may name a guard (R15). A write then reaches only the guard,
  * -DUNRELATED_GUARDS or with this macro only the response.
  * -DHOT_RESPONSES    The holder may save a guard for a response.
@@ -301,7 +302,7 @@ inline answerGrantor(grant) {
   if
   :: !hasDependents(grant) -> removeEntry(grant)
   :: hasDependents(grant) && !isPending && grants[grant].entryState == PROBED ->
-    setEntry(grant, KEPT, 0);
+    setEntry(grant, KEPT, grants[grant].entryValue); /* Its digest is that of the probe. */
     grants[grant].state = (grants[grant].state == PROBED -> KEPT : grants[grant].state)
   :: else
   fi
@@ -792,16 +793,34 @@ inline takeHolderStep(link) {
   fi
 }
 
+#ifdef WEAKEN_R16_PROBED
+#define isKept(grant) (grants[grant].entryState == KEPT || grants[grant].entryState == PROBED)
+#else
+#define isKept(grant) (grants[grant].entryState == KEPT)
+#endif
+#if defined(NO_CONTENT) && !defined(WEAKEN_R16_STORE_KEY)
+#define isReplaceable(grant) false
+#else
+#define isReplaceable(grant) (isEntryValid(grant) || isKept(grant))
+#endif
+#ifdef NO_CONTENT
+#define getBytes(grant) 0
+#else
+#define getBytes(grant) grants[grant].entryValue
+#endif
+
 /* R16. A dependent that is already revoked stays with the old entry. */
 inline replaceEntry(oldGrant, newGrant) {
-  (getLink(oldGrant) != getLink(newGrant) && isEntryValid(oldGrant) && hasDependents(oldGrant)
+  (getLink(oldGrant) != getLink(newGrant) && isReplaceable(oldGrant) && hasDependents(oldGrant)
 #ifdef WEAKEN_R16_VALIDITY
       && grants[newGrant].entryState == VALID
 #else
       && isEntryValid(newGrant)
 #endif
-#ifndef WEAKEN_R16_BYTES
-      && grants[oldGrant].entryValue == grants[newGrant].entryValue
+#if defined(WEAKEN_R16_KEPT_BYTES)
+      && (getBytes(oldGrant) == getBytes(newGrant) || isKept(oldGrant))
+#elif !defined(WEAKEN_R16_BYTES)
+      && getBytes(oldGrant) == getBytes(newGrant)
 #endif
 #ifndef WEAKEN_R16_SUSPENDED
       && isEntryActive(newGrant)

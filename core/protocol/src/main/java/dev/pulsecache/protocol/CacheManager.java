@@ -77,13 +77,15 @@ public final class CacheManager extends Manager {
     resender = newResender;
   }
 
-  void resend(CallKey key, long routingHash, Consumer<Outcome> listener) {
+  void resend(
+      CallKey key, long routingHash, Consumer<Outcome> listener, Runnable congestionListener) {
     var resend =
         new Resend(
             key,
             routingHash,
             2 * settings.linkTimeoutNs(),
-            outcome -> runStep(() -> listener.accept(outcome)));
+            outcome -> runStep(() -> listener.accept(outcome)),
+            congestionListener);
     runBeforeFlush(() -> resender.accept(resend));
   }
 

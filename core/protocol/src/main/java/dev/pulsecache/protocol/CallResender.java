@@ -24,7 +24,8 @@ final class CallResender {
   private static final long INITIAL_RETRY_DELAY_NS = 20_000_000;
 
   /**
-   * After so many errors in a row, a grantor that is leaving has no successor worth waiting for.
+   * After so many errors in a row, other than refusals and timeouts, a grantor that is leaving has
+   * no successor worth waiting for.
    */
   private static final int MAX_CONSECUTIVE_ERROR_COUNT = 4;
 
@@ -55,6 +56,11 @@ final class CallResender {
   private long[] grantIds = {};
   private int passIndex = MIN_DEPENDENT_COUNTS.length;
   private int nextIndex;
+
+  /** When the next entry must be sent to finish in the target duration. */
+  private long nextDueNs;
+
+  private long targetIntervalNs;
   private int consecutiveErrorCount;
   private int consecutiveUnavailableCount;
   private boolean wasLastCallSaved;
@@ -66,10 +72,18 @@ final class CallResender {
     this.migration = migration;
   }
 
-  /** Takes ownership of the ids of the entries to replace. Called at most once. */
-  void addEntries(long[] entryGrantIds) {
+  /**
+   * Takes ownership of the ids of the entries to replace, in place of earlier ones.
+   *
+   * @param targetDurationNs the time in which to send them, unless a process is congested
+   */
+  void setEntries(long[] entryGrantIds, long targetDurationNs) {
     grantIds = entryGrantIds;
     passIndex = 0;
+    nextIndex = 0;
+    retries.clear();
+    nextDueNs = manager.clock.getMonotonicNs();
+    targetIntervalNs = targetDurationNs / Math.max(1, grantIds.length);
   }
 
   boolean isDone() {
@@ -116,6 +130,7 @@ final class CallResender {
     if (entry != NONE
         && holder.entries.get(entry, Holder.EDGE_COUNT) >= MIN_DEPENDENT_COUNTS[passIndex]) {
       grantIds[index] = SENT;
+      nextDueNs += targetIntervalNs;
       resendCall(grantId, 0, nowNs);
     }
   }
@@ -133,7 +148,8 @@ final class CallResender {
     manager.resend(
         holder.entries.getHandle(entry).key,
         holder.getRoutingHash(entry),
-        outcome -> handleOutcome(grantId, attemptCount + 1, nowNs, outcome));
+        outcome -> handleOutcome(grantId, attemptCount + 1, nowNs, outcome),
+        () -> window.recordCongestion(nowNs, manager.clock.getMonotonicNs()));
   }
 
   private int findValidEntry(long grantId) {
@@ -143,12 +159,14 @@ final class CallResender {
 
   private void handleOutcome(long grantId, int attemptCount, long sentNs, Outcome outcome) {
     long nowNs = manager.clock.getMonotonicNs();
-    consecutiveErrorCount = outcome.status().isCacheable() ? 0 : consecutiveErrorCount + 1;
+    if (outcome.status() != Status.OVERLOADED && outcome.status() != Status.OUTCOME_UNKNOWN) {
+      consecutiveErrorCount = outcome.status().isCacheable() ? 0 : consecutiveErrorCount + 1;
+    }
     consecutiveUnavailableCount =
         outcome.status() == Status.UNAVAILABLE ? consecutiveUnavailableCount + 1 : 0;
     wasLastCallSaved = outcome instanceof CachedResponse;
     if (outcome instanceof CachedResponse response) {
-      window.recordAnswer(nowNs - sentNs);
+      window.recordAnswer(sentNs, nowNs, /* isBehindSchedule= */ nowNs > nextDueNs);
       var candidate = new Candidate(grantId, attemptCount, response);
       if (!tryFinish(candidate)) {
         candidates.add(candidate);

@@ -203,7 +203,7 @@ public sealed interface Frame {
   /** Holder to grantor: the answer to its {@link Ping} (R21). */
   record HolderPong(boolean hasCallers) implements Frame {}
 
-  /** Grantor to holder: the grantor is draining. Send no more requests, and close the link. */
+  /** Grantor to holder: the grantor is draining. Migrate the entries, and close the link. */
   record GoAway() implements Frame {}
 
   /**

@@ -39,7 +39,11 @@ public final class HolderLink extends ProtocolLink {
   private final Queue<Consumer<long[]>> reclaimListeners = new ArrayDeque<>(0);
   private final IdleTimer idleTimer;
   private @Nullable Migration migration;
+  private boolean isMigrationRequested;
+
+  /** Whether the migration of an open link is in its last round. */
   private boolean isGoingAway;
+
   private boolean isRetired;
   private boolean hasSuspendedEntries;
 
@@ -111,19 +115,28 @@ public final class HolderLink extends ProtocolLink {
   }
 
   /**
-   * Moves the dependents of this link's entries to other links, because the grantor is leaving.
-   * Idempotent.
+   * Moves the dependents of this link's entries to other links, because the grantor is leaving or
+   * slow. It may serve new calls while {@link #acceptsEntries} holds. Idempotent.
    */
   public void migrateEntries() {
-    if (!isGoingAway) {
-      isGoingAway = true;
+    if (!isMigrationRequested) {
+      isMigrationRequested = true;
       manager.runStep(
           () -> {
             cache.restartLeases();
-            flushReplies();
             startMigration();
           });
     }
+  }
+
+  /** Returns whether a saved response on this link becomes an entry. */
+  public boolean acceptsEntries() {
+    return !isClosed && !isGoingAway;
+  }
+
+  void stopAcceptingEntries() {
+    isGoingAway = true;
+    flushReplies();
   }
 
   /** Returns whether closing the link would revoke no result and leave no grant behind. */
@@ -165,7 +178,7 @@ public final class HolderLink extends ProtocolLink {
         || entriesByGrantId.containsKey(saved.grantId())) {
       rejectFrame(saved);
       reason = UnsavedReason.ERROR;
-    } else if (isClosed || isGoingAway || cache.isDraining) {
+    } else if (!acceptsEntries() || cache.isDraining) {
       reason = UnsavedReason.DISABLED;
     } else if (!manager.tryReserve(ResponseTable.getRecordBytes(key), saved.body().length)) {
       reason = UnsavedReason.OUT_OF_BUDGET;
@@ -234,7 +247,8 @@ public final class HolderLink extends ProtocolLink {
       case Frame.Suspend suspend ->
           scheduleSuspension(suspend.grantIds(), SUSPENDED_BY_INPUT, true);
       case Frame.Resume resume -> scheduleSuspension(resume.grantIds(), SUSPENDED_BY_INPUT, false);
-      case Frame.Ping _ -> send(new Frame.HolderPong(!manager.grantor.links.isEmpty()));
+      case Frame.Ping _ ->
+          send(new Frame.HolderPong(HolderMonitor.hasDependentCallers(manager.grantor)));
       case Frame.Guard guard -> installGuard(guard);
       case Frame.Probe probe -> cache.earlyCutoff.handleProbe(this, probe);
       case Frame.Reclaimed reclaimed when !reclaimListeners.isEmpty() ->
@@ -320,6 +334,7 @@ public final class HolderLink extends ProtocolLink {
 
   /** Revokes what still depends on this link, which is closed or about to close. */
   void releaseEntries() {
+    stopAcceptingEntries();
     if (migration != null) {
       migration.stop();
       migration = null;

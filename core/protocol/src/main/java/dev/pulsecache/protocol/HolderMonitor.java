@@ -12,6 +12,7 @@ import java.util.Comparator;
 final class HolderMonitor {
   private static final long SLOW_ROUND_TRIP_NS = 100_000_000;
   private static final long FAST_ROUND_TRIP_NS = SLOW_ROUND_TRIP_NS / 2;
+  private static final int MAX_RESULTS_PER_GRANT = 8;
   private static final long NO_GRANT = -1;
 
   private final GrantorLink link;
@@ -23,6 +24,7 @@ final class HolderMonitor {
   private long lastFastNs = Long.MIN_VALUE;
   private boolean isSlow;
   private long slowStartNs;
+  private boolean hasCallers;
   private boolean isOutlier;
 
   HolderMonitor(GrantorLink link) {
@@ -52,7 +54,8 @@ final class HolderMonitor {
           slowCount <= Math.max(1, links.size() / 8)
               && nowNs < lastFastNs + intervalNs
               && nowNs - link.monitor.slowStartNs >= 2 * intervalNs
-              && link.monitor.isSlow;
+              && link.monitor.isSlow
+              && !link.monitor.hasCallers;
       if (link.monitor.isOutlier && !wasOutlier && link.grantCount > 0) {
         link.manager.grantor.invalidateGrants(link);
       }
@@ -62,6 +65,16 @@ final class HolderMonitor {
         .filter(monitor -> !monitor.isSlow && monitor.canPing(nowNs))
         .min(Comparator.comparingLong(monitor -> monitor.pingSentNs))
         .ifPresent(monitor -> monitor.sendPing(nowNs));
+  }
+
+  /**
+   * Returns whether callers rely on the results of a holder, so that it must keep its grants:
+   * without them it would prevent the saves of all those callers. They migrate away from a slow
+   * holder if its service has another instance.
+   */
+  static boolean hasDependentCallers(Grantor grantor) {
+    return grantor.grants.getRecordCount()
+        > grantor.results.getRecordCount() / MAX_RESULTS_PER_GRANT;
   }
 
   /** Returns whether the holder gets no grants. */
@@ -89,8 +102,8 @@ final class HolderMonitor {
     if (!isSlow) {
       slowStartNs = nowNs; // One long pause does not show that the holder stays slow.
     }
-    // Without grants, a holder that has callers would prevent the saves of all of them.
-    isSlow = nowNs - pingSentNs >= SLOW_ROUND_TRIP_NS && !pong.hasCallers();
+    isSlow = nowNs - pingSentNs >= SLOW_ROUND_TRIP_NS;
+    hasCallers = pong.hasCallers();
     isOutlier &= isSlow;
   }
 

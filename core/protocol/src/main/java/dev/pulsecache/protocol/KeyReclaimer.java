@@ -68,7 +68,7 @@ final class KeyReclaimer {
     }
     if (pendingBatchCount == 0) {
       isDone = true;
-      resender.addEntries(resentIds.toLongArray());
+      resender.setEntries(resentIds.toLongArray(), manager.settings.linkTimeoutNs() / 2);
     }
   }
 

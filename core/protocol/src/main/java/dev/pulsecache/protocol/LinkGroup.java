@@ -70,7 +70,7 @@ final class LinkGroup {
     if (!isSearching) {
       isSearching = true;
       nextSearchNs = manager.clock.getMonotonicNs() + manager.settings.leaseIntervalNs() / 2;
-      manager.resend(requireNonNull(leaderRead), 0, _ -> isSearching = false);
+      manager.resend(requireNonNull(leaderRead), 0, _ -> isSearching = false, () -> {});
     }
   }
 

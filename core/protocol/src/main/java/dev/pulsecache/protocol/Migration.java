@@ -7,23 +7,37 @@ import org.jspecify.annotations.Nullable;
  * the results whose inputs changed. Store keys are reclaimed in bulk, and other calls are sent
  * again. What has not moved is suspended near the end of the link's lease (R20), and revoked after
  * the retention time.
+ *
+ * <p>An open link migrates in two rounds, like the memory of a running virtual machine. During the
+ * first, its grantor still serves new calls, so only the paced resends reach the cold successors.
+ * The second moves the entries that were added meanwhile.
  */
 final class Migration {
-  private final Clock clock;
+  /** The time in which the first round of an open link should finish, and that of the second. */
+  private static final long FIRST_ROUND_TARGET_NS = 5_000_000_000L;
+
+  private static final long SECOND_ROUND_TARGET_NS = 2_000_000_000L;
+
+  /** Leaves time for the second round before a draining grantor revokes its results. */
+  private static final long FIRST_ROUND_TIMEOUT_NS = 9_000_000_000L;
+
+  private final CacheManager manager;
   private final HolderLink link;
-  private final long endNs;
+  private final long startNs;
   private final CallResender resender;
   private final @Nullable KeyReclaimer reclaimer;
+  private boolean isSecondRoundPending;
   private boolean isStarted;
   private boolean isStopped;
 
   Migration(CacheManager manager, HolderLink link) {
-    this.clock = manager.clock;
+    this.manager = manager;
     this.link = link;
-    this.endNs = clock.getMonotonicNs() + manager.retentionNs;
+    this.startNs = manager.clock.getMonotonicNs();
     this.resender = new CallResender(manager, link, this);
     this.reclaimer =
         link.group.leaderRead == null ? null : new KeyReclaimer(manager, link, this, resender);
+    this.isSecondRoundPending = reclaimer == null && link.acceptsEntries();
     manager.migrations.add(this);
     // Earlier invalidations name the entries by their present link.
     link.tasks.runAfterEarlierTasks(this::start);
@@ -32,8 +46,14 @@ final class Migration {
   private void start() {
     isStarted = true;
     if (reclaimer == null) {
-      resender.addEntries(link.entriesByGrantId.keySet().toLongArray());
+      resendEntries(FIRST_ROUND_TARGET_NS);
     }
+  }
+
+  private void resendEntries(long targetDurationNs) {
+    // The entries of a closed link should move before they are suspended.
+    long durationNs = link.isClosed ? manager.settings.leaseDurationNs() / 2 : targetDurationNs;
+    resender.setEntries(link.entriesByGrantId.keySet().toLongArray(), durationNs);
   }
 
   void stop() {
@@ -58,8 +78,16 @@ final class Migration {
       reclaimer.advance();
     }
     boolean hasMoreWork = resender.advance();
+    long elapsedNs = manager.clock.getMonotonicNs() - startNs;
+    if (isSecondRoundPending
+        && (resender.isDone() || link.isClosed || elapsedNs >= FIRST_ROUND_TIMEOUT_NS)) {
+      isSecondRoundPending = false;
+      link.stopAcceptingEntries();
+      resendEntries(SECOND_ROUND_TARGET_NS);
+      return true;
+    }
     if ((resender.isDone() && (reclaimer == null || reclaimer.isDone()))
-        || clock.getMonotonicNs() >= endNs) {
+        || elapsedNs >= manager.retentionNs) {
       link.releaseEntries();
     }
     return hasMoreWork;

@@ -9,5 +9,11 @@ import java.util.function.Consumer;
  * @param routingHash as it was passed to {@link HolderLink#install}
  * @param listener receives the outcome once, on the manager's thread, at the latest after about
  *     {@code timeoutNs}
+ * @param congestionListener runs on that thread whenever the call meets a congested process
  */
-public record Resend(CallKey key, long routingHash, long timeoutNs, Consumer<Outcome> listener) {}
+public record Resend(
+    CallKey key,
+    long routingHash,
+    long timeoutNs,
+    Consumer<Outcome> listener,
+    Runnable congestionListener) {}

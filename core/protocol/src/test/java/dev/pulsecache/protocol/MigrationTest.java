@@ -158,6 +158,23 @@ class MigrationTest {
   }
 
   @Test
+  void entryThatADrainingGrantorSavesDuringTheFirstRoundMigratesInTheSecond() {
+    saveResult(createKey("other"), oldLink.installEntry("stock", GUARD_ID, 1, "7"));
+    oldLink.link.migrateEntries();
+    runUntilIdle();
+    saveResult(PAGE, oldLink.installEntry("price", OLD_ID, 1, "120"));
+    newLink.receiveLease(LEASE_MS);
+    resends.getLast().listener().accept(newLink.installEntry("stock", GUARD_ID, 1, "7"));
+    runUntilIdle();
+    assertThat(oldLink.link.acceptsEntries()).isFalse();
+
+    answerResend(Status.OK, 1, "120", null);
+
+    assertThat(oldLink.link.isUnused()).isTrue();
+    assertThat(manager.findResult(PAGE)).isNotNull();
+  }
+
+  @Test
   void lateLinkThatRecoversRevokesNothing() {
     saveResult(PAGE, oldLink.installEntry("price", OLD_ID, 1, "120"));
     advanceMs(1400);

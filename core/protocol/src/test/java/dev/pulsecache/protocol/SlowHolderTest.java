@@ -50,10 +50,20 @@ class SlowHolderTest {
   }
 
   @Test
-  void slowHolderWithCallersKeepsGettingGrants() {
-    holder.openGrantorLink(new TestChain.Pipe(), "caller");
-
+  void slowHolderKeepsItsGrantsUntilItsCallersHaveLeft() {
+    var toCaller = new TestChain.Pipe();
+    GrantorLink caller = holder.openGrantorLink(toCaller, "caller");
+    caller.receive(new Frame.ClockSample(0));
+    ReadSet readSet = holder.newReadSet();
+    readSet.add(readRow("never written"));
+    CallKey page = createKey("page");
+    caller.respond(createRequest(page), holder.save(page, Status.OK, new byte[1], readSet));
+    long grantId = ((Frame.SavedResponse) toCaller.frames.getLast()).grantId();
     assertThat(readAndWrite(30)).isInstanceOf(CachedResponse.class);
+
+    caller.receive(new Frame.Release(new long[] {grantId}));
+
+    assertThat(readAndWrite(12)).isInstanceOf(Outcome.Unsaved.class);
   }
 
   @Test

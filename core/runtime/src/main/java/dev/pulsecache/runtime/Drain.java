@@ -9,7 +9,7 @@ import java.util.concurrent.TimeUnit;
 /** The steps of a stop that fails no request and keeps the callers' results. Event loop only. */
 final class Drain {
   /** How long callers may take to move their entries to other instances (R16). */
-  private static final long MIGRATION_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
+  private static final long MIGRATION_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(15);
 
   /** In the order of their transitions. */
   private enum State {
@@ -25,6 +25,7 @@ final class Drain {
   private final Admission admission;
   private final long startNs;
   private final long requestTimeoutNs;
+  private long migrationEndNs;
   private State state = State.MIGRATING;
 
   Drain(
@@ -48,10 +49,11 @@ final class Drain {
     boolean hasNoCallers = inboundLinks.isEmpty() && elapsedNs >= Manager.TICK_INTERVAL_NS;
     if (state == State.MIGRATING && (hasNoCallers || elapsedNs >= MIGRATION_TIMEOUT_NS)) {
       state = State.RELEASING;
+      migrationEndNs = nowNs;
       manager.drain(() -> state = State.FINISHING_REQUESTS);
     }
     return state == State.FINISHING_REQUESTS
         && ((hasNoCallers && admission.getRunningHandlerCount() == 0)
-            || elapsedNs >= requestTimeoutNs);
+            || nowNs - migrationEndNs >= requestTimeoutNs);
   }
 }

@@ -7,6 +7,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** Disturbs a cluster that can carry its traffic only while its caches are warm. */
@@ -32,5 +34,23 @@ class RecoveryTest {
         .hasSize(4)
         .allMatch(objective -> objective.get("met").asBoolean());
     assertThat(report.get("election_count").asInt()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"slow-instance.yaml", "two-instance-deploy.yaml"})
+  void overlayMeetsItsObjectives(String overlayName) throws IOException {
+    JsonNode report =
+        ScaleCommandTest.runCommand(
+            directory,
+            Files.readString(WORKLOAD_FILE),
+            WORKLOAD_FILE.resolveSibling(overlayName).toString(),
+            "--hosts=5",
+            "--shards=2",
+            "--idle=1",
+            "--threads=1");
+
+    assertThat(report.get("objectives").values())
+        .isNotEmpty()
+        .allMatch(objective -> objective.get("met").asBoolean());
   }
 }

@@ -193,12 +193,17 @@ public final class Caller {
   private void resendCall(Resend resend) {
     CallKey key = resend.key();
     long deadlineNs = clock.getMonotonicNs() + resend.timeoutNs();
-    var policy = new CallPolicy(new ExecutionMode.ReadOnly(CacheUse.ON), deadlineNs, null);
+    var policy =
+        new CallPolicy(
+            new ExecutionMode.ReadOnly(CacheUse.ON),
+            deadlineNs,
+            null,
+            _ -> resend.congestionListener().run());
     Callee callee = requireNonNull(callees.get(key.getEndpoint()));
     startExchange(
         new Exchange(
             this,
-            callee,
+            callee.router.createResendRoute(resend.routingHash()),
             key,
             resend.routingHash(),
             RequestKind.READ,

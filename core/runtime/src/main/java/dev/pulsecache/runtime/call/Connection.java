@@ -92,7 +92,7 @@ final class Connection implements LinkListener {
         link.isOpen()
             && (!requestsById.isEmpty()
                 || isPingOutstanding
-                || isPingOverdue
+                || needsPings()
                 || isGoingAway
                 || isPeerRemoved);
     return !isActive;
@@ -109,6 +109,15 @@ final class Connection implements LinkListener {
 
   boolean isHealthy() {
     return !isPingOverdue && !protocolLink.isLate() && link.isOpen();
+  }
+
+  boolean isGoingAway() {
+    return isGoingAway;
+  }
+
+  /** Returns whether the peer gets no calls, so that only pings can show its recovery. */
+  private boolean needsPings() {
+    return isPingOverdue || peer.getSlowPeerDetector().isEjected();
   }
 
   int getPendingCount() {
@@ -153,7 +162,7 @@ final class Connection implements LinkListener {
       link.send(
           new Frame.Request(
               probeRequestId, RequestKind.READ_UNCACHED, call, IDLE_TIMEOUT_NS, null));
-    } else if (!isPingOutstanding) {
+    } else {
       sendPing();
     }
   }
@@ -180,7 +189,11 @@ final class Connection implements LinkListener {
     }
   }
 
+  /** Does nothing while a ping is outstanding. */
   void sendPing() {
+    if (isPingOutstanding) {
+      return;
+    }
     activate();
     isPingOutstanding = true;
     pingSentNs = caller.clock.getMonotonicNs();
@@ -193,18 +206,22 @@ final class Connection implements LinkListener {
       case Frame.Response response -> handleResponse(response);
       case Frame.Pong _ -> handlePong();
       case Frame.Congestion notice -> handleCongestion(notice);
-      case Frame.GoAway _ -> {
-        isGoingAway = true;
-        activate();
-        peer.detachConnection(this);
-        protocolLink.migrateEntries();
-      }
+      case Frame.GoAway _ -> beginMigration();
       default -> protocolLink.receive(frame);
     }
     closeIfDrained();
   }
 
+  private void beginMigration() {
+    isGoingAway = true;
+    activate();
+    protocolLink.migrateEntries();
+  }
+
   private void closeIfDrained() {
+    if (isGoingAway && !protocolLink.acceptsEntries()) {
+      peer.detachConnection(this);
+    }
     if (isGoingAway && requestsById.isEmpty() && protocolLink.isUnused()) {
       link.close("the peer is draining");
     }
@@ -231,9 +248,9 @@ final class Connection implements LinkListener {
   }
 
   private void handlePong() {
-    peer.recordResponse(this);
     long nowNs = caller.clock.getMonotonicNs();
     recordTransit(nowNs - pingSentNs, nowNs);
+    peer.recordResponse(this);
     lastProgressNs = nowNs;
     isPingOutstanding = false;
     isPingDelayed = false;
@@ -246,6 +263,9 @@ final class Connection implements LinkListener {
     }
     transit.recordTransit(transitNs, nowNs);
     link.recordTransit(transitNs);
+    if (peer.getSlowPeerDetector().recordTransit(transitNs, nowNs)) {
+      beginMigration();
+    }
   }
 
   private long extendTimeout(long timeoutNs) {
@@ -284,8 +304,7 @@ final class Connection implements LinkListener {
     if (isPeerRemoved) {
       closeAfterWrites();
     }
-    if (!isPingOutstanding
-        && (isPingOverdue || !requestsById.isEmpty())
+    if ((needsPings() || !requestsById.isEmpty())
         && nowNs - lastProgressNs >= extendTimeout(PING_DELAY_NS)) {
       sendPing();
     }

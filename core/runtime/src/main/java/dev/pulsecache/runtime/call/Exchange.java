@@ -37,7 +37,7 @@ final class Exchange implements Route.DeferredCall {
   Exchange(Call<?> call, RequestKind kind, long deadlineNs, Consumer<Outcome> onDone) {
     this(
         call.scope.caller,
-        call.callee,
+        call.callee.router.createRoute(call.routingHash, kind),
         call.key,
         call.routingHash,
         kind,
@@ -49,7 +49,7 @@ final class Exchange implements Route.DeferredCall {
 
   Exchange(
       Caller caller,
-      Callee callee,
+      Route route,
       CallKey key,
       long routingHash,
       RequestKind kind,
@@ -63,7 +63,7 @@ final class Exchange implements Route.DeferredCall {
     this.traceContext = traceContext;
     this.caller = caller;
     this.routingHash = routingHash;
-    this.route = callee.router.createRoute(routingHash, kind);
+    this.route = route;
     this.deadlineNs = deadlineNs;
     this.onDone = onDone;
     caller.getRetryBudget().recordCall();

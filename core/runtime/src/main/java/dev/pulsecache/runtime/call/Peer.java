@@ -18,6 +18,7 @@ public final class Peer {
   private final Address address;
   private final @Nullable String id;
   private final KeyShare keyShare;
+  private final SlowPeerDetector slowPeerDetector = new SlowPeerDetector();
   private @Nullable Connection connection;
 
   /** Whether the last link was lost, and no later one has carried a response. */
@@ -59,12 +60,21 @@ public final class Peer {
     return keyShare;
   }
 
+  public SlowPeerDetector getSlowPeerDetector() {
+    return slowPeerDetector;
+  }
+
+  /** Returns whether this caller is moving the peer's entries to other instances (R16). */
+  public boolean isMigrationSource() {
+    return slowPeerDetector.isEjected() || (connection != null && connection.isGoingAway());
+  }
+
   public @Nullable String getId() {
     return id;
   }
 
   /**
-   * Returns false if the peer is unreachable, draining, stalled or late. Asking about an
+   * Returns false if the peer is unreachable, drained, ejected, stalled or late. Asking about an
    * unreachable peer also probes it in the background, so no call has to risk it.
    */
   public boolean checkHealth() {
@@ -74,7 +84,7 @@ public final class Peer {
       }
       applicationRetryNs = null;
     }
-    if (!isDown) {
+    if (!isDown && !slowPeerDetector.isEjected()) {
       return connection == null || connection.isHealthy();
     }
     if (connection == null
@@ -121,6 +131,12 @@ public final class Peer {
     getConnection().sendProbe(call, listener);
   }
 
+  void measureTransit() {
+    if (checkHealth()) {
+      getConnection().sendPing();
+    }
+  }
+
   Outcome createLinkFailure(String reason) {
     return Failures.create(Status.UNAVAILABLE, "link to " + this + " failed: " + reason);
   }
@@ -133,7 +149,7 @@ public final class Peer {
   }
 
   void recordResponse(Connection source) {
-    if (isDown && source.equals(connection)) {
+    if (isDown && source.equals(connection) && !slowPeerDetector.isEjected()) {
       isDown = false;
       keyShare.recordLinkRestored();
     }

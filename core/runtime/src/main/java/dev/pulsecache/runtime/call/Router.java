@@ -6,4 +6,9 @@ import dev.pulsecache.protocol.RequestKind;
 @FunctionalInterface
 public interface Router {
   Route createRoute(long routingHash, RequestKind kind);
+
+  /** Returns the route of a saved read that replaces an entry of another link (R16). */
+  default Route createResendRoute(long routingHash) {
+    return createRoute(routingHash, RequestKind.READ);
+  }
 }

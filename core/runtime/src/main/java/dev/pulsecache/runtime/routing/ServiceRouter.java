@@ -89,6 +89,7 @@ final class ServiceRouter implements Router {
     }
     subsetSize = newSubsetSize;
     members = newMembers;
+    members.forEach(member -> member.getSlowPeerDetector().setServicePeers(newMembers));
   }
 
   @Override
@@ -99,7 +100,13 @@ final class ServiceRouter implements Router {
           case READ_UNSAVED, READ_UNCACHED -> unsavedReadSubset;
           case WRITE -> writeSubset;
         };
-    return new ServiceRoute(subset, routingHash, kind == RequestKind.WRITE);
+    return new ServiceRoute(subset, routingHash, kind == RequestKind.WRITE, /* isResend= */ false);
+  }
+
+  @Override
+  public Route createResendRoute(long routingHash) {
+    return new ServiceRoute(
+        savedReadSubset, routingHash, /* isWrite= */ false, /* isResend= */ true);
   }
 
   /**
@@ -110,6 +117,7 @@ final class ServiceRouter implements Router {
     private final Subset subset;
     private final long routingHash;
     private final boolean isWrite;
+    private final boolean isResend;
     private @Nullable Peer lastPeer;
     private int attemptCount;
     private int unhealthyAttemptCount;
@@ -118,10 +126,11 @@ final class ServiceRouter implements Router {
     /** Attempts that an instance received before it stalled or failed, perhaps because of them. */
     private int lostAttemptCount;
 
-    ServiceRoute(Subset subset, long routingHash, boolean isWrite) {
+    ServiceRoute(Subset subset, long routingHash, boolean isWrite, boolean isResend) {
       this.subset = subset;
       this.routingHash = routingHash;
       this.isWrite = isWrite;
+      this.isResend = isResend;
     }
 
     @Override
@@ -159,7 +168,12 @@ final class ServiceRouter implements Router {
       Peer peer = members.get(index);
       return !subset.load.isAboveBound(index)
           && peer.getKeyShare().containsKey(routingHash)
+          && isEligible(peer)
           && peer.checkHealth();
+    }
+
+    private boolean isEligible(Peer peer) {
+      return !isResend || !peer.isMigrationSource();
     }
 
     private int findBestInstance(@Nullable Peer excluded, boolean mustBeHealthy) {
@@ -167,6 +181,7 @@ final class ServiceRouter implements Router {
           routingHash,
           index ->
               !members.get(index).equals(excluded)
+                  && isEligible(members.get(index))
                   && (!mustBeHealthy || members.get(index).checkHealth()));
     }
 
