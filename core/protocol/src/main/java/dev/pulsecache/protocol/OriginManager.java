@@ -115,7 +115,13 @@ public final class OriginManager extends Manager {
       OriginRead source,
       Supplier<List<WriteBarrier>> barriers,
       Supplier<CallKey> resultKey) {
-    Runnable answer = () -> link.respond(request, evaluate(request.kind(), source, resultKey));
+    Runnable answer =
+        () -> {
+          Outcome outcome = evaluate(request.kind(), source, resultKey);
+          if (outcome.status() == Status.NOT_LEADER || !source.tryDeferAnswer()) {
+            link.respond(request, outcome);
+          }
+        };
     runStep(
         () -> {
           if (canServeReads()) {

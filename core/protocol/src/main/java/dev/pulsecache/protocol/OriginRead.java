@@ -9,4 +9,12 @@ public interface OriginRead {
   default Status getStatus() {
     return Status.OK;
   }
+
+  /**
+   * Returns true if the answer that {@link #readBody} has just returned must not be sent, because
+   * the source will start the read again. The status of such an answer must not be cacheable.
+   */
+  default boolean tryDeferAnswer() {
+    return false;
+  }
 }

@@ -18,6 +18,7 @@ import dev.pulsecache.config.InvalidInputException;
 import dev.pulsecache.runtime.handler.Authenticator;
 import dev.pulsecache.runtime.handler.Registration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -32,7 +33,7 @@ public final class ApplicationRegistry implements Registry {
   private final Map<String, String> settings;
   private final Map<String, Registration<?, ?>> registrations = new LinkedHashMap<>();
   private final Map<String, UpdateFunction<?, ?, ?>> updateFunctions = new HashMap<>();
-  private final Map<String, Function<byte[], byte[]>> initialValuesByTable = new HashMap<>();
+  private final Map<String, InitialValueFunction> initialValuesByTable = new LinkedHashMap<>();
   private @Nullable Authenticator authenticator;
 
   private ApplicationRegistry(Map<String, String> settings) {
@@ -87,7 +88,9 @@ public final class ApplicationRegistry implements Registry {
         initialValuesByTable,
         "initial value function of table",
         table.getName(),
-        key -> table.getCodec().encode(function.apply(Key.decode(table, key))));
+        new InitialValueFunction(
+            "for the initial values of table " + table.getName(),
+            key -> table.getCodec().encode(function.apply(Key.decode(table, key)))));
   }
 
   @Override
@@ -116,19 +119,17 @@ public final class ApplicationRegistry implements Registry {
     return updateFunctions.get(name);
   }
 
-  public boolean hasInitialValues() {
-    return !initialValuesByTable.isEmpty();
+  public Collection<InitialValueFunction> getInitialValueFunctions() {
+    return initialValuesByTable.values();
   }
 
-  /** Returns the encoded initial value of the encoded {@code key}, or null if it has none. */
-  public byte @Nullable [] findInitialValue(byte[] key) {
+  /** Returns the function of the table of the encoded {@code key}, or null if it has none. */
+  public @Nullable InitialValueFunction findInitialValueFunction(byte[] key) {
     int nameLength = 0;
     while (nameLength < key.length && key[nameLength] != 0) {
       nameLength++;
     }
-    Function<byte[], byte[]> function =
-        initialValuesByTable.get(new String(key, 0, nameLength, UTF_8));
-    return function == null ? null : function.apply(key);
+    return initialValuesByTable.get(new String(key, 0, nameLength, UTF_8));
   }
 
   private static String toCamelCase(String name) {

@@ -3,7 +3,9 @@ package dev.pulsecache.store;
 import static java.util.Objects.requireNonNull;
 
 import dev.pulsecache.protocol.Status;
+import dev.pulsecache.runtime.InitialValueFunction;
 import dev.pulsecache.store.client.WriteId;
+import dev.pulsecache.store.client.WriteOperation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -51,7 +53,7 @@ final class BatchEvaluation implements FunctionRunner.Task {
     for (PendingWrite write : writes) {
       WriteReply reply = findReply(write, nowNs);
       knownReplies.add(reply);
-      if (reply == null && functionWrite == null && callsFunction(write)) {
+      if (reply == null && functionWrite == null && findFunctionName(write) != null) {
         functionWrite = write;
       }
     }
@@ -64,18 +66,13 @@ final class BatchEvaluation implements FunctionRunner.Task {
       return recorded;
     } else if (write.hasTimedOut) {
       return evaluator.recordReply(
-          id,
-          WriteReply.createError(
-              Status.UNAVAILABLE,
-              "update function %s has not returned within request_timeout"
-                  .formatted(write.functionName)));
+          id, FunctionFailures.describeTimeout(requireNonNull(findFunctionName(write))));
     } else if (nowNs >= write.deadlineNs) {
       return DEADLINE_PASSED;
-    } else if (write.functionName != null && context.functions().isDisabled(write.functionName)) {
-      return WriteReply.createError(
-          Status.UNAVAILABLE,
-          "update function %s is disabled, because earlier calls have not returned"
-              .formatted(write.functionName));
+    }
+    String functionName = findFunctionName(write);
+    if (functionName != null && context.functions().isDisabled(functionName)) {
+      return FunctionFailures.describeDisabled(functionName);
     }
     WriteReply refusal = ownership.checkWrite(write, evaluator::addLayoutRow);
     return refusal == null || refusal.equals(OwnershipCheck.MOVING)
@@ -83,12 +80,26 @@ final class BatchEvaluation implements FunctionRunner.Task {
         : evaluator.recordReply(id, refusal);
   }
 
-  private boolean callsFunction(PendingWrite write) {
-    return write.functionName != null
-        && context.registry().findUpdateFunction(write.functionName) != null;
+  /**
+   * Returns the write's first update function, or else an initial value function that it may call.
+   */
+  private @Nullable String findFunctionName(PendingWrite write) {
+    InitialValueFunction initialValues = null;
+    for (WriteOperation operation : write.request.operations()) {
+      if (operation instanceof WriteOperation.Apply apply) {
+        if (context.registry().findUpdateFunction(apply.functionName()) != null) {
+          return apply.functionName();
+        }
+      } else if (initialValues == null && BatchEvaluator.readsRow(operation)) {
+        initialValues = context.registry().findInitialValueFunction(operation.operand().key());
+      }
+    }
+    return initialValues == null ? null : initialValues.name();
   }
 
-  /** Calls {@code onEvaluated} on the event loop: at once, unless an update function must run. */
+  /**
+   * Calls {@code onEvaluated} on the event loop: at once, unless the application's code may run.
+   */
   void start() {
     if (functionWrite == null) {
       run();
@@ -104,7 +115,7 @@ final class BatchEvaluation implements FunctionRunner.Task {
     do {
       PendingWrite write = writes.get(replies.size());
       WriteReply reply = knownReplies.get(replies.size());
-      if (reply == null && callsFunction(write)) {
+      if (reply == null && findFunctionName(write) != null) {
         functionWrite = write;
       }
       replies.add(reply == null ? evaluator.evaluateWrite(write.request) : reply);
@@ -115,7 +126,7 @@ final class BatchEvaluation implements FunctionRunner.Task {
 
   @Override
   public String getFunctionName() {
-    return requireNonNull(requireNonNull(functionWrite).functionName);
+    return requireNonNull(findFunctionName(requireNonNull(functionWrite)));
   }
 
   @Override

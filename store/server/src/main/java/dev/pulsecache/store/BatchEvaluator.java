@@ -7,6 +7,7 @@ import dev.pulsecache.api.UpdateFunction;
 import dev.pulsecache.api.internal.RowSchema;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.runtime.ApplicationRegistry;
+import dev.pulsecache.runtime.InitialValueFunction;
 import dev.pulsecache.store.client.KeyValue;
 import dev.pulsecache.store.client.StoreLimits;
 import dev.pulsecache.store.client.WriteId;
@@ -134,6 +135,12 @@ final class BatchEvaluator {
     return new WriteReply(Status.OK, result);
   }
 
+  /** Returns whether the evaluation of {@code operation} needs the row's current value. */
+  static boolean readsRow(WriteOperation operation) {
+    return !(operation instanceof WriteOperation.Put put)
+        || (put.schema() != null && put.operand().value() != null);
+  }
+
   private boolean isGrowth(KeyValue row) {
     byte[] value = row.value();
     byte[] previous = state.rows.getValue(row.key());
@@ -143,7 +150,11 @@ final class BatchEvaluator {
   private byte @Nullable [] readValue(RowKey key, Map<RowKey, KeyValue> writeRows) {
     KeyValue written = writeRows.getOrDefault(key, batchRows.get(key));
     byte[] value = written != null ? written.value() : state.rows.getValue(key.bytes());
-    return value != null ? value : registry.findInitialValue(key.bytes());
+    if (value != null) {
+      return value;
+    }
+    InitialValueFunction function = registry.findInitialValueFunction(key.bytes());
+    return function == null ? null : function.computeValue(key.bytes());
   }
 
   /** Returns the total size of the rows and replies produced so far. */

@@ -89,7 +89,7 @@ final class ClientLink implements LinkListener {
       Status status = attachment.term.isServing() ? Status.OK : Status.NOT_LEADER;
       sendReply(requestId, new WriteReply(status, new byte[0]));
     } else if (isGet || isScan) {
-      attachment.term.handleRead(
+      attachment.term.reads.submitRead(
           attachment.protocolLink, pacer, request, isScan, replica.queueDelay.isSheddable(request));
     } else {
       attachment.term.handleWrite(request, reply -> sendReply(requestId, reply));

@@ -18,6 +18,19 @@ final class FunctionFailures {
 
   private FunctionFailures() {}
 
+  static WriteReply describeTimeout(String functionName) {
+    return WriteReply.createError(
+        Status.UNAVAILABLE,
+        "the function %s has not returned within request_timeout".formatted(functionName));
+  }
+
+  static WriteReply describeDisabled(String functionName) {
+    return WriteReply.createError(
+        Status.UNAVAILABLE,
+        "the function %s is disabled, because earlier calls have not returned"
+            .formatted(functionName));
+  }
+
   static WriteReply describeFailure(Throwable exception) {
     Status status =
         switch (exception) {

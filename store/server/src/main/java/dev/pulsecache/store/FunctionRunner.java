@@ -19,16 +19,17 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs update functions as a service runs handlers: on the event loop while they are short, and on
- * worker threads otherwise. A run that exceeds the timeout is abandoned. Its thread cannot be
- * stopped, so a function with several such runs is disabled until they return. Event loop only.
+ * Runs update and initial value functions as a service runs handlers: on the event loop while they
+ * are short, and on worker threads otherwise. A run that exceeds the timeout is abandoned. Its
+ * thread cannot be stopped, so a function with several such runs is disabled until they return.
+ * Event loop only.
  */
 final class FunctionRunner {
   static final int MAX_ABANDONED_RUN_COUNT = 4;
 
   private static final Logger logger = LoggerFactory.getLogger(FunctionRunner.class);
 
-  /** Code that calls update functions. Exactly one of the handlers follows, on the event loop. */
+  /** Code that calls such functions. Exactly one of the handlers follows, on the event loop. */
   interface Task extends Runnable {
     /** Returns the function that is running, or else the next one. Thread-safe. */
     String getFunctionName();
@@ -135,10 +136,10 @@ final class FunctionRunner {
     getState(name).abandonedRuns.add(run);
     var stack = new Throwable("the stack of the function");
     stack.setStackTrace(run.thread.getStackTrace());
-    logger.error("Update function {} has not returned within request_timeout", name, stack);
+    logger.error("The function {} has not returned within request_timeout", name, stack);
     if (isDisabled(name)) {
       logger.error(
-          "This replica is not ready: it refuses update function {} until its runs return or it restarts",
+          "This replica is not ready: it refuses the function {} until its runs return or it restarts",
           name);
     }
     run.task.handleTimeout();

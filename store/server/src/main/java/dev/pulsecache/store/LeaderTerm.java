@@ -1,14 +1,8 @@
 package dev.pulsecache.store;
 
 import dev.pulsecache.protocol.Frame;
-import dev.pulsecache.protocol.GrantorLink;
 import dev.pulsecache.protocol.OriginManager;
-import dev.pulsecache.protocol.OriginRead;
-import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.Status;
-import dev.pulsecache.protocol.UnsavedReason;
-import dev.pulsecache.runtime.call.Failures;
-import dev.pulsecache.runtime.handler.ResponsePacer;
 import dev.pulsecache.store.client.CallExtent;
 import dev.pulsecache.store.client.KeyValue;
 import dev.pulsecache.store.client.PartitionRange;
@@ -25,8 +19,6 @@ import java.util.function.Consumer;
 /** What a replica holds only while it leads, and discards as a whole when the term ends (R10). */
 final class LeaderTerm {
   private static final WriteReply NOT_LEADER = WriteReply.createError(Status.NOT_LEADER, "");
-  private static final Outcome READ_SHED =
-      Failures.create(Status.OVERLOADED, "the read waited too long in the shard's read queue");
 
   /** In the order of their transitions. */
   private enum State {
@@ -40,7 +32,7 @@ final class LeaderTerm {
 
   final OriginManager manager;
   final ExternalBlocks blocks;
-  final ReadQueue reads;
+  final ReadPipeline reads;
   final WritePipeline pipeline;
   final OwnershipCheck ownership;
   final CompletableFuture<Boolean> closed = new CompletableFuture<>();
@@ -61,10 +53,10 @@ final class LeaderTerm {
         new OriginManager(
             context.clock(), context.config().lease(), context.config().memory(), log);
     this.blocks = new ExternalBlocks(manager, shardState.rows);
-    this.reads = new ReadQueue(context.clock());
     this.ownership =
         new OwnershipCheck(
             context.shard(), shardState.rows, operations -> submitLocalWrite(operations, _ -> {}));
+    this.reads = new ReadPipeline(context, shardState.rows, manager, log, ownership);
     this.pipeline =
         new WritePipeline(context, shardState, manager, log, ownership, this::handleAppliedRow);
   }
@@ -95,99 +87,6 @@ final class LeaderTerm {
 
   long getTermId() {
     return log.getTermId();
-  }
-
-  void handleRead(
-      GrantorLink link,
-      ResponsePacer pacer,
-      Frame.Request request,
-      boolean isScan,
-      boolean isSheddable) {
-    RoutedArgument call = ownership.decodeArgument(request);
-    var read =
-        new ReadQueue.Read() {
-          @Override
-          public void evaluateRead() {
-            answerRead(link, pacer, request, call, isScan);
-          }
-
-          @Override
-          public boolean isSheddable() {
-            return isSheddable;
-          }
-
-          @Override
-          public void shedRead() {
-            context.metrics().recordShedRead();
-            link.respond(request, READ_SHED);
-          }
-        };
-    if (isToolScan(call, isScan)) {
-      log.checkLeadership(() -> reads.addRead(read));
-    } else {
-      manager.runWhenRegistered(link, () -> reads.addRead(read));
-    }
-  }
-
-  /**
-   * Such a read takes a quorum round in place of the lease. Its link then needs no registration,
-   * which a short-lived client would not retire, and for which a successor would wait (R10).
-   */
-  private static boolean isToolScan(RoutedArgument call, boolean isScan) {
-    return isScan && call.extent() instanceof CallExtent.Unchecked;
-  }
-
-  private void answerRead(
-      GrantorLink link,
-      ResponsePacer pacer,
-      Frame.Request request,
-      RoutedArgument call,
-      boolean isScan) {
-    byte[] key = call.argument();
-    OriginRead source;
-    try {
-      source =
-          isScan
-              ? new RangeScan(call, ownership, shardState.rows)
-              : RowRead.createGet(
-                  key,
-                  () -> ownership.checkRead(call, key, false),
-                  () -> shardState.rows.getValue(key),
-                  context.registry());
-    } catch (IllegalArgumentException e) {
-      link.respond(
-          request, Failures.create(Status.INVALID_REQUEST, String.valueOf(e.getMessage())));
-      return;
-    }
-    context.metrics().recordRead();
-    if (isToolScan(call, isScan)) {
-      byte[] body = source.readBody();
-      link.respond(
-          request, new Outcome.Unsaved(source.getStatus(), body, UnsavedReason.NOT_REQUESTED));
-      return;
-    }
-    if (!pacer.isBacklogged() || !ResponsePacer.isLarge(source.readBody())) {
-      startRead(link, request, key, source);
-      return;
-    }
-    // The read is held and not its answer, which a write could make stale before it is granted.
-    pacer.holdResponse(
-        request,
-        isAwaited -> {
-          if (isAwaited) {
-            startRead(link, request, key, source);
-          } else {
-            link.respond(request, Failures.TIMEOUT);
-          }
-        });
-  }
-
-  private void startRead(GrantorLink link, Frame.Request request, byte[] key, OriginRead source) {
-    if (source instanceof RangeScan scan) {
-      manager.readRange(link, request, scan);
-    } else {
-      manager.read(link, request, key, source);
-    }
   }
 
   /** Returns whether reads and writes are accepted: the term has a quorum and is not ending. */
@@ -247,7 +146,7 @@ final class LeaderTerm {
   /** Runs once per loop iteration, so writes that arrive together share a batch and an entry. */
   boolean runPendingWork(boolean isCongested) {
     pipeline.releaseAppliedBarriers();
-    boolean hasMoreWork = reads.runTimeSlice(isCongested);
+    boolean hasMoreWork = reads.runPendingWork(isCongested);
     pipeline.startBatches();
     hasMoreWork |= manager.runPendingWork();
     pipeline.proposeBatches();

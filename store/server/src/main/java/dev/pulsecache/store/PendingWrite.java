@@ -1,7 +1,6 @@
 package dev.pulsecache.store;
 
 import dev.pulsecache.store.client.CallExtent;
-import dev.pulsecache.store.client.WriteOperation;
 import dev.pulsecache.store.client.WriteRequest;
 import java.util.List;
 import java.util.function.Consumer;
@@ -18,9 +17,6 @@ final class PendingWrite {
   final long sizeBytes;
   final long deadlineNs;
   final @Nullable String traceContext;
-
-  /** The first update function that the write calls. */
-  final @Nullable String functionName;
 
   /** Answers every attempt that has arrived. */
   Consumer<WriteReply> responder;
@@ -48,17 +44,7 @@ final class PendingWrite {
             .mapToLong(
                 operation -> OPERATION_OVERHEAD_BYTES + operation.operand().getEncodedBytes())
             .sum();
-    this.functionName = findFunctionName(request);
     this.deadlineNs = deadlineNs;
     this.responder = responder;
-  }
-
-  private static @Nullable String findFunctionName(WriteRequest request) {
-    for (WriteOperation operation : request.operations()) {
-      if (operation instanceof WriteOperation.Apply apply) {
-        return apply.functionName();
-      }
-    }
-    return null;
   }
 }

@@ -3,6 +3,7 @@ package dev.pulsecache.store;
 import dev.pulsecache.protocol.KeyRange;
 import dev.pulsecache.protocol.RangeRead;
 import dev.pulsecache.protocol.Status;
+import dev.pulsecache.runtime.handler.ResponsePacer;
 import dev.pulsecache.store.client.CallExtent;
 import dev.pulsecache.store.client.KeyValue;
 import dev.pulsecache.store.client.RoutedArgument;
@@ -22,28 +23,50 @@ final class RangeScan implements RangeRead {
   private final ScanRequest request;
   private final RowTable table;
   private final Predicate<byte[]> isHidden;
-  private final RowRead answer;
+  private final RoutedArgument call;
+  private final OwnershipCheck ownership;
+  private Status status = Status.OK;
   private KeyRange readRange;
 
   RangeScan(RoutedArgument call, OwnershipCheck ownership, RowTable table) {
     this.request = ScanRequest.decode(call.argument());
     this.isHidden =
         call.extent() instanceof CallExtent.WholeShard ? ownership.layout::isHidden : _ -> false;
-    this.answer =
-        new RowRead(
-            () -> ownership.checkRead(call, request.range().getStart(), true), this::readAnswer);
+    this.call = call;
+    this.ownership = ownership;
     this.table = table;
     this.readRange = request.range();
   }
 
+  /** Returns whether the answer would be large now, at the cost of a small one. */
+  boolean isLarge() {
+    Iterator<KeyValue> scan = table.scanRange(request.range(), request.isDescending()).iterator();
+    int scanBytes = 0;
+    for (int rowCount = 0; rowCount < request.limit() && scan.hasNext(); rowCount++) {
+      scanBytes += scan.next().getEncodedBytes();
+      if (ResponsePacer.isLarge(scanBytes)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   @Override
   public byte[] readBody() {
-    return answer.readBody();
+    WriteReply answer;
+    try {
+      WriteReply refusal = ownership.checkRead(call, request.range().getStart(), true);
+      answer = refusal != null ? refusal : new WriteReply(Status.OK, readAnswer());
+    } catch (RuntimeException e) {
+      answer = FunctionFailures.describeFailure(e);
+    }
+    status = answer.status();
+    return answer.body();
   }
 
   @Override
   public Status getStatus() {
-    return answer.getStatus();
+    return status;
   }
 
   @Override

@@ -34,6 +34,11 @@ final class ReadQueue {
     default boolean isSheddable() {
       return true;
     }
+
+    /** Returns whether a congested leader sheds the read after {@code delayNs} in a queue. */
+    default boolean isOverdue(long delayNs) {
+      return delayNs > (isSheddable() ? MAX_DELAY_NS : MAX_EXEMPT_DELAY_NS);
+    }
   }
 
   private record QueuedRead(Read read, long arrivalNs) {}
@@ -65,8 +70,7 @@ final class ReadQueue {
     long sliceNs =
         Math.clamp((long) (MIN_TIME_SHARE * otherWorkNs), TIME_SLICE_NS, MAX_TIME_SLICE_NS);
     for (long nowNs = startNs; !reads.isEmpty(); nowNs = clock.getMonotonicNs()) {
-      long maxDelayNs = reads.element().read.isSheddable() ? MAX_DELAY_NS : MAX_EXEMPT_DELAY_NS;
-      if (isCongested && getDelayNs(nowNs) > maxDelayNs) {
+      if (isCongested && reads.element().read.isOverdue(getDelayNs(nowNs))) {
         reads.remove().read.shedRead();
       } else if (nowNs - startNs < sliceNs) {
         reads.remove().read.evaluateRead();

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Detects a replica's event loop that has stopped, as in an endless initial value function. */
+/** Detects a replica's event loop that has stopped. */
 final class StallDetector {
   private static final Logger logger = LoggerFactory.getLogger(StallDetector.class);
   private static final long STALL_TIMEOUT_NS = 5_000_000_000L;

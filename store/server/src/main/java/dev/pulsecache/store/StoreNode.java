@@ -138,7 +138,7 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
             shard,
             registry,
             new FunctionRunner(loop, options, config.requestTimeout()),
-            config.application() != null && registry.hasInitialValues()
+            config.application() != null && !registry.getInitialValueFunctions().isEmpty()
                 ? ValueVersion.computeVersion(
                     config.application(), Thread.currentThread().getContextClassLoader())
                 : 0,

@@ -86,6 +86,18 @@ final class WritePipeline {
     }
   }
 
+  private record NextValue(KeyValue row) implements OriginRead {
+    @Override
+    public byte[] readBody() {
+      return requireNonNullElse(row.value(), new byte[0]);
+    }
+
+    @Override
+    public Status getStatus() {
+      return row.value() == null ? Status.NOT_FOUND : Status.OK;
+    }
+  }
+
   WritePipeline(
       StoreContext context,
       ShardState state,
@@ -199,13 +211,15 @@ final class WritePipeline {
     context.metrics().recordFanOut(manager.getNotifiedGrantCount() - initialGrantCount);
   }
 
-  /** Returns null for a blocked external key, whose value the store does not hold. */
+  /** Returns null for a blocked external key or an initial value, which the store does not hold. */
   private @Nullable OriginRead findNextValue(WriteBatch batch, int keyIndex) {
     if (!context.config().earlyCutoffEnabled() || keyIndex >= batch.changedRows.size()) {
       return null;
     }
     KeyValue row = batch.changedRows.get(keyIndex);
-    return RowRead.createGet(row.key(), () -> null, row::value, context.registry());
+    return row.value() == null && context.registry().findInitialValueFunction(row.key()) != null
+        ? null
+        : new NextValue(row);
   }
 
   /** Proposes the batches that have passed their barriers, as one entry. */

@@ -87,7 +87,7 @@ public final class InboundLinks {
     /** A held result gets its grant when it is sent, and only if it is still valid then (R1). */
     void sendResponse(Frame.Request request, Outcome outcome) {
       byte[] body = outcome.body();
-      if (!ResponsePacer.isLarge(body) || !pacer.isBacklogged()) {
+      if (!ResponsePacer.isLarge(body.length) || !pacer.isBacklogged()) {
         protocolLink.respond(request, outcome);
       } else if (heldBodies.retainBody(body) || request.kind() == RequestKind.WRITE) {
         pacer.holdResponse(

@@ -2,6 +2,7 @@ package dev.pulsecache.runtime.handler;
 
 import dev.pulsecache.protocol.Clock;
 import dev.pulsecache.protocol.Frame;
+import dev.pulsecache.runtime.admission.CongestionSource;
 import dev.pulsecache.transport.IoLoop;
 import dev.pulsecache.transport.Link;
 import dev.pulsecache.transport.RetainedBodies;
@@ -21,7 +22,10 @@ public final class ResponsePacer {
   /** Bounds the time that one link takes from the loop. */
   private static final long MAX_POLL_DURATION_NS = 2_000_000;
 
-  private record HeldResponse(long deadlineNs, BooleanConsumer sender) {}
+  /** A response that queues behind an older one than this is reported to its entry service. */
+  private static final long CONGESTION_DELAY_NS = 10_000_000;
+
+  private record HeldResponse(long startNs, long deadlineNs, BooleanConsumer sender) {}
 
   private final Link link;
   private final IoLoop loop;
@@ -34,8 +38,8 @@ public final class ResponsePacer {
     this.clock = clock;
   }
 
-  public static boolean isLarge(byte[] body) {
-    return body.length >= RetainedBodies.MIN_BODY_BYTES;
+  public static boolean isLarge(int bodyBytes) {
+    return bodyBytes >= RetainedBodies.MIN_BODY_BYTES;
   }
 
   /** Returns whether a large response must be held. */
@@ -48,10 +52,13 @@ public final class ResponsePacer {
    * link has closed or the request has timed out.
    */
   public void holdResponse(Frame.Request request, BooleanConsumer sender) {
+    long nowNs = clock.getMonotonicNs();
     if (heldResponses.isEmpty()) {
       loop.schedule(this::sendHeldResponses, POLL_INTERVAL_NS);
+    } else if (nowNs - heldResponses.element().startNs > CONGESTION_DELAY_NS) {
+      link.send(new Frame.Congestion(request.requestId(), CongestionSource.QUEUE));
     }
-    heldResponses.add(new HeldResponse(clock.getMonotonicNs() + request.timeoutNs(), sender));
+    heldResponses.add(new HeldResponse(nowNs, nowNs + request.timeoutNs(), sender));
   }
 
   private void sendHeldResponses() {

@@ -1,0 +1,280 @@
+package dev.pulsecache.store;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.pulsecache.protocol.Frame;
+import dev.pulsecache.protocol.GrantorLink;
+import dev.pulsecache.protocol.OriginManager;
+import dev.pulsecache.protocol.OriginRead;
+import dev.pulsecache.protocol.Outcome;
+import dev.pulsecache.protocol.Status;
+import dev.pulsecache.protocol.UnsavedReason;
+import dev.pulsecache.runtime.InitialValueFunction;
+import dev.pulsecache.runtime.call.Failures;
+import dev.pulsecache.runtime.handler.ResponsePacer;
+import dev.pulsecache.store.client.CallExtent;
+import dev.pulsecache.store.client.RoutedArgument;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes the gets and scans of one term from arrival to the origin manager. Event loop only.
+ *
+ * <p>Every read passes one {@link ReadQueue}. One that proves expensive continues in a second
+ * queue, where it delays no cheap read: a large scan in a common one, and a get of an initial value
+ * in that of its table.
+ */
+final class ReadPipeline {
+  /** Bounds the initial values that wait for backlogged links. */
+  private static final long MAX_HELD_VALUE_BYTES = Runtime.getRuntime().maxMemory() / 16;
+
+  private static final Outcome READ_SHED =
+      Failures.create(Status.OVERLOADED, "the read waited too long in the shard's read queue");
+  private static final WriteReply ABSENT = new WriteReply(Status.NOT_FOUND, new byte[0]);
+  private static final WriteReply DEFERRED = new WriteReply(Status.UNAVAILABLE, new byte[0]);
+
+  private final StoreContext context;
+  private final RowTable rows;
+  private final OriginManager manager;
+  private final TermLog log;
+  private final OwnershipCheck ownership;
+  private final ReadQueue arrivedReads;
+  private final ReadQueue largeScans;
+  private final Map<String, InitialValueQueue> initialValueQueues = new LinkedHashMap<>();
+  private long heldValueBytes;
+
+  ReadPipeline(
+      StoreContext context,
+      RowTable rows,
+      OriginManager manager,
+      TermLog log,
+      OwnershipCheck ownership) {
+    this.context = context;
+    this.rows = rows;
+    this.manager = manager;
+    this.log = log;
+    this.ownership = ownership;
+    this.arrivedReads = new ReadQueue(context.clock());
+    this.largeScans = new ReadQueue(context.clock());
+    for (InitialValueFunction function : context.registry().getInitialValueFunctions()) {
+      initialValueQueues.put(function.name(), new InitialValueQueue(context, function));
+    }
+  }
+
+  void submitRead(
+      GrantorLink link,
+      ResponsePacer pacer,
+      Frame.Request request,
+      boolean isScan,
+      boolean isSheddable) {
+    PendingRead read =
+        isScan
+            ? new PendingScan(link, pacer, request, isSheddable)
+            : new PendingGet(link, pacer, request, isSheddable);
+    if (read instanceof PendingScan scan && scan.isFromTool()) {
+      log.checkLeadership(() -> arrivedReads.addRead(read));
+    } else {
+      manager.runWhenRegistered(link, () -> arrivedReads.addRead(read));
+    }
+  }
+
+  /** Gives each queue one {@linkplain ReadQueue#runTimeSlice time slice}. */
+  boolean runPendingWork(boolean isCongested) {
+    boolean hasMoreWork = arrivedReads.runTimeSlice(isCongested);
+    for (InitialValueQueue queue : initialValueQueues.values()) {
+      queue.runPendingWork(isCongested);
+    }
+    return largeScans.runTimeSlice(isCongested) || hasMoreWork;
+  }
+
+  /** Returns the longest current wait in any queue. */
+  long getDelayNs(long nowNs) {
+    long delayNs = Math.max(arrivedReads.getDelayNs(nowNs), largeScans.getDelayNs(nowNs));
+    for (InitialValueQueue queue : initialValueQueues.values()) {
+      delayNs = Math.max(delayNs, queue.getDelayNs(nowNs));
+    }
+    return delayNs;
+  }
+
+  private abstract class PendingRead implements ReadQueue.Read {
+    final GrantorLink link;
+    final ResponsePacer pacer;
+    final Frame.Request request;
+    final RoutedArgument call;
+    private final boolean isSheddable;
+
+    PendingRead(GrantorLink link, ResponsePacer pacer, Frame.Request request, boolean isSheddable) {
+      this.link = link;
+      this.pacer = pacer;
+      this.request = request;
+      this.call = ownership.decodeArgument(request);
+      this.isSheddable = isSheddable;
+    }
+
+    abstract void startRead();
+
+    /** The read is held and not its answer, which a write could make stale before it is granted. */
+    void holdRead(int retainedBytes) {
+      heldValueBytes += retainedBytes;
+      pacer.holdResponse(
+          request,
+          isAwaited -> {
+            heldValueBytes -= retainedBytes;
+            if (isAwaited) {
+              startRead();
+            } else {
+              link.respond(request, Failures.TIMEOUT);
+            }
+          });
+    }
+
+    @Override
+    public boolean isSheddable() {
+      return isSheddable;
+    }
+
+    @Override
+    public void shedRead() {
+      context.metrics().recordShedRead();
+      link.respond(request, READ_SHED);
+    }
+  }
+
+  private final class PendingGet extends PendingRead implements InitialValueQueue.Get, OriginRead {
+    private WriteReply answer = ABSENT;
+    private @Nullable WriteReply initialValue;
+
+    /** Set while {@link #answer} lacks the initial value. */
+    private @Nullable InitialValueQueue awaitedQueue;
+
+    PendingGet(GrantorLink link, ResponsePacer pacer, Frame.Request request, boolean isSheddable) {
+      super(link, pacer, request, isSheddable);
+    }
+
+    @Override
+    public void evaluateRead() {
+      if (initialValue == null) {
+        context.metrics().recordRead();
+      }
+      if (!pacer.isBacklogged() || !ResponsePacer.isLarge(readBody().length)) {
+        startRead();
+      } else if (initialValue == null) {
+        holdRead(0);
+      } else if (heldValueBytes < MAX_HELD_VALUE_BYTES) {
+        holdRead(initialValue.body().length);
+      } else {
+        shedRead();
+      }
+    }
+
+    @Override
+    void startRead() {
+      manager.read(link, request, call.argument(), this);
+    }
+
+    @Override
+    public byte[] readBody() {
+      awaitedQueue = null;
+      try {
+        answer = readAnswer(call.argument());
+      } catch (RuntimeException e) {
+        answer = FunctionFailures.describeFailure(e); // The key is malformed.
+      }
+      return answer.body();
+    }
+
+    private WriteReply readAnswer(byte[] key) {
+      WriteReply refusal = ownership.checkRead(call, key, false);
+      if (refusal != null) {
+        return refusal;
+      }
+      byte[] value = rows.getValue(key);
+      if (value != null) {
+        return new WriteReply(Status.OK, value);
+      } else if (initialValue != null) {
+        return initialValue;
+      }
+      InitialValueFunction function = context.registry().findInitialValueFunction(key);
+      if (function == null) {
+        return ABSENT;
+      }
+      awaitedQueue = requireNonNull(initialValueQueues.get(function.name()));
+      return DEFERRED;
+    }
+
+    @Override
+    public Status getStatus() {
+      return answer.status();
+    }
+
+    @Override
+    public boolean tryDeferAnswer() {
+      if (awaitedQueue == null) {
+        return false;
+      }
+      awaitedQueue.addGet(new RowKey(call.argument()), this);
+      return true;
+    }
+
+    @Override
+    public void setInitialValue(WriteReply value) {
+      initialValue = value;
+    }
+  }
+
+  private final class PendingScan extends PendingRead {
+    private @Nullable RangeScan scan;
+
+    PendingScan(GrantorLink link, ResponsePacer pacer, Frame.Request request, boolean isSheddable) {
+      super(link, pacer, request, isSheddable);
+    }
+
+    /**
+     * Such a read takes a quorum round in place of the lease. Its link then needs no registration,
+     * which a short-lived client would not retire, and for which a successor would wait (R10).
+     */
+    boolean isFromTool() {
+      return call.extent() instanceof CallExtent.Unchecked;
+    }
+
+    @Override
+    public void evaluateRead() {
+      if (scan == null) {
+        classifyScan();
+      } else if (pacer.isBacklogged() && !isFromTool()) {
+        holdRead(0);
+      } else {
+        startRead();
+      }
+    }
+
+    private void classifyScan() {
+      try {
+        scan = new RangeScan(call, ownership, rows);
+      } catch (IllegalArgumentException e) {
+        link.respond(
+            request, Failures.create(Status.INVALID_REQUEST, String.valueOf(e.getMessage())));
+        return;
+      }
+      if (scan.isLarge()) {
+        largeScans.addRead(this);
+      } else {
+        startRead();
+      }
+    }
+
+    @Override
+    void startRead() {
+      RangeScan source = requireNonNull(scan);
+      context.metrics().recordRead();
+      if (isFromTool()) {
+        byte[] body = source.readBody();
+        link.respond(
+            request, new Outcome.Unsaved(source.getStatus(), body, UnsavedReason.NOT_REQUESTED));
+      } else {
+        manager.readRange(link, request, source);
+      }
+    }
+  }
+}
