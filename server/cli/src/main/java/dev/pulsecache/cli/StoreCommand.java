@@ -6,6 +6,7 @@ import dev.pulsecache.config.ShardConfig;
 import dev.pulsecache.config.StoreConfig;
 import dev.pulsecache.http.AdminClient;
 import dev.pulsecache.launcher.BackupRoutes;
+import dev.pulsecache.launcher.InitRoute;
 import dev.pulsecache.launcher.UsageRoute;
 import dev.pulsecache.runtime.NodeOptions;
 import dev.pulsecache.runtime.ServiceNode;
@@ -32,8 +33,10 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "store",
-    description = "Backs up, restores or reshards the built-in store of a running cluster.",
+    description =
+        "Initializes, backs up, restores or reshards the built-in store of a running cluster.",
     subcommands = {
+      StoreCommand.InitCommand.class,
       StoreCommand.BackupCommand.class,
       StoreCommand.RestoreCommand.class,
       StoreCommand.ReshardCommand.class
@@ -64,6 +67,23 @@ final class StoreCommand {
           "cluster %s lists no replica address in store.shards".formatted(config.name()));
     }
     return config.store().shards();
+  }
+
+  @Command(
+      name = "init",
+      description =
+          "Creates each shard whose running replicas are all empty. Needed once after the first pulse run, and never after pulse up.")
+  static final class InitCommand extends AdminCommand {
+    @Override
+    int execute(ClusterConfig config, AdminClient client) throws IOException, InterruptedException {
+      for (ShardConfig shard : getShards(config)) {
+        System.out.println(
+            InitRoute.createShard(client, shard)
+                ? "Created shard %d, with no rows.".formatted(shard.index())
+                : "Shard %d exists, and is unchanged.".formatted(shard.index()));
+      }
+      return ExitCode.OK;
+    }
   }
 
   @Command(

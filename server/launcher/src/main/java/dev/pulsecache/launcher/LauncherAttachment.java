@@ -29,13 +29,16 @@ public final class LauncherAttachment {
     }
   }
 
+  static boolean isStartedByLauncher() {
+    return System.getenv(OWNED_VARIABLE) != null;
+  }
+
   /** Does nothing unless the local launcher started this process. */
   static void applyToCurrentProcess() throws Throwable {
-    String owned = System.getenv(OWNED_VARIABLE);
-    if (owned == null) {
+    if (!isStartedByLauncher()) {
       return;
     }
-    if (Boolean.parseBoolean(owned)) {
+    if (Boolean.parseBoolean(System.getenv(OWNED_VARIABLE))) {
       Thread.ofPlatform().name("pulse-stdin").daemon().start(LauncherAttachment::haltOnEof);
     }
     Linker linker = Linker.nativeLinker();

@@ -70,11 +70,12 @@ public final class ProcessRunner {
     var watcher = new ClusterFileWatcher(Path.of(arguments[1]));
     ClusterConfig config = watcher.getConfig();
     ProcessConfig processConfig = config.getProcess(arguments[3]);
-    if (processConfig instanceof ReplicaConfig replica) {
-      checkDataDirectory(config, replica, Path.of(arguments[1]));
-    }
+    boolean mayCreateShard =
+        processConfig instanceof ReplicaConfig replica
+            && checkDataDirectory(config, replica, Path.of(arguments[1]));
     ProcessOptions options = optionsFactory.apply(config, processConfig);
-    try (PulseProcess process = PulseProcess.start(config, processConfig, options)) {
+    try (PulseProcess process =
+        PulseProcess.start(config, processConfig, options, mayCreateShard)) {
       logger.info("Started {} on {}", processConfig.id(), processConfig.getAddresses());
       process.watchClusterFile(watcher);
       while (!stopRequest.await(FAILURE_POLL_INTERVAL.toMillis(), MILLISECONDS)) {
@@ -85,15 +86,20 @@ public final class ProcessRunner {
     }
   }
 
-  private static void checkDataDirectory(
+  /**
+   * Returns whether this is known to be the replica's first start. Only the launcher records
+   * starts.
+   */
+  private static boolean checkDataDirectory(
       ClusterConfig config, ReplicaConfig replica, Path clusterFile) throws IOException {
-    DataLocations.checkStart(clusterFile, config, replica);
+    boolean isNew = DataLocations.checkStart(clusterFile, config, replica);
     if (!DataDirectory.isInitialized(replica.dataDirectory())) {
       logger.warn(
           "data_directory {} has no data; starting {} empty, to copy whatever its peers have",
           replica.dataDirectory(),
           replica.id());
     }
+    return isNew && LauncherAttachment.isStartedByLauncher();
   }
 
   /**

@@ -40,9 +40,21 @@ public final class PulseProcess implements AutoCloseable {
     role.addAdminRoutes(adminServer);
   }
 
-  /** Loads the application and binds the addresses of {@code processConfig}. */
+  /**
+   * Loads the application and binds the addresses of {@code processConfig}. A replica creates its
+   * shard if that has no data.
+   */
   public static PulseProcess start(
       ClusterConfig config, ProcessConfig processConfig, ProcessOptions options)
+      throws IOException {
+    return start(config, processConfig, options, /* mayCreateShard= */ true);
+  }
+
+  static PulseProcess start(
+      ClusterConfig config,
+      ProcessConfig processConfig,
+      ProcessOptions options,
+      boolean mayCreateShard)
       throws IOException {
     boolean isSidecar = Sidecar.isSidecar(config, processConfig);
     ApplicationRegistry application =
@@ -65,7 +77,10 @@ public final class PulseProcess implements AutoCloseable {
                 new ReplicaRole(StoreNode.start(loop, config, replica, application, nodeOptions));
           };
       host.addCloseAction(role::close);
-      if (role instanceof ReplicaRole) {
+      if (role instanceof ReplicaRole(StoreNode node)) {
+        if (mayCreateShard) {
+          var _ = node.createShard();
+        }
         host.addCloseAction(
             LeaderWarmUp.startInBackground(host.createNodeOptions().withClock(options.clock()))
                 ::interrupt);

@@ -45,6 +45,16 @@ public interface ReplicatedLog extends AutoCloseable {
   }
 
   /**
+   * Starts an empty log if no member has any data; without this call, they wait. Thread-safe.
+   *
+   * @return whether the group is new, once every member has answered. Completing it earlier
+   *     withdraws the request.
+   */
+  default CompletableFuture<Boolean> createGroup() {
+    return CompletableFuture.completedFuture(false);
+  }
+
+  /**
    * Appends {@code data}, which must not be empty, nor be modified afterwards. An entry has a fixed
    * cost far above that of its bytes, so batch writes into entries. Proposals are logged in call
    * order, and are never forwarded to another replica or retried. A large one waits while the log

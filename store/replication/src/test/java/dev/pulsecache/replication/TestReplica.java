@@ -27,6 +27,7 @@ public final class TestReplica implements AutoCloseable {
     loop = new EpollLoop(id);
     try {
       log = ReplicatedLog.open(settings, loop, channelFactory, stateMachine);
+      var _ = log.createGroup();
     } catch (IOException e) {
       loop.close();
       throw e;

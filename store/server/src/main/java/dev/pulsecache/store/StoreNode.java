@@ -159,6 +159,11 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
     }
   }
 
+  /** See {@link ReplicatedLog#createGroup}. */
+  public CompletableFuture<Boolean> createShard() {
+    return log.createGroup();
+  }
+
   int getLinkPort() {
     return linkPort;
   }

@@ -208,6 +208,7 @@ public final class StoreCluster implements AutoCloseable {
     try {
       if (process instanceof ReplicaConfig replica) {
         replicas.put(id, StoreNode.start(loop, config, replica, registry, options));
+        var _ = replicas.get(id).createShard();
       } else {
         var node = ServiceNode.start(loop, config, (InstanceConfig) process, registry, options);
         instances.put(id, node);

@@ -52,8 +52,11 @@ public final class DataLocations {
   /**
    * If {@code clusterFile} is a state directory's, applies the checks of {@code pulse up} to a
    * replica that was started otherwise.
+   *
+   * @return whether a record shows that the launcher has never run the replica
    */
-  public static void checkStart(Path clusterFile, ClusterConfig config, ReplicaConfig replica)
+  @CanIgnoreReturnValue
+  public static boolean checkStart(Path clusterFile, ClusterConfig config, ReplicaConfig replica)
       throws IOException {
     var state = new StateDirectory(clusterFile.toRealPath().resolveSibling(""));
     if (state.containsCluster() && Files.exists(state.getDataLocationsFile())) {
@@ -65,8 +68,11 @@ public final class DataLocations {
             "state directory %s was moved from %s; start it with pulse up, which updates its paths"
                 .formatted(state.root(), recordedRoot));
       }
-      var _ = new DataCheck(state, load(state), null).checkStart(config, List.of(replica));
+      DataLocations locations = load(state);
+      var _ = new DataCheck(state, locations, null).checkStart(config, List.of(replica));
+      return locations.getDirectories(replica.id()).isEmpty();
     }
+    return false;
   }
 
   static List<ReplicaConfig> listReplicas(ClusterConfig config) {

@@ -152,6 +152,13 @@ public final class RaftReplica implements ReplicatedLog {
   }
 
   @Override
+  public CompletableFuture<Boolean> createGroup() {
+    var result = new CompletableFuture<Boolean>();
+    loop.execute(() -> transport.getGate().createGroup(result));
+    return result;
+  }
+
+  @Override
   public CompletableFuture<Void> proposeEntry(byte[] data) {
     if (data.length == 0 || data.length > MAX_ENTRY_BYTES) {
       throw new IllegalArgumentException(

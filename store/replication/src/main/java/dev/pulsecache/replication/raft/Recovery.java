@@ -24,7 +24,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The replica then follows leaders, but votes only in later terms and as if it had that log.
  * Rounds go on until it has caught up, because an uncommitted part of that log may disappear.
- * Recovering peers answer too, so a first start and a restart of all replicas are not special.
+ * Recovering peers answer too, so a restart of all replicas is not special.
+ *
+ * <p>Replicas that are all empty cannot tell a first start from the loss of every disk. They get no
+ * bound until one of them is told to create the group.
  */
 final class Recovery {
   /** Upper bounds of the terms and the committed entries that the replica may have forgotten. */
@@ -35,6 +38,7 @@ final class Recovery {
   private long round = 1;
   private @Nullable Bound bound;
   private boolean majorityLost;
+  private boolean groupEmpty;
   private long recoveryEpoch;
   private boolean hasStartedEpoch;
 
@@ -73,6 +77,11 @@ final class Recovery {
     return majorityLost;
   }
 
+  /** Returns whether the last round found that no member has ever taken part in the group. */
+  boolean isGroupEmpty() {
+    return groupEmpty;
+  }
+
   /** Returns whether a log that ends at {@code lastEntry} is known to lack no committed entry. */
   boolean isElectable(LogPosition lastEntry) {
     return bound != null && !lastEntry.isBefore(bound.lastEntry());
@@ -85,7 +94,7 @@ final class Recovery {
   }
 
   /** Evaluates the current round, which every peer has answered, and starts the next. */
-  void finishRound(ReplicaStatus localStatus) {
+  void finishRound(ReplicaStatus localStatus, boolean mayCreateGroup) {
     List<ReplicaStatus> statuses = new ArrayList<>(responses.values());
     statuses.add(localStatus);
     boolean hadData =
@@ -108,7 +117,8 @@ final class Recovery {
 
     majorityLost =
         hadData && statuses.stream().filter(ReplicaStatus::complete).count() <= statuses.size() / 2;
-    if (majorityLost) {
+    groupEmpty = !hadData && statuses.stream().noneMatch(ReplicaStatus::complete);
+    if (majorityLost || (groupEmpty && !mayCreateGroup)) {
       return;
     }
     int term = 0;

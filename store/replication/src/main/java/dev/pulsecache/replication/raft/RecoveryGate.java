@@ -11,6 +11,7 @@ import io.microraft.model.message.RaftMessage;
 import io.microraft.model.message.TriggerLeaderElectionRequest;
 import io.microraft.model.message.VoteRequest;
 import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -33,6 +34,9 @@ final class RecoveryGate {
   private final boolean quarantined;
   private volatile boolean recovered;
   private long tickCount;
+
+  /** While it is incomplete, this replica may create the group. */
+  private CompletableFuture<Boolean> creation = CompletableFuture.completedFuture(false);
 
   RecoveryGate(
       ReplicaSettings settings,
@@ -57,6 +61,17 @@ final class RecoveryGate {
 
   long getRecoveryEpoch() {
     return recovery.getRecoveryEpoch();
+  }
+
+  /** Implements {@link dev.pulsecache.replication.ReplicatedLog#createGroup}. */
+  void createGroup(CompletableFuture<Boolean> result) {
+    if (recovered) {
+      result.complete(false);
+    } else if (creation.isDone()) {
+      creation = result;
+    } else {
+      var _ = creation.thenAccept(result::complete);
+    }
   }
 
   /** Returns whether {@code message} may be sent or received. */
@@ -119,9 +134,12 @@ final class RecoveryGate {
       return;
     }
     boolean firstRound = recovery.getRound() == 1;
-    recovery.finishRound(getLocalStatus());
+    recovery.finishRound(getLocalStatus(), !creation.isDone());
     checkProgress();
     Recovery.Bound bound = recovery.getBound();
+    if (bound != null || recovery.isMajorityLost()) {
+      creation.complete(recovery.isGroupEmpty());
+    }
     if (firstRound) {
       requestStatuses();
     } else if (bound != null && node.get().getStatus() == RaftNodeStatus.INITIAL) {
@@ -159,6 +177,11 @@ final class RecoveryGate {
     Recovery.Bound bound = recovery.getBound();
     if (bound != null) {
       logger.warn("{} is at {} and must reach {}", localId, getLastEntry(), bound.lastEntry());
+    } else if (recovery.isGroupEmpty()) {
+      logger.error(
+          "{} does not serve, because the data directories of all replicas of its shard are empty."
+              + " If the shard is new, run pulse store init. Otherwise stop the replicas, and mount or restore their directories",
+          localId);
     } else if (recovery.isMajorityLost()) {
       logger.error(
           "{} cannot recover: a majority of its shard's replicas have lost their data, so acknowledged writes may be missing."

@@ -1,0 +1,108 @@
+package dev.pulsecache.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.pulsecache.config.Address;
+import dev.pulsecache.launcher.local.PortAllocator;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs a shard as a supervisor does, without a state directory. */
+final class StoreInitTest {
+  private static final Duration TIMEOUT = Duration.ofMinutes(3);
+  private static final List<String> REPLICA_IDS = List.of("a", "b", "c");
+
+  private final List<Process> replicas = new ArrayList<>();
+  private final List<Address> adminAddresses = new ArrayList<>();
+
+  @TempDir private Path directory;
+
+  @Test
+  void onlyInitStartsAShardOnEmptyDirectories() throws Exception {
+    writeClusterFile();
+    startReplicas();
+    assertThat(runInit()).contains("Created shard 0");
+    waitUntilReady();
+
+    killReplicas();
+    Files.move(directory.resolve("volume"), directory.resolve("unmounted"));
+    startReplicas();
+    for (String id : REPLICA_IDS) {
+      await()
+          .atMost(TIMEOUT)
+          .until(() -> Files.readString(getLogFile(id)).contains("pulse store init"));
+    }
+    assertThat(fetchReadinessStatuses()).containsOnly(503);
+
+    killReplicas();
+    Files.move(directory.resolve("volume"), directory.resolve("empty"));
+    Files.move(directory.resolve("unmounted"), directory.resolve("volume"));
+    startReplicas();
+    waitUntilReady();
+    assertThat(runInit()).contains("Shard 0 exists");
+  }
+
+  private void writeClusterFile() throws IOException {
+    List<String> entries = new ArrayList<>();
+    for (String id : REPLICA_IDS) {
+      adminAddresses.add(PortAllocator.allocateAddress());
+      entries.add(
+          "{id: %1$s, link: '%2$s', raft: '%3$s', admin: '%4$s', data_directory: volume/%1$s}"
+              .formatted(
+                  id,
+                  PortAllocator.allocateAddress(),
+                  PortAllocator.allocateAddress(),
+                  adminAddresses.getLast()));
+    }
+    Files.writeString(
+        directory.resolve("cluster.yaml"), "store: {shards: [{replicas: %s}]}".formatted(entries));
+  }
+
+  private void startReplicas() throws IOException {
+    for (String id : REPLICA_IDS) {
+      replicas.add(
+          new PulseCli(directory)
+              .createCommand("run", "--config", "cluster.yaml", "--id", id)
+              .redirectError(getLogFile(id).toFile())
+              .start());
+    }
+  }
+
+  @AfterEach
+  void killReplicas() throws InterruptedException {
+    while (!replicas.isEmpty()) {
+      replicas.removeLast().destroyForcibly().waitFor();
+    }
+  }
+
+  private String runInit() throws Exception {
+    return new PulseCli(directory).getOutput("store", "init", "--config", "cluster.yaml");
+  }
+
+  private void waitUntilReady() {
+    await()
+        .atMost(TIMEOUT)
+        .ignoreExceptions()
+        .untilAsserted(() -> assertThat(fetchReadinessStatuses()).containsOnly(200));
+  }
+
+  private List<Integer> fetchReadinessStatuses() throws Exception {
+    List<Integer> statuses = new ArrayList<>();
+    for (Address address : adminAddresses) {
+      statuses.add(PulseCli.sendRequest("GET", "http://" + address + "/readyz").statusCode());
+    }
+    return statuses;
+  }
+
+  private Path getLogFile(String id) {
+    return directory.resolve(id + ".log");
+  }
+}
