@@ -20,6 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SpinModelTest {
   private static final Path PROTOCOL_MODEL = Path.of("src/test/spin/protocol.pml");
   private static final Path MIGRATION_MODEL = Path.of("src/test/spin/migration.pml");
+  private static final Path RESHARDING_MODEL = Path.of("src/test/spin/resharding.pml");
   private static final Path HIT_MODEL = Path.of("src/test/spin/hit.pml");
 
   @TempDir Path workingDirectory;
@@ -230,6 +231,39 @@ class SpinModelTest {
       })
   void weakenedMigrationServesStaleValue(String macros) throws Exception {
     assertServesStaleValue(MIGRATION_MODEL, macros);
+  }
+
+  @Test
+  void reshardingModelHasNoCounterexample() throws Exception {
+    assertHasNoCounterexample(RESHARDING_MODEL, "-DTERM_COUNT=2");
+  }
+
+  @ParameterizedTest
+  @EnabledIfSystemProperty(named = "spin.large", matches = "true", disabledReason = "takes minutes")
+  @ValueSource(strings = {"-DTERM_COUNT=3", "-DATTEMPT_COUNT=3"})
+  void largeReshardingModelHasNoCounterexample(String macros) throws Exception {
+    assertHasNoCounterexample(RESHARDING_MODEL, macros);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "REVOKE",
+        "AWAIT_PREDECESSOR",
+        "MAP_CHANGES_ALL_KEYS",
+        "FENCE_COPIES",
+        "BLOCK_SAVES",
+        "BLOCK_RECLAIMS",
+        "FREEZE_WRITES",
+        "IMPORT_TERM",
+        "IMPORT_OWNER",
+        "DELETE_EARLIER_COPY",
+        "AWAIT_WRITES",
+        "REPEAT_FREEZE",
+        "FREEZE_READS"
+      })
+  void weakenedReshardingServesStaleValue(String clause) throws Exception {
+    assertServesStaleValue(RESHARDING_MODEL, "-DWEAKEN_" + clause);
   }
 
   private void assertHasNoCounterexample(Path model, String macros) throws Exception {
