@@ -72,6 +72,8 @@ final class NodeMetrics {
               "reason",
               cause);
         }
+        addLazyCounter(
+            "request.application.errors", endpoint::getApplicationErrorCount, endpoint.getName());
         addModeGauges(endpoint);
         addLatencyBuckets(endpoint);
       }
@@ -135,12 +137,7 @@ final class NodeMetrics {
 
   private void addCallCounters(String prefix, String endpoint, CallCounters counters) {
     meters.addCounter(prefix + ".hits", counters::getHitCount, "endpoint", endpoint);
-    zeroCounters.add(
-        new LazyCounter(
-            counters::getSavedRunCount,
-            () ->
-                meters.addCounter(
-                    prefix + ".saved.runs", counters::getSavedRunCount, "endpoint", endpoint)));
+    addLazyCounter(prefix + ".saved.runs", counters::getSavedRunCount, endpoint);
     LongSupplier auditFailed = () -> node.hasFailedAudit(endpoint) ? 1 : 0;
     zeroCounters.add(
         new LazyCounter(
@@ -153,6 +150,11 @@ final class NodeMetrics {
       addLazyCounter(
           prefix + ".unsaved", () -> counters.getUnsavedCount(reason), endpoint, "reason", reason);
     }
+  }
+
+  private void addLazyCounter(String name, LongSupplier value, String endpoint) {
+    zeroCounters.add(
+        new LazyCounter(value, () -> meters.addCounter(name, value, "endpoint", endpoint)));
   }
 
   private void addLazyCounter(

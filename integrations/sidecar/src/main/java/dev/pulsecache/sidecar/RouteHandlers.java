@@ -1,5 +1,7 @@
 package dev.pulsecache.sidecar;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.pulsecache.api.ServiceException;
 import dev.pulsecache.bridge.ApplicationHandler;
 import dev.pulsecache.bridge.CacheDirectives;
@@ -13,6 +15,7 @@ import dev.pulsecache.runtime.ServiceNode;
 import dev.pulsecache.runtime.call.Failures;
 import dev.pulsecache.runtime.handler.HandlerContext;
 import dev.pulsecache.sidecar.api.HttpMessage;
+import dev.pulsecache.sidecar.api.HttpService;
 import io.netty.handler.codec.http.HttpResponse;
 import java.time.Duration;
 import java.time.Instant;
@@ -32,6 +35,7 @@ final class RouteHandlers {
 
   private final ServiceNode node;
   private final String serviceName;
+  private final HttpService endpoints;
   private final ApplicationHandler application;
   private final ApplicationMonitor monitor;
   private final PathPatterns cacheablePaths;
@@ -46,6 +50,7 @@ final class RouteHandlers {
       String serviceName,
       SidecarConfig settings) {
     this.serviceName = serviceName;
+    this.endpoints = HttpService.of(serviceName);
     this.node = node;
     this.constantTargets = new ConstantTargets(node);
     this.monitor = monitor;
@@ -58,7 +63,13 @@ final class RouteHandlers {
     return cacheablePaths.matchesTarget(target) || constantPaths.matchesTarget(target);
   }
 
-  HttpMessage handleRead(HandlerContext handlerContext, HttpMessage request) {
+  HttpMessage handleRead(HandlerContext context, HttpMessage request) {
+    HttpMessage response = forwardRead(context, request);
+    recordStatus(endpoints.readEndpoint().getName(), response);
+    return response;
+  }
+
+  private HttpMessage forwardRead(HandlerContext handlerContext, HttpMessage request) {
     checkResponsive();
     var context = new RequestContext(handlerContext, false);
     boolean isConstant = constantPaths.matchesTarget(request.getTarget());
@@ -86,11 +97,17 @@ final class RouteHandlers {
   HttpMessage handleWrite(HandlerContext context, HttpMessage request) {
     checkResponsive();
     HttpMessage response = application.handleWrite(context, request);
+    recordStatus(endpoints.writeEndpoint().getName(), response);
     String target = request.getTarget();
     if (constantPaths.matchesTarget(target) && response.getStatusCode() < 400) {
       constantTargets.dropResponses(target);
     }
     return response;
+  }
+
+  private void recordStatus(String endpointName, HttpMessage response) {
+    requireNonNull(node.findEndpoint(endpointName))
+        .recordApplicationStatus(response.getStatusCode());
   }
 
   /** Refuses a request that would only wait, if another instance can take it. */

@@ -10,6 +10,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
@@ -146,6 +147,21 @@ class OutboundProxyTest extends SidecarTestBase {
     shop.addRoute("/cached/failing", exchange -> sendResponse(exchange, 500, "failure"));
     shop.addRelay("/cached/fallback", "GET /http://shop/cached/failing");
     assertThat(getCacheStatus(shop.sendInbound("GET /cached/fallback"))).endsWith("detail=error");
+  }
+
+  @Test
+  void countsServerErrorsOfTheApplication() throws Exception {
+    shop.addRoute("/failing", exchange -> sendResponse(exchange, 502, "failure"));
+    shop.addRoute("/absent", exchange -> sendResponse(exchange, 404, "absent"));
+    shop.addRelay("/relay", "GET /http://shop/failing");
+
+    for (String request : List.of("GET /failing", "GET /relay", "GET /absent", "POST /failing")) {
+      var _ = shop.sendInbound(request);
+    }
+
+    assertThat(List.of("shop.http_read", "shop.http_write"))
+        .map(name -> shop.sidecar.getNode().findEndpoint(name).getApplicationErrorCount())
+        .containsExactly(2L, 1L);
   }
 
   @Test

@@ -42,7 +42,7 @@ final class TestSidecar implements AutoCloseable {
   private final HttpClient client =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private final IoLoop loop = new EpollLoop("shop-0");
-  private final Sidecar sidecar;
+  final Sidecar sidecar;
 
   TestSidecar(StoreCluster store, Map<String, ?> extraSettings) throws IOException {
     this(store, extraSettings, 0, List.of(createInstance(0)));

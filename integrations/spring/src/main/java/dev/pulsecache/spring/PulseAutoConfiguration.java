@@ -1,6 +1,7 @@
 package dev.pulsecache.spring;
 
 import dev.pulsecache.postgres.PostgresTracker;
+import dev.pulsecache.sidecar.api.HttpService;
 import feign.Capability;
 import jakarta.servlet.Filter;
 import jakarta.servlet.ServletRequestListener;
@@ -69,6 +70,16 @@ public final class PulseAutoConfiguration {
   @Bean
   ClusterCalls pulseClusterCalls(EmbeddedNode node) {
     return new ClusterCalls(node);
+  }
+
+  /** Declared first, so that it also counts the refusals of the next filter. */
+  @Bean
+  FilterRegistrationBean<Filter> pulseServerErrorFilter(EmbeddedNode node) {
+    var registration =
+        new FilterRegistrationBean<Filter>(
+            new ServerErrorFilter(node.serviceNode, HttpService.of(node.instance.service())));
+    registration.setOrder(Ordered.HIGHEST_PRECEDENCE);
+    return registration;
   }
 
   @Bean

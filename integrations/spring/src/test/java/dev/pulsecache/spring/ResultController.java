@@ -20,6 +20,7 @@ import org.springframework.http.server.ServerHttpResponse;
 import org.springframework.security.access.prepost.PostAuthorize;
 import org.springframework.validation.annotation.Validated;
 import org.springframework.web.bind.annotation.GetMapping;
+import org.springframework.web.bind.annotation.PathVariable;
 import org.springframework.web.bind.annotation.RequestParam;
 import org.springframework.web.bind.annotation.ResponseStatus;
 import org.springframework.web.bind.annotation.RestController;
@@ -95,6 +96,15 @@ class ResultController {
       case "view" -> new ModelAndView(view);
       case "stream" -> (StreamingResponseBody) output -> output.write("body".getBytes(UTF_8));
       default -> Mono.just("body");
+    };
+  }
+
+  @GetMapping("/failing/{kind}")
+  Mono<String> failRequest(@PathVariable String kind) {
+    return switch (kind) {
+      case "thrown" -> throw new IllegalStateException("injected");
+      case "deferred" -> Mono.error(new IllegalStateException("injected"));
+      default -> Mono.error(new ResponseStatusException(HttpStatus.BAD_GATEWAY));
     };
   }
 

@@ -38,6 +38,24 @@ class ResultTest {
     assertThat(getBody(back, "/echo?ids=1,2&time=2019-12-31T21:00:00-03:00")).contains("-03:00");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "/failing/thrown",
+        "/failing/deferred",
+        "/failing/status",
+        "/response?status=503&name=X-Test&value=1"
+      })
+  void countsEachServerErrorOnce(String target) {
+    var endpoint = back.getBean(EmbeddedNode.class).serviceNode.findEndpoint("back.http_read");
+    long initialCount = endpoint.getApplicationErrorCount();
+
+    assertThat(sendGet(back, "/conflict").getStatusCode().is4xxClientError()).isTrue();
+    assertThat(sendGet(back, target).getStatusCode().is5xxServerError()).isTrue();
+
+    waitUntil(() -> endpoint.getApplicationErrorCount() == initialCount + 1);
+  }
+
   @Test
   void repeatsStatusHeadersAndBodyOnHit() {
     ResponseEntity<String> response = waitForStatus("pulse; hit", back, "/decimal");

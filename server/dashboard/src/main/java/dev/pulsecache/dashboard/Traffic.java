@@ -29,7 +29,7 @@ record Traffic(
   /** The traffic of processes that cannot be scraped, and whose callers are outside the cluster. */
   static final Traffic UNKNOWN = new Traffic(null, null, null, Map.of(), null, null, null);
 
-  private static final Map<String, String> ERROR_LABELS_BY_STATUS = createErrorLabels();
+  private static final Map<String, String> ERROR_LABELS_BY_SUFFIX = createErrorLabels();
 
   /** Returns the traffic as the endpoints' own instances count it. */
   static Traffic ofRequests(Map<String, Figures> endpoints, Predicate<String> isWrite) {
@@ -48,9 +48,9 @@ record Traffic(
     endpoints.forEach((name, figures) -> (isWrite.test(name) ? writes : reads).addAll(figures, 1));
     String misses = side + "_misses_total";
     Map<String, Double> errorRates = new TreeMap<>();
-    ERROR_LABELS_BY_STATUS.forEach(
-        (status, label) -> {
-          double rate = reads.get(misses + ":" + status) + writes.get(misses + ":" + status);
+    ERROR_LABELS_BY_SUFFIX.forEach(
+        (suffix, label) -> {
+          double rate = reads.get(side + suffix) + writes.get(side + suffix);
           if (rate > 0) {
             errorRates.put(label, rate);
           }
@@ -99,9 +99,10 @@ record Traffic(
       String name = status.name().toLowerCase(Locale.ROOT);
       int statusCode = Outcomes.getStatusCode(status);
       if (statusCode >= 500) {
-        labels.put(name, statusCode + " " + name);
+        labels.put("_misses_total:" + name, statusCode + " " + name);
       }
     }
+    labels.put("_application_errors_total", "5xx application");
     return labels;
   }
 }

@@ -76,6 +76,18 @@ class DashboardPageTest extends BrowserTestBase {
   }
 
   @Test
+  void countsTheServerErrorsOfAnHttpApplication() throws IOException {
+    cluster
+        .addService("shop")
+        .addCounter(
+            "request.application.errors", System::currentTimeMillis, "endpoint", "shop.http_read");
+    browser.get(cluster.getUrl());
+
+    waitUntil(() -> assertThat(getText("endpoints")).contains("5xx application"));
+    waitUntil(() -> assertThat(getText("alerts")).contains("shop.http_read"));
+  }
+
+  @Test
   void keepsAClickAndATextSelectionAcrossUpdates() throws IOException {
     Meters gateway = cluster.addService("gateway");
     addCalls(gateway, "prices.get_price");

@@ -14,6 +14,7 @@ import dev.pulsecache.runtime.integration.EmbeddedEndpoint;
 import dev.pulsecache.runtime.scheduler.EndpointSchedule;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /** An endpoint with its handler, as one instance serves it. Public methods are thread-safe. */
@@ -41,6 +42,7 @@ public final class HostedEndpoint {
   volatile EmbeddedEndpoint.@Nullable Options embeddedOptions;
 
   private final Clock clock;
+  private final LongAdder applicationErrorCount = new LongAdder();
   private final LatencyHistogram missLatencies = new LatencyHistogram();
 
   HostedEndpoint(
@@ -91,6 +93,17 @@ public final class HostedEndpoint {
 
   public CallCounters getCounters() {
     return counters;
+  }
+
+  /** Counts an HTTP application's 5xx response, which the runtime passes on as a success. */
+  public void recordApplicationStatus(int statusCode) {
+    if (statusCode >= 500) {
+      applicationErrorCount.increment();
+    }
+  }
+
+  public long getApplicationErrorCount() {
+    return applicationErrorCount.sum();
   }
 
   public long getHandlerRunCount() {
