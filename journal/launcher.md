@@ -47,7 +47,20 @@ replicas back on their old disks. Raft cannot help: three empty or three old dis
 - Modification times cannot rank two directories, because `cp -r` renews them. The record lists each replica's directories in the order
   in which it ran in them. A directory is recorded only after it was initialized, so a failed first start blocks nothing.
 - The check is per shard, so replacing one disk needs no flag.
-- `pulse run` applies the same check to a state directory's file. With any other file it has no record, and a first start must create its
-  directory, so it only logs a warning; the peers refuse two empty directories, but not three. A record beside the cluster file would not help
-  where it matters, as that directory is read-only under systemd and Kubernetes. A separate format command, as TigerBeetle has, would close the
-  gap and break every released deployment script.
+- `pulse run` applies the same check to a state directory's file.
+
+## Three empty disks without a record
+
+With any other file, `pulse run` logged a warning and served an empty shard if no volume was mounted. So did `pulse up --host` on three
+machines, because each launcher saw only one missing directory.
+
+| Option | Outcome |
+|---|---|
+| A record beside the cluster file, or in the home directory | Not built. It is read-only under systemd, and lost with a container |
+| Ask the running services whether the shard had data | Not built. After a power failure, none knows |
+| A flag of `pulse run` | Not built. It would stay in the unit file |
+| A format command on each host, as in TigerBeetle | Not built. It needs an init container, which runs at every start |
+| One command to the running replicas, as in CockroachDB | Chosen: one condition in `Recovery`, and no change of a format |
+
+The price is one more step in a script that creates a cluster with `pulse run`. Existing data and replaced replicas need none. The launcher
+creates a shard by itself only through a replica that its record has never seen.

@@ -62,9 +62,15 @@ No reply was wrong, also with a paused gateway and with all replicas killed in a
   retired, so the successor waited a whole lease. Their scans now take a quorum round, and register nothing.
 - Removing a shard stopped all hits. The leader search during its drain left one grant, for which the holders then waited. A shard that owns nothing now grants nothing.
 
+## Model checking
+
+The seeded simulator has its own model of a shard, so a move there would test a second implementation, on a sample of schedules. The risks are in
+a few steps of two leaders, which Spin can exhaust. `resharding.pml` asserts that whatever any leader or holder would serve is the last committed
+value. It found no fault. Each of the 13 conditions that it can omit is necessary; the hardest to violate was the freeze of reads, after 548,637
+states. The Java code is tied to the model only by `ReshardTest`, which fails without the freeze, the revocation or the end of the history.
+
 ## Open
 
-- The simulator and the Spin model do not include moves. Removing the freeze, the revocation or the end of the history each fails `ReshardTest`.
 - A move revokes all scans of its source. A scan within one unmoved partition could be spared.
 - The range's results are revoked, although R16 could carry them to the destination.
 - Each move iterates over all keys of its source twice. Neither that nor the load of the misses was measured at full size.
