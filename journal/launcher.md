@@ -56,11 +56,11 @@ machines, because each launcher saw only one missing directory.
 
 | Option | Outcome |
 |---|---|
-| A record beside the cluster file, or in the home directory | Not built. It is read-only under systemd, and lost with a container |
+| Always require one command to the running replicas, as CockroachDB does | Built first. It is complete, but a released script that creates a cluster with `pulse run` would hang. Kept as `store.allow_creation: false` |
+| A marker beside the cluster file | The default. It is deleted with a discarded project, but cannot be written under systemd, and is lost with a container |
+| A marker in the home directory | Not built. It would outlive a deleted project, and refuse its successor at the same path |
 | Ask the running services whether the shard had data | Not built. After a power failure, none knows |
-| A flag of `pulse run` | Not built. It would stay in the unit file |
-| A format command on each host, as in TigerBeetle | Not built. It needs an init container, which runs at every start |
-| One command to the running replicas, as in CockroachDB | Chosen: one condition in `Recovery`, and no change of a format |
+| A flag of `pulse run`, or a format command on each host | Not built. Either ends up in a unit file or an init container, which runs at every start |
 
-The price is one more step in a script that creates a cluster with `pulse run`. Existing data and replaced replicas need none. The launcher
-creates a shard by itself only through a replica that its record has never seen.
+The replicas only need one more condition in `Recovery`, and no format changes. The launcher creates a shard only through a replica that its
+record has never seen.

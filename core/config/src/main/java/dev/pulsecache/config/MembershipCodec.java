@@ -64,7 +64,8 @@ final class MembershipCodec {
     return new StoreConfig(
         shardCount,
         initialNode.isPresent() ? initialNode.asInt(1, MAX_SHARD_COUNT) : shardCount,
-        shards);
+        shards,
+        node.get("allow_creation").orDefault(true).asBoolean());
   }
 
   private List<ShardConfig> decodeShards(YamlNode shardsNode) {

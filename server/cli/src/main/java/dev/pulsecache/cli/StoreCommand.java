@@ -71,8 +71,7 @@ final class StoreCommand {
 
   @Command(
       name = "init",
-      description =
-          "Creates each shard whose running replicas are all empty. Needed once after the first pulse run, and never after pulse up.")
+      description = "Creates each shard whose running replicas wait because they are all empty.")
   static final class InitCommand extends AdminCommand {
     @Override
     int execute(ClusterConfig config, AdminClient client) throws IOException, InterruptedException {

@@ -77,10 +77,10 @@ class DashboardPageTest extends BrowserTestBase {
 
   @Test
   void countsTheServerErrorsOfAnHttpApplication() throws IOException {
-    cluster
-        .addService("shop")
-        .addCounter(
-            "request.application.errors", System::currentTimeMillis, "endpoint", "shop.http_read");
+    Meters shop = cluster.addService("shop");
+    shop.addGauge("endpoint.mode", () -> 1, "endpoint", "shop.http_read", "mode", "on");
+    shop.addCounter(
+        "request.application.errors", System::currentTimeMillis, "endpoint", "shop.http_read");
     browser.get(cluster.getUrl());
 
     waitUntil(() -> assertThat(getText("endpoints")).contains("5xx application"));

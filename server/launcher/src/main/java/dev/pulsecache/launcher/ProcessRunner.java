@@ -7,8 +7,6 @@ import dev.pulsecache.config.ClusterFileWatcher;
 import dev.pulsecache.config.InvalidInputException;
 import dev.pulsecache.config.ProcessConfig;
 import dev.pulsecache.config.ReplicaConfig;
-import dev.pulsecache.launcher.local.DataLocations;
-import dev.pulsecache.replication.disk.DataDirectory;
 import java.io.IOException;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandleProxies;
@@ -70,9 +68,11 @@ public final class ProcessRunner {
     var watcher = new ClusterFileWatcher(Path.of(arguments[1]));
     ClusterConfig config = watcher.getConfig();
     ProcessConfig processConfig = config.getProcess(arguments[3]);
-    boolean mayCreateShard =
+    ReplicaHistory history =
         processConfig instanceof ReplicaConfig replica
-            && checkDataDirectory(config, replica, Path.of(arguments[1]));
+            ? new ReplicaHistory(Path.of(arguments[1]), config, replica)
+            : null;
+    boolean mayCreateShard = history != null && history.mayCreateShard;
     ProcessOptions options = optionsFactory.apply(config, processConfig);
     try (PulseProcess process =
         PulseProcess.start(config, processConfig, options, mayCreateShard)) {
@@ -80,26 +80,13 @@ public final class ProcessRunner {
       process.watchClusterFile(watcher);
       while (!stopRequest.await(FAILURE_POLL_INTERVAL.toMillis(), MILLISECONDS)) {
         process.checkNotFailed();
+        if (history != null && process.isReady()) {
+          history.recordReady();
+        }
       }
       logger.info("Draining {}", processConfig.id());
       process.drain().get(DRAIN_TIMEOUT.toMillis(), MILLISECONDS);
     }
-  }
-
-  /**
-   * Returns whether this is known to be the replica's first start. Only the launcher records
-   * starts.
-   */
-  private static boolean checkDataDirectory(
-      ClusterConfig config, ReplicaConfig replica, Path clusterFile) throws IOException {
-    boolean isNew = DataLocations.checkStart(clusterFile, config, replica);
-    if (!DataDirectory.isInitialized(replica.dataDirectory())) {
-      logger.warn(
-          "data_directory {} has no data; starting {} empty, to copy whatever its peers have",
-          replica.dataDirectory(),
-          replica.id());
-    }
-    return isNew && LauncherAttachment.isStartedByLauncher();
   }
 
   /**

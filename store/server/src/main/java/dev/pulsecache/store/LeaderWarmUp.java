@@ -163,7 +163,7 @@ public final class LeaderWarmUp {
         NAME,
         null,
         Map.of(),
-        new StoreConfig(1, 1, List.of(new ShardConfig(0, List.of(replica)))),
+        new StoreConfig(1, 1, List.of(new ShardConfig(0, List.of(replica))), true),
         defaults.cacheModes(),
         0,
         defaults.earlyCutoffEnabled(),

@@ -53,7 +53,7 @@ public final class DataLocations {
    * If {@code clusterFile} is a state directory's, applies the checks of {@code pulse up} to a
    * replica that was started otherwise.
    *
-   * @return whether a record shows that the launcher has never run the replica
+   * @return false if the launcher has run the replica before
    */
   @CanIgnoreReturnValue
   public static boolean checkStart(Path clusterFile, ClusterConfig config, ReplicaConfig replica)
@@ -72,7 +72,7 @@ public final class DataLocations {
       var _ = new DataCheck(state, locations, null).checkStart(config, List.of(replica));
       return locations.getDirectories(replica.id()).isEmpty();
     }
-    return false;
+    return true;
   }
 
   static List<ReplicaConfig> listReplicas(ClusterConfig config) {

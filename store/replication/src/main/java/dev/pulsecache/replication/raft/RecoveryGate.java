@@ -137,8 +137,11 @@ final class RecoveryGate {
     recovery.finishRound(getLocalStatus(), !creation.isDone());
     checkProgress();
     Recovery.Bound bound = recovery.getBound();
-    if (bound != null || recovery.isMajorityLost()) {
-      creation.complete(recovery.isGroupEmpty());
+    if (bound != null && recovery.isGroupEmpty()) {
+      logger.warn("{} creates a new, empty shard, because no replica has data", localId);
+      creation.complete(true);
+    } else if (bound != null || recovery.isMajorityLost()) {
+      creation.complete(false);
     }
     if (firstRound) {
       requestStatuses();
