@@ -4,10 +4,10 @@
 Usage: compare-variants.py RATE WARMUP_S ROUND_COUNT VARIANT,... PULSE_BENCH_ARGUMENT...
 A variant is settings joined by '+'. A RATE other than 0 replaces the storefront's. The history is not checked.
 """
-import collections, ctypes, glob, json, os, random, re, shutil, statistics, struct, subprocess, sys, tempfile, threading, time
+import collections, ctypes, glob, json, math, os, random, re, shutil, statistics, struct, subprocess, sys, tempfile, threading, time
 
-SLOT_S = 3
-SWITCHES = ["poll", "nohold", "entry", "inline"]
+SLOT_S = int(os.environ.get("SLOT_S", 3))
+SWITCHES = ["poll", "nohold", "entry", "inline", "nopin", "budget"]
 rate, warmup_s, round_count = map(int, sys.argv[1:4])
 variants, arguments = sys.argv[4].split(","), sys.argv[5:]
 slots = [variant for _ in range(round_count) for variant in random.sample(variants, len(variants))]
@@ -20,6 +20,16 @@ if rate:
     with open(f"{directory}/rate.yaml", "w") as overlay:
         overlay.write(re.sub(r"rate: .*", ramp, text, count=1))
     arguments = ["benchmarks/workloads/pullwick-peak.yaml", overlay.name] + arguments
+# Each process gets a random half of the JVM options in FACTORS, and the next run the other half.
+factors = [factor for factor in os.environ.get("FACTORS", "").split("|") if factor]
+previous = json.load(open("factors.json")) if factors and os.path.exists("factors.json") else None
+signs = {}
+for service in re.findall(r"(\w+): {instances", open(arguments[0]).read()):
+    for index in range(5 if factors else 0):
+        process = f"{service}-{index}"
+        signs[process] = [random.Random(service + factor).choice((-1, 1)) * (-1) ** index * (-1 if previous else 1) for factor in factors]
+        options = [factor for factor, sign in zip(factors, signs[process]) if sign > 0]
+        os.environ[f"PULSE_OPTIONS_{service}_{index}"] = " ".join(["-XX:+UnlockDiagnosticVMOptions"] + options)
 bench = subprocess.Popen(
     [os.environ.get("PULSE", "bin/pulse"), "bench", *arguments, f"--warmup={warmup_s}", f"--duration={warmup_s + SLOT_S * len(slots)}",
      f"--state-dir={directory}/state", f"--jvm-option=-Dpulse.experiments={directory}/switches"],
@@ -120,9 +130,26 @@ for rows, count in ((by_name.items(), 13), ([row for row in by_thread if not re.
 print("user nice system idle iowait irq softirq steal:", *(round(100 * value / sum(ticks)) for value in ticks))
 print("variant: read p50, p99 (quartiles), write p50, p99, us/request, writes/request, pause, send delay, errors %")
 for variant in variants:
-    seconds = [timeline[warmup_s + SLOT_S * index + offset] for index, name in enumerate(slots) if name == variant for offset in (1, 2)]
+    seconds = [timeline[warmup_s + SLOT_S * index + offset] for index, name in enumerate(slots) if name == variant for offset in range(SLOT_S // 2, SLOT_S)]
     get_median = lambda field: f"{statistics.median(second[field] for second in seconds):.3g}"
     quartiles = "/".join(f"{value:.0f}" for value in statistics.quantiles([second["read_p99_ms"] for second in seconds]))
     print(variant, get_median("read_p50_ms"), quartiles,
           *map(get_median, ["write_p50_ms", "write_p99_ms", "server_cpu_us_per_request", "socket_writes_per_request", "max_collector_pause_ms", "send_delay_p99_ms"]),
           f"{100 * statistics.mean(second['error_share'] for second in seconds):.2g}")
+
+cpu_ns = collections.Counter()
+for tid, row in end.items():
+    if row[0] in signs and row[1] in ("main", "http"):
+        cpu_ns[row[0]] += row[2] - start.get(tid, [0] * 5)[2]
+if previous:
+    os.remove("factors.json")
+    residuals = {process: math.log(value / previous[process]) for process, value in cpu_ns.items() if value > 0.03 * elapsed_ns}
+    effects = [0] * (len(factors) + 1)
+    for index in list(range(len(effects))) * 50:
+        step = statistics.mean(value * (signs[process] + [1])[index] for process, value in residuals.items())
+        effects[index] += step
+        residuals = {process: value - step * (signs[process] + [1])[index] for process, value in residuals.items()}
+    print(f"loop CPU in %, standard error {100 * statistics.stdev(residuals.values()) / (len(residuals) - len(effects)) ** 0.5:.1f}:",
+          ", ".join(f"{factor[:30]} {100 * effect:+.1f}" for factor, effect in zip(factors, effects)))
+elif factors:
+    json.dump(cpu_ns, open("factors.json", "w"))

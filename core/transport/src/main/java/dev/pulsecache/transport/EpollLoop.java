@@ -26,6 +26,15 @@ public final class EpollLoop implements IoLoop {
     nettyLoop = new NettyLoop(threadName, this::finishIteration, GuardedTask::runTask);
   }
 
+  /** Creates a loop for a process's requests, which {@code pulse.pinEventLoops} pins to a core. */
+  public static EpollLoop createPinned(String threadName) {
+    var loop = new EpollLoop(threadName);
+    if (CoreAffinity.IS_ENABLED) {
+      loop.nettyLoop.startPinning();
+    }
+    return loop;
+  }
+
   @Override
   public boolean inEventLoop() {
     return nettyLoop.inEventLoop();

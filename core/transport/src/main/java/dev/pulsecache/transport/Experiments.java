@@ -12,6 +12,8 @@ public final class Experiments {
   public static final int NO_WRITE_BATCHING = 1;
   public static final int ENTRY_INTERVAL_NS = 2;
   public static final int MAX_INLINE_MEAN_NS = 3;
+  public static final int NO_PINNING = 4;
+  public static final int ITERATION_BUDGET_NS = 5;
 
   private static final ByteBuffer VALUES = mapValues();
 

@@ -31,6 +31,7 @@ final class NettyLoop extends SingleThreadIoEventLoop {
 
   // Confined to the owner.
   private final Queue<PreemptibleTask> preemptibleTasks = new ArrayDeque<>();
+  private final CoreAffinity affinity = new CoreAffinity();
   private @Nullable PreemptibleTask currentTask;
   private boolean isTerminating;
   private long eventCount;
@@ -63,6 +64,15 @@ final class NettyLoop extends SingleThreadIoEventLoop {
     return thread == owner;
   }
 
+  void startPinning() {
+    var _ =
+        scheduleWithFixedDelay(
+            () -> taskRunner.accept(affinity::updateAffinity),
+            0,
+            CoreAffinity.INTERVAL_NS,
+            TimeUnit.NANOSECONDS);
+  }
+
   void addPreemptibleTask(PreemptibleTask task) {
     preemptibleTasks.add(task);
   }
@@ -81,6 +91,7 @@ final class NettyLoop extends SingleThreadIoEventLoop {
     if (!isShuttingDown()) {
       runWatchdog();
     }
+    taskRunner.accept(affinity::releaseThread);
     isTerminating = true;
     execute(() -> {}); // Keeps the next poll from blocking.
     super.run();
@@ -128,6 +139,7 @@ final class NettyLoop extends SingleThreadIoEventLoop {
 
     @Override
     public void run() {
+      taskRunner.accept(affinity::releaseThread);
       if (currentTask != null) {
         taskRunner.accept(currentTask::handlePreemption);
       }

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.pulsecache.protocol.Frame;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.WriteBufferWaterMark;
@@ -130,7 +129,7 @@ final class SocketLink extends ByteToMessageDecoder implements Link {
     try {
       if (output == null) {
         loop.requestFlush(flushTask);
-        output = ByteBufAllocator.DEFAULT.directBuffer(INITIAL_BUFFER_BYTES);
+        output = SocketBuffers.ALLOCATOR.directBuffer(INITIAL_BUFFER_BYTES);
       }
       encoder.encode(frame, output);
       transport.getStatistics().recordFrame(frame);

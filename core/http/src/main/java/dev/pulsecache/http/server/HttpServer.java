@@ -248,7 +248,8 @@ public final class HttpServer implements AutoCloseable {
     if (!draining) {
       while (additionalGroups.size() < loopCount) {
         additionalGroups.add(
-            new ConnectionGroup(new EpollLoop("pulse-http-" + additionalGroups.size()), () -> {}));
+            new ConnectionGroup(
+                EpollLoop.createPinned("pulse-http-" + additionalGroups.size()), () -> {}));
       }
       additionalLoopCount = loopCount;
     }

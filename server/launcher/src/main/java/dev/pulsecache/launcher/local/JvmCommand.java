@@ -93,6 +93,11 @@ public final class JvmCommand {
     if (process instanceof InstanceConfig) {
       command.add("-Xmx" + (getHeapBytes(config.memory()) >> 20) + "m");
     }
+    // Temporary: benchmarks/scripts/compare-variants.py gives each process other options.
+    String experiment = System.getenv("PULSE_OPTIONS_" + process.id().replace('-', '_'));
+    if (experiment != null) {
+      command.addAll(List.of(experiment.split(" ", -1)));
+    }
     command.addAll(userOptions);
     command.addAll(List.of("-cp", getClassPath(options), options.mainClassName()));
     command.addAll(List.of("--config", clusterFile.toString(), "--id", process.id()));

@@ -1,0 +1,78 @@
+package dev.pulsecache.transport;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemoryLayout;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import java.util.BitSet;
+
+/** The Linux scheduler's view of a thread. For a virtual thread, that is its carrier. */
+public final class NativeThreads {
+  /** Enough for the kernel's limit of 8,192 cores. */
+  private static final long MASK_WORD_COUNT = 128;
+
+  private static final int RUSAGE_THREAD = 1;
+  private static final int RUSAGE_WORD_COUNT = 18;
+  private static final int RU_NVCSW_INDEX = 16;
+
+  private static final MethodHandle GETTID = findFunction("gettid");
+  private static final MethodHandle GETRUSAGE = findFunction("getrusage", JAVA_INT, ADDRESS);
+  private static final MethodHandle GET_AFFINITY =
+      findFunction("sched_getaffinity", JAVA_INT, JAVA_LONG, ADDRESS);
+  private static final MethodHandle SET_AFFINITY =
+      findFunction("sched_setaffinity", JAVA_INT, JAVA_LONG, ADDRESS);
+
+  private NativeThreads() {}
+
+  /** Returns how often the calling thread has blocked. Waiting for a core does not count. */
+  public static long getVoluntarySwitchCount() {
+    try (var arena = Arena.ofConfined()) {
+      MemorySegment usage = arena.allocate(JAVA_LONG, RUSAGE_WORD_COUNT);
+      var _ = (int) GETRUSAGE.invokeExact(RUSAGE_THREAD, usage);
+      return usage.getAtIndex(JAVA_LONG, RU_NVCSW_INDEX);
+    } catch (Throwable e) {
+      throw new IllegalStateException("getrusage failed", e);
+    }
+  }
+
+  static int getThreadId() {
+    try {
+      return (int) GETTID.invokeExact();
+    } catch (Throwable e) {
+      throw new IllegalStateException("gettid failed", e);
+    }
+  }
+
+  /** Returns the cores that the thread may use, or none if it has exited. */
+  static BitSet getAffinity(int threadId) {
+    try (var arena = Arena.ofConfined()) {
+      MemorySegment mask = arena.allocate(JAVA_LONG, MASK_WORD_COUNT);
+      var _ = (int) GET_AFFINITY.invokeExact(threadId, mask.byteSize(), mask);
+      return BitSet.valueOf(mask.toArray(JAVA_LONG));
+    } catch (Throwable e) {
+      throw new IllegalStateException("sched_getaffinity(" + threadId + ") failed", e);
+    }
+  }
+
+  /** Restricts the thread to {@code cores}. Has no effect if the kernel refuses. */
+  static void setAffinity(int threadId, BitSet cores) {
+    try (var arena = Arena.ofConfined()) {
+      MemorySegment mask = arena.allocateFrom(JAVA_LONG, cores.toLongArray());
+      var _ = (int) SET_AFFINITY.invokeExact(threadId, mask.byteSize(), mask);
+    } catch (Throwable e) {
+      throw new IllegalStateException("sched_setaffinity(" + threadId + ") failed", e);
+    }
+  }
+
+  private static MethodHandle findFunction(String name, MemoryLayout... parameters) {
+    Linker linker = Linker.nativeLinker();
+    return linker.downcallHandle(
+        linker.defaultLookup().findOrThrow(name), FunctionDescriptor.of(JAVA_INT, parameters));
+  }
+}
