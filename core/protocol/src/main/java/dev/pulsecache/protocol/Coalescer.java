@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Coalescer<R> {
   private static final long INITIAL_DELAY_NS = 50_000_000;
+  private static final long WRITTEN_KEY_DELAY_NS =
+      Long.getLong("pulse.writtenKeyDelayNs", INITIAL_DELAY_NS);
   private static final int MAX_DELAY_DOUBLINGS = 10;
 
   /** Executes and answers reads. Both methods may call back into the coalescer. */
@@ -59,6 +61,7 @@ public final class Coalescer<R> {
     final CallKey key;
     List<R> lateReads = List.of();
     int executionCount;
+    long initialDelayNs = INITIAL_DELAY_NS;
     long nextStartNs;
 
     Group(CallKey key) {
@@ -93,9 +96,12 @@ public final class Coalescer<R> {
     if (groupsWithLateReads.add(group)) {
       group.lateReads = new ArrayList<>();
       int doublings = Math.min(group.executionCount - 1, MAX_DELAY_DOUBLINGS);
-      group.nextStartNs = clock.getMonotonicNs() + (INITIAL_DELAY_NS << doublings);
+      group.nextStartNs = clock.getMonotonicNs() + (group.initialDelayNs << doublings);
     }
     group.lateReads.add(read);
+    if (group.initialDelayNs < INITIAL_DELAY_NS && clock.getMonotonicNs() >= group.nextStartNs) {
+      start(group, takeLateReads(group));
+    }
   }
 
   /** Delivers {@code outcome} to the reads that may use it, and starts executions for the rest. */
@@ -122,7 +128,9 @@ public final class Coalescer<R> {
         saved.recordHit();
         deliverAll(lateReads, outcome);
       } else {
-        start(groups.computeIfAbsent(key, Group::new), lateReads);
+        Group<R> nextGroup = groups.computeIfAbsent(key, Group::new);
+        nextGroup.initialDelayNs = hasRacedWrite(outcome) ? WRITTEN_KEY_DELAY_NS : INITIAL_DELAY_NS;
+        start(nextGroup, lateReads);
       }
     }
     deliverAll(execution.reads, outcome);
@@ -136,6 +144,12 @@ public final class Coalescer<R> {
         start(group, takeLateReads(group));
       }
     }
+  }
+
+  private static boolean hasRacedWrite(Outcome outcome) {
+    return outcome instanceof Outcome.Unsaved unsaved
+        && (unsaved.reason() == UnsavedReason.INVALIDATED
+            || unsaved.reason() == UnsavedReason.WRITE_IN_PROGRESS);
   }
 
   private List<R> takeLateReads(Group<R> group) {
