@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class NettyLoop extends SingleThreadIoEventLoop {
   private static final long TASK_QUANTUM_MS = 1;
   private static final long TASK_QUANTUM_NS = TimeUnit.MILLISECONDS.toNanos(TASK_QUANTUM_MS);
+  private static final long PREEMPTIBLE_QUANTUM_NS = 20_000_000;
 
   private final String threadName;
   private final Runnable iterationFinisher;
@@ -160,7 +161,8 @@ final class NettyLoop extends SingleThreadIoEventLoop {
       }
       eventCount += runIo();
       runAllTasks(TASK_QUANTUM_NS);
-      while (!preemptibleTasks.isEmpty()) {
+      long deadlineNs = System.nanoTime() + PREEMPTIBLE_QUANTUM_NS;
+      while (!preemptibleTasks.isEmpty() && System.nanoTime() < deadlineNs) {
         runPreemptibleTask(preemptibleTasks.remove());
         if (isPreempted) {
           return;

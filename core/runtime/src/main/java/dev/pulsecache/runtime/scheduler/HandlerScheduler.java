@@ -1,5 +1,6 @@
 package dev.pulsecache.runtime.scheduler;
 
+import dev.pulsecache.transport.Experiments;
 import dev.pulsecache.transport.IoLoop;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
@@ -15,11 +16,10 @@ import org.jspecify.annotations.Nullable;
  * waits for the loop, so the loop cannot deadlock by blocking on the same lock.
  */
 public final class HandlerScheduler {
-  /** Limits the sum of the capped samples, which estimates CPU time. */
-  private static final long ITERATION_BUDGET_NS = 5_000_000;
+  private static final int ITERATION_BUDGET_NS = 5_000_000;
 
-  /** Limits elapsed time too, because a handler that has just become slow looks descheduled. */
-  private static final long ITERATION_TIMEOUT_NS = 20_000_000;
+  /** A loop that has its core for less of the time shows that no other core is free either. */
+  private static final double MIN_ACTIVE_SHARE = 0.8;
 
   final IoLoop loop;
 
@@ -30,8 +30,9 @@ public final class HandlerScheduler {
 
   // Confined to the event loop.
   private long usedBudgetNs;
-  private long elapsedNs;
-  private long sliceStartNs;
+  private final SliceTimer timer = new SliceTimer();
+  private @Nullable ThreadStopwatch budgetStopwatch;
+  private boolean isBudgetExhausted;
   private long inlineSliceCount;
   private long preemptedSliceCount;
 
@@ -43,7 +44,8 @@ public final class HandlerScheduler {
   /** Renews the time budget. Call it once per loop iteration. */
   public void finishIteration() {
     usedBudgetNs = 0;
-    elapsedNs = 0;
+    budgetStopwatch = null;
+    isBudgetExhausted = false;
   }
 
   public long getInlineSliceCount() {
@@ -60,22 +62,34 @@ public final class HandlerScheduler {
 
   /** Returns whether a slice with this profile may run on the loop now. */
   boolean tryStartInlineSlice(SliceProfile profile) {
-    sliceStartNs = System.nanoTime();
-    return usedBudgetNs < ITERATION_BUDGET_NS
-        && elapsedNs < ITERATION_TIMEOUT_NS
-        && profile.isShort(sliceStartNs);
+    long nowNs = System.nanoTime();
+    if (isBudgetExhausted || !profile.isShort(nowNs)) {
+      return false;
+    }
+    timer.startSlice(profile, nowNs);
+    return true;
   }
 
   void finishInlineSlice(SliceProfile profile) {
-    long durationNs = System.nanoTime() - sliceStartNs;
-    usedBudgetNs += profile.recordSlice(durationNs);
-    elapsedNs += durationNs;
     inlineSliceCount++;
+    usedBudgetNs += timer.finishSlice(profile, System.nanoTime());
+    int budgetNs = Experiments.getValue(Experiments.ITERATION_BUDGET_NS, ITERATION_BUDGET_NS);
+    if (budgetStopwatch == null) {
+      if (usedBudgetNs >= budgetNs / 4) {
+        budgetStopwatch = new ThreadStopwatch();
+      }
+    } else if (usedBudgetNs >= budgetNs) {
+      isBudgetExhausted =
+          (double) budgetStopwatch.measureActiveNs()
+              >= MIN_ACTIVE_SHARE * (double) budgetStopwatch.getElapsedNs();
+      usedBudgetNs = 0;
+    }
   }
 
   void recordPreemption(SliceProfile profile) {
     profile.recordPreemption(System.nanoTime());
     preemptedSliceCount++;
+    budgetStopwatch = null; // It belongs to the previous thread.
   }
 
   void submitToWorker(Runnable continuation, EndpointSchedule schedule) {

@@ -21,6 +21,8 @@ final class WorkerQueue {
   private static final int PARALLELISM = Runtime.getRuntime().availableProcessors();
   private static final int MAX_WORKER_COUNT = PARALLELISM + 16;
   private static final long LONG_SLICE_NS = 100_000_000;
+  private static final long BACKLOG_PER_WORKER_NS = 400_000;
+  private static final long MAX_SHARED_DELAY_NS = 1_000_000;
   private static final Executor THREADS =
       Executors.newCachedThreadPool(
           Thread.ofPlatform().name("pulse-worker-", 0).daemon().factory());
@@ -76,6 +78,7 @@ final class WorkerQueue {
   @GuardedBy("this")
   private @Nullable Worker addWorkerIfAllowed(long nowNs) {
     if (slices.isEmpty()
+        || areWorkersSufficient(nowNs)
         || workers.size() >= MAX_WORKER_COUNT
         || (workers.size() >= PARALLELISM && countActiveWorkers(nowNs) >= PARALLELISM)) {
       return null;
@@ -83,6 +86,14 @@ final class WorkerQueue {
     var worker = new Worker(nowNs);
     workers.add(worker);
     return worker;
+  }
+
+  /** Waking a thread costs more than a short slice, so those share a worker. */
+  @GuardedBy("this")
+  private boolean areWorkersSufficient(long nowNs) {
+    return nowNs - slices.element().submitNs < MAX_SHARED_DELAY_NS
+        && (long) profile.getMeanNs() * slices.size()
+            < BACKLOG_PER_WORKER_NS * countActiveWorkers(nowNs);
   }
 
   @GuardedBy("this")
@@ -116,13 +127,15 @@ final class WorkerQueue {
 
     @Override
     public void run() {
+      var timer = new SliceTimer();
       long startNs = System.nanoTime();
       for (Slice slice = takeSlice(this, startNs);
           slice != null;
           slice = takeSlice(this, startNs)) {
+        timer.startSlice(profile, startNs);
         slice.continuation.run();
         long endNs = System.nanoTime();
-        profile.recordSlice(endNs - startNs);
+        timer.finishSlice(profile, endNs);
         startNs = endNs;
       }
     }
