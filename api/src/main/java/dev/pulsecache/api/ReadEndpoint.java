@@ -25,8 +25,8 @@ public final class ReadEndpoint<Q, R> extends Endpoint<Q, R> {
 
   /**
    * Returns a copy that prefers the same instance for requests with equal keys. A key is a number,
-   * or any object whose {@code toString} is the same in every process. The default is the whole
-   * request. Routing affects only the hit rate.
+   * the {@link Key} of the row that the handler uses, or any object whose {@code toString} is the
+   * same in every process. The default is the whole request. Routing affects only the hit rate.
    */
   public ReadEndpoint<Q, R> withRoutingKey(Function<? super Q, ?> key) {
     return new ReadEndpoint<>(

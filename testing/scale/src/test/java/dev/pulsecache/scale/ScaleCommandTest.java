@@ -86,6 +86,22 @@ class ScaleCommandTest {
   }
 
   @Test
+  void instancesThatAreRoutedByRowKeyLinkToFewShards() throws IOException {
+    String workload =
+        WORKLOAD.replace("key: [shop, item]", "key: [shop]").replace("SHOPS: 20", "SHOPS: 5000");
+
+    JsonNode links =
+        runCommand(directory, workload, "--shards=10", "--duration=3", "--warmup=1", "--idle=1")
+            .at("/breakdown/link_count_by_edge");
+
+    assertThat(links.get("gateway -> stock").asInt())
+        .as("every instance has keys")
+        .isGreaterThan(55);
+    // Routed by the shop's number, each of the 12 instances links to all 10 shards.
+    assertThat(links.get("stock -> store").asInt()).isLessThanOrEqualTo(3 * 12);
+  }
+
+  @Test
   void mergedKeysGiveTheCallsOfTheExactRun() throws IOException {
     double exact = runCommand(directory, WORKLOAD).get("remote_calls_per_request").asDouble();
     double merged =

@@ -13,25 +13,40 @@ import dev.pulsecache.workload.EndpointSpec;
 import dev.pulsecache.workload.Step;
 import dev.pulsecache.workload.TableSpec;
 import dev.pulsecache.workload.Workload;
+import dev.pulsecache.workload.expression.Expression;
 import dev.pulsecache.workload.expression.IntegerValue;
 import dev.pulsecache.workload.expression.ListValue;
 import dev.pulsecache.workload.expression.Value;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The API's endpoints, tables and update functions for one workload. Immutable. */
 public final class WorkloadSchema {
   private final List<Table<StoredRow>> tables;
   private final List<byte[]> keyPrefixes;
   private final List<Endpoint<ListValue, CallResult>> endpoints;
+  private final Map<String, TableSpec> routingTablesByService = new HashMap<>();
   private final IdentityHashMap<Step.Put, PutFunction> putFunctions = new IdentityHashMap<>();
 
   public WorkloadSchema(Workload workload) {
     String entryService = workload.getEntryService().name();
     tables = workload.tables().stream().map(WorkloadSchema::createTable).toList();
+    workload.endpoints().stream()
+        .collect(Collectors.groupingBy(EndpointSpec::service))
+        .forEach(
+            (service, specs) ->
+                findRoutingTable(specs)
+                    .ifPresent(table -> routingTablesByService.put(service, table)));
     keyPrefixes = tables.stream().map(table -> table.getKey().toBytes()).toList();
     endpoints =
         workload.endpoints().stream().map(spec -> createEndpoint(spec, entryService)).toList();
@@ -110,8 +125,7 @@ public final class WorkloadSchema {
         spec.name(), new BinaryCodec<>(spec.valueBytes(), StoredRow::writeTo, StoredRow::readFrom));
   }
 
-  private static Endpoint<ListValue, CallResult> createEndpoint(
-      EndpointSpec spec, String entryService) {
+  private Endpoint<ListValue, CallResult> createEndpoint(EndpointSpec spec, String entryService) {
     var argumentCodec = new ArgumentCodec(spec.argumentNames());
     Codec<CallResult> resultCodec =
         spec.service().equals(entryService)
@@ -123,15 +137,35 @@ public final class WorkloadSchema {
                   result.witness().writeTo(output);
                 },
                 input -> new CallResult(input.readValue(), Witness.readFrom(input)));
+    TableSpec routingTable = routingTablesByService.get(spec.service());
+    Function<ListValue, Object> routingKey = arguments -> getRoutingKey(routingTable, arguments);
     return spec.isWrite()
-        ? WriteEndpoint.of(spec.getName(), argumentCodec, resultCodec)
-            .withRoutingKey(WorkloadSchema::getRoutingKey)
-        : ReadEndpoint.of(spec.getName(), argumentCodec, resultCodec)
-            .withRoutingKey(WorkloadSchema::getRoutingKey);
+        ? WriteEndpoint.of(spec.getName(), argumentCodec, resultCodec).withRoutingKey(routingKey)
+        : ReadEndpoint.of(spec.getName(), argumentCodec, resultCodec).withRoutingKey(routingKey);
   }
 
-  private static Object getRoutingKey(ListValue arguments) {
+  /** Returns a table whose whole key is the first argument of one of a service's read endpoints. */
+  private static Optional<TableSpec> findRoutingTable(List<EndpointSpec> specs) {
+    return specs.stream()
+        .filter(spec -> !spec.isWrite() && !spec.argumentNames().isEmpty())
+        .flatMap(spec -> spec.steps().stream())
+        .flatMap(Step::streamSteps)
+        .flatMap(
+            step ->
+                step.action() instanceof Step.Get get
+                        && get.key().size() == 1
+                        && get.key().getFirst() instanceof Expression.Variable part
+                        && part.slot() == 0
+                    ? Stream.of(get.table())
+                    : Stream.empty())
+        .findFirst();
+  }
+
+  private Object getRoutingKey(@Nullable TableSpec routingTable, ListValue arguments) {
     Value first = arguments.size() == 0 ? Value.ZERO : arguments.get(0);
+    if (routingTable != null) {
+      return getKey(routingTable, ListValue.of(first));
+    }
     return first instanceof IntegerValue(long integer) ? integer : first;
   }
 }

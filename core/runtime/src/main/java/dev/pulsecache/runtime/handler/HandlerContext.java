@@ -14,7 +14,6 @@ import dev.pulsecache.runtime.call.CallScope;
 import dev.pulsecache.runtime.call.Callee;
 import dev.pulsecache.runtime.call.ResponseDecoder;
 import dev.pulsecache.runtime.integration.IntegrationContext;
-import dev.pulsecache.runtime.routing.RoutingHash;
 import java.time.Instant;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -151,8 +150,8 @@ public final class HandlerContext implements IntegrationContext {
     return new CallKey(endpoint.getName(), argument);
   }
 
-  private static <Q> long hashRequest(Endpoint<Q, ?> endpoint, Q request, CallKey key) {
-    return RoutingHash.hashRequest(endpoint.getRoutingKey(request), key.getArgument());
+  private <Q> long hashRequest(Endpoint<Q, ?> endpoint, Q request, CallKey key) {
+    return services.membership().hashRequest(endpoint.getRoutingKey(request), key.getArgument());
   }
 
   private record CodecDecoder<R>(Codec<R> codec) implements ResponseDecoder<R> {

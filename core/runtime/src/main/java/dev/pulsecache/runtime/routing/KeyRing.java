@@ -26,11 +26,14 @@ import java.util.stream.Stream;
  * names, such as addresses, have no order that survives a change. Each of those owns the keys
  * nearest to its {@link #TOKEN_COUNT} hashes, which is less even and needs more links.
  */
-final class KeyRing {
+public final class KeyRing {
   static final int NO_INSTANCE = -1;
 
   /** 2^64 divided by the golden ratio. Its multiples spread consecutive keys almost evenly. */
   private static final long FIBONACCI_MULTIPLIER = 0x9E3779B97F4A7C15L;
+
+  /** Its inverse modulo 2^64. */
+  private static final long INVERSE_MULTIPLIER = 0xF1DE83E19937733DL;
 
   private static final int POSITION_BITS = 60;
   private static final long RING_SIZE = 1L << POSITION_BITS;
@@ -47,7 +50,7 @@ final class KeyRing {
   /** For each range, its owner, and then the instances that would own it without that one. */
   private final int[][] rangeOwners;
 
-  KeyRing(List<String> instanceNames) {
+  public KeyRing(List<String> instanceNames) {
     long[] ordinals = instanceNames.stream().mapToLong(KeyRing::parseOrdinal).toArray();
     boolean hasOrdinals =
         LongStream.of(ordinals)
@@ -127,6 +130,16 @@ final class KeyRing {
       }
     }
     return ownersByStart;
+  }
+
+  /** Returns the routing hash of a position, which is an unsigned fraction of 2^64. */
+  static long toRoutingHash(long position) {
+    return position * INVERSE_MULTIPLIER;
+  }
+
+  /** Returns the index of the instance that owns {@code routingHash}. */
+  public int findOwner(long routingHash) {
+    return findInstance(routingHash, _ -> true);
   }
 
   int getInstanceCount() {

@@ -61,6 +61,11 @@ public final class Membership implements AutoCloseable {
     return router;
   }
 
+  /** Returns the {@link RoutingHash} of a call in this cluster. */
+  public long hashRequest(@Nullable Object routingKey, byte[] request) {
+    return RoutingHash.hashRequest(routingKey, request, config.store().initialShardCount());
+  }
+
   public void updateConfig(ClusterConfig newConfig) {
     config = newConfig;
     loop.execute(() -> routers.forEach(this::updateRouter));

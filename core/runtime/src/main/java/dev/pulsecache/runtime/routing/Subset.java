@@ -42,7 +42,7 @@ final class Subset {
   /** Returns the best usable instance, which is outside the subset only if none in it is usable. */
   int findInstance(long routingHash, IntPredicate isUsable) {
     if (substitutes == null && ring.getInstanceCount() > maxSize) {
-      requestedOwners.set(ring.findInstance(routingHash, _ -> true));
+      requestedOwners.set(ring.findOwner(routingHash));
       if (requestedOwners.cardinality() > maxSize) {
         substitutes = selectSubstitutes();
       }
