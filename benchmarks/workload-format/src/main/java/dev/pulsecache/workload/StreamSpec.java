@@ -27,7 +27,13 @@ public record StreamSpec(
   }
 
   /** The arrival rate at one time. */
-  public record RatePoint(double timeS, double arrivalsPerSecond) {}
+  public record RatePoint(double timeS, double arrivalsPerSecond) {
+    /** Returns the point at {@code targetS} on the line from this point to {@code next}. */
+    public RatePoint interpolateTo(RatePoint next, double targetS) {
+      double slope = (next.arrivalsPerSecond - arrivalsPerSecond) / (next.timeS - timeS);
+      return new RatePoint(targetS, arrivalsPerSecond + slope * (targetS - timeS));
+    }
+  }
 
   /**
    * What one arrival sends. Its bindings hold {@code t}, {@code seq} and {@code uid}, then one draw

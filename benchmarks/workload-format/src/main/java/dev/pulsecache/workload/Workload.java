@@ -1,5 +1,6 @@
 package dev.pulsecache.workload;
 
+import dev.pulsecache.workload.StreamSpec.RatePoint;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -82,5 +83,22 @@ public record Workload(
         .filter(endpoint -> endpoint.getName().equals(name))
         .findFirst()
         .orElseThrow(() -> new IllegalArgumentException("unknown endpoint " + name));
+  }
+
+  /** Returns the expected number of arrivals in the whole run. */
+  public double countArrivals() {
+    double arrivalCount = 0;
+    for (StreamSpec stream : streams) {
+      for (int index = 1; index < stream.rate().size(); index++) {
+        RatePoint from = stream.rate().get(index - 1);
+        RatePoint to = stream.rate().get(index);
+        double lengthS = Math.min(to.timeS(), durationS) - from.timeS();
+        if (lengthS > 0) {
+          RatePoint end = from.interpolateTo(to, from.timeS() + lengthS);
+          arrivalCount += lengthS * (from.arrivalsPerSecond() + end.arrivalsPerSecond()) / 2;
+        }
+      }
+    }
+    return arrivalCount;
   }
 }

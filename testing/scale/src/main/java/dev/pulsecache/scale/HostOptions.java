@@ -13,8 +13,6 @@ import picocli.CommandLine.Option;
 /** The simulated machines. The defaults are those of the measured cluster. */
 final class HostOptions {
   private static final int PROCESSES_PER_HOST = 7;
-  private static final double MIN_SPEED = 0.85;
-  private static final double MAX_SPEED = 1.15;
 
   /** One host in this many loses part of its CPU time to other tenants. */
   private static final int HOSTS_PER_SLOW_HOST = 45;
@@ -45,7 +43,14 @@ final class HostOptions {
       description = "Multiplies the CPU speed and the packet rate of every host.")
   double speedFactor = 1;
 
+  @Option(
+      names = "--speed-spread",
+      paramLabel = "F",
+      description = "Host speeds range from 1 - F to 1 + F.")
+  double speedSpread = 0.15;
+
   void checkOptions() {
+    WorkloadOptions.checkRange("--speed-spread", speedSpread, 0, 0.9);
     WorkloadOptions.checkRange("--hosts", hostCount, ShardConfig.REPLICA_COUNT, 65_536);
     WorkloadOptions.checkRange("--host-cores", coreCount, 1, 256);
     WorkloadOptions.checkRange("--packet-rate", packetsPerSecond, 100, 1e8);
@@ -63,7 +68,7 @@ final class HostOptions {
       double speed =
           index < count / HOSTS_PER_SLOW_HOST
               ? SLOW_HOST_SPEED
-              : MIN_SPEED + (MAX_SPEED - MIN_SPEED) * index / count;
+              : 1 - speedSpread + 2 * speedSpread * index / count;
       capacities.add(
           HostCapacity.ofVirtualMachine(coreCount, speed * speedFactor, packetsPerSecond));
     }

@@ -3,7 +3,7 @@ package dev.pulsecache.scale;
 import dev.pulsecache.bench.WorkloadOptions;
 import dev.pulsecache.bench.cluster.WorkloadDeployment;
 import dev.pulsecache.bench.load.Balancing;
-import dev.pulsecache.bench.multihost.LoadEstimator;
+import dev.pulsecache.bench.placement.LoadEstimate;
 import dev.pulsecache.bench.process.BenchmarkMode;
 import dev.pulsecache.bench.report.ObjectiveOutcome;
 import dev.pulsecache.checker.HistoryChecker;
@@ -162,13 +162,7 @@ public final class ScaleCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     checkOptions();
-    var scaled =
-        ScaledWorkload.read(
-            workloadFiles,
-            new Overrides(scale, Overrides.NONE.minInstanceCount(), rateFactor, durationS, warmupS),
-            keyShare,
-            instanceFactor,
-            isRealTimeAfterWarmUp);
+    ScaledWorkload scaled = readWorkload(keyShare);
     Workload workload = scaled.getWorkload();
     WorkloadOptions.checkRange("--warmup", workload.warmupS(), 0, workload.durationS() - 1);
     Path directory = Files.createTempDirectory("pulse-scale");
@@ -189,6 +183,15 @@ public final class ScaleCommand implements Callable<Integer> {
     return report.check() == null || report.check().violationCount() == 0
         ? ExitCode.OK
         : ExitCode.SOFTWARE;
+  }
+
+  private ScaledWorkload readWorkload(@Nullable Double share) {
+    return ScaledWorkload.read(
+        workloadFiles,
+        new Overrides(scale, Overrides.NONE.minInstanceCount(), rateFactor, durationS, warmupS),
+        share,
+        instanceFactor,
+        isRealTimeAfterWarmUp);
   }
 
   private void checkOptions() {
@@ -256,7 +259,8 @@ public final class ScaleCommand implements Callable<Integer> {
               simulation,
               workload,
               counts,
-              LoadEstimator.estimateLoad(scaled.file(), !isCacheOff),
+              LoadEstimate.sampleWorkload(
+                  readWorkload(1.0).file(), counts.getConfig().store().shardCount(), !isCacheOff),
               capacities);
       return new ScaleRun(scaled, cluster, history, meterNames, System.out::println)
           .runWorkload(seed, balancing, Duration.ofSeconds(idleS));

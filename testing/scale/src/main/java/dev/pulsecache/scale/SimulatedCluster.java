@@ -2,7 +2,8 @@ package dev.pulsecache.scale;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.pulsecache.bench.multihost.Placement;
+import dev.pulsecache.bench.placement.LoadEstimate;
+import dev.pulsecache.bench.placement.Placement;
 import dev.pulsecache.bench.service.WorkloadApplication;
 import dev.pulsecache.bench.service.WorkloadSchema;
 import dev.pulsecache.config.Address;
@@ -73,7 +74,7 @@ final class SimulatedCluster {
       InMemorySimulation simulation,
       Workload workload,
       ClusterFile counts,
-      Map<String, Double> loads,
+      LoadEstimate loads,
       List<HostCapacity> capacities) {
     this.simulation = simulation;
     this.workload = workload;

@@ -3,6 +3,8 @@ package dev.pulsecache.bench.multihost;
 import dev.pulsecache.bench.TrafficOptions;
 import dev.pulsecache.bench.WorkloadOptions;
 import dev.pulsecache.bench.cluster.WorkloadDeployment;
+import dev.pulsecache.bench.placement.LoadEstimate;
+import dev.pulsecache.bench.placement.Placement;
 import dev.pulsecache.bench.process.BenchmarkMode;
 import dev.pulsecache.config.Address;
 import dev.pulsecache.config.ClusterFile;
@@ -103,8 +105,10 @@ final class PlaceCommand implements Callable<Integer> {
     var placement =
         new Placement(
             firstPort + 1,
-            LoadEstimator.estimateLoad(
-                deployment.workloadFile(), deployment.mode() != BenchmarkMode.OFF));
+            LoadEstimate.sampleWorkload(
+                deployment.workloadFile(),
+                counts.getConfig().store().shardCount(),
+                deployment.mode() != BenchmarkMode.OFF));
     Address coordinator = placement.allocateAddress(coordinatorHost);
     List<ProcessConfig> processes =
         placement.placeProcesses(

@@ -1,7 +1,6 @@
 package dev.pulsecache.bench.multihost;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pulsecache.bench.CheckCommand;
 import dev.pulsecache.bench.fault.FaultOutcome;
@@ -160,15 +159,6 @@ class MultihostCommandTest {
         .extracting(shard -> shard.replicas().getFirst().linkAddress().host())
         .hasSize(6)
         .doesNotHaveDuplicates();
-  }
-
-  @Test
-  void refusesToPlaceTwoReplicasOfOneShardOnOneHost() {
-    ClusterConfig config = ClusterFile.of(Map.of()).getConfig();
-    List<String> hosts = List.of("first", "second", "first");
-    assertThatThrownBy(
-            () -> new Placement(7000, Map.of()).placeProcesses(config, hosts, hosts, directory))
-        .hasMessageContaining("3 distinct store hosts");
   }
 
   private static Map<String, List<ProcessConfig>> groupByHost(ClusterConfig config) {

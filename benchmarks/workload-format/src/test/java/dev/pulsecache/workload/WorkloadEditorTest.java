@@ -1,15 +1,15 @@
-package dev.pulsecache.scale;
+package dev.pulsecache.workload;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-class ScaledWorkloadTest {
+class WorkloadEditorTest {
   @Test
   void drawsIndexesOverTheOriginalKeysOfMergedParametersOnly() {
     assertThat(
-            ScaledWorkload.mergeZipfIndexes(
+            WorkloadEditor.mergeZipfIndexes(
                 "[zipf_index(hash(zipf_index(a, ITEMS), 2), ITEMS), zipf_index(b, SHOPS)]",
                 Map.of("ITEMS", 500L)))
         .isEqualTo(

@@ -1,0 +1,188 @@
+package dev.pulsecache.bench.placement;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.pulsecache.bench.placement.HostAssignment.Host;
+import dev.pulsecache.bench.placement.HostAssignment.Member;
+import dev.pulsecache.bench.placement.HostAssignment.Neighbor;
+import dev.pulsecache.config.Address;
+import dev.pulsecache.config.ClusterConfig;
+import dev.pulsecache.config.InstanceConfig;
+import dev.pulsecache.config.InvalidInputException;
+import dev.pulsecache.config.ProcessConfig;
+import dev.pulsecache.config.ReplicaConfig;
+import dev.pulsecache.config.ServiceConfig;
+import dev.pulsecache.config.ShardConfig;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.DoubleSummaryStatistics;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Assigns processes to hosts so that their expected loads are low and about equal. The replicas of
+ * a shard go to different hosts, and {@link HostAssignment} arranges the instances around them.
+ * Used once. See journal/placement.md.
+ */
+public final class Placement {
+  /**
+   * The cost of a process without traffic, relative to the mean load of one. It limits their count.
+   */
+  private static final double IDLE_LOAD_SHARE = 0.25;
+
+  /** The share of its leader's further load for which a follower's host keeps capacity. */
+  private static final double FAILOVER_RESERVE_SHARE = 0.5;
+
+  /** A link with less of either end's load does not attract that end. This bounds the time. */
+  private static final double MIN_LINK_LOAD_SHARE = 0.01;
+
+  private final int firstPort;
+  private final LoadEstimate estimate;
+  private final Map<String, Host> hostsByName = new HashMap<>();
+  private final Map<String, Integer> portCountsByHost = new HashMap<>();
+  private final Map<ProcessId, Member> members = new LinkedHashMap<>();
+  private final List<ProcessConfig> processes = new ArrayList<>();
+
+  public Placement(int firstPort, LoadEstimate estimate) {
+    this.firstPort = firstPort;
+    this.estimate = estimate;
+  }
+
+  /** Resolves the counts of {@code config}. A service host that is listed twice gets two shares. */
+  public List<ProcessConfig> placeProcesses(
+      ClusterConfig config,
+      List<String> serviceHosts,
+      List<String> storeHosts,
+      Path dataDirectory) {
+    serviceHosts.forEach(name -> getHost(name).shareCount++);
+    List<Host> hosts = serviceHosts.stream().map(this::getHost).distinct().toList();
+    createMembers(config, hosts.size());
+    placeReplicas(
+        config.store().shardCount(), storeHosts.stream().distinct().toList(), dataDirectory);
+    List<Member> instances =
+        members.values().stream().filter(member -> member.host == null).toList();
+    for (int index = 0; index < instances.size(); index++) {
+      Member instance = instances.get(index);
+      // The last hosts have the fewest replicas.
+      Host host =
+          instance.isMovable()
+              ? hosts.get(index % hosts.size())
+              : getHost(serviceHosts.reversed().get(instance.id.index() % serviceHosts.size()));
+      host.addMember(instance);
+    }
+    new HostAssignment(hosts, instances.stream().filter(Member::isMovable).toList()).minimizeCost();
+    for (Member instance : instances) {
+      String host = requireNonNull(instance.host).name;
+      ServiceConfig service = requireNonNull(config.services().get(instance.id.role()));
+      processes.add(
+          new InstanceConfig(
+              instance.id.toString(),
+              service.name(),
+              allocateAddress(host),
+              allocateAddress(host),
+              service.entry() ? allocateAddress(host) : null));
+    }
+    return processes;
+  }
+
+  /** Returns the highest expected load of a host, divided by the mean. */
+  public double getLoadImbalance() {
+    DoubleSummaryStatistics loads =
+        hostsByName.values().stream()
+            .filter(host -> !host.members.isEmpty())
+            .mapToDouble(Host::getRelativeLoad)
+            .summaryStatistics();
+    return loads.getMax() / loads.getAverage();
+  }
+
+  private void createMembers(ClusterConfig config, int hostCount) {
+    for (ServiceConfig service : config.services().values()) {
+      // The instances of a small service get a host each, so that no host's failure stops it.
+      // Gateways stay evenly spread, so that a load balancer can relieve any host.
+      int maxCountPerHost =
+          service.entry()
+              ? 0
+              : Math.ceilDiv(service.localInstanceCount(), Math.ceilDiv(hostCount, 2));
+      for (int index = 0; index < service.localInstanceCount(); index++) {
+        addMember(new ProcessId(service.name(), index), maxCountPerHost);
+      }
+    }
+    for (int shard = 0; shard < config.store().shardCount(); shard++) {
+      for (int index = 0; index < ShardConfig.REPLICA_COUNT; index++) {
+        addMember(ProcessId.ofReplica(shard, index), 0);
+      }
+    }
+    addMember(ProcessId.CLIENT, 0);
+    estimate.linkLoads.forEach(
+        (link, load) -> {
+          getMember(link.caller()).load += load;
+          getMember(link.callee()).load += load;
+        });
+    estimate.linkLoads.forEach(
+        (link, load) -> {
+          Member caller = getMember(link.caller());
+          Member callee = getMember(link.callee());
+          if (load > MIN_LINK_LOAD_SHARE * Math.min(caller.load, callee.load)) {
+            caller.neighbors.add(new Neighbor(callee, load));
+            callee.neighbors.add(new Neighbor(caller, load));
+          }
+        });
+    members.remove(ProcessId.CLIENT);
+    double meanLoad =
+        members.values().stream().mapToDouble(member -> member.load).average().orElse(0);
+    members
+        .values()
+        .forEach(member -> member.load += meanLoad == 0 ? 1 : IDLE_LOAD_SHARE * meanLoad);
+  }
+
+  private void addMember(ProcessId id, int maxCountPerHost) {
+    members.put(id, new Member(id, maxCountPerHost, estimate.getProcessLoad(id)));
+  }
+
+  private Member getMember(ProcessId id) {
+    return requireNonNull(members.get(id));
+  }
+
+  private Host getHost(String name) {
+    return hostsByName.computeIfAbsent(name, Host::new);
+  }
+
+  public Address allocateAddress(String host) {
+    return new Address(host, firstPort + portCountsByHost.merge(host, 1, Integer::sum) - 1);
+  }
+
+  private void placeReplicas(int shardCount, List<String> hosts, Path dataDirectory) {
+    if (hosts.size() < ShardConfig.REPLICA_COUNT) {
+      throw new InvalidInputException(
+          "expected at least "
+              + ShardConfig.REPLICA_COUNT
+              + " distinct store hosts, found "
+              + hosts);
+    }
+    for (int shard = 0; shard < shardCount; shard++) {
+      // The first replica is the preferred leader. Without the rotation, a host count that is a
+      // multiple of the replica count would put every leader on the same third of the hosts.
+      int offset = shard * ShardConfig.REPLICA_COUNT;
+      int rotation = hosts.size() % ShardConfig.REPLICA_COUNT == 0 ? offset / hosts.size() : 0;
+      for (int index = 0; index < ShardConfig.REPLICA_COUNT; index++) {
+        String id = "store-" + shard + "-" + index;
+        int position = offset + (index + rotation) % ShardConfig.REPLICA_COUNT;
+        String host = hosts.get(position % hosts.size());
+        Member replica = getMember(ProcessId.ofReplica(shard, index));
+        replica.load +=
+            FAILOVER_RESERVE_SHARE * (getMember(ProcessId.ofReplica(shard, 0)).load - replica.load);
+        getHost(host).addMember(replica);
+        processes.add(
+            new ReplicaConfig(
+                id,
+                shard,
+                allocateAddress(host),
+                allocateAddress(host),
+                allocateAddress(host),
+                dataDirectory.resolve(id)));
+      }
+    }
+  }
+}

@@ -1,0 +1,187 @@
+package dev.pulsecache.bench.placement;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.pulsecache.bench.service.WorkloadSchema;
+import dev.pulsecache.config.ShardConfig;
+import dev.pulsecache.runtime.routing.KeyRing;
+import dev.pulsecache.runtime.routing.RoutingHash;
+import dev.pulsecache.workload.EndpointSpec;
+import dev.pulsecache.workload.SequentialExecutor;
+import dev.pulsecache.workload.Step;
+import dev.pulsecache.workload.StreamSpec;
+import dev.pulsecache.workload.TableSpec;
+import dev.pulsecache.workload.WeightedChoice;
+import dev.pulsecache.workload.Workload;
+import dev.pulsecache.workload.expression.Bindings;
+import dev.pulsecache.workload.expression.Builtin;
+import dev.pulsecache.workload.expression.EvaluationException;
+import dev.pulsecache.workload.expression.Expression;
+import dev.pulsecache.workload.expression.ListValue;
+import dev.pulsecache.workload.expression.Value;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+
+/**
+ * Runs requests through the runtime's routing and through ideal caches: a call is saved if its
+ * caller last saw the same result.
+ */
+final class TrafficSample extends SequentialExecutor {
+  /** Bounds the time of a run, for workloads with large requests. */
+  private static final long MAX_STEP_COUNT = 3_000_000;
+
+  private static final double LOOKUP_CPU_S = 2e-6;
+
+  /** A call or row, as one process has cached it. */
+  private record CacheKey(ProcessId holder, String name, ListValue arguments) {}
+
+  private record Charge(Flow flow, double amount) {}
+
+  private final WorkloadSchema schema;
+  private final Map<String, KeyRing> ringsByService = new HashMap<>();
+  private final WeightedChoice<StreamSpec> streams;
+  private final int gatewayCount;
+  private final int shardCount;
+  private final boolean isCaching;
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final Map<CacheKey, Value> values = new HashMap<>();
+
+  /** Those of the current request so far. A hit removes those of the calls beneath it. */
+  private final List<Charge> charges = new ArrayList<>();
+
+  private ProcessId current = ProcessId.CLIENT;
+  private long stepCount;
+  private long sequence;
+
+  /** {@code streams} are those of {@code workload}, or of a copy with fewer keys. */
+  TrafficSample(Workload workload, List<StreamSpec> streams, int shardCount, boolean isCaching) {
+    this.schema = new WorkloadSchema(workload);
+    this.streams =
+        new WeightedChoice<>(
+            streams, workload.streams().stream().map(StreamSpec::getPeakRate).toList());
+    this.gatewayCount = workload.getEntryService().instanceCount();
+    this.shardCount = shardCount;
+    this.isCaching = isCaching;
+    for (Workload.Service service : workload.services()) {
+      List<String> ids =
+          IntStream.range(0, service.instanceCount())
+              .mapToObj(index -> new ProcessId(service.name(), index).toString())
+              .toList();
+      ringsByService.put(service.name(), new KeyRing(ids));
+    }
+  }
+
+  long getArrivalCount() {
+    return sequence;
+  }
+
+  /** Continues the traffic, and returns the mean amount of each flow per arrival. */
+  Map<Flow, Double> runArrivals(long maxArrivalCount) {
+    Map<Flow, Double> amounts = new LinkedHashMap<>();
+    long start = sequence;
+    for (stepCount = 0;
+        sequence - start < maxArrivalCount && stepCount < MAX_STEP_COUNT;
+        sequence++) {
+      StreamSpec.MixEntry entry = streams.drawOption(random).mix().drawOption(random);
+      Bindings bindings = entry.drawBindings(random, 0, sequence, sequence + 1);
+      for (StreamSpec.Request request : entry.requests()) {
+        charges.clear();
+        current = ProcessId.CLIENT;
+        try {
+          callEndpoint(request.endpoint(), Expression.evaluateAll(request.arguments(), bindings));
+        } catch (EvaluationException _) {
+          // The request fails in the run too.
+        }
+        charges.forEach(charge -> amounts.merge(charge.flow, charge.amount, Double::sum));
+      }
+    }
+    amounts.replaceAll((_, amount) -> amount / (sequence - start));
+    return amounts;
+  }
+
+  @Override
+  public Value callEndpoint(EndpointSpec endpoint, ListValue arguments) {
+    stepCount++;
+    ProcessId caller = current;
+    boolean isClient = caller.equals(ProcessId.CLIENT);
+    var callee =
+        new ProcessId(
+            endpoint.service(),
+            isClient ? (int) (sequence % gatewayCount) : findOwner(endpoint, arguments));
+    int chargeCount = charges.size();
+    current = callee;
+    Value result = super.callEndpoint(endpoint, arguments);
+    current = caller;
+    charges.add(new Charge(new Flow.HandlerTime(callee), endpoint.cpuUs() / 1e6));
+    boolean isCacheable = !endpoint.isWrite() && endpoint.isDeterministic();
+    String name = endpoint.getName();
+    int exchangeCount = isCacheable && !isClient ? updateCache(caller, name, arguments, result) : 1;
+    if (exchangeCount == 0 || (isCacheable && updateCache(callee, name, arguments, result) == 0)) {
+      charges.subList(chargeCount, charges.size()).clear();
+    }
+    chargeCall(caller, callee, exchangeCount);
+    return result;
+  }
+
+  private int findOwner(EndpointSpec endpoint, ListValue arguments) {
+    Object routingKey = schema.getEndpoint(endpoint).getRoutingKey(arguments);
+    return requireNonNull(ringsByService.get(endpoint.service()))
+        .findOwner(RoutingHash.hashRequest(routingKey, new byte[0], shardCount));
+  }
+
+  @Override
+  protected Value readRow(TableSpec table, ListValue key) {
+    stepCount++;
+    ProcessId leader = findLeader(table, key);
+    Value value = getRow(leader, table, key);
+    chargeCall(current, leader, updateCache(current, table.name(), key, value));
+    return value;
+  }
+
+  @Override
+  protected Value applyPut(Step.Put put, ListValue key, Value[] slots) {
+    ProcessId leader = findLeader(put.table(), key);
+    Value oldValue = getRow(leader, put.table(), key);
+    slots[put.oldSlot()] = oldValue;
+    values.put(
+        new CacheKey(leader, put.table().name(), key),
+        put.value().evaluate(new Bindings(slots, this::drawRandom)));
+    chargeCall(current, leader, 1);
+    for (int index = 1; index < ShardConfig.REPLICA_COUNT; index++) {
+      chargeCall(leader, ProcessId.ofReplica(leader.index(), index), 1);
+    }
+    return oldValue;
+  }
+
+  @Override
+  protected long drawRandom() {
+    return random.nextLong(Builtin.MODULUS);
+  }
+
+  private void chargeCall(ProcessId caller, ProcessId callee, int exchangeCount) {
+    charges.add(new Charge(new Flow.HandlerTime(caller), LOOKUP_CPU_S));
+    if (exchangeCount > 0 && !caller.equals(callee)) {
+      charges.add(new Charge(new Flow.Exchanges(caller, callee), exchangeCount));
+    }
+  }
+
+  private ProcessId findLeader(TableSpec table, ListValue key) {
+    return ProcessId.ofReplica(schema.getShardIndex(table, key, shardCount), 0);
+  }
+
+  private Value getRow(ProcessId leader, TableSpec table, ListValue key) {
+    Value value = values.get(new CacheKey(leader, table.name(), key));
+    return value == null ? table.computeInitialValue(key) : value;
+  }
+
+  /** Returns the exchanges that give {@code holder} the value, an invalidation included. */
+  private int updateCache(ProcessId holder, String name, ListValue arguments, Value value) {
+    Value previous = isCaching ? values.put(new CacheKey(holder, name, arguments), value) : null;
+    return previous == null ? 1 : previous.equals(value) ? 0 : 2;
+  }
+}

@@ -1,0 +1,2 @@
+/** Assigns a workload's processes to hosts, by their expected load. */
+package dev.pulsecache.bench.placement;

@@ -1,0 +1,88 @@
+package dev.pulsecache.bench.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.pulsecache.config.ClusterFile;
+import dev.pulsecache.config.ProcessConfig;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+
+class PlacementTest {
+  private final Map<Flow, Double> rates = new LinkedHashMap<>();
+
+  /** Returns the ids of each host's processes. */
+  private Collection<Set<String>> placeProcesses(String clusterText, String... hostNames) {
+    List<String> hosts = List.of(hostNames);
+    return new Placement(7000, new LoadEstimate(rates))
+            .placeProcesses(
+                ClusterFile.parse(clusterText).getConfig(), hosts, hosts, Path.of("/data"))
+            .stream()
+            .collect(
+                Collectors.groupingBy(
+                    process -> process.linkAddress().host(),
+                    Collectors.mapping(ProcessConfig::id, Collectors.toSet())))
+            .values();
+  }
+
+  @Test
+  void putsInstancesThatCallEachOtherOnOneHost() {
+    for (int index = 0; index < 3; index++) {
+      rates.put(
+          new Flow.Exchanges(new ProcessId("view", index), new ProcessId("stock", (index + 1) % 3)),
+          1000.0);
+    }
+
+    assertThat(
+            placeProcesses(
+                "{services: {view: {instances: 3}, stock: {instances: 3}}, store: {shards: 0}}",
+                "a",
+                "b",
+                "c"))
+        .containsExactlyInAnyOrder(
+            Set.of("view-0", "stock-1"), Set.of("view-1", "stock-2"), Set.of("view-2", "stock-0"));
+  }
+
+  @Test
+  void reservesCapacityForAFollowerThatBecomesLeader() {
+    rates.put(new Flow.HandlerTime(ProcessId.ofReplica(0, 0)), 2.0);
+    for (int index = 0; index < 60; index++) {
+      rates.put(new Flow.HandlerTime(new ProcessId("view", index)), 0.1);
+    }
+
+    Collection<Set<String>> hosts =
+        placeProcesses("services: {view: {instances: 60}}", "a", "b", "c", "d");
+
+    // The leader's load equals that of 15 instances.
+    int maxCount = hosts.stream().mapToInt(Set::size).max().orElseThrow();
+    assertThat(hosts)
+        .filteredOn(host -> host.contains("store-0-1") || host.contains("store-0-2"))
+        .hasSize(2)
+        .allSatisfy(host -> assertThat(maxCount - host.size()).isBetween(6, 9));
+  }
+
+  @Test
+  void givesTwoSharesToAHostThatIsListedTwice() {
+    assertThat(
+            placeProcesses(
+                "{services: {web: {instances: 4, entry: true}, view: {instances: 12}}, store: {shards: 0}}",
+                "a",
+                "b",
+                "c",
+                "a"))
+        .extracting(Set::size)
+        .containsExactlyInAnyOrder(8, 4, 4);
+  }
+
+  @Test
+  void refusesToPlaceTwoReplicasOfOneShardOnOneHost() {
+    assertThatThrownBy(() -> placeProcesses("{}", "first", "second", "first"))
+        .hasMessageContaining("3 distinct store hosts");
+  }
+}
