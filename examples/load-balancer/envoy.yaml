@@ -43,6 +43,7 @@ static_resources:
   clusters:
     - name: gateways
       connect_timeout: 1s
+      # For least requests, replace the next two lines by lb_policy: LEAST_REQUEST.
       lb_policy: RING_HASH
       ring_hash_lb_config: {minimum_ring_size: 65536}
       health_checks:

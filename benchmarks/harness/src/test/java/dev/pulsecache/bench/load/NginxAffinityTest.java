@@ -23,9 +23,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,7 +35,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Runs the example configuration in nginx, in front of servers that name themselves. */
 class NginxAffinityTest {
   private static final Path NGINX = Path.of("/usr/sbin/nginx");
+  private static final String AFFINITY_POLICY = "hash $routing_key consistent;";
 
+  private final CompletableFuture<Address> stalledGateway = new CompletableFuture<>();
   private final Map<Address, HttpServer> gateways = new LinkedHashMap<>();
   private final HttpClient client =
       HttpClient.newBuilder()
@@ -48,11 +50,12 @@ class NginxAffinityTest {
 
   @TempDir Path directory;
 
-  @BeforeEach
-  void startNginx() throws IOException {
+  private void startNginx(String policy) throws IOException {
     assumeTrue(Files.isExecutable(NGINX), "nginx is not installed");
     balancer = PortAllocator.allocateAddress();
     String config = Files.readString(Path.of("../../examples/load-balancer/nginx.conf"));
+    assertThat(config).contains(policy);
+    config = config.replace(AFFINITY_POLICY, policy);
     for (int port = 8081; port <= 8083; port++) {
       config = config.replace("127.0.0.1:" + port, startGateway().toString());
     }
@@ -84,6 +87,7 @@ class NginxAffinityTest {
 
   @Test
   void routesEveryRequestOfOneKeyAsTheLoadGeneratorDoes() throws Exception {
+    startNginx(AFFINITY_POLICY);
     var ring = new HashRing(List.copyOf(gateways.keySet()));
     Set<Address> unkeyedGateways = new HashSet<>();
     for (int user = 0; user < 60; user++) {
@@ -104,6 +108,7 @@ class NginxAffinityTest {
   @ParameterizedTest
   @ValueSource(strings = {"GET", "POST", "PUT"})
   void movesOnlyTheKeysOfStoppedGateway(String method) throws Exception {
+    startNginx(AFFINITY_POLICY);
     List<Address> remaining = new ArrayList<>(gateways.keySet());
     gateways.get(remaining.removeFirst()).stop(0);
     var ring = new HashRing(remaining);
@@ -120,6 +125,7 @@ class NginxAffinityTest {
   @CsvSource({"GET, 3", "POST, 1", "PATCH, 1", "PUT, 1", "DELETE, 1"})
   void repeatsOnlyReadsAfterAGatewayHasReceivedThem(String method, int expectedCount)
       throws Exception {
+    startNginx(AFFINITY_POLICY);
     sendRequest(createRequest("/web/get_cart?user=1"));
 
     var response =
@@ -136,6 +142,7 @@ class NginxAffinityTest {
   @ParameterizedTest
   @ValueSource(strings = {"POST", "PUT"})
   void forwardsRequestsUpToTheGatewaysLimits(String method) throws Exception {
+    startNginx(AFFINITY_POLICY);
     var body = HttpRequest.BodyPublishers.ofByteArray(new byte[HttpLimits.DEFAULT.maxBodyBytes()]);
     String text = "a".repeat(15_000);
 
@@ -145,6 +152,23 @@ class NginxAffinityTest {
                 createRequest("/web/upload?name=" + text)
                     .header("Cookie", text)
                     .method(method, body)));
+  }
+
+  @Test
+  void leastRequestsAvoidsAGatewayThatDoesNotAnswer() throws Exception {
+    startNginx("random two least_conn;");
+    sendRequest(createRequest("/web/get_home"));
+    var stalledResponse =
+        client.sendAsync(createRequest("/stall").build(), HttpResponse.BodyHandlers.discarding());
+    Address stalled = stalledGateway.get();
+
+    Set<Address> selected = new HashSet<>();
+    for (int count = 0; count < 60; count++) {
+      selected.add(sendRequest(createRequest("/web/get_cart?user=1")));
+    }
+    stalledResponse.cancel(true);
+
+    assertThat(selected).hasSize(2).doesNotContain(stalled);
   }
 
   private HttpRequest.Builder createRequest(String target) {
@@ -177,6 +201,9 @@ class NginxAffinityTest {
           exchange.getRequestBody().readAllBytes();
           if (exchange.getRequestURI().getPath().equals("/abort")) {
             abortedRequestCount.incrementAndGet();
+          } else if (exchange.getRequestURI().getPath().equals("/stall")) {
+            stalledGateway.complete(address);
+            return;
           } else {
             exchange.getResponseHeaders().add("Gateway", address.toString());
             exchange.sendResponseHeaders(200, -1);
