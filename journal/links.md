@@ -6,7 +6,7 @@ the range of three runs. The variants of one run were measured at the same time.
 ## One write per link per loop iteration
 
 A request fans out into dozens of small frames, so the socket write was expected to cost more than the frame. The alternative
-is one constant: `SocketLink.EAGER_FLUSH_BYTES = 0` writes each frame at once.
+is one constant: `FramedConnection.EAGER_FLUSH_BYTES = 0` writes each frame at once.
 
 | Exchange | A write per frame | A write per iteration |
 |---|--:|--:|

@@ -64,7 +64,13 @@ final class SocketTransport implements Transport {
     addLink(link);
     try {
       channelFactory
-          .connectToPeer(loop, address, link::attachChannel)
+          .connectToPeer(
+              loop,
+              address,
+              channel -> {
+                channel.attr(ChannelFactory.PEER_ID).set(expectedPeerId);
+                link.attachChannel(channel);
+              })
           .addListener(
               connection -> {
                 if (!connection.isSuccess()) {

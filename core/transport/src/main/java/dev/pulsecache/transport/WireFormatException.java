@@ -1,10 +1,10 @@
 package dev.pulsecache.transport;
 
 /** Data violates the wire format or one of its limits. The message contains no payload bytes. */
-final class WireFormatException extends RuntimeException {
+public final class WireFormatException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
-  WireFormatException(String message) {
+  public WireFormatException(String message) {
     super(message);
   }
 }

@@ -7,6 +7,7 @@ import dev.pulsecache.replication.Member;
 import dev.pulsecache.replication.ReplicaSettings;
 import dev.pulsecache.transport.ChannelFactory;
 import dev.pulsecache.transport.IoLoop;
+import dev.pulsecache.transport.WireFormatException;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
@@ -15,7 +16,6 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
-import io.netty.handler.codec.DecoderException;
 import io.netty.util.concurrent.ImmediateEventExecutor;
 import java.io.IOException;
 import java.util.HashMap;
@@ -143,7 +143,7 @@ public final class PeerNetwork {
         PeerConnection connection = connections.get(id);
         if (connection != null) {
           removeConnection(id, connection);
-          connection.close();
+          connection.close("its address has changed");
         }
       }
     }
@@ -153,7 +153,7 @@ public final class PeerNetwork {
   public void sendMessage(String peerId, Consumer<ByteBuf> encoder) {
     PeerConnection connection = connections.get(peerId);
     if (connection != null) {
-      connection.sendFrame(encoder);
+      connection.send(encoder);
     }
   }
 
@@ -185,7 +185,7 @@ public final class PeerNetwork {
         return member.id();
       }
     }
-    throw new DecoderException(
+    throw new WireFormatException(
         "handshake \"%s\" is not from a %s peer in group %s (%s)"
             .formatted(
                 handshake.replaceAll("\\p{Cntrl}", "?"), PROTOCOL, groupId, formatMembers()));
@@ -194,7 +194,7 @@ public final class PeerNetwork {
   void addConnection(String peerId, PeerConnection connection) {
     PeerConnection previous = connections.put(peerId, connection);
     if (previous != null) {
-      previous.close();
+      previous.close("the peer has connected again");
     }
     closeProbe(peerId);
     failureCount = 0;

@@ -3,6 +3,7 @@ package dev.pulsecache.replication.raft;
 import static dev.pulsecache.replication.raft.RaftModels.FACTORY;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.pulsecache.transport.WireFormatException;
 import io.microraft.model.log.LogEntry;
 import io.microraft.model.log.SnapshotChunk;
 import io.microraft.model.message.AppendEntriesFailureResponse;
@@ -18,7 +19,6 @@ import io.microraft.model.message.VoteRequest;
 import io.microraft.model.message.VoteResponse;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import io.netty.handler.codec.DecoderException;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -101,7 +101,7 @@ final class MessageCodec {
                   input.readBoolean(),
                   input.readLong(),
                   new String(readArray(input), UTF_8)));
-      default -> throw new DecoderException("unknown message type " + type);
+      default -> throw new WireFormatException("unknown message type " + type);
     };
   }
 
@@ -272,7 +272,7 @@ final class MessageCodec {
               .setLastLogTerm(input.readInt())
               .setLastLogIndex(input.readLong())
               .build();
-      default -> throw new DecoderException("unknown Raft message type " + type);
+      default -> throw new WireFormatException("unknown Raft message type " + type);
     };
   }
 
@@ -286,7 +286,7 @@ final class MessageCodec {
         || chunkIndex >= chunkCount
         || chunkCount < 1
         || chunkCount > MAX_CHUNK_COUNT) {
-      throw new DecoderException(
+      throw new WireFormatException(
           "invalid chunkIndex " + chunkIndex + " or chunkCount " + chunkCount);
     }
     return FACTORY
