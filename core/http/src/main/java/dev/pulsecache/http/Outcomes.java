@@ -1,13 +1,16 @@
 package dev.pulsecache.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
+import dev.pulsecache.api.ServiceException;
 import dev.pulsecache.http.server.ProblemException;
 import dev.pulsecache.protocol.CachedResponse;
 import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.runtime.ServiceNode;
+import dev.pulsecache.runtime.call.Failures;
 import dev.pulsecache.runtime.call.TraceSpan;
 import dev.pulsecache.runtime.handler.HostedEndpoint;
 import java.util.Locale;
@@ -47,6 +50,20 @@ public final class Outcomes {
             responder.accept(outcome, describeForward(outcome, endpoint.isWrite()));
           });
     }
+  }
+
+  /** Answers a client's call of the endpoint of {@code node} that {@code key} names. */
+  public static void fetchOutcome(
+      ServiceNode node,
+      CallKey key,
+      @Nullable String traceContext,
+      BiConsumer<Outcome, String> responder) {
+    fetchOutcome(
+        node, requireNonNull(node.findEndpoint(key.getEndpoint())), key, traceContext, responder);
+  }
+
+  public static Outcome fromException(ServiceException exception) {
+    return Failures.create(Failures.toStatus(exception), String.valueOf(exception.getMessage()));
   }
 
   /** Returns the cache status of a write, or of a read that missed. */

@@ -9,7 +9,7 @@ import dev.pulsecache.protocol.Diagnostics;
 import dev.pulsecache.protocol.FillCause;
 import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.UnsavedReason;
-import dev.pulsecache.runtime.call.ExternalReads;
+import dev.pulsecache.runtime.call.ExternalReadTracker;
 import dev.pulsecache.runtime.diagnostics.AwaitedHolder;
 import dev.pulsecache.runtime.diagnostics.CallExplanation;
 import dev.pulsecache.runtime.diagnostics.WrittenKey;
@@ -25,7 +25,7 @@ import java.util.concurrent.CompletableFuture;
 public final class NodeDiagnostics {
   private final ServiceNode node;
   private final IoLoop loop;
-  private final ExternalReads externalReads;
+  private final ExternalReadTracker externalReads;
 
   public NodeDiagnostics(ServiceNode node) {
     this.node = node;

@@ -1,6 +1,8 @@
 package dev.pulsecache.runtime;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.pulsecache.api.Endpoint;
+import dev.pulsecache.api.Handler;
 import dev.pulsecache.api.ReadEndpoint;
 import dev.pulsecache.api.RejectedException;
 import dev.pulsecache.config.Address;
@@ -30,6 +32,7 @@ import dev.pulsecache.runtime.handler.HostedEndpoint;
 import dev.pulsecache.runtime.handler.InboundLinks;
 import dev.pulsecache.runtime.handler.Registration;
 import dev.pulsecache.runtime.integration.EmbeddedEndpoint;
+import dev.pulsecache.runtime.integration.IntegrationContext;
 import dev.pulsecache.runtime.routing.Membership;
 import dev.pulsecache.runtime.scheduler.HandlerScheduler;
 import dev.pulsecache.transport.IoLoop;
@@ -201,6 +204,12 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
   @CanIgnoreReturnValue
   public HostedEndpoint addEndpoint(Registration<?, ?> registration) {
     return dispatcher.addEndpoint(registration);
+  }
+
+  /** Starts serving an integration's endpoint, whose handler is never re-run. */
+  public <Q, R> void addEndpoint(
+      Endpoint<Q, R> endpoint, Handler<IntegrationContext, Q, R> handler) {
+    addEndpoint(new Registration<>(endpoint, handler));
   }
 
   /** Adds an endpoint whose handler the caller runs. Requests for it on a link are rejected. */

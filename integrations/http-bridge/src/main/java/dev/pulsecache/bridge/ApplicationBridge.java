@@ -2,8 +2,6 @@ package dev.pulsecache.bridge;
 
 import dev.pulsecache.bridge.RequestContexts.RequestContext;
 import dev.pulsecache.runtime.ServiceNode;
-import dev.pulsecache.runtime.handler.HandlerContext;
-import dev.pulsecache.runtime.handler.Registration;
 import dev.pulsecache.runtime.integration.IntegrationContext;
 import dev.pulsecache.sidecar.api.HttpMessage;
 import dev.pulsecache.sidecar.api.HttpService;
@@ -65,14 +63,12 @@ public final class ApplicationBridge implements AutoCloseable {
   /** Makes {@code node} answer the calls of {@code service} by forwarding them. */
   public void addEndpoints(ServiceNode node, HttpService service, ReadObserver observer) {
     node.addEndpoint(
-        new Registration<>(
-            service.readEndpoint(),
-            (context, request) ->
-                observer.observeRead(context, () -> forwardRead(context, request))));
-    node.addEndpoint(new Registration<>(service.writeEndpoint(), handler::handleWrite));
+        service.readEndpoint(),
+        (context, request) -> observer.observeRead(context, () -> forwardRead(context, request)));
+    node.addEndpoint(service.writeEndpoint(), handler::handleWrite);
   }
 
-  private HttpMessage forwardRead(HandlerContext context, HttpMessage request) {
+  private HttpMessage forwardRead(IntegrationContext context, HttpMessage request) {
     Instant requestTime = Instant.now();
     return handler.forwardRequest(
         new RequestContext(context, false),

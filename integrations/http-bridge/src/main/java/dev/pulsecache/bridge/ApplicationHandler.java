@@ -3,8 +3,8 @@ package dev.pulsecache.bridge;
 import dev.pulsecache.api.ServiceException;
 import dev.pulsecache.bridge.RequestContexts.RequestContext;
 import dev.pulsecache.protocol.UnsavedReason;
-import dev.pulsecache.runtime.call.Failures;
-import dev.pulsecache.runtime.handler.HandlerContext;
+import dev.pulsecache.runtime.integration.ApplicationDownException;
+import dev.pulsecache.runtime.integration.IntegrationContext;
 import dev.pulsecache.sidecar.api.HttpMessage;
 import dev.pulsecache.transport.IoLoop;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -18,7 +18,7 @@ import java.util.function.Consumer;
  * attributed to that handler run. Thread-safe.
  */
 public record ApplicationHandler(IoLoop loop, ApplicationClient client, RequestContexts contexts) {
-  public HttpMessage handleWrite(HandlerContext context, HttpMessage request) {
+  public HttpMessage handleWrite(IntegrationContext context, HttpMessage request) {
     return forwardRequest(new RequestContext(context, true), request, _ -> {});
   }
 
@@ -44,17 +44,17 @@ public record ApplicationHandler(IoLoop loop, ApplicationClient client, RequestC
   }
 
   private FullHttpResponse fetchResponse(RequestContext context, HttpMessage request) {
-    var scope = context.handlerContext.getScope();
     var exchange = new ApplicationClient.Exchange(request);
     loop.execute(
         () -> {
           String token = contexts.openContext(context);
-          String headerLines = Messages.decodeTraceContext(scope.getTraceContext());
+          String headerLines =
+              Messages.decodeTraceContext(context.handlerContext.getTraceContext());
           var _ =
               exchange.response.whenComplete(
                   (_, _) -> {
                     contexts.closeContext(token);
-                    scope.resumeHandler();
+                    context.handlerContext.resumeHandler();
                   });
           client.sendRequest(exchange, token, headerLines);
         });
@@ -69,7 +69,7 @@ public record ApplicationHandler(IoLoop loop, ApplicationClient client, RequestC
       throw convertFailure(exchange.response.exceptionNow(), exchange.wasSent);
     }
     if (!exchange.isFramingExact) {
-      scope.markUnsaved(UnsavedReason.ERROR);
+      context.handlerContext.markUnsaved(UnsavedReason.ERROR);
     }
     return exchange.response.resultNow();
   }
@@ -79,10 +79,10 @@ public record ApplicationHandler(IoLoop loop, ApplicationClient client, RequestC
       return new ServiceException(
           ServiceException.Kind.FAILED, "the application failed: " + failure.getMessage());
     }
-    return new ServiceException(
-        ServiceException.Kind.UNAVAILABLE,
-        wasSent
-            ? "the application did not respond: " + failure.getMessage()
-            : Failures.APPLICATION_DOWN_MESSAGE);
+    return wasSent
+        ? new ServiceException(
+            ServiceException.Kind.UNAVAILABLE,
+            "the application did not respond: " + failure.getMessage())
+        : new ApplicationDownException();
   }
 }

@@ -1,7 +1,7 @@
 package dev.pulsecache.bridge;
 
 import dev.pulsecache.protocol.UnsavedReason;
-import dev.pulsecache.runtime.handler.HandlerContext;
+import dev.pulsecache.runtime.integration.IntegrationContext;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.time.Instant;
@@ -61,9 +61,9 @@ public final class CachePolicy {
   }
 
   /** Marks the result of {@code context} as unsaved or expiring, as the response requires. */
-  public void restrictCaching(HandlerContext context) {
+  public void restrictCaching(IntegrationContext context) {
     if (unsavedReason != null) {
-      context.getScope().markUnsaved(unsavedReason);
+      context.markUnsaved(unsavedReason);
     } else if (expiryTime != null) {
       context.expireAt(expiryTime);
     }

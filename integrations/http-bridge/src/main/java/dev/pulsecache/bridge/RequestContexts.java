@@ -3,7 +3,7 @@ package dev.pulsecache.bridge;
 import dev.pulsecache.api.CallFuture;
 import dev.pulsecache.http.server.ProblemException;
 import dev.pulsecache.protocol.UnsavedReason;
-import dev.pulsecache.runtime.handler.HandlerContext;
+import dev.pulsecache.runtime.integration.IntegrationContext;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -21,7 +21,7 @@ public final class RequestContexts {
 
   /** The state of the outbound operations of one request. */
   public static final class RequestContext {
-    public final HandlerContext handlerContext;
+    public final IntegrationContext handlerContext;
     final boolean allowsWrites;
 
     /** Run when the application has responded. */
@@ -38,7 +38,7 @@ public final class RequestContexts {
     /** The only field that the handler's thread reads while the loop may write it. */
     public volatile boolean isClosed;
 
-    public RequestContext(HandlerContext handlerContext, boolean allowsWrites) {
+    public RequestContext(IntegrationContext handlerContext, boolean allowsWrites) {
       this.handlerContext = handlerContext;
       this.allowsWrites = allowsWrites;
     }
@@ -46,14 +46,13 @@ public final class RequestContexts {
     /** Records that the application may substitute a fallback for an operation's result. */
     public void markFailed() {
       if (!isClosed) {
-        handlerContext.getScope().markUnsaved(UnsavedReason.ERROR);
+        handlerContext.markUnsaved(UnsavedReason.ERROR);
       }
     }
 
     /** Returns a future that the event loop completes with the outcome of {@code call}. */
     public <T> CompletableFuture<T> adaptCall(CallFuture<T> call) {
-      return CompletableFuture.supplyAsync(
-          call::join, task -> handlerContext.getScope().whenDone(call, task));
+      return CompletableFuture.supplyAsync(call::join, task -> handlerContext.whenDone(call, task));
     }
 
     public void checkWritable() {
@@ -97,8 +96,6 @@ public final class RequestContexts {
   public void markAllUncacheable() {
     contextsByToken
         .values()
-        .forEach(
-            context ->
-                context.handlerContext.getScope().markUnsaved(UnsavedReason.UNTRACKED_INPUT));
+        .forEach(context -> context.handlerContext.markUnsaved(UnsavedReason.UNTRACKED_INPUT));
   }
 }

@@ -6,9 +6,7 @@ import dev.pulsecache.api.WriteContext;
 import dev.pulsecache.postgres.PostgresDriver.TransactionState;
 import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.runtime.ServiceNode;
-import dev.pulsecache.runtime.call.CallScope;
-import dev.pulsecache.runtime.call.ExternalReads;
-import dev.pulsecache.runtime.handler.HandlerContext;
+import dev.pulsecache.runtime.integration.IntegrationContext;
 import dev.pulsecache.store.client.StoreClient;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -86,7 +84,7 @@ public final class PostgresTracker implements AutoCloseable {
 
   /** Returns a view of {@code connection} whose queries and commits belong to one handler run. */
   public Connection wrapConnection(Connection connection, ReadContext context) {
-    if (ExternalReads.allowsWrites(getScope(context))) {
+    if (IntegrationContext.of(context).allowsWrites()) {
       context.markUncacheable(); // A failure of the handler may have had an effect.
     }
     return JdbcProxy.createProxy(
@@ -174,11 +172,11 @@ public final class PostgresTracker implements AutoCloseable {
 
   /** Prevents the save of the handler's result, and logs each {@code detail} once. */
   public void markUncacheable(ReadContext context, UnsavedReason reason, String detail) {
-    CallScope scope = getScope(context);
-    markUnsaved(scope, reason, detail);
+    IntegrationContext run = IntegrationContext.of(context);
+    markUnsaved(run, reason, detail);
     // Later lines of a server's message may quote the application's values.
     String summary = detail.lines().findFirst().orElse("").replaceFirst("(SQLSTATE \\w+).*", "$1");
-    if (!ExternalReads.allowsWrites(scope)
+    if (!run.allowsWrites()
         && loggedDetails.size() < MAX_LOGGED_DETAIL_COUNT
         && loggedDetails.add(summary)) {
       logger.warn("A result that reads PostgreSQL is not cached: {}", summary);
@@ -194,23 +192,19 @@ public final class PostgresTracker implements AutoCloseable {
   }
 
   static boolean needsTracking(ReadContext context) {
-    CallScope scope = getScope(context);
-    if (!scope.usesCache()) {
-      markUnsaved(scope, UnsavedReason.DISABLED, "");
+    IntegrationContext run = IntegrationContext.of(context);
+    if (!run.usesCache()) {
+      markUnsaved(run, UnsavedReason.DISABLED, "");
     }
-    return scope.usesCache() && !ExternalReads.allowsWrites(scope);
+    return run.usesCache() && !run.allowsWrites();
   }
 
-  private static void markUnsaved(CallScope scope, UnsavedReason reason, String detail) {
+  private static void markUnsaved(IntegrationContext run, UnsavedReason reason, String detail) {
     try {
-      ExternalReads.markUnsaved(scope, reason, detail);
+      run.markUnsaved(reason, detail);
     } catch (IllegalStateException _) {
       // The run has ended, so this work cannot affect its result.
     }
-  }
-
-  private static CallScope getScope(ReadContext context) {
-    return ((HandlerContext) context).getScope();
   }
 
   QueryTracker createQueryTracker(ReadContext context, InternalQueries queries, QueryText query)
@@ -340,7 +334,7 @@ public final class PostgresTracker implements AutoCloseable {
   private Commits createCommits(ReadContext context) {
     return new Commits(
         () -> getMonitor(StoreClient.fromContext(context)).blockWriter,
-        () -> ExternalReads.getDeadlineNs(getScope(context)));
+        () -> IntegrationContext.of(context).getDeadlineNs());
   }
 
   /**

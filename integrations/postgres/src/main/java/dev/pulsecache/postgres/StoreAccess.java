@@ -4,7 +4,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pulsecache.api.CallFuture;
 import dev.pulsecache.api.ServiceException;
 import dev.pulsecache.api.StoreWriter;
-import dev.pulsecache.runtime.call.ExternalReads;
+import dev.pulsecache.runtime.integration.ExternalReads;
 import dev.pulsecache.store.client.StoreClient;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -102,7 +102,7 @@ final class StoreAccess {
       }
       boolean wereAllHeld = true;
       for (CallFuture<?> read : reads) {
-        wereAllHeld &= !ExternalReads.joinMiss(read);
+        wereAllHeld &= !instance.joinMiss(read);
       }
       return wereAllHeld;
     } catch (ServiceException e) {

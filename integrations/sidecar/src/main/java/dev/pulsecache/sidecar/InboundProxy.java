@@ -3,6 +3,7 @@ package dev.pulsecache.sidecar;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.pulsecache.api.CallFuture;
+import dev.pulsecache.api.Endpoint;
 import dev.pulsecache.api.ServiceException;
 import dev.pulsecache.bridge.Messages;
 import dev.pulsecache.http.Outcomes;
@@ -12,9 +13,8 @@ import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.runtime.ServiceNode;
-import dev.pulsecache.runtime.call.Failures;
-import dev.pulsecache.runtime.handler.HandlerContext;
-import dev.pulsecache.runtime.handler.HostedEndpoint;
+import dev.pulsecache.runtime.integration.ApplicationDownException;
+import dev.pulsecache.runtime.integration.IntegrationContext;
 import dev.pulsecache.sidecar.api.HttpMessage;
 import dev.pulsecache.sidecar.api.HttpService;
 import java.util.List;
@@ -22,12 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns the requests of an entry service's clients into calls. Confined to the event loop. */
 record InboundProxy(
-    ServiceNode node,
-    HttpService service,
-    RouteHandlers handlers,
-    HostedEndpoint readEndpoint,
-    HostedEndpoint writeEndpoint,
-    List<String> ignoredHeaders) {
+    ServiceNode node, HttpService service, RouteHandlers handlers, List<String> ignoredHeaders) {
   private static final String FAILOVER_STATUS = "pulse; fwd=bypass; detail=failover";
 
   void handleExchange(HttpExchange exchange) {
@@ -38,17 +33,16 @@ record InboundProxy(
       method = "GET"; // Shares the cached response; the server omits its body.
     }
     HttpMessage request = Messages.createRequest(exchange, method, target, ignoredHeaders);
-    HostedEndpoint endpoint = exchange.isSafe() ? readEndpoint : writeEndpoint;
+    Endpoint<?, ?> endpoint = exchange.isSafe() ? service.readEndpoint() : service.writeEndpoint();
     var key = new CallKey(endpoint.getName(), HttpMessage.CODEC.encode(request));
     Outcomes.fetchOutcome(
         node,
-        endpoint,
         key,
         traceContext,
         (outcome, cacheStatus) -> {
           if (outcome.status() == Status.OK) {
             sendResponse(exchange, HttpMessage.CODEC.decode(outcome.body()), cacheStatus);
-          } else if (Failures.isApplicationDown(outcome.status(), outcome.body())) {
+          } else if (ApplicationDownException.matchesResponse(outcome.status(), outcome.body())) {
             callOtherInstance(exchange, request, traceContext);
           } else {
             sendFailure(exchange, outcome, cacheStatus);
@@ -70,26 +64,21 @@ record InboundProxy(
   /** Serves the clients that a load balancer sends here before it notices {@code /readyz}. */
   private void callOtherInstance(
       HttpExchange exchange, HttpMessage request, @Nullable String traceContext) {
-    HandlerContext context =
+    IntegrationContext context =
         exchange.isSafe() ? node.createClientContext(traceContext) : node.createDetachedContext();
     CallFuture<HttpMessage> call =
         exchange.isSafe()
             ? context.callAsync(service.readEndpoint(), request)
             : context.callAsync(service.writeEndpoint(), request);
-    context
-        .getScope()
-        .whenDone(
-            call,
-            () -> {
-              try {
-                sendResponse(exchange, call.join(), FAILOVER_STATUS);
-              } catch (ServiceException e) {
-                sendFailure(
-                    exchange,
-                    Failures.create(Failures.toStatus(e), String.valueOf(e.getMessage())),
-                    FAILOVER_STATUS);
-              }
-            });
+    context.whenDone(
+        call,
+        () -> {
+          try {
+            sendResponse(exchange, call.join(), FAILOVER_STATUS);
+          } catch (ServiceException e) {
+            sendFailure(exchange, Outcomes.fromException(e), FAILOVER_STATUS);
+          }
+        });
   }
 
   private static void sendResponse(

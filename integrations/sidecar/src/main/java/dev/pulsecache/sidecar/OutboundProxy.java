@@ -9,7 +9,6 @@ import dev.pulsecache.http.server.HttpExchange;
 import dev.pulsecache.http.server.ProblemException;
 import dev.pulsecache.http.server.RequestTarget;
 import dev.pulsecache.runtime.ServiceNode;
-import dev.pulsecache.runtime.call.Failures;
 import dev.pulsecache.sidecar.api.HttpMessage;
 import dev.pulsecache.transport.IoLoop;
 import java.util.concurrent.CompletableFuture;
@@ -132,7 +131,7 @@ record OutboundProxy(
       case CompletionException e when e.getCause() != null -> convertFailure(e.getCause(), context);
       case ProblemException problem -> problem;
       case ServiceException e ->
-          new ProblemException(Outcomes.getStatusCode(Failures.toStatus(e)), message);
+          new ProblemException(Outcomes.getStatusCode(Outcomes.fromException(e).status()), message);
       case JacksonException e ->
           new ProblemException(400, "Invalid JSON: " + e.getOriginalMessage());
       case IllegalArgumentException _ -> new ProblemException(400, message);

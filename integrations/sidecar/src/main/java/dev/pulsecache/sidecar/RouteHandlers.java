@@ -2,7 +2,6 @@ package dev.pulsecache.sidecar;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.pulsecache.api.ServiceException;
 import dev.pulsecache.bridge.ApplicationHandler;
 import dev.pulsecache.bridge.CacheDirectives;
 import dev.pulsecache.bridge.CachePolicy;
@@ -12,8 +11,8 @@ import dev.pulsecache.config.ServiceConfig;
 import dev.pulsecache.config.SidecarConfig;
 import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.runtime.ServiceNode;
-import dev.pulsecache.runtime.call.Failures;
-import dev.pulsecache.runtime.handler.HandlerContext;
+import dev.pulsecache.runtime.integration.ApplicationDownException;
+import dev.pulsecache.runtime.integration.IntegrationContext;
 import dev.pulsecache.sidecar.api.HttpMessage;
 import dev.pulsecache.sidecar.api.HttpService;
 import io.netty.handler.codec.http.HttpResponse;
@@ -63,13 +62,13 @@ final class RouteHandlers {
     return cacheablePaths.matchesTarget(target) || constantPaths.matchesTarget(target);
   }
 
-  HttpMessage handleRead(HandlerContext context, HttpMessage request) {
+  HttpMessage handleRead(IntegrationContext context, HttpMessage request) {
     HttpMessage response = forwardRead(context, request);
     recordStatus(endpoints.readEndpoint().getName(), response);
     return response;
   }
 
-  private HttpMessage forwardRead(HandlerContext handlerContext, HttpMessage request) {
+  private HttpMessage forwardRead(IntegrationContext handlerContext, HttpMessage request) {
     checkResponsive();
     var context = new RequestContext(handlerContext, false);
     boolean isConstant = constantPaths.matchesTarget(request.getTarget());
@@ -94,7 +93,7 @@ final class RouteHandlers {
    * A successful write drops the responses for its own target (RFC 9111, section 4.4). Only those
    * of a constant path need that, since tracking invalidates the others.
    */
-  HttpMessage handleWrite(HandlerContext context, HttpMessage request) {
+  HttpMessage handleWrite(IntegrationContext context, HttpMessage request) {
     checkResponsive();
     HttpMessage response = application.handleWrite(context, request);
     recordStatus(endpoints.writeEndpoint().getName(), response);
@@ -117,13 +116,12 @@ final class RouteHandlers {
     }
     ServiceConfig service = node.getConfig().services().get(serviceName);
     if (service != null && (service.dns() != null || service.instances().size() > 1)) {
-      throw new ServiceException(
-          ServiceException.Kind.UNAVAILABLE, Failures.APPLICATION_DOWN_MESSAGE);
+      throw new ApplicationDownException();
     }
   }
 
   private void applyPolicy(
-      HandlerContext context,
+      IntegrationContext context,
       HttpMessage request,
       HttpResponse response,
       Instant requestTime,
@@ -168,8 +166,8 @@ final class RouteHandlers {
     return isPermitted ? null : UnsavedReason.CREDENTIALS;
   }
 
-  private void markUncached(HandlerContext context, HttpMessage request, UnsavedReason reason) {
-    context.getScope().markUnsaved(reason);
+  private void markUncached(IntegrationContext context, HttpMessage request, UnsavedReason reason) {
+    context.markUnsaved(reason);
     if (loggedReasons.add(reason)) {
       // The query may hold private data.
       logger.info(

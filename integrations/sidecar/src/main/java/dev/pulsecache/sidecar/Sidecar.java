@@ -15,7 +15,6 @@ import dev.pulsecache.http.server.HttpLimits;
 import dev.pulsecache.http.server.HttpServer;
 import dev.pulsecache.runtime.NodeOptions;
 import dev.pulsecache.runtime.ServiceNode;
-import dev.pulsecache.runtime.handler.Registration;
 import dev.pulsecache.sidecar.api.HttpService;
 import dev.pulsecache.transport.ChannelFactory;
 import dev.pulsecache.transport.IoLoop;
@@ -133,13 +132,9 @@ public final class Sidecar implements MeterBinder, AutoCloseable {
 
   private InboundProxy addEndpoints() {
     HttpService endpoints = HttpService.of(service.name());
-    return new InboundProxy(
-        node,
-        endpoints,
-        handlers,
-        node.addEndpoint(new Registration<>(endpoints.readEndpoint(), handlers::handleRead)),
-        node.addEndpoint(new Registration<>(endpoints.writeEndpoint(), handlers::handleWrite)),
-        settings.ignoredHeaders());
+    node.addEndpoint(endpoints.readEndpoint(), handlers::handleRead);
+    node.addEndpoint(endpoints.writeEndpoint(), handlers::handleWrite);
+    return new InboundProxy(node, endpoints, handlers, settings.ignoredHeaders());
   }
 
   private @Nullable HttpServer startInboundServer(InboundProxy proxy, ChannelFactory factory)

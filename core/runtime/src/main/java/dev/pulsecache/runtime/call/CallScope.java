@@ -252,7 +252,11 @@ public final class CallScope {
     return policy.mode().cacheUse().readKind == RequestKind.READ;
   }
 
-  boolean allowsWrites() {
+  public long getDeadlineNs() {
+    return policy.deadlineNs();
+  }
+
+  public boolean allowsWrites() {
     return policy.mode() instanceof ExecutionMode.ReadWrite;
   }
 

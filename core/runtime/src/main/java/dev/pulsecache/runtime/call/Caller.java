@@ -50,7 +50,7 @@ public final class Caller {
   private volatile boolean isReuseRare;
 
   private final Map<String, Callee> callees = new ConcurrentHashMap<>();
-  private final ExternalReads externalReads = new ExternalReads(this);
+  private final ExternalReadTracker externalReads = new ExternalReadTracker(this);
   private final DeadlineList deadlines = new DeadlineList();
   private final Coalescer<Call<?>> coalescer;
   private final RandomGenerator random;
@@ -133,7 +133,7 @@ public final class Caller {
     return auditor;
   }
 
-  public ExternalReads getExternalReads() {
+  public ExternalReadTracker getExternalReads() {
     return externalReads;
   }
 

@@ -19,9 +19,6 @@ public final class Failures {
   /** The answer of an instance that shed the request itself. See {@link #isShed}. */
   public static final Outcome SHED = create(Status.OVERLOADED, SHED_MESSAGE);
 
-  /** With {@link Status#UNAVAILABLE}: the instance's own application did not get the request. */
-  public static final String APPLICATION_DOWN_MESSAGE = "the application is down";
-
   public static final Outcome TIMEOUT = create(Status.OUTCOME_UNKNOWN, "the deadline has passed");
 
   private Failures() {}
@@ -88,11 +85,6 @@ public final class Failures {
       case UNAVAILABLE -> Status.UNAVAILABLE;
       case OUTCOME_UNKNOWN -> Status.OUTCOME_UNKNOWN;
     };
-  }
-
-  /** Returns whether another instance can take the request, even if it is a write. */
-  public static boolean isApplicationDown(Status status, byte[] body) {
-    return status == Status.UNAVAILABLE && APPLICATION_DOWN_MESSAGE.equals(new String(body, UTF_8));
   }
 
   /** Returns whether {@code status} is the application's own answer, and no fault. */

@@ -33,7 +33,7 @@ public final class HandlerContext implements IntegrationContext {
     this.scope = scope;
   }
 
-  /** Returns the byte-level call path, for integrations. */
+  /** Returns the byte-level call path. */
   public CallScope getScope() {
     return scope;
   }
@@ -79,6 +79,41 @@ public final class HandlerContext implements IntegrationContext {
   @Override
   public void markUnsaved(UnsavedReason reason) {
     scope.markUnsaved(reason);
+  }
+
+  @Override
+  public void markUnsaved(UnsavedReason reason, String detail) {
+    services.caller().getExternalReads().markUnsaved(scope, reason, detail);
+  }
+
+  @Override
+  public boolean usesCache() {
+    return scope.usesCache();
+  }
+
+  @Override
+  public boolean allowsWrites() {
+    return scope.allowsWrites();
+  }
+
+  @Override
+  public long getDeadlineNs() {
+    return scope.getDeadlineNs();
+  }
+
+  @Override
+  public @Nullable String getTraceContext() {
+    return scope.getTraceContext();
+  }
+
+  @Override
+  public void whenDone(CallFuture<?> future, Runnable task) {
+    scope.whenDone(future, task);
+  }
+
+  @Override
+  public void resumeHandler() {
+    scope.resumeHandler();
   }
 
   @Override

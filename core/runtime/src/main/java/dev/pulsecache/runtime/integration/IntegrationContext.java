@@ -1,14 +1,45 @@
 package dev.pulsecache.runtime.integration;
 
+import dev.pulsecache.api.CallFuture;
 import dev.pulsecache.api.Endpoint;
+import dev.pulsecache.api.ReadContext;
 import dev.pulsecache.api.WriteContext;
 import dev.pulsecache.protocol.UnsavedReason;
 import org.jspecify.annotations.Nullable;
 
 /** A handler's context as an integration sees it. That of a read refuses writes. Thread-safe. */
 public interface IntegrationContext extends WriteContext {
+  /** Returns this view of a context that an application has passed to an integration. */
+  static IntegrationContext of(ReadContext context) {
+    if (context instanceof IntegrationContext view) {
+      return view;
+    }
+    throw new IllegalArgumentException(
+        "context must be the one that the handler received, not a " + context.getClass().getName());
+  }
+
+  /** Returns whether reads use the cache. If not, the result is never saved. */
+  boolean usesCache();
+
+  boolean allowsWrites();
+
+  /** Returns the request's deadline on the instance's monotonic clock. */
+  long getDeadlineNs();
+
+  /** Returns the request's W3C trace context. */
+  @Nullable String getTraceContext();
+
+  /** Runs {@code task} once {@code future}, which is a single call, is done. Event loop only. */
+  void whenDone(CallFuture<?> future, Runnable task);
+
+  /** Unparks the handler's thread without a hand-off. Event loop only. */
+  void resumeHandler();
+
   /** Prevents the save of the result. Its callers and {@code Cache-Status} get {@code reason}. */
   void markUnsaved(UnsavedReason reason);
+
+  /** Also supplies a {@code detail} that {@code pulse explain} prints. */
+  void markUnsaved(UnsavedReason reason, String detail);
 
   /** Like {@code call}, but a non-null {@code traceContext} replaces that of the request. */
   <Q, R> R callTraced(Endpoint<Q, R> endpoint, Q request, @Nullable String traceContext);

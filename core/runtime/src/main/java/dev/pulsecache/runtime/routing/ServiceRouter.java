@@ -7,6 +7,7 @@ import dev.pulsecache.runtime.call.Failures;
 import dev.pulsecache.runtime.call.Peer;
 import dev.pulsecache.runtime.call.Route;
 import dev.pulsecache.runtime.call.Router;
+import dev.pulsecache.runtime.integration.ApplicationDownException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -187,7 +188,7 @@ final class ServiceRouter implements Router {
 
     @Override
     public long handleFailedResponse(Peer peer, Status status, byte[] body) {
-      if (Failures.isApplicationDown(status, body)) {
+      if (ApplicationDownException.matchesResponse(status, body)) {
         peer.recordApplicationDown();
         return hasAlternative(peer) ? 0 : NO_RETRY;
       }

@@ -12,7 +12,7 @@ import dev.pulsecache.runtime.call.CallPolicy;
 import dev.pulsecache.runtime.call.CallScope;
 import dev.pulsecache.runtime.call.Callee;
 import dev.pulsecache.runtime.call.Caller;
-import dev.pulsecache.runtime.call.ExternalReads;
+import dev.pulsecache.runtime.integration.ExternalReads;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;

@@ -6,6 +6,7 @@ import dev.pulsecache.api.CallFuture;
 import dev.pulsecache.protocol.CachedResponse;
 import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.UnsavedReason;
+import dev.pulsecache.runtime.integration.ExternalReads;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -18,38 +19,34 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** What an integration needs from its instance to track reads of another database. Thread-safe. */
-public final class ExternalReads {
+/**
+ * Implements {@link ExternalReads}, and keeps what {@code pulse explain} says of them. Thread-safe.
+ */
+public final class ExternalReadTracker implements ExternalReads {
   private final Caller caller;
   private final Map<String, String> detailsByTraceContext = new ConcurrentHashMap<>();
   private final AtomicLong captureCount = new AtomicLong();
 
-  ExternalReads(Caller caller) {
+  ExternalReadTracker(Caller caller) {
     this.caller = caller;
   }
 
+  @Override
   public long getMonotonicNs() {
     return caller.clock.getMonotonicNs();
   }
 
+  @Override
   public long getLeaseDurationNs() {
     return caller.manager.getSettings().leaseDurationNs();
   }
 
-  public static boolean allowsWrites(CallScope scope) {
-    return scope.allowsWrites();
-  }
-
-  public static long getDeadlineNs(CallScope scope) {
-    return scope.policy.deadlineNs();
-  }
-
-  /** Returns whether the instance has stopped. */
+  @Override
   public boolean isClosed() {
     return caller.isClosed;
   }
 
-  /** Returns a future that completes when all of {@code futures}, each a single call, are done. */
+  @Override
   public CompletableFuture<@Nullable Void> observeCalls(List<? extends CallFuture<?>> futures) {
     List<Call<?>> calls = new ArrayList<>();
     for (CallFuture<?> future : futures) {
@@ -72,8 +69,8 @@ public final class ExternalReads {
     return completion;
   }
 
-  /** Joins a read and returns true, unless it was a hit, whose value would replace its label. */
-  public static boolean joinMiss(CallFuture<?> future) {
+  @Override
+  public boolean joinMiss(CallFuture<?> future) {
     if (future instanceof Call<?> call) {
       call.join();
       return true;
@@ -81,12 +78,12 @@ public final class ExternalReads {
     return false;
   }
 
-  /** Revokes every result derived from the reads that match {@code filter}, without waiting. */
+  @Override
   public void revokeReads(Predicate<CallKey> filter) {
     caller.loop.execute(() -> caller.manager.clear(filter, () -> {}));
   }
 
-  /** Names a completed read for {@code pulse explain}, for as long as its grant is held. */
+  @Override
   public void labelRead(CallFuture<?> future, Supplier<String> label) {
     if (future instanceof Call<?> call && call.outcome instanceof CachedResponse entry) {
       entry.setAttachment(label.get());
@@ -100,11 +97,11 @@ public final class ExternalReads {
   }
 
   /** Prevents the save of a run, with a {@code detail} that {@code pulse explain} prints. */
-  public static void markUnsaved(CallScope scope, UnsavedReason reason, String detail) {
+  public void markUnsaved(CallScope scope, UnsavedReason reason, String detail) {
     scope.markUnsaved(reason);
     String traceContext = scope.getTraceContext();
     if (traceContext != null) {
-      scope.caller.getExternalReads().detailsByTraceContext.replace(traceContext, "", detail);
+      detailsByTraceContext.replace(traceContext, "", detail);
     }
   }
 
