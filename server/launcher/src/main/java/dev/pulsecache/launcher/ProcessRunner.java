@@ -64,6 +64,7 @@ public final class ProcessRunner {
     LauncherAttachment.applyToCurrentProcess();
     var stopRequest = new CountDownLatch(1);
     installSignalHandlers(stopRequest);
+    HeapSizer.install();
     touchInitialHeap();
     var watcher = new ClusterFileWatcher(Path.of(arguments[1]));
     ClusterConfig config = watcher.getConfig();

@@ -9,6 +9,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Builds the command line of a cluster process, with JVM options that suit many per machine.
@@ -34,8 +35,8 @@ public final class JvmCommand {
           "-XX:+UseCompactObjectHeaders",
           "-XX:+UseTransparentHugePages",
           "-XX:-UsePerfData",
-          "-XX:CICompilerCount=2",
-          "-XX:ConcGCThreads=1");
+          "-XX:MetaspaceSize=128m",
+          "-XX:CICompilerCount=2");
 
   /**
    * Smaller compilations, started sooner, for processes that outnumber the cores. They save a third
@@ -48,13 +49,28 @@ public final class JvmCommand {
           "-XX:FreqInlineSize=100",
           "-XX:InlineSmallCode=1000");
 
-  /** An object that survives a young collection is usually cached, so it is promoted early. */
-  private static final List<String> COLLECTOR_OPTIONS =
+  private static final String SHENANDOAH = "-XX:+UseShenandoahGC";
+  private static final String G1 = "-XX:+UseG1GC";
+
+  /**
+   * By default, the control thread wakes up every millisecond, which costs 4% of a core on a
+   * virtual machine, and pacing stalls an allocating thread for up to 10 ms at a time.
+   */
+  private static final List<String> SHENANDOAH_OPTIONS =
       List.of(
-          "-XX:+UseG1GC",
-          "-XX:MaxGCPauseMillis=10",
-          "-XX:MaxNewSize=48m",
-          "-XX:MaxTenuringThreshold=1");
+          SHENANDOAH,
+          "-XX:+UnlockExperimentalVMOptions",
+          "-XX:ShenandoahControlIntervalMin=100",
+          "-XX:ShenandoahControlIntervalMax=100",
+          "-XX:-ShenandoahPacing",
+          "-XX:ShenandoahLearningSteps=0");
+
+  /** An object that survives a young collection is usually cached, so it is promoted early. */
+  private static final List<String> G1_OPTIONS =
+      List.of(G1, "-XX:MaxGCPauseMillis=10", "-XX:MaxNewSize=48m", "-XX:MaxTenuringThreshold=1");
+
+  private static final Map<String, List<String>> OPTIONS_BY_COLLECTOR =
+      Map.of(SHENANDOAH, SHENANDOAH_OPTIONS, G1, G1_OPTIONS);
 
   private JvmCommand() {}
 
@@ -73,6 +89,9 @@ public final class JvmCommand {
     int coreCount = Runtime.getRuntime().availableProcessors();
     long processCount = Math.max(1, countProcessesOnHost(config, process));
     command.add("-XX:ParallelGCThreads=" + Math.min(coreCount, MAX_COLLECTOR_THREAD_COUNT));
+    command.add(
+        "-XX:ConcGCThreads="
+            + Math.clamp(coreCount / processCount / 2, 1, MAX_COLLECTOR_THREAD_COUNT));
     boolean hasHeapLimit =
         userOptions.stream().anyMatch(option -> option.matches("-Xmx.*|-XX:Max(HeapSize|RAM).*"));
     long initialHeapBytes =
@@ -81,9 +100,14 @@ public final class JvmCommand {
     if (processCount > coreCount) {
       command.addAll(SHARED_CORE_OPTIONS);
     }
-    if (userOptions.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
-      command.addAll(COLLECTOR_OPTIONS);
-      // bin/pulse creates the cache, which is valid only for the default collector.
+    String collector =
+        userOptions.stream()
+            .filter(option -> option.matches("-XX:\\+Use\\w+GC"))
+            .findFirst()
+            .orElse(G1);
+    if (OPTIONS_BY_COLLECTOR.containsKey(collector)) {
+      command.addAll(OPTIONS_BY_COLLECTOR.get(collector));
+      // bin/pulse creates the cache, which ZGC cannot load.
       String aotCache = System.getProperty("pulse.aotCache", "");
       if (!aotCache.isEmpty()) {
         command.add("-XX:AOTCache=" + aotCache);
