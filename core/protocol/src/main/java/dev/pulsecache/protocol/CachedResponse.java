@@ -54,8 +54,8 @@ public final class CachedResponse implements Outcome {
    */
   volatile AtomicLongArray deadlinesNs;
 
-  /** The SHA-256 of a dropped body, for as long as results depend on the entry (R16). */
-  byte @Nullable [] bodyDigest;
+  /** The SHA-256 of the status and dropped body of an entry, or of its last kept probe (R16). */
+  byte @Nullable [] contentDigest;
 
   private final int[] stampPage;
   private final short stampOffset;
@@ -243,6 +243,7 @@ public final class CachedResponse implements Outcome {
         new CachedResponse(
             table, slot, key, newStatus, newBody, height, expiry, guards, runCount, deadlinesNs);
     copy.revocation = revocation;
+    copy.contentDigest = contentDigest;
     return copy;
   }
 }

@@ -136,7 +136,7 @@ final class CallResender {
   }
 
   private void resendCall(long grantId, int attemptCount, long nowNs) {
-    int entry = findValidEntry(grantId);
+    int entry = findReplaceableEntry(grantId);
     if (entry == NONE || Guards.isGuard(holder.entries.getHandle(entry).key)) {
       return;
     }
@@ -152,9 +152,11 @@ final class CallResender {
         () -> window.recordCongestion(nowNs, manager.clock.getMonotonicNs()));
   }
 
-  private int findValidEntry(long grantId) {
+  private int findReplaceableEntry(long grantId) {
     int entry = link.entriesByGrantId.get(grantId);
-    return entry != NONE && holder.entries.getHandle(entry).isValid() ? entry : NONE;
+    return entry != NONE && holder.replacer.isReplaceable(holder.entries.getHandle(entry))
+        ? entry
+        : NONE;
   }
 
   private void handleOutcome(long grantId, int attemptCount, long sentNs, Outcome outcome) {
@@ -174,7 +176,7 @@ final class CallResender {
       return;
     }
     window.release();
-    int entry = findValidEntry(grantId);
+    int entry = findReplaceableEntry(grantId);
     UnsavedReason reason = ((Outcome.Unsaved) outcome).reason();
     if (TRANSIENT_REASONS.contains(reason)
         || (reason == UnsavedReason.INVALIDATED
@@ -188,14 +190,14 @@ final class CallResender {
 
   /** Replaces or releases the old entry. Returns false if the response's lease is still behind. */
   private boolean tryFinish(Candidate candidate) {
-    int entry = findValidEntry(candidate.grantId());
+    int entry = findReplaceableEntry(candidate.grantId());
     if (!migration.isStopped()
         && entry != NONE
         && !holder.replacer.tryReplace(holder.entries.getHandle(entry), candidate.response())) {
       return false;
     }
     window.release();
-    if (findValidEntry(candidate.grantId()) != NONE) {
+    if (findReplaceableEntry(candidate.grantId()) != NONE) {
       scheduleRetry(candidate.grantId(), candidate.attemptCount()); // The response became unusable.
     }
     return true;

@@ -45,7 +45,7 @@ final class EarlyCutoff {
         return; // It has been invalidated since, and the acknowledgement is the answer.
       }
       if (hasLiveDependent) {
-        holder.entries.transitionTo(entry, EntryState.KEPT);
+        holder.keepEntry(entry, probe);
         link.send(new Frame.Keep(grantId));
       } else {
         invalidate(link, probe);

@@ -17,19 +17,32 @@ final class EntryReplacer {
    * Does nothing if either is unusable. Returns false if it must be called again later.
    */
   boolean tryReplace(CachedResponse old, CachedResponse response) {
-    if (!old.isValid() || !response.isActive()) {
+    if (!isReplaceable(old) || !response.isActive()) {
       return true;
     }
     if (isEquivalent(old, response)) {
       // A lapsed entry is suspended first, so that audits learn that its value may have differed.
-      boolean hasLapsed = old.isActive() && !old.isValidUnderLease(manager.clock);
-      if (hasLapsed || manager.isClearing() || !coversDependents(response)) {
+      if (hasLapsed(old) || manager.isClearing() || !coversDependents(response)) {
         return false;
       }
       moveDependents(old.slot, response);
     }
     releaseEntry(old.slot);
     return true;
+  }
+
+  /** Returns whether {@code entry} is valid or kept. */
+  boolean isReplaceable(CachedResponse entry) {
+    return entry.isValid()
+        || (entry.isAllocated() && holder.entries.getState(entry.slot) == EntryState.KEPT);
+  }
+
+  /** Returns whether the lease of {@code entry} has passed although it is not suspended. */
+  private boolean hasLapsed(CachedResponse entry) {
+    return entry.isValid()
+        ? entry.isActive() && !entry.isValidUnderLease(manager.clock)
+        : !holder.entries.isSuspended(entry.slot)
+            && manager.clock.getMonotonicNs() >= entry.deadlinesNs.get(entry.height);
   }
 
   private boolean isEquivalent(CachedResponse old, CachedResponse response) {

@@ -7,6 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The grantor's end of a link: it sends invalidations, suspensions and leases (R2, R5, R20). */
 public final class GrantorLink extends ProtocolLink {
+  private static final int SHORT_LEASE_GAIN_DIVISOR = 4;
+
   /** The last lease limits sent, on the grantor's clock, and the heights of all saved responses. */
   final Deadlines sentLimits = new Deadlines();
 
@@ -249,7 +251,8 @@ public final class GrantorLink extends ProtocolLink {
   /**
    * R13: renews when the round of one of the link's heights has changed, or when overdue. It also
    * renews when that would double the holder's remaining lease, because the rounds of a shorter
-   * lease downstream do not show in a minimum with those of a longer one.
+   * lease downstream do not show in a minimum with those of a longer one. Near a lapse a smaller
+   * gain suffices, or each level would halve what remains.
    */
   void renewLeaseIfDue(long nowNs) {
     if (!isLeased()) {
@@ -260,9 +263,13 @@ public final class GrantorLink extends ProtocolLink {
     for (int mask = Math.max(1, sentLimits.heightMask); mask != 0 && !isDue; mask &= mask - 1) {
       int height = Integer.numberOfTrailingZeros(mask);
       long remainingNs = Math.max(sentLimits.getNs(height), nowNs) - nowNs;
+      long minGainNs =
+          remainingNs < manager.settings.getRenewalTimeoutNs()
+              ? remainingNs / SHORT_LEASE_GAIN_DIVISOR
+              : remainingNs;
       isDue =
           manager.leaseLimits.rounds[height] != sentLimits.rounds[height]
-              || manager.leaseLimits.getNs(height) > nowNs + 2 * remainingNs;
+              || manager.leaseLimits.getNs(height) > nowNs + remainingNs + minGainNs;
     }
     if (isDue) {
       sendLease(nowNs);

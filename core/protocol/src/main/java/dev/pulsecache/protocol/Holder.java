@@ -229,25 +229,36 @@ final class Holder implements ResponseTable.Owner {
   public void onBodyDropped(int entry, byte[] body) {
     removeIfUnused(entry);
     if (entries.getState(entry) == VALID) {
-      entries.getHandle(entry).bodyDigest = computeDigest(body);
+      CachedResponse handle = entries.getHandle(entry);
+      handle.contentDigest = computeDigest(handle.status(), body);
     }
   }
 
   /**
-   * Returns whether {@code entry}, which may have lost its body, has the content of {@code
-   * response}.
+   * R14: records that the live dependents of {@code entry} hold for the content of {@code probe}.
    */
-  boolean hasContent(int entry, CachedResponse response) {
+  void keepEntry(int entry, Frame.Probe probe) {
+    entries.transitionTo(entry, KEPT);
     CachedResponse handle = entries.getHandle(entry);
-    return handle.status() == response.status()
-        && (handle.isStored
-            ? Arrays.equals(handle.body(), response.body())
-            : Arrays.equals(handle.bodyDigest, computeDigest(response.body())));
+    // A store key is reclaimed (R17), which needs no digest.
+    if (handle.height > 0) {
+      handle.contentDigest = computeDigest(probe.status(), probe.body());
+    }
   }
 
-  private static byte[] computeDigest(byte[] body) {
+  /** Returns whether the dependents of {@code entry} hold for the content of {@code response}. */
+  boolean hasContent(int entry, CachedResponse response) {
+    CachedResponse handle = entries.getHandle(entry);
+    return handle.isStored && entries.getState(entry) == VALID
+        ? handle.status() == response.status() && Arrays.equals(handle.body(), response.body())
+        : Arrays.equals(handle.contentDigest, computeDigest(response.status(), response.body()));
+  }
+
+  private static byte[] computeDigest(Status status, byte[] body) {
     try {
-      return MessageDigest.getInstance("SHA-256").digest(body);
+      MessageDigest digest = MessageDigest.getInstance("SHA-256");
+      digest.update((byte) (status == Status.OK ? 0 : 1)); // Only two statuses are cacheable.
+      return digest.digest(body);
     } catch (NoSuchAlgorithmException e) {
       throw new AssertionError("every JDK has SHA-256", e);
     }

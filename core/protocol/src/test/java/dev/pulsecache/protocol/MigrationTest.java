@@ -55,6 +55,27 @@ class MigrationTest {
   }
 
   @Test
+  void resultOfAKeptEntrySurvivesTheBytesOfItsLastProbe() {
+    saveResultOfKeptEntry();
+
+    replaceEntry(1, "140");
+    advanceMs(5000);
+
+    assertThat(manager.findResult(PAGE)).isNotNull();
+    invalidate(newLink, NEW_ID);
+    assertThat(manager.findResult(PAGE)).isNull();
+  }
+
+  @Test
+  void resultOfAKeptEntryDoesNotSurviveOtherBytes() {
+    saveResultOfKeptEntry();
+
+    replaceEntry(1, "150");
+
+    assertThat(manager.findResult(PAGE)).isNull();
+  }
+
+  @Test
   void resultDoesNotSurviveAnotherStatus() {
     saveResult(PAGE, oldLink.installEntry("price", OLD_ID, 1, "120"));
     replaceEntry(Status.NOT_FOUND, 1, "120", null);
@@ -228,6 +249,16 @@ class MigrationTest {
     oldLink.link.receive(new Frame.Probe(OLD_ID, Status.OK, new byte[1]));
     connectToNewLeader(2000);
     assertThat(((Frame.Reclaim) newLink.output.frames.getLast()).calls()).isEmpty();
+  }
+
+  private void saveResultOfKeptEntry() {
+    manager.setRerunExecutor(rerun -> rerun.complete(Status.OK, new byte[1]));
+    saveResult(PAGE, oldLink.installEntry("price", OLD_ID, 1, "120"));
+    for (String price : List.of("130", "140")) {
+      oldLink.link.receive(new Frame.Probe(OLD_ID, Status.OK, price.getBytes(UTF_8)));
+      runUntilIdle();
+    }
+    assertThat(manager.findResult(PAGE)).isNotNull();
   }
 
   private void saveRowAtOldLeader() {

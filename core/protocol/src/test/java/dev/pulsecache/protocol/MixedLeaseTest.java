@@ -2,6 +2,7 @@ package dev.pulsecache.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -35,6 +36,39 @@ class MixedLeaseTest {
       chain.advanceMs(100);
       assertThat(chain.isCachedAtGateway("page")).as("before renewal %d", renewal).isTrue();
       shortLink.receiveLeaseOfDuration(400, 400);
+    }
+  }
+
+  @Test
+  void shortLeaseDoesNotLapseAboveManyLevelsWithLongLeases() {
+    var chain = new TestChain(TestChain.LARGE);
+    var shortLink = new ScriptedLink(chain.service);
+    shortLink.receiveLeaseOfDuration(400, 400);
+    Outcome input = shortLink.installEntry("row", 1, 0, "value");
+    CallKey page = TestChain.createKey("page");
+    List<CacheManager> levels = new ArrayList<>(List.of(chain.service));
+    while (levels.size() < 12) {
+      CacheManager callee = levels.getLast();
+      levels.add(new CacheManager(chain.clock, TestChain.SETTINGS, TestChain.LARGE, 0));
+      TestChain.Connection connection = chain.new Connection(levels.getLast(), callee);
+      ReadSet readSet = callee.newReadSet();
+      readSet.add(input);
+      connection.upstream.respond(
+          TestChain.createRequest(page), callee.save(page, Status.OK, new byte[1], readSet));
+      input = connection.receiveResponse(page);
+    }
+
+    for (int tick = 0; tick < 150; tick++) {
+      chain.advanceMs(20);
+      assertThat(levels.getLast().findEntry(page)).as("at tick %d", tick).isNotNull();
+      if (tick % 5 == 0) {
+        shortLink.receiveLeaseOfDuration(400, 400);
+      }
+      for (CacheManager level : levels) {
+        level.tick();
+        level.runPendingWork();
+        chain.runUntilIdle();
+      }
     }
   }
 }

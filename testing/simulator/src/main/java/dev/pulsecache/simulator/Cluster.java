@@ -16,6 +16,7 @@ import java.util.List;
 final class Cluster {
   private static final long MAX_CLOCK_ORIGIN_NS = 1L << 56;
 
+  final Scenario scenario;
   final Scheduler scheduler;
   final SeededRandom random;
   final CallGraph graph;
@@ -32,7 +33,13 @@ final class Cluster {
 
   private int processCount;
 
-  Cluster(Scheduler scheduler, SeededRandom random, CallGraph graph, Profile profile) {
+  Cluster(
+      Scenario scenario,
+      Scheduler scheduler,
+      SeededRandom random,
+      CallGraph graph,
+      Profile profile) {
+    this.scenario = scenario;
     this.scheduler = scheduler;
     this.random = random;
     this.graph = graph;

@@ -25,7 +25,6 @@ final class OutageInjector {
     LOST_MAJORITY
   }
 
-  private static final long MAX_DURATION_NS = 9 * SECOND_NS;
   private static final long MAX_CACHE_FILL_NS = 1500 * MILLISECOND_NS;
 
   private final Cluster cluster;
@@ -57,7 +56,7 @@ final class OutageInjector {
   }
 
   long selectDurationNs() {
-    return random.nextLogUniform(SECOND_NS, MAX_DURATION_NS);
+    return random.nextLogUniform(SECOND_NS, 9 * cluster.scenario.maxLeaseNs / 2);
   }
 
   void injectOutage(Outage outage, long durationNs) {
@@ -96,7 +95,9 @@ final class OutageInjector {
   private void schedulePartitions(Network.Route route, long durationNs) {
     for (long startNs = 0; startNs < durationNs; ) {
       long partitionNs =
-          Math.min(durationNs - startNs, random.nextLong(300 * MILLISECOND_NS, 3 * SECOND_NS));
+          Math.min(
+              durationNs - startNs,
+              random.nextLong(300 * MILLISECOND_NS, 3 * cluster.scenario.maxLeaseNs / 2));
       cluster.scheduler.schedule(startNs, () -> cluster.network.addPartition(route, partitionNs));
       startNs += partitionNs + random.nextLogUniform(MILLISECOND_NS, SECOND_NS);
     }

@@ -36,10 +36,6 @@ record Profile(
     double version2Share,
     double randomRoutingShare) {
 
-  /** The fault durations and the recovery bound assume a lease of at most 2 s. */
-  static final LeaseSettings LONGEST_LEASE =
-      new LeaseSettings(2_000_000_000L, 500_000_000L, 1_000_000_000L, 2_000_000_000L, 0.01);
-
   static final MemoryLimits LARGE_LIMITS = new MemoryLimits(1 << 20, 1 << 18);
 
   /** One instance per service, short delays and no adverse condition. */
@@ -100,14 +96,14 @@ record Profile(
         HEALTHY.randomRoutingShare);
   }
 
-  LeaseSettings generateLeaseSettings(SeededRandom random) {
+  LeaseSettings generateLeaseSettings(long maxLeaseNs, SeededRandom random) {
 
     long divisor = hasMixedLeases ? random.nextElement(List.of(1, 2, 4)) : 1;
     return new LeaseSettings(
-        LONGEST_LEASE.leaseDurationNs() / divisor,
-        LONGEST_LEASE.leaseIntervalNs() / divisor,
-        LONGEST_LEASE.linkTimeoutNs() / divisor,
-        LONGEST_LEASE.clockIntervalNs() / divisor,
+        maxLeaseNs / divisor,
+        LeaseSettings.DEFAULT.leaseIntervalNs() / divisor,
+        LeaseSettings.DEFAULT.linkTimeoutNs() / divisor,
+        LeaseSettings.DEFAULT.clockIntervalNs() / divisor,
         maxClockDrift);
   }
 

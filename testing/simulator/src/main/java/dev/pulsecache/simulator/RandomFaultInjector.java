@@ -3,6 +3,7 @@ package dev.pulsecache.simulator;
 import static dev.pulsecache.simulator.environment.Scheduler.MILLISECOND_NS;
 import static dev.pulsecache.simulator.environment.Scheduler.SECOND_NS;
 
+import dev.pulsecache.protocol.LeaseSettings;
 import dev.pulsecache.simulator.environment.SeededRandom;
 import dev.pulsecache.simulator.model.StoreRead;
 import java.util.ArrayList;
@@ -66,7 +67,7 @@ final class RandomFaultInjector {
             endNs - cluster.scheduler.getNowNs(),
             random.nextBoolean()
                 ? random.nextLogUniform(MILLISECOND_NS, SECOND_NS)
-                : random.nextLong(SECOND_NS, 4 * SECOND_NS));
+                : random.nextLong(SECOND_NS, 2 * cluster.scenario.maxLeaseNs));
     cluster.scheduler.writeTrace(() -> "fault " + fault + " for " + durationNs + " ns");
     cluster.coverage.increment(fault);
     ServiceInstance instance = random.nextElement(cluster.getInstances());
@@ -147,7 +148,7 @@ final class RandomFaultInjector {
       instance.manager.setIdleTimeout(timeoutNs);
       cluster.scheduler.schedule(
           endNs - cluster.scheduler.getNowNs(),
-          () -> instance.manager.setIdleTimeout(Profile.LONGEST_LEASE.getIdleTimeoutNs()));
+          () -> instance.manager.setIdleTimeout(LeaseSettings.DEFAULT.getIdleTimeoutNs()));
     }
   }
 

@@ -6,6 +6,7 @@ import static dev.pulsecache.simulator.environment.Scheduler.MILLISECOND_NS;
 import static dev.pulsecache.simulator.environment.Scheduler.SECOND_NS;
 import static java.util.Objects.requireNonNull;
 
+import dev.pulsecache.protocol.LeaseSettings;
 import dev.pulsecache.protocol.ManagerStats;
 import dev.pulsecache.simulator.model.CallNode;
 import dev.pulsecache.simulator.model.RowUpdate;
@@ -20,20 +21,17 @@ import java.util.function.ToIntFunction;
 
 /** Heals a cluster, and then checks liveness and the absence of leaks. */
 final class RecoveryCheck {
-  /** One lease for the grants of dead holders, and one for a handover or drain that awaits them. */
-  static final long RECOVERY_TIME_NS = 4 * SECOND_NS;
 
   /** Below every lease, so an operation that waits for one fails the check. */
   private static final long OPERATION_TIMEOUT_NS = 90 * MILLISECOND_NS;
 
   private static final long RETRY_INTERVAL_NS = 230 * MILLISECOND_NS;
-  private static final int MAX_RETRY_COUNT = 9;
   private static final int MAX_LINK_RETRY_COUNT = 16;
   private static final int MAX_HEIGHT = 16;
 
   /** A release waits for the next clock sample, and that for the next scan of the links. */
   private static final long MAX_RELEASE_DELAY_NS =
-      Profile.LONGEST_LEASE.clockIntervalNs() + 250 * MILLISECOND_NS;
+      LeaseSettings.DEFAULT.clockIntervalNs() + 250 * MILLISECOND_NS;
 
   private final Cluster cluster;
   private final Profile faultProfile;
@@ -43,17 +41,22 @@ final class RecoveryCheck {
     this.faultProfile = cluster.profile;
   }
 
-  void run(Scenario scenario) {
+  /** One lease for the grants of dead holders, and one for a handover or drain that awaits them. */
+  static long getRecoveryTimeNs(Cluster cluster) {
+    return 2 * cluster.scenario.maxLeaseNs;
+  }
+
+  void run() {
     cluster.scheduler.writeTrace(() -> "healing");
     cluster.profile = faultProfile.toHealed();
     cluster.getProcesses().forEach(process -> process.getClock().setWallClockErrorNs(0));
-    cluster.scheduler.runFor(RECOVERY_TIME_NS);
+    cluster.scheduler.runFor(getRecoveryTimeNs(cluster));
     checkBarriersReleased();
     checkLinksAgree();
     checkNothingIsSuspended();
     checkGrantsAgree();
     checkHitsResume();
-    if (scenario == Scenario.OUTAGES
+    if (cluster.scenario.hasOutages
         && faultProfile.smallBudgetShare() == 0
         && faultProfile.version2Share() == 0) {
       new SurvivalCheck(cluster)
@@ -120,8 +123,10 @@ final class RecoveryCheck {
     return getLoops().stream().map(loop -> loop.manager.getStats()).mapToInt(gauge).sum();
   }
 
-  /** R6 refuses saves over a new link until its next renewal, so this retries the reads. */
+  /** R6 refuses saves over a new link until its deadline reaches the lease limit, which takes at most one lease. So this retries the reads. */
   private void checkHitsResume() {
+    long maxRetryCount =
+        Math.ceilDiv(cluster.scenario.maxLeaseNs, RETRY_INTERVAL_NS);
     List<ServiceCall> missingCalls = new ArrayList<>(cluster.graph.getServiceCalls());
     for (int retryCount = 0; ; retryCount++) {
       if (missingCalls.removeIf(call -> readAndCheckHit(call) || !isHitRequired(call))) {
@@ -129,7 +134,7 @@ final class RecoveryCheck {
       }
       if (missingCalls.isEmpty()) {
         return;
-      } else if (retryCount == MAX_RETRY_COUNT) {
+      } else if (retryCount == maxRetryCount) {
         throw new InvariantViolation(
             LIVENESS,
             "%s still misses after %d retries",

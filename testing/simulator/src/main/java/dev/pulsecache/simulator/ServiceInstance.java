@@ -38,7 +38,8 @@ final class ServiceInstance implements Server {
     this.serviceIndex = serviceIndex;
     this.process = cluster.createProcess("service" + serviceIndex);
     MemoryLimits limits = cluster.profile.generateMemoryLimits(cluster.random);
-    LeaseSettings settings = cluster.profile.generateLeaseSettings(cluster.random);
+    LeaseSettings settings =
+        cluster.profile.generateLeaseSettings(cluster.scenario.maxLeaseNs, cluster.random);
     this.manager =
         new CacheManager(
             process.getClock(), settings, limits, cluster.random.nextLong(Long.MAX_VALUE));

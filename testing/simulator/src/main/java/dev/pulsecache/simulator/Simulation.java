@@ -33,15 +33,15 @@ final class Simulation {
                   + call.getPossibleInputs().stream().map(CallNode::key).toList());
     }
 
-    var cluster = new Cluster(scheduler, random, graph, profile);
+    var cluster = new Cluster(scenario, scheduler, random, graph, profile);
     var traffic = new TrafficGenerator(cluster);
     traffic.scheduleTraffic(scenario.faultPeriodNs);
     new RandomFaultInjector(cluster, scenario.faultPeriodNs).scheduleFaults();
-    if (scenario == Scenario.OUTAGES) {
+    if (scenario.hasOutages) {
       new OutageInjector(cluster).scheduleOutages(traffic, scenario.faultPeriodNs);
     }
     scheduler.runFor(scenario.faultPeriodNs);
-    new RecoveryCheck(cluster).run(scenario);
+    new RecoveryCheck(cluster).run();
     return cluster.coverage;
   }
 }

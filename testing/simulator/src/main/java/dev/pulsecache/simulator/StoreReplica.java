@@ -21,7 +21,8 @@ final class StoreReplica implements Server {
     this.cluster = cluster;
     this.shard = shard;
     this.process = cluster.createProcess(role);
-    this.settings = cluster.profile.generateLeaseSettings(cluster.random);
+    this.settings =
+        cluster.profile.generateLeaseSettings(cluster.scenario.maxLeaseNs, cluster.random);
   }
 
   @Override

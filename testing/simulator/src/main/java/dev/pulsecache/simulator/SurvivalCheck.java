@@ -44,7 +44,7 @@ final class SurvivalCheck {
           () -> new TrafficGenerator(cluster).sendWrite(List.of(update)));
       unchangedCalls.removeIf(call -> mayRead(call, row));
     }
-    cluster.scheduler.runFor(durationNs + RecoveryCheck.RECOVERY_TIME_NS);
+    cluster.scheduler.runFor(durationNs + RecoveryCheck.getRecoveryTimeNs(cluster));
 
     cluster.coverage.add(Coverage.Path.SURVIVING_RESULT, unchangedCalls.size());
     // Closed links are replaced level by level, each after the new link's lease has caught up (R6).

@@ -28,7 +28,8 @@ class HandoverRecoveryTest {
     graph.addServiceCall(0, List.of(row), List.of(), 1, Set.of());
     graph.addServiceCall(1, List.of(row), List.of(), 1, Set.of());
     var scheduler = new Scheduler(null);
-    var cluster = new Cluster(scheduler, new SeededRandom(0), graph, Profile.HEALTHY);
+    var cluster =
+        new Cluster(Scenario.FAULTS, scheduler, new SeededRandom(0), graph, Profile.HEALTHY);
     SimulatedShard shard = cluster.shards.getFirst();
     scheduler.runFor(SECOND_NS);
     for (ServiceCall call : graph.getServiceCalls()) {
@@ -45,7 +46,7 @@ class HandoverRecoveryTest {
         () ->
             shard.getLeader().leadership != null
                 && !predecessor.equals(shard.getLeader().leadership),
-        RecoveryCheck.RECOVERY_TIME_NS);
+        RecoveryCheck.getRecoveryTimeNs(cluster));
     assertThat(scheduler.getNowNs() - faultNs).isBetween(1500 * MILLISECOND_NS, 3 * SECOND_NS);
     var isAcknowledged = new AtomicBoolean();
     shard

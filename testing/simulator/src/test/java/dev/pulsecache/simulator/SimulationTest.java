@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SimulationTest {
   private static final int FAULT_SEED_COUNT = 1500;
@@ -21,6 +23,19 @@ class SimulationTest {
     assertThat(Coverage.getCounters())
         .allMatch(
             counter -> faults.coverage.getCount(counter) + outages.coverage.getCount(counter) > 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"DEFAULT_LEASE_FAULTS, 300", "DEFAULT_LEASE_OUTAGES, 150"})
+  void seedsKeepEveryInvariantWithTheDefaultLease(Scenario scenario, int seedCount) {
+    assertThat(SeedRange.runSeeds(scenario, 0, seedCount, 2).failuresBySeed).isEmpty();
+  }
+
+  /** Each of these seeds has violated liveness or survival. */
+  @ParameterizedTest
+  @CsvSource({"FAULTS, 497699", "OUTAGES, 51679", "OUTAGES, 417856"})
+  void regressionSeedKeepsEveryInvariant(Scenario scenario, long seed) {
+    assertThat(SeedRange.runSeeds(scenario, seed, 1, 1).failuresBySeed).isEmpty();
   }
 
   /** Without repeated lease requests, this seed leaves a link in AWAITING_LEASE permanently. */
