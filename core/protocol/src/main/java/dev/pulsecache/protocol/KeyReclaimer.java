@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class KeyReclaimer {
   private static final int MAX_BATCH_KEY_COUNT = 512;
   private static final int MAX_BATCH_BYTES = 256 << 10;
+  private static final int MAX_BATCHES_PER_SLICE = 4;
   private static final int MAX_PENDING_BATCH_COUNT = 32;
 
   private final CacheManager manager;
@@ -48,28 +49,36 @@ final class KeyReclaimer {
     return isDone || link.entriesByGrantId.isEmpty();
   }
 
-  void advance() {
+  /** Returns whether the next slice can send more. */
+  boolean advance() {
     if (isDone || !link.isClosed || manager.isClearing()) {
-      return;
+      return false;
     }
     if (successor == null || successor.isClosed || (isIncomplete && pendingBatchCount == 0)) {
       successor = link.group.findSuccessor(link);
       if (successor == null) {
-        return;
+        return false;
       }
       grantIds = link.entriesByGrantId.keySet().toLongArray();
+      successor.entriesByGrantId.ensureCapacity(
+          successor.entriesByGrantId.size() + grantIds.length);
       nextIndex = 0;
       pendingBatchCount = 0;
       isIncomplete = false;
       resentIds.clear();
     }
-    while (nextIndex < grantIds.length && pendingBatchCount < MAX_PENDING_BATCH_COUNT) {
+    for (int count = 0; count < MAX_BATCHES_PER_SLICE && canSendBatch(); count++) {
       sendBatch(successor);
     }
     if (pendingBatchCount == 0) {
       isDone = true;
       resender.setEntries(resentIds.toLongArray(), manager.settings.linkTimeoutNs() / 2);
     }
+    return canSendBatch();
+  }
+
+  private boolean canSendBatch() {
+    return nextIndex < grantIds.length && pendingBatchCount < MAX_PENDING_BATCH_COUNT;
   }
 
   private void sendBatch(HolderLink target) {

@@ -74,10 +74,8 @@ final class Migration {
     if (!isStarted || isStopped) {
       return false;
     }
-    if (reclaimer != null) {
-      reclaimer.advance();
-    }
-    boolean hasMoreWork = resender.advance();
+    boolean hasMoreWork = reclaimer != null && reclaimer.advance();
+    hasMoreWork |= resender.advance();
     long elapsedNs = manager.clock.getMonotonicNs() - startNs;
     if (isSecondRoundPending
         && (resender.isDone() || link.isClosed || elapsedNs >= FIRST_ROUND_TIMEOUT_NS)) {

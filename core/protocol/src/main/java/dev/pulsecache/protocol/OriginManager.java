@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class OriginManager extends Manager {
   private static final String KEY = "key";
+  private static final int RECLAIMED_KEYS_PER_STEP = 16;
+  private static final int RECLAIMED_RESULTS_PER_TICK = 512;
 
   private static final Outcome NOT_LEADER =
       new Outcome.Unsaved(Status.NOT_LEADER, NO_BYTES, UnsavedReason.ERROR);
@@ -49,7 +51,7 @@ public final class OriginManager extends Manager {
     super(clock, settings, limits);
     this.log = log;
     this.registry = new LinkRegistry(this, log);
-    this.reclaimedGrants = new ReclaimedGrants(this, registry, this::findOrAddReclaimedResult);
+    this.reclaimedGrants = new ReclaimedGrants(this, this::findOrAddReclaimedResult);
     registry.commitRecord(this::startServing);
   }
 
@@ -205,7 +207,8 @@ public final class OriginManager extends Manager {
                 link,
                 () ->
                     work.addAction(
-                        frame.calls().size() / 4, () -> answerReclaim(link, frame, isKeyRead))));
+                        Math.ceilDiv(frame.calls().size(), RECLAIMED_KEYS_PER_STEP),
+                        () -> answerReclaim(link, frame, isKeyRead))));
   }
 
   private void answerReclaim(GrantorLink link, Frame.Reclaim frame, Predicate<CallKey> isKeyRead) {
@@ -377,6 +380,9 @@ public final class OriginManager extends Manager {
     }
     super.handleTick(nowNs);
     registry.tick(nowNs);
+    if (registry.hasPredecessorLapsed()) {
+      var _ = reclaimedGrants.attachOldestGrants(RECLAIMED_RESULTS_PER_TICK);
+    }
     continueHandover();
     if (isStarted
         && (getLocalRound() != lastCheckRound

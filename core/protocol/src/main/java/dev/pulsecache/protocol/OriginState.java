@@ -18,6 +18,7 @@ import java.util.Arrays;
  */
 public final class OriginState {
   private static final int MAX_CHANGED_KEY_COUNT = 1 << 16;
+  private static final int BUCKET_MASK = (1 << 13) - 1;
   private static final int MAX_TERM_COUNT = 16;
 
   /** The sequence numbers at which a term began, and of its last change. */
@@ -35,6 +36,9 @@ public final class OriginState {
 
   /** The sequence number of each key's last change, oldest first. A collision only refuses more. */
   private final Long2LongLinkedOpenHashMap sequencesByKeyHash = new Long2LongLinkedOpenHashMap();
+
+  /** The same for all keys of a hash bucket. It fits a CPU cache, and spares most lookups. */
+  private final long[] sequencesByBucket = new long[BUCKET_MASK + 1];
 
   private final Long2ObjectLinkedOpenHashMap<Term> termsById = new Long2ObjectLinkedOpenHashMap<>();
 
@@ -68,7 +72,9 @@ public final class OriginState {
 
   /** Call it for every key of every write barrier whose write is applied. */
   public void recordChange(byte[] key) {
-    sequencesByKeyHash.putAndMoveToLast(HASHER.hashBytesToLong(key), ++sequence);
+    long hash = HASHER.hashBytesToLong(key);
+    sequencesByKeyHash.putAndMoveToLast(hash, ++sequence);
+    sequencesByBucket[(int) hash & BUCKET_MASK] = sequence;
     term.endSequence = sequence;
     if (sequencesByKeyHash.size() > MAX_CHANGED_KEY_COUNT) {
       historyStart = sequencesByKeyHash.removeFirstLong();
@@ -98,9 +104,11 @@ public final class OriginState {
       return false;
     }
     long knownSequence = knownTerm.startSequence + position.changeCount();
+    long hash = HASHER.hashBytesToLong(key);
     // A position after the end of its term shows that the replicas were started from older copies.
     return knownSequence <= knownTerm.endSequence
         && knownSequence >= historyStart
-        && sequencesByKeyHash.get(HASHER.hashBytesToLong(key)) <= knownSequence;
+        && (sequencesByBucket[(int) hash & BUCKET_MASK] <= knownSequence
+            || sequencesByKeyHash.get(hash) <= knownSequence);
   }
 }

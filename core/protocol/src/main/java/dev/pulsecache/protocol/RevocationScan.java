@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
  * one of its preconditions. No matching result may be added meanwhile.
  */
 final class RevocationScan implements WorkQueue.Task {
+  private static final int STEPS_PER_RESULT = 16;
+
   private final OriginManager manager;
   private final Predicate<CallKey> filter;
   private final WriteBarrier barrier;
@@ -22,7 +24,7 @@ final class RevocationScan implements WorkQueue.Task {
   @Override
   public int run(int stepLimit) {
     if (scan == null) {
-      if (manager.reclaimedGrants.run(stepLimit) == stepLimit) {
+      if (manager.reclaimedGrants.attachOldestGrants(Math.ceilDiv(stepLimit, STEPS_PER_RESULT))) {
         return stepLimit; // Some reclaimed grants have no result yet.
       }
       scan = WorkQueue.createScan(manager.grantor.results.getSlotLimit(), this::visitResult);

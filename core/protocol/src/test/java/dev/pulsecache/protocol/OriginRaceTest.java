@@ -47,7 +47,12 @@ class OriginRaceTest {
   private long reclaimRow(StorePosition position) {
     origin.reclaim(holder, new Frame.Reclaim(position, List.of(KEY)), _ -> true);
     runUntilIdle();
-    return ((Frame.Reclaimed) toHolder.frames.getLast()).grantIds()[0];
+    return toHolder.frames.reversed().stream()
+        .filter(Frame.Reclaimed.class::isInstance)
+        .map(Frame.Reclaimed.class::cast)
+        .findFirst()
+        .orElseThrow()
+        .grantIds()[0];
   }
 
   private void startServing(long inheritedWaitNs) {
@@ -171,7 +176,7 @@ class OriginRaceTest {
   void barrierWaitsForAReclaimedGrantThatHasNoResultYet() {
     startServing(0);
     reclaimRow(new StorePosition(99, 0)); // Registers the link.
-    reclaimRowWithoutResult();
+    reclaimRow(log.state.getPosition());
     assertThat(beginWrite(null)).isFalse();
   }
 
@@ -179,7 +184,7 @@ class OriginRaceTest {
   void revocationByFilterWaitsForMatchingGrantsAndAdmitsNoMore() {
     startServing(0);
     reclaimRow(new StorePosition(99, 0)); // Registers the link.
-    long grantId = reclaimRowWithoutResult();
+    long grantId = reclaimRow(log.state.getPosition());
     var isRevoked = new AtomicBoolean();
 
     origin.beginRevocation(key -> Arrays.equals(key, KEY.getArgument()), () -> isRevoked.set(true));
@@ -239,26 +244,12 @@ class OriginRaceTest {
     startServing(0);
     readRow();
     origin.beginWrite(STORE_KEYS, () -> {}).release();
-    long grantId = reclaimRowWithoutResult();
+    long grantId = reclaimRow(log.state.getPosition());
+    origin.tick();
     runUntilIdle();
     assertThat(toHolder.frames.getLast())
         .isInstanceOfSatisfying(
             Frame.Invalidate.class, frame -> assertThat(frame.grantIds()).containsExactly(grantId));
-  }
-
-  private long reclaimRowWithoutResult() {
-    // With four calls, the reclaim uses up a slice of one step.
-    origin.reclaim(
-        holder,
-        new Frame.Reclaim(log.state.getPosition(), List.of(KEY, SCAN, SCAN, SCAN)),
-        KEY::equals);
-    origin.runPendingWork(1);
-    return toHolder.frames.reversed().stream()
-        .filter(Frame.Reclaimed.class::isInstance)
-        .map(Frame.Reclaimed.class::cast)
-        .findFirst()
-        .orElseThrow()
-        .grantIds()[0];
   }
 
   @Test

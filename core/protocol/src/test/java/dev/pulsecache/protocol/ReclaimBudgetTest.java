@@ -26,6 +26,16 @@ class ReclaimBudgetTest {
   }
 
   @Test
+  void barrierInvalidatesTheReclaimedGrantsOfEveryHolder() {
+    assertAllReclaimed(openLink(0));
+    assertAllReclaimed(openLink(1));
+
+    origin.beginWrite(KEYS.stream().map(CallKey::getArgument).toList(), () -> {});
+
+    assertThat(origin.getStats().invalidatedGrantCount()).isEqualTo(2L * KEYS.size());
+  }
+
+  @Test
   void keyThatIsStillGrantedOnTheOldLinkCountsOnce() {
     GrantorLink oldLink = openLink(0);
     for (CallKey key : KEYS) {

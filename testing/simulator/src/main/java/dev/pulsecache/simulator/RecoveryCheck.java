@@ -123,10 +123,12 @@ final class RecoveryCheck {
     return getLoops().stream().map(loop -> loop.manager.getStats()).mapToInt(gauge).sum();
   }
 
-  /** R6 refuses saves over a new link until its deadline reaches the lease limit, which takes at most one lease. So this retries the reads. */
+  /**
+   * R6 refuses saves over a new link until its deadline reaches the lease limit, which takes at
+   * most one lease. So this retries the reads.
+   */
   private void checkHitsResume() {
-    long maxRetryCount =
-        Math.ceilDiv(cluster.scenario.maxLeaseNs, RETRY_INTERVAL_NS);
+    long maxRetryCount = Math.ceilDiv(cluster.scenario.maxLeaseNs, RETRY_INTERVAL_NS);
     List<ServiceCall> missingCalls = new ArrayList<>(cluster.graph.getServiceCalls());
     for (int retryCount = 0; ; retryCount++) {
       if (missingCalls.removeIf(call -> readAndCheckHit(call) || !isHitRequired(call))) {
