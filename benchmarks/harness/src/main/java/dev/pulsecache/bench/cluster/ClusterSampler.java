@@ -18,7 +18,12 @@ import tools.jackson.databind.JsonNode;
  * pauses are read from outside, so they cover processes that are starting or do not answer.
  */
 public final class ClusterSampler implements AutoCloseable {
-  private static final Duration TIMEOUT = Duration.ofMillis(950);
+  private static final Duration TIMEOUT = Duration.ofMillis(750);
+
+  /** Sampling all processes at once would saturate the cores for long enough to raise the p99. */
+  private static final double SPACING_S = 0.002;
+
+  private static final double MAX_ROUND_S = 0.2;
 
   /** Receives each round of samples on the sampler's thread. */
   public interface Listener {
@@ -56,7 +61,11 @@ public final class ClusterSampler implements AutoCloseable {
         clock.sleepUntil(timeS);
         timeS = Math.max(timeS, (int) clock.getTimeS());
         List<CompletableFuture<Sample>> samples = new ArrayList<>();
-        servers.findPids().forEach((process, pid) -> samples.add(sampleProcess(process, pid)));
+        Map<ProcessConfig, Long> pids = servers.findPids();
+        for (var entry : pids.entrySet()) {
+          clock.sleepUntil(timeS + samples.size() * Math.min(SPACING_S, MAX_ROUND_S / pids.size()));
+          samples.add(sampleProcess(entry.getKey(), entry.getValue()));
+        }
         listener.handleSamples(timeS++, samples.stream().map(CompletableFuture::join).toList());
       }
     } catch (InterruptedException _) {
