@@ -102,10 +102,9 @@ reader = threading.Thread(target=read_progress)
 reader.start()
 wait_until(warmup_s - 4)
 processes, applied = {bench.pid: "generator"}, {}
-for path in glob.glob(f"/proc/{bench.pid}/task/*/children"):
-    for pid in open(path).read().split():
-        processes[int(pid)] = open(f"/proc/{pid}/cmdline").read().split("\0")[-2]
-        server_cpus = sorted(os.sched_getaffinity(int(pid)))
+for pid in subprocess.check_output(["pgrep", "-P", str(bench.pid)], text=True).split():
+    processes[int(pid)] = open(f"/proc/{pid}/cmdline").read().split("\0")[-2]
+    server_cpus = sorted(os.sched_getaffinity(int(pid)))
 first = read_threads()
 wait_until(warmup_s - 1)
 start, start_ticks, start_s = read_threads(), read_cpu_ticks(), time.time()

@@ -297,7 +297,6 @@ public final class ChannelFactory implements TransportFactory {
   private void configureChannel(Channel channel) {
     channel
         .config()
-        .setAllocator(SocketBuffers.ALLOCATOR)
         .setRecvByteBufAllocator(
             new AdaptiveRecvByteBufAllocator(MIN_READ_BYTES, MIN_READ_BYTES, MAX_READ_BYTES)
                 .maxMessagesPerRead(4));

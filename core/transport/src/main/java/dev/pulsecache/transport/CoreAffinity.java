@@ -8,13 +8,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.Set;
-import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Pins an event loop's thread to the core that a {@link CoreSelector} chooses. The kernel would
- * often wake the loop on the sender's core, which is busy and has cold caches. Event loop only. See
+ * Pins an event loop's thread to the core that a {@link CoreTable} chooses. The kernel would often
+ * wake the loop on the sender's core, which is busy and has cold caches. Event loop only. See
  * journal/core-affinity.md.
  */
 final class CoreAffinity {
@@ -22,65 +23,60 @@ final class CoreAffinity {
    * Off by default, because it gains nothing while each loop has a core to itself. The launcher
    * turns it on where processes outnumber cores; there it halves the median latency under load.
    */
-  static final boolean IS_ENABLED = Boolean.getBoolean("pulse.pinEventLoops");
+  static final @Nullable String TABLE_FILE = System.getProperty("pulse.coreTable");
 
-  static final long INTERVAL_NS = 500_000_000;
+  static final long INTERVAL_NS = 250_000_000;
 
-  /** The unit of /proc/stat. */
-  private static final long TICK_NS = 10_000_000;
+  private static final int ANY_CORE = -1;
+  private static final int SMOOTHING_DIVISOR = 4;
 
   private static final int PROCESS_ID = (int) ProcessHandle.current().pid();
   private static final Set<Integer> LOOP_THREAD_IDS = ConcurrentHashMap.newKeySet();
   private static final AtomicLong CHECKED_THREAD_COUNT = new AtomicLong();
 
-  private final CoreSelector selector = new CoreSelector(new SplittableRandom());
+  private final CoreTable table;
 
   private int threadId;
-  private int core = CoreSelector.ANY_CORE;
+  private int core = ANY_CORE;
   private long lastUpdateNs;
   private long lastCpuNs;
-  private long[] lastIdleTicks = new long[0];
+  private int loadPermille;
+
+  CoreAffinity(Path tableFile) {
+    table = new CoreTable(tableFile);
+  }
 
   /** Call it every {@link #INTERVAL_NS}. */
   void updateAffinity() {
-    BitSet allowedCores = NativeThreads.getAffinity(PROCESS_ID);
-    long[] idleTicks = readIdleTicks(allowedCores.length());
     long nowNs = System.nanoTime();
     long cpuNs = SystemClock.INSTANCE.getThreadCpuNs();
     if (threadId == 0) {
       threadId = NativeThreads.getThreadId();
       LOOP_THREAD_IDS.add(threadId);
-    } else if (idleTicks.length == lastIdleTicks.length) {
-      double elapsedNs = (double) (nowNs - lastUpdateNs);
-      var idleShares = new double[idleTicks.length];
-      for (int index = 0; index < idleTicks.length; index++) {
-        idleShares[index] =
-            (double) ((idleTicks[index] - lastIdleTicks[index]) * TICK_NS) / elapsedNs;
-      }
-      int previousCore = core;
-      core =
-          selector.selectCore(
-              core, (double) (cpuNs - lastCpuNs) / elapsedNs, allowedCores, idleShares);
-      core = Experiments.getValue(Experiments.NO_PINNING, 0) == 0 ? core : CoreSelector.ANY_CORE;
-      if (core != previousCore) {
-        NativeThreads.setAffinity(
-            threadId, core == CoreSelector.ANY_CORE ? allowedCores : createMask(core));
-      }
-      if (previousCore != CoreSelector.ANY_CORE) {
-        unpinOtherThreads(allowedCores);
-      }
+    } else {
+      int samplePermille = (int) (1000 * (cpuNs - lastCpuNs) / (nowNs - lastUpdateNs));
+      loadPermille += (samplePermille - loadPermille) / SMOOTHING_DIVISOR;
     }
     lastUpdateNs = nowNs;
     lastCpuNs = cpuNs;
-    lastIdleTicks = idleTicks;
+
+    BitSet allowedCores = NativeThreads.getAffinity(PROCESS_ID);
+    int nextCore =
+        table.selectCore(allowedCores, loadPermille, (int) TimeUnit.NANOSECONDS.toSeconds(nowNs));
+    nextCore = Experiments.getValue(Experiments.NO_PINNING, 0) == 0 ? nextCore : ANY_CORE;
+    if (nextCore != core) {
+      core = nextCore;
+      NativeThreads.setAffinity(threadId, core == ANY_CORE ? allowedCores : createMask(core));
+    }
+    unpinOtherThreads(allowedCores);
   }
 
   /** Unpins the loop's thread. Call it when the loop stops, or has moved to another thread. */
   void releaseThread() {
     LOOP_THREAD_IDS.remove(threadId);
     threadId = 0;
-    if (core != CoreSelector.ANY_CORE) {
-      core = CoreSelector.ANY_CORE;
+    if (core != ANY_CORE) {
+      core = ANY_CORE;
       unpinOtherThreads(NativeThreads.getAffinity(PROCESS_ID));
     }
   }
@@ -107,22 +103,5 @@ final class CoreAffinity {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-  }
-
-  private static long[] readIdleTicks(int coreCount) {
-    var idleTicks = new long[coreCount];
-    try (var reader = Files.newBufferedReader(Path.of("/proc/stat"))) {
-      var _ = reader.readLine(); // The sum of all cores.
-      for (String line = reader.readLine(); line.startsWith("cpu"); line = reader.readLine()) {
-        String[] fields = line.split(" ", 7); // cpuN user nice system idle iowait ...
-        int index = Integer.parseInt(fields[0].substring("cpu".length()));
-        if (index < coreCount) {
-          idleTicks[index] = Long.parseLong(fields[4]) + Long.parseLong(fields[5]);
-        }
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    return idleTicks;
   }
 }

@@ -1,6 +1,7 @@
 package dev.pulsecache.transport;
 
 import io.netty.channel.EventLoop;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -26,11 +27,13 @@ public final class EpollLoop implements IoLoop {
     nettyLoop = new NettyLoop(threadName, this::finishIteration, GuardedTask::runTask);
   }
 
-  /** Creates a loop for a process's requests, which {@code pulse.pinEventLoops} pins to a core. */
+  /** Creates a loop for a process's requests, which {@code pulse.coreTable} pins to a core. */
   public static EpollLoop createPinned(String threadName) {
     var loop = new EpollLoop(threadName);
-    if (CoreAffinity.IS_ENABLED) {
-      loop.nettyLoop.startPinning();
+    if (CoreAffinity.TABLE_FILE != null) {
+      var affinity = new CoreAffinity(Path.of(CoreAffinity.TABLE_FILE));
+      loop.execute(() -> loop.nettyLoop.setOwnerChangeListener(affinity::releaseThread));
+      loop.scheduleWithFixedDelay(affinity::updateAffinity, CoreAffinity.INTERVAL_NS);
     }
     return loop;
   }

@@ -3,6 +3,7 @@ package dev.pulsecache.transport;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.WriteBufferWaterMark;
@@ -114,7 +115,7 @@ public abstract class FramedConnection<F> extends ByteToMessageDecoder {
     try {
       if (output == null) {
         loop.requestFlush(flushTask);
-        output = SocketBuffers.ALLOCATOR.directBuffer(INITIAL_BUFFER_BYTES);
+        output = ByteBufAllocator.DEFAULT.directBuffer(INITIAL_BUFFER_BYTES);
       }
       writeFrame(frame, output);
       if (output.readableBytes() >= EAGER_FLUSH_BYTES) {

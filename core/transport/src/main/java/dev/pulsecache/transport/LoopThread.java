@@ -1,6 +1,5 @@
 package dev.pulsecache.transport;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import java.lang.foreign.MemorySegment;
 
@@ -10,8 +9,6 @@ final class LoopThread extends FastThreadLocalThread {
   final long[] timespec = new long[2];
 
   final MemorySegment timespecSegment = MemorySegment.ofArray(timespec);
-
-  final ByteBuf[] socketBuffers = new ByteBuf[SocketBuffers.BUFFER_COUNT];
 
   LoopThread(Runnable task, String name) {
     super(task, name);

@@ -32,7 +32,7 @@ final class NettyLoop extends SingleThreadIoEventLoop {
 
   // Confined to the owner.
   private final Queue<PreemptibleTask> preemptibleTasks = new ArrayDeque<>();
-  private final CoreAffinity affinity = new CoreAffinity();
+  private Runnable ownerChangeListener = () -> {};
   private @Nullable PreemptibleTask currentTask;
   private boolean isTerminating;
   private long eventCount;
@@ -65,13 +65,9 @@ final class NettyLoop extends SingleThreadIoEventLoop {
     return thread == owner;
   }
 
-  void startPinning() {
-    var _ =
-        scheduleWithFixedDelay(
-            () -> taskRunner.accept(affinity::updateAffinity),
-            0,
-            CoreAffinity.INTERVAL_NS,
-            TimeUnit.NANOSECONDS);
+  /** Sets what a new owner runs first. Event loop only. */
+  void setOwnerChangeListener(Runnable listener) {
+    ownerChangeListener = listener;
   }
 
   void addPreemptibleTask(PreemptibleTask task) {
@@ -92,7 +88,7 @@ final class NettyLoop extends SingleThreadIoEventLoop {
     if (!isShuttingDown()) {
       runWatchdog();
     }
-    taskRunner.accept(affinity::releaseThread);
+    taskRunner.accept(ownerChangeListener);
     isTerminating = true;
     execute(() -> {}); // Keeps the next poll from blocking.
     super.run();
@@ -140,7 +136,7 @@ final class NettyLoop extends SingleThreadIoEventLoop {
 
     @Override
     public void run() {
-      taskRunner.accept(affinity::releaseThread);
+      taskRunner.accept(ownerChangeListener);
       if (currentTask != null) {
         taskRunner.accept(currentTask::handlePreemption);
       }
