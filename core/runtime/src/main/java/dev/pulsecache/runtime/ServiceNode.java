@@ -229,6 +229,14 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
     return dispatcher.findEndpoint(name);
   }
 
+  /** Counts the HTTP status that an integration's application returned, if the endpoint exists. */
+  public void recordApplicationStatus(String endpointName, int statusCode) {
+    HostedEndpoint endpoint = findEndpoint(endpointName);
+    if (endpoint != null) {
+      endpoint.recordApplicationStatus(statusCode);
+    }
+  }
+
   public Collection<HostedEndpoint> getEndpoints() {
     return dispatcher.getEndpoints();
   }

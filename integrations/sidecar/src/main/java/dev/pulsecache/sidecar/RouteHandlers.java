@@ -1,7 +1,5 @@
 package dev.pulsecache.sidecar;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.pulsecache.bridge.ApplicationHandler;
 import dev.pulsecache.bridge.CacheDirectives;
 import dev.pulsecache.bridge.CachePolicy;
@@ -105,8 +103,7 @@ final class RouteHandlers {
   }
 
   private void recordStatus(String endpointName, HttpMessage response) {
-    requireNonNull(node.findEndpoint(endpointName))
-        .recordApplicationStatus(response.getStatusCode());
+    node.recordApplicationStatus(endpointName, response.getStatusCode());
   }
 
   /** Refuses a request that would only wait, if another instance can take it. */

@@ -2,7 +2,6 @@ package dev.pulsecache.spring;
 
 import dev.pulsecache.bridge.Messages;
 import dev.pulsecache.runtime.ServiceNode;
-import dev.pulsecache.runtime.handler.HostedEndpoint;
 import dev.pulsecache.sidecar.api.HttpService;
 import jakarta.servlet.FilterChain;
 import jakarta.servlet.ServletException;
@@ -44,11 +43,8 @@ final class ServerErrorFilter extends OncePerRequestFilter {
   }
 
   private void recordStatus(String method, int statusCode) {
-    HostedEndpoint endpoint =
-        node.findEndpoint(
-            (Messages.isRead(method) ? service.readEndpoint() : service.writeEndpoint()).getName());
-    if (endpoint != null) {
-      endpoint.recordApplicationStatus(statusCode);
-    }
+    node.recordApplicationStatus(
+        (Messages.isRead(method) ? service.readEndpoint() : service.writeEndpoint()).getName(),
+        statusCode);
   }
 }
