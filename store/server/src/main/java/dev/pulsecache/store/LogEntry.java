@@ -1,6 +1,6 @@
 package dev.pulsecache.store;
 
-import dev.pulsecache.store.client.FieldCodec;
+import dev.pulsecache.transport.FieldCodec;
 import java.util.List;
 
 /**

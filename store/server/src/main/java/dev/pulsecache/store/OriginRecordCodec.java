@@ -2,7 +2,7 @@ package dev.pulsecache.store;
 
 import dev.pulsecache.protocol.OriginRecord;
 import dev.pulsecache.protocol.StorePosition;
-import dev.pulsecache.store.client.FieldCodec;
+import dev.pulsecache.transport.FieldCodec;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
 

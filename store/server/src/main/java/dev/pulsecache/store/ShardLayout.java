@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.pulsecache.api.Key;
 import dev.pulsecache.protocol.KeyRange;
-import dev.pulsecache.store.client.FieldCodec;
 import dev.pulsecache.store.client.KeyValue;
 import dev.pulsecache.store.client.PartitionMap;
 import dev.pulsecache.store.client.PartitionRange;
@@ -13,6 +12,7 @@ import dev.pulsecache.store.client.ScanRequest;
 import dev.pulsecache.store.client.Shard;
 import dev.pulsecache.store.client.ShardClient;
 import dev.pulsecache.store.client.WriteOperation;
+import dev.pulsecache.transport.FieldCodec;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.util.HashMap;

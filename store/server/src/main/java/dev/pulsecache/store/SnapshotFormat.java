@@ -1,7 +1,7 @@
 package dev.pulsecache.store;
 
-import dev.pulsecache.store.client.FieldCodec;
 import dev.pulsecache.store.client.StoreLimits;
+import dev.pulsecache.transport.FieldCodec;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;

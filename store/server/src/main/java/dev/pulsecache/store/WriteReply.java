@@ -3,7 +3,7 @@ package dev.pulsecache.store;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.pulsecache.protocol.Status;
-import dev.pulsecache.store.client.FieldCodec;
+import dev.pulsecache.transport.FieldCodec;
 import io.netty.buffer.ByteBuf;
 
 /** The answer to a write. */

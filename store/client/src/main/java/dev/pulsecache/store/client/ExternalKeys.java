@@ -3,6 +3,7 @@ package dev.pulsecache.store.client;
 import dev.pulsecache.api.Codec;
 import dev.pulsecache.api.Key;
 import dev.pulsecache.api.Table;
+import dev.pulsecache.transport.FieldCodec;
 import java.util.List;
 
 /**

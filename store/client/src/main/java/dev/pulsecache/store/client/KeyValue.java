@@ -1,5 +1,6 @@
 package dev.pulsecache.store.client;
 
+import dev.pulsecache.transport.FieldCodec;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,5 +1,6 @@
 package dev.pulsecache.store.client;
 
+import dev.pulsecache.transport.FieldCodec;
 import java.util.List;
 
 /**

@@ -1,6 +1,7 @@
 package dev.pulsecache.store.client;
 
 import dev.pulsecache.protocol.KeyRange;
+import dev.pulsecache.transport.FieldCodec;
 
 /**
  * The argument of a call to a shard's scan endpoint.

@@ -1,5 +1,6 @@
 package dev.pulsecache.store.client;
 
+import dev.pulsecache.transport.FieldCodec;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.Arrays;

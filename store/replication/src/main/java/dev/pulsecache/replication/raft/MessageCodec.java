@@ -3,6 +3,7 @@ package dev.pulsecache.replication.raft;
 import static dev.pulsecache.replication.raft.RaftModels.FACTORY;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.pulsecache.transport.FieldCodec;
 import dev.pulsecache.transport.WireFormatException;
 import io.microraft.model.log.LogEntry;
 import io.microraft.model.log.SnapshotChunk;
@@ -18,7 +19,6 @@ import io.microraft.model.message.TriggerLeaderElectionRequest;
 import io.microraft.model.message.VoteRequest;
 import io.microraft.model.message.VoteResponse;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -61,7 +61,7 @@ final class MessageCodec {
   static void encodeMessage(PeerMessage message, ByteBuf output) {
     switch (message) {
       case PeerMessage.Raft raft -> {
-        writeArray(output.writeByte(RAFT).writeLong(raft.lastLogIndex()), raft.chunk());
+        FieldCodec.writeBytes(output.writeByte(RAFT).writeLong(raft.lastLogIndex()), raft.chunk());
         encodeRaftMessage(raft.message(), output);
       }
       case PeerMessage.Ping(long tick) -> output.writeByte(PING).writeLong(tick);
@@ -73,7 +73,7 @@ final class MessageCodec {
         output.writeInt(status.lastEntry().term()).writeLong(status.lastEntry().index());
         output.writeBoolean(status.complete()).writeBoolean(status.quarantined());
         output.writeBoolean(status.recovered()).writeLong(status.recoveryEpoch());
-        writeArray(output, status.members().getBytes(UTF_8));
+        FieldCodec.writeBytes(output, status.members().getBytes(UTF_8));
       }
     }
   }
@@ -83,7 +83,7 @@ final class MessageCodec {
     return switch (type) {
       case RAFT -> {
         long lastLogIndex = input.readLong();
-        byte[] chunk = readArray(input);
+        byte[] chunk = FieldCodec.readBytes(input);
         yield new PeerMessage.Raft(
             lastLogIndex, chunk, decodeRaftMessage(new MemberEndpoint(senderId), chunk, input));
       }
@@ -100,7 +100,7 @@ final class MessageCodec {
                   input.readBoolean(),
                   input.readBoolean(),
                   input.readLong(),
-                  new String(readArray(input), UTF_8)));
+                  new String(FieldCodec.readBytes(input), UTF_8)));
       default -> throw new WireFormatException("unknown message type " + type);
     };
   }
@@ -117,7 +117,7 @@ final class MessageCodec {
             .writeLong(request.getQuerySequenceNumber())
             .writeLong(request.getFlowControlSequenceNumber());
         for (LogEntry entry : request.getLogEntries()) {
-          writeArray(output.writeInt(entry.getTerm()), RaftModels.getData(entry));
+          FieldCodec.writeBytes(output.writeInt(entry.getTerm()), RaftModels.getData(entry));
           if (output.readableBytes() >= APPEND_TARGET_BYTES) {
             break;
           }
@@ -314,16 +314,9 @@ final class MessageCodec {
     List<LogEntry> entries = new ArrayList<>();
     while (input.isReadable()) {
       entries.add(
-          RaftModels.createEntry(input.readInt(), firstIndex + entries.size(), readArray(input)));
+          RaftModels.createEntry(
+              input.readInt(), firstIndex + entries.size(), FieldCodec.readBytes(input)));
     }
     return entries;
-  }
-
-  private static void writeArray(ByteBuf output, byte[] array) {
-    output.writeInt(array.length).writeBytes(array);
-  }
-
-  private static byte[] readArray(ByteBuf input) {
-    return ByteBufUtil.getBytes(input.readSlice(input.readInt()));
   }
 }

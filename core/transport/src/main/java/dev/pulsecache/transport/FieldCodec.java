@@ -1,4 +1,4 @@
-package dev.pulsecache.store.client;
+package dev.pulsecache.transport;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -14,7 +14,8 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The field encodings shared by the store's messages, log entries and snapshots. A message is a
+ * The fixed-width field encodings of Raft's messages, and of the store's messages, log entries and
+ * snapshots. Links use the variable-width ones of {@link WirePrimitives}. A store message is a
  * version byte followed by big-endian fields. Malformed input throws {@link
  * IllegalArgumentException}, and never allocates more than a multiple of its own length.
  */
@@ -72,7 +73,7 @@ public final class FieldCodec {
     return bytes;
   }
 
-  static byte @Nullable [] readNullableBytes(ByteBuf input) {
+  public static byte @Nullable [] readNullableBytes(ByteBuf input) {
     if (input.getInt(input.readerIndex()) == NULL_LENGTH) {
       input.skipBytes(Integer.BYTES);
       return null;
@@ -99,7 +100,11 @@ public final class FieldCodec {
 
   private static int readLength(ByteBuf input) {
     long length = input.readUnsignedInt();
-    StoreLimits.checkSize("length of a store message field", length, input.readableBytes());
+    if (length > input.readableBytes()) {
+      throw new IllegalArgumentException(
+          "length of a message field is %d, above the limit of %d"
+              .formatted(length, input.readableBytes()));
+    }
     return (int) length;
   }
 }
