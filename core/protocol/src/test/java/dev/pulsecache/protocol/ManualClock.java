@@ -1,7 +1,16 @@
 package dev.pulsecache.protocol;
 
-final class ManualClock implements Clock {
-  long nowNs = -7_000_000_000L;
+/** A clock that a test advances. Like {@link System#nanoTime}, it may be negative. */
+public final class ManualClock implements Clock {
+  public long nowNs;
+
+  public ManualClock(long nowNs) {
+    this.nowNs = nowNs;
+  }
+
+  ManualClock() {
+    this(-7_000_000_000L);
+  }
 
   @Override
   public long getMonotonicNs() {

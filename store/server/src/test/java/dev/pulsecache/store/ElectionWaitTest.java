@@ -3,8 +3,8 @@ package dev.pulsecache.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pulsecache.protocol.CallKey;
-import dev.pulsecache.protocol.Clock;
 import dev.pulsecache.protocol.Frame;
+import dev.pulsecache.protocol.ManualClock;
 import dev.pulsecache.protocol.RequestKind;
 import dev.pulsecache.store.client.Shard;
 import dev.pulsecache.transport.LinkListener;
@@ -12,15 +12,15 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-final class ElectionWaitTest implements Clock, LinkListener {
+final class ElectionWaitTest implements LinkListener {
   private static final CallKey CALL = new CallKey("get", new byte[0]);
   private static final Frame READ = new Frame.Request(1, RequestKind.READ, CALL, 1, null);
   private static final Frame PROBE = new Frame.Request(2, RequestKind.READ_UNCACHED, CALL, 1, null);
 
-  private final ElectionWait wait = new ElectionWait(this);
+  private final ManualClock clock = new ManualClock(0);
+  private final ElectionWait wait = new ElectionWait(clock);
   private final LinkListener listener = wait.wrapListener(() -> true, this);
   private final List<Frame> deliveredFrames = new ArrayList<>();
-  private long nowNs;
 
   @Test
   void holdsOnlyProbesUntilTheReplicaServes() {
@@ -40,7 +40,7 @@ final class ElectionWaitTest implements Clock, LinkListener {
     listener.onFrame(PROBE);
     assertThat(deliveredFrames).hasSize(1);
 
-    nowNs += Shard.PROBE_WAIT_NS;
+    clock.nowNs += Shard.PROBE_WAIT_NS;
     wait.releaseProbes(false);
     assertThat(deliveredFrames).hasSize(2);
   }
@@ -52,14 +52,4 @@ final class ElectionWaitTest implements Clock, LinkListener {
 
   @Override
   public void onClosed(String reason) {}
-
-  @Override
-  public long getMonotonicNs() {
-    return nowNs;
-  }
-
-  @Override
-  public long getEpochMs() {
-    return 0;
-  }
 }

@@ -4,16 +4,16 @@ import static dev.pulsecache.store.ReadQueue.MAX_DELAY_NS;
 import static dev.pulsecache.store.ReadQueue.TIME_SLICE_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pulsecache.protocol.Clock;
+import dev.pulsecache.protocol.ManualClock;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-final class ReadQueueTest implements Clock {
-  private final ReadQueue queue = new ReadQueue(this);
+final class ReadQueueTest {
+  private final ManualClock clock = new ManualClock(0);
+  private final ReadQueue queue = new ReadQueue(clock);
   private final List<String> evaluatedKeys = new ArrayList<>();
   private final List<String> shedKeys = new ArrayList<>();
-  private long nowNs;
 
   @Test
   void evaluatesReadsInOrderForOneTimeSlice() {
@@ -21,17 +21,17 @@ final class ReadQueueTest implements Clock {
 
     assertThat(queue.runTimeSlice(true)).isTrue();
     assertThat(evaluatedKeys).containsExactly("a", "b");
-    assertThat(queue.getDelayNs(nowNs)).isEqualTo(TIME_SLICE_NS);
+    assertThat(queue.getDelayNs(clock.nowNs)).isEqualTo(TIME_SLICE_NS);
 
     assertThat(queue.runTimeSlice(true)).isFalse();
     assertThat(evaluatedKeys).containsExactly("a", "b", "c");
-    assertThat(queue.getDelayNs(nowNs)).isZero();
+    assertThat(queue.getDelayNs(clock.nowNs)).isZero();
   }
 
   @Test
   void timeSliceGrowsWithTheOtherWorkOfTheLoop() {
     addReads("a", "b", "c", "d", "e");
-    nowNs += 4 * TIME_SLICE_NS;
+    clock.nowNs += 4 * TIME_SLICE_NS;
 
     assertThat(queue.runTimeSlice(true)).isTrue();
 
@@ -41,7 +41,7 @@ final class ReadQueueTest implements Clock {
   @Test
   void shedsOnlyOverdueReads() {
     addReads("a", "b", "c");
-    nowNs += MAX_DELAY_NS + 1;
+    clock.nowNs += MAX_DELAY_NS + 1;
     addReads("d");
 
     assertThat(queue.runTimeSlice(true)).isFalse();
@@ -53,7 +53,7 @@ final class ReadQueueTest implements Clock {
   @Test
   void shedsNothingAfterAPause() {
     addReads("a");
-    nowNs += MAX_DELAY_NS + 1;
+    clock.nowNs += MAX_DELAY_NS + 1;
 
     assertThat(queue.runTimeSlice(false)).isFalse();
 
@@ -67,7 +67,7 @@ final class ReadQueueTest implements Clock {
           new ReadQueue.Read() {
             @Override
             public void evaluateRead() {
-              nowNs += TIME_SLICE_NS / 2;
+              clock.nowNs += TIME_SLICE_NS / 2;
               evaluatedKeys.add(key);
             }
 
@@ -77,15 +77,5 @@ final class ReadQueueTest implements Clock {
             }
           });
     }
-  }
-
-  @Override
-  public long getMonotonicNs() {
-    return nowNs;
-  }
-
-  @Override
-  public long getEpochMs() {
-    return 0;
   }
 }

@@ -2,8 +2,8 @@ package dev.pulsecache.runtime.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pulsecache.protocol.Clock;
 import dev.pulsecache.protocol.Manager;
+import dev.pulsecache.protocol.ManualClock;
 import dev.pulsecache.protocol.Status;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -23,26 +23,14 @@ class AdmissionControllerTest {
 
   private record Completion(AdmissionController.Permit permit, long dueNs) {}
 
+  private final ManualClock clock = new ManualClock(0);
   private final String first = "front.first";
   private final String second = "front.second";
   private final List<Completion> completions = new ArrayList<>();
   private final Map<String, Integer> refusalCounts = new HashMap<>();
   private Function<String, Behavior> downstream = _ -> new Behavior(2, NO_QUEUE);
-  private long nowNs;
   private int startCount;
-  private final AdmissionController admission =
-      new AdmissionController(
-          new Clock() {
-            @Override
-            public long getMonotonicNs() {
-              return nowNs;
-            }
-
-            @Override
-            public long getEpochMs() {
-              return 0;
-            }
-          });
+  private final AdmissionController admission = new AdmissionController(clock);
 
   @Test
   void ignoresLatencyWithoutQueueing() {
@@ -66,7 +54,7 @@ class AdmissionControllerTest {
   @Test
   void refusesNothingDuringAStallOfOneSecond() {
     offerLoad(1000);
-    downstream = _ -> new Behavior(2002 - nowNs / MILLISECOND_NS, 7);
+    downstream = _ -> new Behavior(2002 - clock.nowNs / MILLISECOND_NS, 7);
     offerLoad(1000);
     downstream = _ -> new Behavior(2, NO_QUEUE);
 
@@ -175,9 +163,10 @@ class AdmissionControllerTest {
 
   private void offerLoad(int durationMs) {
     for (int step = 0; step < durationMs; step++) {
-      nowNs += MILLISECOND_NS;
-      List<Completion> due = completions.stream().filter(next -> next.dueNs <= nowNs).toList();
-      completions.removeIf(next -> next.dueNs <= nowNs);
+      clock.nowNs += MILLISECOND_NS;
+      List<Completion> due =
+          completions.stream().filter(next -> next.dueNs <= clock.nowNs).toList();
+      completions.removeIf(next -> next.dueNs <= clock.nowNs);
       due.forEach(next -> next.permit.finishRequest(Status.OK));
       for (int index = 0; index < REQUESTS_PER_MILLISECOND; index++) {
         offerRequest(first);
@@ -185,8 +174,8 @@ class AdmissionControllerTest {
       for (int index = 0; index < REQUESTS_PER_MILLISECOND; index++) {
         offerRequest(second);
       }
-      if (nowNs % Manager.TICK_INTERVAL_NS == 0) {
-        admission.tick(nowNs);
+      if (clock.nowNs % Manager.TICK_INTERVAL_NS == 0) {
+        admission.tick(clock.nowNs);
       }
     }
   }
@@ -201,7 +190,8 @@ class AdmissionControllerTest {
             if (behavior.sourceId != NO_QUEUE) {
               permit.recordCongestion(behavior.sourceId);
             }
-            completions.add(new Completion(permit, nowNs + behavior.latencyMs * MILLISECOND_NS));
+            completions.add(
+                new Completion(permit, clock.nowNs + behavior.latencyMs * MILLISECOND_NS));
           }
 
           @Override
@@ -209,6 +199,6 @@ class AdmissionControllerTest {
             refusalCounts.merge(endpoint, 1, Integer::sum);
           }
         };
-    admission.admitRequest(request, endpoint, nowNs, 5000 * MILLISECOND_NS);
+    admission.admitRequest(request, endpoint, clock.nowNs, 5000 * MILLISECOND_NS);
   }
 }

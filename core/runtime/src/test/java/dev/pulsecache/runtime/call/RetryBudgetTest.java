@@ -2,21 +2,21 @@ package dev.pulsecache.runtime.call;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pulsecache.protocol.Clock;
+import dev.pulsecache.protocol.ManualClock;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-class RetryBudgetTest implements Clock {
-  private long nowNs;
-  private final RetryBudget budget = new RetryBudget(this);
+class RetryBudgetTest {
+  private final ManualClock clock = new ManualClock(0);
+  private final RetryBudget budget = new RetryBudget(clock);
 
   @Test
   void retriesLeaveAReserveForProbes() {
     assertThat(acquireAll(budget::tryAcquireRetry)).isEqualTo(500);
     assertThat(acquireAll(budget::tryAcquireProbe)).isEqualTo(300);
 
-    nowNs += 1_005_000_000;
+    clock.nowNs += 1_005_000_000;
     assertThat(acquireAll(budget::tryAcquireRetry)).isZero();
     assertThat(acquireAll(budget::tryAcquireProbe)).isEqualTo(100);
   }
@@ -34,15 +34,5 @@ class RetryBudgetTest implements Clock {
 
   private static long acquireAll(BooleanSupplier acquisition) {
     return IntStream.range(0, 10_000).filter(_ -> acquisition.getAsBoolean()).count();
-  }
-
-  @Override
-  public long getMonotonicNs() {
-    return nowNs;
-  }
-
-  @Override
-  public long getEpochMs() {
-    return 0;
   }
 }

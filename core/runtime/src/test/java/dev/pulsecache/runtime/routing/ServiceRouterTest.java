@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pulsecache.config.Address;
 import dev.pulsecache.protocol.CacheManager;
-import dev.pulsecache.protocol.Clock;
 import dev.pulsecache.protocol.LeaseSettings;
+import dev.pulsecache.protocol.ManualClock;
 import dev.pulsecache.protocol.MemoryLimits;
 import dev.pulsecache.protocol.RequestKind;
 import dev.pulsecache.protocol.Status;
@@ -36,19 +36,8 @@ class ServiceRouterTest {
   private static final int KEY_COUNT = 4_000;
 
   @AutoClose private final IoLoop loop = new EpollLoop("unused");
-  private long nowNs;
-  private final Clock clock =
-      new Clock() {
-        @Override
-        public long getMonotonicNs() {
-          return nowNs;
-        }
 
-        @Override
-        public long getEpochMs() {
-          return 0;
-        }
-      };
+  private final ManualClock clock = new ManualClock(0);
   private final Caller caller =
       new Caller(
           ChannelFactory.LOOPBACK.createTransport(loop, "test", "caller", LinkSettings.DEFAULT),
@@ -86,9 +75,9 @@ class ServiceRouterTest {
 
     router.setPeers(createPeers(4), 8);
     assertThat(getOwners(router)).isEqualTo(before);
-    nowNs += 2_500_000_000L;
+    clock.nowNs += 2_500_000_000L;
     int earlyCount = Collections.frequency(getOwners(router), "leaf-3");
-    nowNs += 7_500_000_000L;
+    clock.nowNs += 7_500_000_000L;
     int finalCount = Collections.frequency(getOwners(router), "leaf-3");
 
     assertThat(finalCount).isBetween(KEY_COUNT / 5, KEY_COUNT / 3);
@@ -111,14 +100,14 @@ class ServiceRouterTest {
     assertThat(Collections.frequency(moved, "leaf-0")).isBetween(ownedCount / 20, ownedCount / 5);
     assertThat(getOwners(router)).isEqualTo(moved);
 
-    nowNs += 10_000_000_000L;
+    clock.nowNs += 10_000_000_000L;
     assertThat(getOwners(router)).isEqualTo(owners);
   }
 
   private void recordSlowCalls(Peer peer, int durationMs) {
     for (int step = 0; step < durationMs; step++) {
-      nowNs += 1_000_000;
-      peer.getKeyShare().recordCall(true, nowNs);
+      clock.nowNs += 1_000_000;
+      peer.getKeyShare().recordCall(true, clock.nowNs);
     }
   }
 
