@@ -6,7 +6,8 @@ import dev.pulsecache.protocol.Manager;
 /**
  * Detects overload from queueing time. As in CoDel, the signal is the standing delay: the least
  * delay over an interval, which bursts, collector pauses and handlers that wait do not raise. The
- * event loop's delay is the lateness of its tick. Event loop only.
+ * event loop's delay is the lateness of its tick. A loop that is timely only between frequent
+ * pauses has no standing delay, so the sum of its delays counts too. Event loop only.
  */
 public final class QueueDelayMonitor {
   private static final long INTERVAL_NS = 60_000_000;
@@ -15,6 +16,11 @@ public final class QueueDelayMonitor {
 
   private static final long CONGESTION_DELAY_NS = 20_000_000;
   private static final long OVERLOAD_DELAY_NS = 100_000_000;
+
+  // Loop delays fill a leaky bucket, which drains at a third of real time.
+  private static final int BUCKET_DRAIN_DIVISOR = 3;
+  private static final long QUEUEING_BUCKET_NS = 100_000_000;
+  private static final long MAX_BUCKET_NS = 150_000_000;
 
   /** Requests that start this soon after congestion began may be its only cause. */
   private static final long GRACE_PERIOD_NS = 500_000_000;
@@ -28,6 +34,7 @@ public final class QueueDelayMonitor {
   private int sampleCount;
   private long minDelayNs = Long.MAX_VALUE;
   private long standingDelayNs;
+  private long bucketNs;
   private long congestionStartNs;
   private long congestionEndNs = Long.MIN_VALUE;
 
@@ -40,7 +47,7 @@ public final class QueueDelayMonitor {
 
   /** Returns whether requests are to be reported to their entry services. */
   public boolean isQueueing() {
-    return standingDelayNs > QUEUEING_DELAY_NS;
+    return standingDelayNs > QUEUEING_DELAY_NS || bucketNs > QUEUEING_BUCKET_NS;
   }
 
   public boolean isCongested() {
@@ -72,6 +79,10 @@ public final class QueueDelayMonitor {
    */
   public void tick(long nowNs, long otherDelayNs) {
     long delayNs = Math.max(nowNs - lastTickNs - Manager.TICK_INTERVAL_NS, otherDelayNs);
+    // The cap keeps one long pause from filling the bucket.
+    long elapsedNs = Math.min(nowNs - lastTickNs, QUEUEING_BUCKET_NS);
+    long netDelayNs = elapsedNs - Manager.TICK_INTERVAL_NS - elapsedNs / BUCKET_DRAIN_DIVISOR;
+    bucketNs = Math.clamp(bucketNs + netDelayNs, 0, MAX_BUCKET_NS);
     // One iteration of an overloaded loop can outlast the recovery period.
     boolean wasCongested = lastTickNs < congestionEndNs;
     lastTickNs = nowNs;

@@ -3,7 +3,6 @@ package dev.pulsecache.runtime.handler;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pulsecache.protocol.Clock;
 import dev.pulsecache.protocol.Outcome;
-import dev.pulsecache.runtime.admission.CongestionSource;
 import dev.pulsecache.runtime.admission.QueueDelayMonitor;
 import dev.pulsecache.runtime.call.Failures;
 import java.util.Collection;
@@ -49,16 +48,13 @@ public final class Admission {
     return standingDelayNs;
   }
 
-  /** Reports any congestion that {@code request} meets here, and returns its refusal or null. */
-  @Nullable Outcome checkRequest(IncomingRequest request) {
+  /** Returns why {@code request} may not run here, or null. */
+  @Nullable Outcome findRefusal(IncomingRequest request) {
     QueueDelayMonitor queueDelay = request.endpoint.queueDelay;
-    if (queueDelay.isQueueing()) {
-      request.reportCongestion(CongestionSource.QUEUE);
-      if (queueDelay.isOverloaded()
-          && request.endpoint.runningHandlerCount >= MIN_SHEDDING_HANDLER_COUNT
-          && queueDelay.isSheddable(request.frame)) {
-        return Failures.SHED;
-      }
+    if (queueDelay.isOverloaded()
+        && request.endpoint.runningHandlerCount >= MIN_SHEDDING_HANDLER_COUNT
+        && queueDelay.isSheddable(request.frame)) {
+      return Failures.SHED;
     }
     return runningHandlers.findRefusal(request);
   }

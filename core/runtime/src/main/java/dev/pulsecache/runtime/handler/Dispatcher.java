@@ -165,23 +165,19 @@ public final class Dispatcher {
     }
     long nowNs = clock.getMonotonicNs();
     TraceSpan span = TraceSpan.startRequest(endpoint.getName(), frame.traceContext());
-    Integer congestionSourceId = findCongestionSource(endpoint, nowNs);
     Outcome hit = mayUseCache(frame) ? findResult(endpoint, frame.key()) : null;
     if (hit != null) {
       endpoint.counters.recordHit(hit);
       if (span != null) {
         span.endWithHit();
       }
+      Integer congestionSourceId = findCongestionSource(endpoint, true, nowNs);
       if (congestionSourceId != null) {
         link.sendCongestionNotice(frame, congestionSourceId);
       }
       link.sendResponse(frame, hit);
     } else {
-      var request = new PeerRequest(endpoint, frame, nowNs, link, span);
-      if (congestionSourceId != null) {
-        request.reportCongestion(congestionSourceId);
-      }
-      submit(request);
+      submit(new PeerRequest(endpoint, frame, nowNs, link, span));
     }
   }
 
@@ -189,12 +185,13 @@ public final class Dispatcher {
    * Slow links are reported only to other instances. At an entry service they may just mean that
    * its own host is slow, and refusing requests would cost that host nearly as many packets.
    */
-  private @Nullable Integer findCongestionSource(HostedEndpoint endpoint, long nowNs) {
+  private @Nullable Integer findCongestionSource(
+      HostedEndpoint endpoint, boolean isPeerRequest, long nowNs) {
     if (endpoint.queueDelay.isQueueing()) {
       return CongestionSource.QUEUE;
     }
     TransitMonitor transit = caller.getTransitMonitor();
-    return transit.isCongested(nowNs) ? transit.getCongestionSource() : null;
+    return isPeerRequest && transit.isCongested(nowNs) ? transit.getCongestionSource() : null;
   }
 
   private static boolean mayUseCache(Frame.Request frame) {
@@ -202,7 +199,12 @@ public final class Dispatcher {
   }
 
   void submit(IncomingRequest request) {
-    Outcome refusal = admission.checkRequest(request);
+    Integer congestionSourceId =
+        findCongestionSource(request.endpoint, request instanceof PeerRequest, request.arrivalNs);
+    if (congestionSourceId != null) {
+      request.reportCongestion(congestionSourceId);
+    }
+    Outcome refusal = admission.findRefusal(request);
     if (refusal != null) {
       request.complete(refusal);
       return;
