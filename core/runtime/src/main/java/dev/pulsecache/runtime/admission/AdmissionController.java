@@ -159,7 +159,7 @@ public final class AdmissionController {
     permits.removeIf(permit -> !permit.hasSlot || permit.expireSlot(nowNs));
     if (nowNs >= intervalEndNs) {
       intervalEndNs = nowNs + ConcurrencyLimit.INTERVAL_NS;
-      limit.finishInterval(slotCount);
+      limit.finishInterval(slotCount, delayThreshold.pollEligibleCount(nowNs));
       delayThreshold.finishInterval();
       updatePriorities();
     }
@@ -217,6 +217,7 @@ public final class AdmissionController {
       this.endpoint = endpoint;
       this.startNs = nowNs;
       endpoint.recordStart();
+      delayThreshold.recordStart(nowNs);
       limit.recordSlotCount(++slotCount);
       this.startConcurrency = Math.min(slotCount, limit.getValue());
       permits.add(this);
@@ -268,7 +269,10 @@ public final class AdmissionController {
     private void releaseSlot(long nowNs, boolean isFinished) {
       if (hasSlot) {
         hasSlot = false;
-        if (!isDelayed) {
+        if (!isDelayed && isFinished && nowNs < overloadEndNs) {
+          limit.recordOverloadRequest(
+              delayThreshold.isExceeded(nowNs - startNs - endpoint.getCostNs()));
+        } else if (!isDelayed) {
           limit.recordTimelyRequest(slotCount + getWaitingCount(), isFinished);
         }
         slotCount--;

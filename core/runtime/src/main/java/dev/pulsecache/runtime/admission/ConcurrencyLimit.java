@@ -30,6 +30,11 @@ final class ConcurrencyLimit {
   /** A host is the only slow one if its delays outnumber all others by this many. */
   private static final int MIN_SLOW_HOST_VOTE_COUNT = 8;
 
+  /**
+   * In sustained overload, each reported delay also explains this many slow, unreported requests.
+   */
+  private static final int UNREPORTED_DELAYS_PER_REPORT = 7;
+
   private double minLimit = 1;
   private double limit = IDLE_LIMIT;
 
@@ -43,6 +48,7 @@ final class ConcurrencyLimit {
   // The current interval.
   private int peakSlotCount;
   private int timelyCount;
+  private int slowUnreportedCount;
   private int delayedCount;
   private double delayedConcurrencySum;
 
@@ -68,6 +74,12 @@ final class ConcurrencyLimit {
     if (streak == MAX_RISE_STREAK && demandCount > limit && 4 * delayedCount < timelyCount) {
       limit += isFinished ? 1 : SLOW_REQUEST_INCREASE;
     }
+  }
+
+  /** Records a request that finishes in sustained overload without a reported delay. */
+  void recordOverloadRequest(boolean isSlow) {
+    timelyCount++;
+    slowUnreportedCount += isSlow ? 1 : 0;
   }
 
   /**
@@ -96,12 +108,19 @@ final class ConcurrencyLimit {
     return !isOnlySlowHost;
   }
 
-  /** Adapts the limit. Call it every {@link #INTERVAL_NS}. */
-  void finishInterval(int slotCount) {
+  /**
+   * Adapts the limit. Call it every {@link #INTERVAL_NS}.
+   *
+   * @param eligibleCount the requests that could have become delayed in this interval. While none
+   *     is admitted, only slow ones are left, and their share of the samples means nothing.
+   */
+  void finishInterval(int slotCount, int eligibleCount) {
     double maxLimit = Math.max(IDLE_LIMIT, Math.max(1.25 * peakSlotCount, 0.9 * limit));
-    int sampleCount = timelyCount + delayedCount;
-    if (sampleCount > 0) {
-      double delayedShare = (double) delayedCount / sampleCount;
+    if (timelyCount + delayedCount > 0) {
+      int sampleCount = Math.max(eligibleCount, timelyCount + delayedCount);
+      int unreportedCount =
+          Math.min(slowUnreportedCount, UNREPORTED_DELAYS_PER_REPORT * delayedCount);
+      double delayedShare = (double) (delayedCount + unreportedCount) / sampleCount;
       // Without the standard error, chance alone would keep a low limit low.
       if (delayedShare > TARGET_DELAYED_SHARE + 0.5 / Math.sqrt(sampleCount)) {
         double excess = (delayedShare - TARGET_DELAYED_SHARE) / (1 - TARGET_DELAYED_SHARE);
@@ -112,6 +131,11 @@ final class ConcurrencyLimit {
       } else if (delayedShare <= TARGET_DELAYED_SHARE) {
         double headroom = 1 - delayedShare / TARGET_DELAYED_SHARE;
         streak = headroom > 0.5 ? Math.clamp(streak + 1, 1, MAX_RISE_STREAK) : Math.max(1, streak);
+        // Slow requests that no report explains may have slow handlers, so they only limit the
+        // step.
+        if (slowUnreportedCount > TARGET_DELAYED_SHARE * sampleCount) {
+          streak = 1;
+        }
         limit = limit * Math.pow(2, headroom * streak / MAX_RISE_STREAK) + ADDITIVE_INCREASE;
       }
     }

@@ -1,5 +1,7 @@
 package dev.pulsecache.runtime.admission;
 
+import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
+
 /**
  * The age from which a request that has met a queue counts as delayed: a multiple of the usual
  * median latency. On a slow network nearly every request is older than a fixed threshold, and short
@@ -13,6 +15,7 @@ final class DelayThreshold {
   /** The step per interval, which doubles the threshold in seven seconds. */
   private static final double STEP_FACTOR = 1.01;
 
+  private final LongArrayFIFOQueue startTimesNs = new LongArrayFIFOQueue();
   private double thresholdNs = MIN_NS;
 
   // The current interval. Only unreported requests raise the threshold, so it follows no queue.
@@ -22,6 +25,20 @@ final class DelayThreshold {
 
   boolean isExceeded(long ageNs) {
     return (double) ageNs >= thresholdNs;
+  }
+
+  void recordStart(long nowNs) {
+    startTimesNs.enqueue(nowNs);
+  }
+
+  /** Returns how many requests, finished or not, have passed the threshold since the last call. */
+  int pollEligibleCount(long nowNs) {
+    int eligibleCount = 0;
+    while (!startTimesNs.isEmpty() && isExceeded(nowNs - startTimesNs.firstLong())) {
+      startTimesNs.dequeueLong();
+      eligibleCount++;
+    }
+    return eligibleCount;
   }
 
   void recordLatency(long latencyNs, boolean wasReported) {

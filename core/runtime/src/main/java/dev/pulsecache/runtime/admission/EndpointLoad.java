@@ -23,6 +23,10 @@ final class EndpointLoad {
     costNs = costNs == 0 ? (double) latencyNs : Math.min(costNs, (double) latencyNs);
   }
 
+  long getCostNs() {
+    return (long) costNs;
+  }
+
   double getWorkNs() {
     return requestCount * costNs;
   }
