@@ -3,8 +3,10 @@ package dev.pulsecache.protocol;
 import static dev.pulsecache.protocol.RecordTable.NONE;
 import static java.util.Objects.requireNonNull;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +18,6 @@ import org.jspecify.annotations.Nullable;
 final class KeyReclaimer {
   private static final int MAX_BATCH_KEY_COUNT = 512;
   private static final int MAX_BATCH_BYTES = 256 << 10;
-  private static final int MAX_BATCHES_PER_SLICE = 4;
   private static final int MAX_PENDING_BATCH_COUNT = 32;
 
   private final CacheManager manager;
@@ -28,8 +29,11 @@ final class KeyReclaimer {
 
   // The attempt on one successor.
   private @Nullable HolderLink successor;
-  private long[] grantIds = {};
-  private int nextIndex;
+
+  /** In the order of their slots, records and handles are read almost sequentially. */
+  private final BitSet entries = new BitSet();
+
+  private int nextEntry = NONE;
   private int pendingBatchCount;
 
   /** Whether granted keys could not move, so that another attempt must follow. */
@@ -49,70 +53,62 @@ final class KeyReclaimer {
     return isDone || link.entriesByGrantId.isEmpty();
   }
 
-  /** Returns whether the next slice can send more. */
-  boolean advance() {
+  void advance() {
     if (isDone || !link.isClosed || manager.isClearing()) {
-      return false;
+      return;
     }
     if (successor == null || successor.isClosed || (isIncomplete && pendingBatchCount == 0)) {
       successor = link.group.findSuccessor(link);
       if (successor == null) {
-        return false;
+        return;
       }
-      grantIds = link.entriesByGrantId.keySet().toLongArray();
+      entries.clear();
+      link.entriesByGrantId.values().forEach((int entry) -> entries.set(entry));
       successor.entriesByGrantId.ensureCapacity(
-          successor.entriesByGrantId.size() + grantIds.length);
-      nextIndex = 0;
+          successor.entriesByGrantId.size() + link.entriesByGrantId.size());
+      nextEntry = entries.nextSetBit(0);
       pendingBatchCount = 0;
       isIncomplete = false;
       resentIds.clear();
     }
-    for (int count = 0; count < MAX_BATCHES_PER_SLICE && canSendBatch(); count++) {
+    while (nextEntry != NONE && pendingBatchCount < MAX_PENDING_BATCH_COUNT) {
       sendBatch(successor);
     }
     if (pendingBatchCount == 0) {
       isDone = true;
       resender.setEntries(resentIds.toLongArray(), manager.settings.linkTimeoutNs() / 2);
     }
-    return canSendBatch();
-  }
-
-  private boolean canSendBatch() {
-    return nextIndex < grantIds.length && pendingBatchCount < MAX_PENDING_BATCH_COUNT;
   }
 
   private void sendBatch(HolderLink target) {
-    var oldIds = new LongArrayList();
-    List<CallKey> calls = new ArrayList<>();
+    var batch = new IntArrayList(MAX_BATCH_KEY_COUNT);
+    List<CallKey> calls = new ArrayList<>(MAX_BATCH_KEY_COUNT);
     for (int byteCount = 0;
-        nextIndex < grantIds.length
-            && calls.size() < MAX_BATCH_KEY_COUNT
-            && byteCount < MAX_BATCH_BYTES;
-        nextIndex++) {
-      int entry = findReclaimableEntry(grantIds[nextIndex]);
-      if (entry != NONE) {
-        oldIds.add(grantIds[nextIndex]);
-        calls.add(holder.entries.getHandle(entry).key);
+        nextEntry != NONE && calls.size() < MAX_BATCH_KEY_COUNT && byteCount < MAX_BATCH_BYTES;
+        nextEntry = entries.nextSetBit(nextEntry + 1)) {
+      if (isReclaimable(nextEntry)) {
+        batch.add(nextEntry);
+        calls.add(holder.entries.getHandle(nextEntry).key);
         byteCount += calls.getLast().getArgument().length;
       }
     }
     pendingBatchCount++;
     target.sendReclaim(
         new Frame.Reclaim(requireNonNull(link.lease.getPosition()), calls),
-        newIds -> handleAnswer(target, oldIds, newIds));
+        newIds -> handleAnswer(target, batch, newIds));
   }
 
   /**
-   * A kept entry qualifies, because its dependents hold for every value that it was probed with.
+   * A kept entry qualifies, because its dependents hold for every value that it was probed with. A
+   * closed link gets no new entries, so a slot that has been reused belongs to another link.
    */
-  private int findReclaimableEntry(long grantId) {
-    int entry = link.entriesByGrantId.get(grantId);
-    return entry != NONE && holder.isIntact(entry) ? entry : NONE;
+  private boolean isReclaimable(int entry) {
+    return link.equals(holder.getLink(entry)) && holder.isIntact(entry);
   }
 
-  private void handleAnswer(HolderLink target, LongArrayList oldIds, long[] newIds) {
-    if (newIds.length != oldIds.size()) {
-      target.close("RECLAIMED has %d ids, expected %d".formatted(newIds.length, oldIds.size()));
+  private void handleAnswer(HolderLink target, IntArrayList batch, long[] newIds) {
+    if (newIds.length != batch.size()) {
+      target.close("RECLAIMED has %d ids, expected %d".formatted(newIds.length, batch.size()));
       return;
     }
     pendingBatchCount--;
@@ -121,13 +117,15 @@ final class KeyReclaimer {
     isIncomplete |= !canMove;
     var lostIds = new LongArrayList();
     for (int index = 0; index < newIds.length; index++) {
-      long oldId = oldIds.getLong(index);
-      int entry = findReclaimableEntry(oldId);
-      if (newIds[index] == Frame.Reclaimed.RESEND) {
-        resentIds.add(oldId);
-      } else if (newIds[index] == Frame.Reclaimed.REFUSED) {
-        lostIds.add(oldId);
-      } else if (canMove && entry != NONE) {
+      int entry = batch.getInt(index);
+      boolean isGranted =
+          newIds[index] != Frame.Reclaimed.RESEND && newIds[index] != Frame.Reclaimed.REFUSED;
+      if (!isGranted) {
+        if (isReclaimable(entry)) {
+          (newIds[index] == Frame.Reclaimed.RESEND ? resentIds : lostIds)
+              .add(holder.getGrantId(entry));
+        }
+      } else if (canMove && isReclaimable(entry)) {
         holder.moveEntry(entry, target, newIds[index]);
       } else {
         target.enqueueRelease(newIds[index]);

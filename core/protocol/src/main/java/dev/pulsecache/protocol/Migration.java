@@ -74,8 +74,10 @@ final class Migration {
     if (!isStarted || isStopped) {
       return false;
     }
-    boolean hasMoreWork = reclaimer != null && reclaimer.advance();
-    hasMoreWork |= resender.advance();
+    if (reclaimer != null) {
+      reclaimer.advance();
+    }
+    boolean hasMoreWork = resender.advance();
     long elapsedNs = manager.clock.getMonotonicNs() - startNs;
     if (isSecondRoundPending
         && (resender.isDone() || link.isClosed || elapsedNs >= FIRST_ROUND_TIMEOUT_NS)) {

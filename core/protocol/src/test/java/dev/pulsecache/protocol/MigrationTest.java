@@ -231,6 +231,21 @@ class MigrationTest {
   }
 
   @Test
+  void entryThatReusesTheSlotOfAReclaimedRowKeepsItsOwnGrant() {
+    saveRowAtOldLeader();
+    oldLink.installEntry("second row", GUARD_ID, 0, "");
+    connectToNewLeader(2000);
+    manager.clear(createKey("row")::equals, () -> {});
+    runUntilIdle();
+    newLink.installEntry("other", OLD_ID, 0, "");
+    answerReclaim(NEW_ID, GUARD_ID);
+
+    invalidate(newLink, OLD_ID);
+
+    assertThat(manager.findEntry(createKey("other"))).isNull();
+  }
+
+  @Test
   void rowIsNotReclaimedUnderAShorterLease() {
     saveRowAtOldLeader();
     // Another link holds back the lease limits, so that the shorter lease passes R6.
@@ -279,8 +294,8 @@ class MigrationTest {
     assertThat(oldLink.output.closeReason).contains("later term");
   }
 
-  private void answerReclaim(long grantId) {
-    newLink.link.receive(new Frame.Reclaimed(new long[] {grantId}));
+  private void answerReclaim(long... grantIds) {
+    newLink.link.receive(new Frame.Reclaimed(grantIds));
     runUntilIdle();
   }
 
