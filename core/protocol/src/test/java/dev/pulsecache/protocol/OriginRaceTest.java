@@ -16,7 +16,6 @@ class OriginRaceTest {
   private static final CallKey KEY = TestChain.createKey("row");
   private static final List<byte[]> STORE_KEYS = List.of(KEY.getArgument());
 
-  private static final CallKey SCAN = TestChain.createKey("scan");
   private static final long[] OLD_LINK_IDS = {7, 8};
 
   private final ManualClock clock = new ManualClock();
