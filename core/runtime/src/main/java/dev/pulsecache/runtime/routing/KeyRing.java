@@ -21,10 +21,10 @@ import java.util.stream.Stream;
  * about 1/n of the keys. Immutable. See journal/key-ranges.md.
  *
  * <p>Instances named {@code NAME-0}, {@code NAME-1} and so on are added in that order, and each
- * takes part of the two largest shares. Every service splits the ring in the same way, so an
- * instance that passes its routing key on calls only the few whose ranges overlap its own. Other
- * names, such as addresses, have no order that survives a change. Each of those owns the keys
- * nearest to its {@link #TOKEN_COUNT} hashes, which is less even and needs more links.
+ * takes part of the largest shares. Every service splits the ring in the same way, so an instance
+ * that passes its routing key on calls only the few whose ranges overlap its own. Other names, such
+ * as addresses, have no order that survives a change. Each of those owns the keys nearest to its
+ * {@link #TOKEN_COUNT} hashes, which is less even and needs more links.
  */
 public final class KeyRing {
   static final int NO_INSTANCE = -1;
@@ -38,7 +38,14 @@ public final class KeyRing {
   private static final int POSITION_BITS = 60;
   private static final long RING_SIZE = 1L << POSITION_BITS;
   private static final int TOKEN_COUNT = 16;
-  private static final int SPLIT_SHARE_COUNT = 2;
+  private static final int MIN_SOURCE_COUNT = 2;
+
+  /**
+   * Divided by an ordinal, the shares from which it takes. A small service, whose busiest instance
+   * limits it, gets even shares; a large one gets few overlaps.
+   */
+  private static final int SOURCE_COUNT_DIVIDEND = 128;
+
   private static final Pattern ORDINAL = Pattern.compile(".*-(\\d{1,6})");
 
   /** By instance index: its ordinal or the hash of its name, which no other instance affects. */
@@ -78,8 +85,9 @@ public final class KeyRing {
     shares.add(new Share(0, List.of(new Range(0, RING_SIZE, new int[0]))));
     long maxOrdinal = LongStream.of(ordinals).max().orElse(0);
     for (int ordinal = 1; ordinal <= maxOrdinal; ordinal++) {
+      int sourceCount = Math.max(MIN_SOURCE_COUNT, SOURCE_COUNT_DIVIDEND / ordinal);
       List<Share> sources =
-          Stream.generate(shares::remove).limit(Math.min(SPLIT_SHARE_COUNT, ordinal)).toList();
+          Stream.generate(shares::remove).limit(Math.min(sourceCount, ordinal)).toList();
       long equalSize =
           sources.stream().mapToLong(source -> source.size).sum() / (sources.size() + 1);
       List<Range> movedRanges = new ArrayList<>();

@@ -95,6 +95,16 @@ class KeyRingTest {
   }
 
   @Test
+  void sharesOfASmallServiceAreAlmostEqual() {
+    for (int count = 2; count <= 16; count++) {
+      Map<String, Long> keyCounts =
+          listOwners(createNames("leaf-%d", count)).stream()
+              .collect(Collectors.groupingBy(name -> name, Collectors.counting()));
+      assertThat(Collections.max(keyCounts.values())).isLessThan((long) (1.1 * KEY_COUNT / count));
+    }
+  }
+
+  @Test
   void severalInstancesShareTheKeysOfAnUnusableOne() {
     List<String> names = createNames("leaf-%d", 10);
     List<String> owners = listOwners(names);
