@@ -1,6 +1,7 @@
 package dev.pulsecache.bench.placement;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.function.Predicate.not;
 
 import dev.pulsecache.bench.placement.HostAssignment.Host;
 import dev.pulsecache.bench.placement.HostAssignment.Member;
@@ -17,9 +18,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Assigns processes to hosts so that their expected loads are low and about equal. The replicas of
@@ -37,6 +40,9 @@ public final class Placement {
 
   /** A link with less of either end's load does not attract that end. This bounds the time. */
   private static final double MIN_LINK_LOAD_SHARE = 0.01;
+
+  private static final double MIN_DEDICATED_LOAD_SHARE = 0.8;
+  private static final int HOSTS_PER_DEDICATED_HOST = 4;
 
   private final int firstPort;
   private final LoadEstimate estimate;
@@ -57,22 +63,22 @@ public final class Placement {
       List<String> storeHosts,
       Path dataDirectory) {
     serviceHosts.forEach(name -> getHost(name).shareCount++);
-    List<Host> hosts = serviceHosts.stream().map(this::getHost).distinct().toList();
-    createMembers(config, hosts.size());
-    placeReplicas(
-        config.store().shardCount(), storeHosts.stream().distinct().toList(), dataDirectory);
+    createMembers(config, hostsByName.size());
     List<Member> instances =
-        members.values().stream().filter(member -> member.host == null).toList();
-    for (int index = 0; index < instances.size(); index++) {
-      Member instance = instances.get(index);
-      // The last hosts have the fewest replicas.
-      Host host =
-          instance.isMovable()
-              ? hosts.get(index % hosts.size())
-              : getHost(serviceHosts.reversed().get(instance.id.index() % serviceHosts.size()));
-      host.addMember(instance);
-    }
-    new HostAssignment(hosts, instances.stream().filter(Member::isMovable).toList()).minimizeCost();
+        members.values().stream().filter(member -> member.id.isInstance()).toList();
+    Set<String> dedicatedHosts =
+        dedicateHosts(instances, serviceHosts, config.store().shardCount());
+    boolean areHostsShared = storeHosts.equals(serviceHosts);
+    placeReplicas(
+        config.store().shardCount(),
+        storeHosts.stream()
+            .filter(host -> !areHostsShared || !dedicatedHosts.contains(host))
+            .distinct()
+            .toList(),
+        dataDirectory);
+    placeInstances(
+        instances.stream().filter(member -> member.host == null).toList(),
+        serviceHosts.stream().filter(not(dedicatedHosts::contains)).toList());
     for (Member instance : instances) {
       String host = requireNonNull(instance.host).name;
       ServiceConfig service = requireNonNull(config.services().get(instance.id.role()));
@@ -95,6 +101,43 @@ public final class Placement {
             .mapToDouble(Host::getRelativeLoad)
             .summaryStatistics();
     return loads.getMax() / loads.getAverage();
+  }
+
+  /** Gives a host of its own to each instance that nearly fills one. Returns those hosts. */
+  private Set<String> dedicateHosts(
+      List<Member> instances, List<String> serviceHosts, int shardCount) {
+    double meanHostLoad =
+        members.values().stream().mapToDouble(member -> member.load).sum() / serviceHosts.size();
+    List<String> candidates = serviceHosts.reversed().stream().distinct().toList();
+    int maxCount =
+        Math.min(candidates.size() / HOSTS_PER_DEDICATED_HOST, candidates.size() - shardCount);
+    Set<String> dedicatedHosts = new HashSet<>();
+    for (Member instance : instances) {
+      if (instance.isMovable()
+          && instance.load > MIN_DEDICATED_LOAD_SHARE * meanHostLoad
+          && dedicatedHosts.size() < maxCount) {
+        String host = candidates.get(dedicatedHosts.size());
+        getHost(host).addMember(instance);
+        dedicatedHosts.add(host);
+      }
+    }
+    return dedicatedHosts;
+  }
+
+  private void placeInstances(List<Member> instances, List<String> hostNames) {
+    List<Host> hosts = hostNames.stream().map(this::getHost).distinct().toList();
+    List<Member> movableInstances = new ArrayList<>();
+    for (Member instance : instances) {
+      if (instance.isMovable()) {
+        hosts.get(movableInstances.size() % hosts.size()).addMember(instance);
+        movableInstances.add(instance);
+      } else {
+        // The last hosts have the fewest replicas.
+        getHost(hostNames.reversed().get(instance.id.index() % hostNames.size()))
+            .addMember(instance);
+      }
+    }
+    new HostAssignment(hosts, movableInstances).minimizeCost();
   }
 
   private void createMembers(ClusterConfig config, int hostCount) {

@@ -68,6 +68,21 @@ class PlacementTest {
   }
 
   @Test
+  void dedicatesAHostToAnInstanceThatFillsOne() {
+    rates.put(new Flow.HandlerTime(new ProcessId("auth", 0)), 1.0);
+
+    assertThat(
+            placeProcesses(
+                "{services: {web: {instances: 4, entry: true}, auth: {}}, store: {shards: 2}}",
+                "a",
+                "b",
+                "c",
+                "d"))
+        .hasSize(4)
+        .contains(Set.of("auth-0"));
+  }
+
+  @Test
   void givesTwoSharesToAHostThatIsListedTwice() {
     assertThat(
             placeProcesses(
