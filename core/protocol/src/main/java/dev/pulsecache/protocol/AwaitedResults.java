@@ -67,6 +67,7 @@ final class AwaitedResults {
         grant != NONE;
         grant = grantor.grantsByResult.getNext(grant)) {
       grantor.grants.transitionTo(grant, GrantState.PROBED);
+      grantor.getLink(grant).monitor.watchGrant(grantor.grants.getId(grant));
       grantor
           .getLink(grant)
           .send(new Frame.Probe(grantor.grants.getId(grant), status, body, revocation));
@@ -74,6 +75,7 @@ final class AwaitedResults {
   }
 
   void handleKeep(GrantorLink link, long grantId) {
+    link.monitor.handleKeep(grantId);
     int grant = grantor.grants.find(grantId, link.id);
     // The grants of a revoking result are no longer PROBED, so it ignores KEEP.
     if (grant != NONE && grantor.grants.getState(grant) == GrantState.PROBED) {

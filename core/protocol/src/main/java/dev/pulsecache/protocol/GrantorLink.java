@@ -191,7 +191,7 @@ public final class GrantorLink extends ProtocolLink {
   }
 
   void enqueueInvalidation(long grantId, Revocation revocation) {
-    monitor.recordInvalidation(grantId);
+    monitor.watchGrant(grantId);
     if (!isClosed) {
       pendingRevocations.add(revocation);
     }

@@ -87,10 +87,17 @@ final class HolderMonitor {
     return isPingOutstanding && nowNs - pingSentNs > pingIntervalNs;
   }
 
-  void recordInvalidation(long grantId) {
+  /** Times the answer to an invalidation or a probe, unless another is being timed. */
+  void watchGrant(long grantId) {
     if (watchedGrantId == NO_GRANT) {
       watchedGrantId = grantId;
       watchStartNs = link.manager.clock.getMonotonicNs();
+    }
+  }
+
+  void handleKeep(long grantId) {
+    if (grantId == watchedGrantId) {
+      watchedGrantId = NO_GRANT;
     }
   }
 
