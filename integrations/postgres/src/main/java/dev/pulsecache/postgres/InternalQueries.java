@@ -98,9 +98,25 @@ final class InternalQueries {
   /** Runs queries that are separated by semicolons in one round trip, with one reader each. */
   void execute(String sql, List<Parameter> parameters, List<RowReader> readers)
       throws SQLException, UncacheableException {
+    executeQueries(sql, parameters, readers, /* hasSavepoint= */ !isAutoCommit);
+  }
+
+  /**
+   * Like {@link #execute}, for a query that changes no setting and whose locks may stay. As the
+   * first of its transaction it needs no savepoint, since a rollback then loses nothing.
+   */
+  void executeKeyQuery(String sql, List<Parameter> parameters, RowReader reader)
+      throws SQLException, UncacheableException {
+    boolean isOpen = PostgresDriver.getTransactionState(connection) != TransactionState.IDLE;
+    executeQueries(sql, parameters, List.of(reader), /* hasSavepoint= */ isOpen);
+  }
+
+  private void executeQueries(
+      String sql, List<Parameter> parameters, List<RowReader> readers, boolean hasSavepoint)
+      throws SQLException, UncacheableException {
     try (PreparedStatement statement =
-        prepareStatement(isAutoCommit ? sql : addSavepoint(sql), parameters)) {
-      boolean hasRows = executeStatement(statement);
+        prepareStatement(hasSavepoint ? addSavepoint(sql) : sql, parameters)) {
+      boolean hasRows = executeStatement(statement, hasSavepoint);
       checkSession(statement);
       for (RowReader reader : readers) {
         for (ResultSet rows = skipToRows(statement, hasRows); rows.next(); ) {
@@ -125,7 +141,7 @@ final class InternalQueries {
     // With preferQueryMode=simple, each statement would be a transaction by itself.
     String script = isAutoCommit ? "BEGIN;" + sql + ";ROLLBACK" : addSavepoint(sql);
     try (PreparedStatement statement = prepareStatement(script, parameters)) {
-      executeStatement(statement);
+      executeStatement(statement, /* hasSavepoint= */ !isAutoCommit);
       checkSession(statement);
       List<String> details = new ArrayList<>();
       for (SQLWarning warning = statement.getWarnings();
@@ -161,12 +177,13 @@ final class InternalQueries {
   }
 
   @CanIgnoreReturnValue
-  private boolean executeStatement(PreparedStatement statement) throws SQLException {
+  private boolean executeStatement(PreparedStatement statement, boolean hasSavepoint)
+      throws SQLException {
     try {
       return statement.execute();
     } catch (SQLException e) {
       if (PostgresDriver.getTransactionState(connection) == TransactionState.FAILED) {
-        Connections.executeSql(connection, isAutoCommit ? "ROLLBACK" : ROLLBACK);
+        Connections.executeSql(connection, hasSavepoint ? ROLLBACK : "ROLLBACK");
       }
       throw e;
     }

@@ -200,10 +200,8 @@ final class QueryTracker {
       if (!hashParameters(plan, stage)) {
         obtainKeyGrants(sourceId, labelsByKey);
         Fragment keyQuery = plan.keyQueries().get(stage);
-        queries.execute(
-            addCheck(keyQuery.sql(), session),
-            keyQuery.selectParameters(query),
-            List.of(this::addValue));
+        queries.executeKeyQuery(
+            addCheck(keyQuery.sql(), session), keyQuery.selectParameters(query), this::addValue);
         confirmSession(session);
       }
       for (int index = 0; index < plan.rowSets().size(); index++) {

@@ -89,6 +89,38 @@ final class InterleavingTest extends TrackerTestBase {
         });
   }
 
+  /** Only the query for the joined keys casts 'none', because it omits the second condition. */
+  @ParameterizedTest
+  @CsvSource({"false, 0", "true, 1min"})
+  void failedKeyQueryLeavesTransactionIntact(boolean isOpen, String expectedTimeout) {
+    commitSql(
+        """
+        CREATE TABLE links (id int PRIMARY KEY, target text, is_numeric boolean);
+        INSERT INTO links VALUES (1, '1', true), (2, 'none', false);
+        SELECT pulse.track_table('links')
+        """);
+    String sql =
+        "SELECT count(*) FROM links l JOIN prices p ON p.id = target::int WHERE l.id = ? AND is_numeric";
+    int script =
+        addScript(
+            context -> {
+              try (Connection session = tracker.wrapConnection(server.openConnection(), context)) {
+                session.setAutoCommit(false);
+                TestSql.queryRows(session, sql, List.of("int:1"));
+                session.commit();
+                if (isOpen) {
+                  Connections.executeSql(session, "SET LOCAL lock_timeout = '1min'");
+                }
+                return TestSql.queryRows(session, sql, List.of("int:2"))
+                    + " "
+                    + Connections.queryText(session, "SHOW lock_timeout");
+              }
+            });
+
+    assertThat(cluster.call(READER, SCRIPT, script)).isEqualTo("0 " + expectedTimeout);
+    assertThat(cluster.isCached(READER, SCRIPT, script)).isFalse();
+  }
+
   /** Runs {@code step} when a statement has been prepared, and when one has been closed. */
   private static <T> T observeStatements(Class<T> type, T target, Runnable step) {
     InvocationHandler handler =
