@@ -81,13 +81,10 @@ public final class ApplicationBridge implements AutoCloseable {
         });
   }
 
-  /** Returns the context of a request in progress, or null. Waits for the event loop. */
+  /** Returns the context of a request in progress, or null. */
   public @Nullable IntegrationContext findContext(String token) {
-    return handler
-        .loop()
-        .submit(() -> handler.contexts().getContext(token).handlerContext)
-        .exceptionally(_ -> null)
-        .join();
+    RequestContext context = handler.contexts().findContext(token);
+    return context == null ? null : context.handlerContext;
   }
 
   @Override

@@ -7,8 +7,8 @@ import io.netty.handler.codec.http.HttpHeaders;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** What RFC 9111 permits a shared cache to do with one response, and until when. Immutable. */
@@ -18,10 +18,15 @@ public final class CachePolicy {
       Set.of(200, 203, 204, 206, 300, 301, 304, 308, 404, 410);
 
   /** The standard headers, RFC 9213's targeted ones, and those of Fastly, Akamai and nginx. */
-  private static final Pattern CACHING_HEADER_NAME =
-      Pattern.compile(
-          "(?i)(.+-)?Cache-Control|Expires|Age|Surrogate-Control|Edge-Control|X-Accel-Expires|"
-              + Freshness.EXPIRY_HEADER);
+  private static final Set<String> CACHING_HEADER_NAMES =
+      Set.of(
+          "cache-control",
+          "expires",
+          "age",
+          "surrogate-control",
+          "edge-control",
+          "x-accel-expires",
+          Freshness.EXPIRY_HEADER.toLowerCase(Locale.ROOT));
 
   private final CacheDirectives directives;
   private final @Nullable Instant expiryTime;
@@ -71,7 +76,8 @@ public final class CachePolicy {
 
   /** Returns whether the header {@code name} tells some cache how long to keep a response. */
   public static boolean isCachingHeader(String name) {
-    return CACHING_HEADER_NAME.matcher(name).matches();
+    String lowerCaseName = name.toLowerCase(Locale.ROOT);
+    return CACHING_HEADER_NAMES.contains(lowerCaseName) || lowerCaseName.endsWith("-cache-control");
   }
 
   /** Tells browsers and CDNs not to cache a response, since no invalidation reaches them. */

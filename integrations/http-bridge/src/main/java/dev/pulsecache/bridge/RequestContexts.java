@@ -5,18 +5,22 @@ import dev.pulsecache.http.server.ProblemException;
 import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.runtime.integration.IntegrationContext;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
-/** The requests that the application is handling, by context header. Confined to the event loop. */
+/**
+ * The requests that the application is handling, by context header. Confined to the event loop,
+ * except for {@link #findContext}.
+ */
 public final class RequestContexts {
   /** Keeps a token of another process, or of an earlier run, from naming a request here. */
   private final String tokenPrefix = UUID.randomUUID() + ".";
 
-  private final Map<String, RequestContext> contextsByToken = new HashMap<>();
+  private final Map<String, RequestContext> contextsByToken = new ConcurrentHashMap<>();
   private long nextSequence;
 
   /** The state of the outbound operations of one request. */
@@ -71,8 +75,12 @@ public final class RequestContexts {
     return token;
   }
 
+  @Nullable RequestContext findContext(String token) {
+    return contextsByToken.get(token);
+  }
+
   public RequestContext getContext(String token) {
-    RequestContext context = contextsByToken.get(token);
+    RequestContext context = findContext(token);
     if (context == null) {
       throw new ProblemException(
           410, "The request that Pulse-Context names has ended, or belongs to another sidecar");
