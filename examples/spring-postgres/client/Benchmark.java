@@ -33,11 +33,11 @@ final class Benchmark {
 
   /**
    * A cold workload reads each product in turn, and empties the cache before each pass. The starter
-   * then tracks few of the misses, unless {@code mode} is {@code SHADOW}.
+   * then tracks few of the misses.
    */
-  private record Workload(String name, String readPath, int readPercent, boolean isCold, String mode) {
+  private record Workload(String name, String readPath, int readPercent, boolean isCold) {
     Workload(String name, String readPath, int readPercent) {
-      this(name, readPath, readPercent, false, "ON");
+      this(name, readPath, readPercent, false);
     }
 
     boolean isChain() {
@@ -48,8 +48,7 @@ final class Benchmark {
   private static final List<Workload> WORKLOADS =
       List.of(
           new Workload("no annotation", "/uncached-products/", 100),
-          new Workload("misses only", "/products/", 100, true, "ON"),
-          new Workload("tracked misses", "/products/", 100, true, "SHADOW"),
+          new Workload("misses only", "/products/", 100, true),
           new Workload("writes only", "/products/", 0),
           new Workload("50% reads", "/products/", 50),
           new Workload("70% reads", "/products/", 70),
@@ -85,7 +84,8 @@ final class Benchmark {
     for (Workload workload : workloads) {
       List<Result> baseline = new ArrayList<>();
       List<Result> cached = new ArrayList<>();
-      runWorkload(workload, hosts[1], durationS); // Replaces the last workload's cache contents.
+      runWorkload(workload, hosts[0], durationS);
+      runWorkload(workload, hosts[1], 2 * warmUpS); // Replaces the last workload's cache contents.
       for (int run = 0; run < RUN_COUNT; run++) {
         baseline.add(runWorkload(workload, hosts[0], durationS));
         cached.add(runWorkload(workload, hosts[1], durationS));
@@ -113,7 +113,6 @@ final class Benchmark {
   }
 
   private Result runWorkload(Workload workload, String host, int durationS) throws Exception {
-    setMode(host, workload.mode);
     var writeCount = new LongAdder();
     var hitCount = new LongAdder();
     var readCount = new AtomicInteger();
@@ -132,7 +131,7 @@ final class Benchmark {
               int index = readCount.getAndIncrement() % PRODUCT_COUNT;
               if (workload.isCold && index == 0) {
                 setMode(host, "OFF"); // Drops the service's grants as well as its results.
-                setMode(host, workload.mode);
+                setMode(host, "ON");
               }
               hitCount.add(readProduct(connection, workload, workload.isCold ? index + 1 : chooseId()) ? 1 : 0);
             }
