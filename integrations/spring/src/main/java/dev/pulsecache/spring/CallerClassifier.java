@@ -63,12 +63,28 @@ final class CallerClassifier {
   private static final Cache<Object, String> ownerNames =
       Caffeine.newBuilder().weakKeys().executor(Runnable::run).build();
 
+  /** A direct-mapped cache of thread-locals that are no input. A race only loses an entry. */
+  private static final @Nullable Object[] ignoredVariables = new Object[1024];
+
   private CallerClassifier() {}
+
+  /** Returns true only if {@link #findInput} has returned null for {@code variable}. */
+  @SuppressWarnings("ReferenceEquality") // Thread-locals are compared by identity.
+  static boolean isIgnoredVariable(@Nullable Object variable) {
+    return ignoredVariables[getSlotIndex(variable)] == variable;
+  }
+
+  private static int getSlotIndex(@Nullable Object variable) {
+    return System.identityHashCode(variable) & (ignoredVariables.length - 1);
+  }
 
   /** Returns null if {@code variable} is no input. */
   static @Nullable Input findInput(ThreadLocal<?> variable) {
     String ownerName = findOwnerName(variable);
     if (ownerName.equals(INFRASTRUCTURE)) {
+      if (!(variable instanceof InheritableThreadLocal)) { // ThreadState.isInherited needs those.
+        ignoredVariables[getSlotIndex(variable)] = variable;
+      }
       return null;
     } else if (ownerName.startsWith("org.springframework.security.core.context.")) {
       return new Input.User(variable);

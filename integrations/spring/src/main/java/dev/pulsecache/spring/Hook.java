@@ -90,6 +90,13 @@ enum Hook {
   /** The argument is a key, which a tracer or the application owns. */
   TRACE_CONTEXT_READ("io/opentelemetry/context/ArrayBasedContext get"),
 
+  /** A filter may have stored a tenant there. Tracers call these too, so the caller decides. */
+  TRACE_ATTRIBUTE_READ(
+      "io/opentelemetry/sdk/trace/SdkSpan getAttribute getAttributes toSpanData",
+      "io/micrometer/observation/Observation$Context get getRequired getOrDefault containsKey"
+          + " computeIfAbsent getAllKeyValues getLowCardinalityKeyValue getLowCardinalityKeyValues"
+          + " getHighCardinalityKeyValue getHighCardinalityKeyValues"),
+
   /** A hit in these caches replaces a query or call, and so hides its dependencies. */
   CACHE_READ(
       "org/springframework/cache/interceptor/CacheAspectSupport findInCaches executeSynchronized",

@@ -79,7 +79,8 @@ final class HookListeners {
 
   /** The most frequent event, so it has a listener of its own. */
   private static void handleVariable(@Nullable Object receiver, boolean isRead) {
-    if (!ThreadState.isOwnVariable(receiver)) { // Ends the recursion through ThreadState.find().
+    // The first test ends the recursion through ThreadState.find().
+    if (!ThreadState.isOwnVariable(receiver) && !CallerClassifier.isIgnoredVariable(receiver)) {
       ThreadState state = ThreadState.find();
       if (state != null && !state.ignoresEvents && receiver instanceof ThreadLocal<?> variable) {
         state.ignoresEvents = true;
@@ -139,6 +140,7 @@ final class HookListeners {
                   && CallerClassifier.isCalledByApplication();
           case TRACE_CONTEXT_READ ->
               argument != null && CallerClassifier.isApplicationKey(argument);
+          case TRACE_ATTRIBUTE_READ -> CallerClassifier.isCalledDirectlyByApplication();
           default -> false;
         };
     if (isBaggage) {

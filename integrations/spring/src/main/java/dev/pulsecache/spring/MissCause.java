@@ -25,7 +25,8 @@ record MissCause(String tag, String description, UnsavedReason reason) {
   static final MissCause OTHER_CACHE =
       create("other_cache", "it read another cache, which hides the dependencies of its values");
   static final MissCause BAGGAGE =
-      create("thread_state", "it read or sent tracing baggage that its request did not carry");
+      create(
+          "thread_state", "it read tracing data, or sent baggage that its request did not carry");
   static final MissCause UNTRACKED_DATA_SOURCE =
       create("untracked_data_source", "it used a data source other than pulse.data-source");
   static final MissCause EARLY_QUERY =

@@ -20,7 +20,8 @@ final class TrackingBudget {
   private static final int MAX_KEY_BALANCE = 16;
   private static final int MIN_ENDPOINT_BALANCE = -256;
   private static final int MAX_ENDPOINT_BALANCE = 4096;
-  private static final int SAMPLING_INTERVAL = 16;
+  private static final int KEY_SAMPLING_INTERVAL = 16;
+  private static final int ENDPOINT_SAMPLING_INTERVAL = 64;
   private static final int SLOT_COUNT = 1 << 14;
 
   private final AtomicInteger endpointBalance = new AtomicInteger(MAX_ENDPOINT_BALANCE);
@@ -30,8 +31,10 @@ final class TrackingBudget {
 
   /** {@code key} is a digest of at least 8 bytes. */
   boolean shouldTrack(byte[] key, RandomGenerator random) {
-    int minBalance = endpointBalance.get() >= 0 ? 0 : INITIAL_KEY_BALANCE + 1;
-    return getBalance(key) >= minBalance || random.nextInt(SAMPLING_INTERVAL) == 0;
+    int balance = getBalance(key);
+    return endpointBalance.get() >= 0
+        ? balance >= 0 || random.nextInt(KEY_SAMPLING_INTERVAL) == 0
+        : balance > INITIAL_KEY_BALANCE || random.nextInt(ENDPOINT_SAMPLING_INTERVAL) == 0;
   }
 
   void recordHit(byte[] key) {

@@ -3,9 +3,14 @@ package dev.pulsecache.spring;
 import brave.baggage.BaggageField;
 import brave.context.slf4j.MDCScopeDecorator;
 import brave.propagation.TraceContext;
+import io.micrometer.observation.Observation;
+import io.micrometer.observation.ObservationRegistry;
 import io.opentelemetry.api.baggage.Baggage;
+import io.opentelemetry.api.common.AttributeKey;
+import io.opentelemetry.api.trace.Span;
 import io.opentelemetry.context.Context;
 import io.opentelemetry.context.ContextKey;
+import io.opentelemetry.sdk.trace.ReadableSpan;
 import jakarta.servlet.Filter;
 import jakarta.servlet.FilterChain;
 import jakarta.servlet.ServletException;
@@ -90,6 +95,8 @@ class ContextController {
       HOLDER.get().setName(tenant);
       bean.setName(tenant);
       request.setAttribute("tenant", tenant);
+      Span.current().setAttribute("tenant", tenant);
+      findObservationContext().put("tenant", tenant);
       Context context =
           Context.current()
               .with(TENANT_KEY, tenant)
@@ -123,6 +130,13 @@ class ContextController {
     this.bean = bean;
     this.request = request;
     this.response = response;
+  }
+
+  private static Observation.Context findObservationContext() {
+    return TestServices.back
+        .getBean(ObservationRegistry.class)
+        .getCurrentObservation()
+        .getContext();
   }
 
   // Each source has its own method, which learns only that input.
@@ -233,6 +247,12 @@ class ContextController {
       }
       case "otel-context" -> {
         return Context.current().get(TENANT_KEY);
+      }
+      case "span-attribute" -> {
+        return ((ReadableSpan) Span.current()).getAttribute(AttributeKey.stringKey("tenant"));
+      }
+      case "observation" -> {
+        return findObservationContext().get("tenant");
       }
       case "brave-context" -> {
         return BaggageField.getAllValues(TraceContext.newBuilder().traceId(1).spanId(1).build())

@@ -65,6 +65,8 @@ class ContextTest {
     "otel-baggage-map, thread_state, a",
     "otel-baggage-loop, thread_state, a",
     "otel-context, thread_state, a",
+    "span-attribute, thread_state, a",
+    "observation, thread_state, a",
     "brave-context, thread_state, {}",
     "brave-baggage, thread_state, null",
     "session, request_state, session"
