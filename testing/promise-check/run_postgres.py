@@ -17,7 +17,7 @@ from history import check_apply_counts, check_availability, check_freshness, gro
 from postgres.database import Database
 from postgres.faults import INCREMENT_ALL, Faults
 from postgres.integrations import CLUSTER_CLASSES
-from postgres.workload import ALL_KEYS, IDLE_KEYS, JOIN_READS, STREAMS
+from postgres.workload import ALL_KEYS, FREQUENT_COMMITS, IDLE_KEYS, JOIN_READS, STREAMS
 from recording import format_hit_rate, print_phases, record_history, report_violations
 
 WORKER_COUNT = 2
@@ -82,6 +82,8 @@ def parse_options():
     parser.add_argument("integration", choices=CLUSTER_CLASSES)
     parser.add_argument("--faults", default="", metavar="REGEX", help="inject only the faults with a matching name")
     parser.add_argument("--load-factor", type=float, default=1, help="multiplies every request rate")
+    parser.add_argument("--frequent-commits", action="store_true",
+                        help="add enough writes that each gateway passes its barriers in groups (R22)")
     return parser.parse_args()
 
 
@@ -90,6 +92,8 @@ def main():
     gc.disable()  # A collection of the growing history would stall the workers, which inherit this.
     directory = pathlib.Path(tempfile.mkdtemp(prefix="promise-check-"))
     streams = [stream._replace(requests_per_s=stream.requests_per_s * options.load_factor) for stream in STREAMS]
+    if options.frequent_commits:
+        streams.append(FREQUENT_COMMITS)
     with Database(directory, len(ALL_KEYS)) as database:
         database.create_schema()
         with CLUSTER_CLASSES[options.integration](directory, database) as cluster:

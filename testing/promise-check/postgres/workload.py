@@ -20,3 +20,4 @@ STREAMS = [
     Stream("POST", WRITES, HOT_KEYS, 0, 16),
     Stream("POST", WRITES, WARM_KEYS, 0, 8),
 ]
+FREQUENT_COMMITS = Stream("POST", ["update_account", "update_wallet"], WARM_KEYS[8:], 0, 260)

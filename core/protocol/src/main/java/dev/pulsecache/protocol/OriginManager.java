@@ -40,6 +40,7 @@ public final class OriginManager extends Manager {
   /** See {@link #beginRevocation}. */
   private @Nullable Predicate<byte[]> revokedKeys;
 
+  private UnloggedBarriers unloggedBarriers = UnloggedBarriers.NONE;
   private boolean isStarted;
   private boolean isClosed;
   private long lastCheckNs;
@@ -53,6 +54,11 @@ public final class OriginManager extends Manager {
     this.registry = new LinkRegistry(this, log);
     this.reclaimedGrants = new ReclaimedGrants(this, this::findOrAddReclaimedResult);
     registry.commitRecord(this::startServing);
+  }
+
+  /** Call it before the term serves a read. */
+  public void setUnloggedBarriers(UnloggedBarriers barriers) {
+    unloggedBarriers = barriers;
   }
 
   private void startServing() {
@@ -167,6 +173,7 @@ public final class OriginManager extends Manager {
     KeyRange range = KeyRange.fromResultKey(resultKey);
     return range == null
         ? !blockedKeys.find(resultKey.getArgument()).isEmpty()
+            || unloggedBarriers.mayBlockKey(resultKey.getArgument())
         : !blockedKeys.find(range).isEmpty();
   }
 
@@ -228,6 +235,7 @@ public final class OriginManager extends Manager {
 
   private long reclaimKey(GrantorLink link, StorePosition position, byte[] key) {
     return log.getState().isUnchangedSince(position, key)
+            && !unloggedBarriers.mayHaveChangedKey(key)
             && blockedKeys.find(key).isEmpty()
             && (revokedKeys == null || !revokedKeys.test(key))
         ? addReclaimedGrant(link, position, key)

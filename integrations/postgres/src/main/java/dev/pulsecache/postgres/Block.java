@@ -3,8 +3,11 @@ package dev.pulsecache.postgres;
 import dev.pulsecache.api.Batch;
 import dev.pulsecache.api.Key;
 import dev.pulsecache.api.Table;
+import dev.pulsecache.store.client.BlockValue;
 import dev.pulsecache.store.client.ExternalKeys;
+import java.util.Collection;
 import java.util.List;
+import java.util.UUID;
 
 /**
  * The store's record of transactions that have passed the barrier and may still commit.
@@ -27,17 +30,55 @@ record Block(long sourceId, String blockId, long systemId, long transactionId) {
   static final Table<Block> INDEX =
       Table.of("pulse.postgres_transactions", Block.class).withPartitionParts(1);
 
+  private static final byte[] OPEN_GROUP = BlockValue.OPEN_GROUP.encode();
+
+  static Block create(long sourceId, long systemId, long transactionId) {
+    return new Block(sourceId, UUID.randomUUID().toString(), systemId, transactionId);
+  }
+
   Batch createInsertion(List<Long> keys) {
-    List<Key<byte[]>> storeKeys =
-        keys.stream().map(key -> ExternalKeys.KEYS.getKey(sourceId, key)).toList();
-    return new Batch()
-        .put(ExternalKeys.BLOCKS.getKey(sourceId, blockId), ExternalKeys.encodeBlock(storeKeys))
-        .put(INDEX.getKey(sourceId, blockId), this);
+    return createPut(BlockValue.createBlock(encodeKeys(keys)).encode());
+  }
+
+  Batch createGroupOpening() {
+    return createPut(OPEN_GROUP);
+  }
+
+  private Batch createPut(byte[] value) {
+    return new Batch().put(getRowKey(), value).put(INDEX.getKey(sourceId, blockId), this);
+  }
+
+  Batch createMemberInsertion(int memberId, List<Long> keys) {
+    return expectOpenGroup()
+        .put(
+            ExternalKeys.MEMBERS.getKey(sourceId, memberId),
+            BlockValue.createBlock(encodeKeys(keys)).encode());
+  }
+
+  Batch createMemberDeletion(int memberId) {
+    return expectOpenGroup().delete(ExternalKeys.MEMBERS.getKey(sourceId, memberId));
+  }
+
+  Batch createGroupClosing(Collection<Long> blockedKeys, Collection<Long> changedKeys) {
+    var value =
+        new BlockValue(
+            BlockValue.Kind.CLOSED_GROUP, encodeKeys(blockedKeys), encodeKeys(changedKeys));
+    return expectOpenGroup().put(getRowKey(), value.encode());
+  }
+
+  private Batch expectOpenGroup() {
+    return new Batch().expect(getRowKey(), OPEN_GROUP);
+  }
+
+  private Key<byte[]> getRowKey() {
+    return ExternalKeys.BLOCKS.getKey(sourceId, blockId);
+  }
+
+  private List<byte[]> encodeKeys(Collection<Long> keys) {
+    return keys.stream().map(key -> ExternalKeys.KEYS.getKey(sourceId, key).toBytes()).toList();
   }
 
   Batch createDeletion() {
-    return new Batch()
-        .delete(ExternalKeys.BLOCKS.getKey(sourceId, blockId))
-        .delete(INDEX.getKey(sourceId, blockId));
+    return new Batch().delete(getRowKey()).delete(INDEX.getKey(sourceId, blockId));
   }
 }

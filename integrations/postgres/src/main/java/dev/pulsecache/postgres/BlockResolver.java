@@ -40,12 +40,18 @@ final class BlockResolver {
   }
 
   void resolveBlocks(long sourceId) throws SQLException {
+    // After an outage, writers get time to close their groups.
+    Map<Block, Observation> previous = observations;
+    observations = Map.of();
+    if (store.isFailing()) {
+      return;
+    }
     StoreWriter reader = store.createStore(store.getMonotonicNs() + StoreAccess.READ_TIMEOUT_NS);
     List<Row<Block>> rows = reader.scan(Block.INDEX.getKey(sourceId));
     long nowNs = store.getMonotonicNs();
     Map<Block, Observation> current = new HashMap<>();
     for (Row<Block> row : rows) {
-      current.put(row.value(), observations.getOrDefault(row.value(), new Observation(nowNs)));
+      current.put(row.value(), previous.getOrDefault(row.value(), new Observation(nowNs)));
     }
     observations = current;
     for (Map.Entry<Block, Observation> entry : current.entrySet()) {

@@ -6,7 +6,6 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -19,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * would wait for it one after another. Once the same keys have been written several times without a
  * pause, their block is shared: for {@link #JOIN_WINDOW_NS}, further transactions with those keys
  * join it without a store write. It is deleted when that window and all of them have ended.
+ *
+ * <p>Any other transaction joins the open {@link BlockGroup}, or else logs a block of its own.
  */
 final class BlockWriter {
   /** Must be far below {@link BlockResolver#MIN_BLOCK_AGE_NS}. */
@@ -34,7 +35,11 @@ final class BlockWriter {
    *
    * @param attachmentId identifies the cluster and the server, or is empty if that is unknown
    */
-  record Target(String attachmentId, long clusterId, long sourceId, long systemId) {}
+  record Target(String attachmentId, long clusterId, long sourceId, long systemId) {
+    Block createBlock(long transactionId) {
+      return Block.create(sourceId, systemId, transactionId);
+    }
+  }
 
   /** The recent writes of one list of keys. */
   private static final class History {
@@ -63,8 +68,8 @@ final class BlockWriter {
     final AtomicInteger referenceCount = new AtomicInteger(1);
 
     HeldBlock(Block block, long clusterId, long requestedAtNs) {
-      this.clusterId = clusterId;
       this.block = block;
+      this.clusterId = clusterId;
       this.requestedAtNs = requestedAtNs;
     }
 
@@ -84,6 +89,7 @@ final class BlockWriter {
   private final SourceRegistry registry;
   private final BlockResolver resolver;
   private final ScheduledExecutorService executor;
+  private final GroupOpener groups;
   private final Map<List<Long>, History> histories =
       Collections.synchronizedMap(
           new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true) {
@@ -104,6 +110,7 @@ final class BlockWriter {
     this.registry = registry;
     this.resolver = resolver;
     this.executor = executor;
+    this.groups = new GroupOpener(store, resolver, executor);
   }
 
   /** Returns the last registered target if it has this identity, or null. */
@@ -143,15 +150,16 @@ final class BlockWriter {
     if (sharedBlock != null
         && sharedBlock.clusterId == target.clusterId
         && sharedBlock.tryJoin(nowNs)) {
-      return createBarrier(transaction, sharedBlock, history);
+      return createBarrier(target, transaction, history, sharedBlock::release);
     }
     boolean isShared = history.countWrite(nowNs - transaction.ageNs());
-    var block =
-        new Block(
-            target.sourceId,
-            UUID.randomUUID().toString(),
-            target.systemId,
-            isShared ? Block.SHARED : transaction.id());
+    BlockGroup group = isShared ? null : groups.findGroup(target, nowNs);
+    Runnable memberRelease =
+        group == null ? null : group.tryPassBarrier(transaction.keys(), deadlineNs);
+    if (memberRelease != null) {
+      return createBarrier(target, transaction, history, memberRelease);
+    }
+    Block block = target.createBlock(isShared ? Block.SHARED : transaction.id());
     insertBlock(block, transaction.keys(), deadlineNs);
     var heldBlock = new HeldBlock(block, target.clusterId, nowNs);
     if (isShared) {
@@ -159,12 +167,12 @@ final class BlockWriter {
       var _ = executor.schedule(heldBlock::release, JOIN_WINDOW_NS, TimeUnit.NANOSECONDS);
       history.sharedBlock = heldBlock;
     }
-    return createBarrier(transaction, heldBlock, history);
+    return createBarrier(target, transaction, history, heldBlock::release);
   }
 
   /** Waits until no result that was derived from the database before this call is servable. */
   void invalidateDatabase(long sourceId, long deadlineNs) {
-    var block = new Block(sourceId, UUID.randomUUID().toString(), Block.NO_SERVER, Block.SHARED);
+    Block block = Block.create(sourceId, Block.NO_SERVER, Block.SHARED);
     insertBlock(block, List.of(Block.SCHEMA_KEY), deadlineNs);
     resolver.deleteBlock(block);
   }
@@ -177,16 +185,14 @@ final class BlockWriter {
   }
 
   private CommitBarrier createBarrier(
-      Changes.Transaction transaction, HeldBlock held, History history) {
+      Target target, Changes.Transaction transaction, History history, Runnable releaseAction) {
     history.lastWriteNs = store.getMonotonicNs();
     return new CommitBarrier(
-        held.clusterId + ":" + transaction.digest(),
-        () ->
-            resolver.hasEnded(
-                held.block.systemId(), transaction.id(), /* includesEarlier= */ false),
+        target.clusterId + ":" + transaction.digest(),
+        () -> resolver.hasEnded(target.systemId, transaction.id(), /* includesEarlier= */ false),
         () -> {
           history.lastWriteNs = store.getMonotonicNs();
-          held.release();
+          releaseAction.run();
         });
   }
 }

@@ -304,9 +304,7 @@ final class DatabaseMonitor implements AutoCloseable {
 
   private void resolveBlocks() {
     try {
-      if (!store.isFailing()) {
-        resolver.resolveBlocks(sourceId.get());
-      }
+      resolver.resolveBlocks(sourceId.get());
     } catch (SQLException | ServiceException e) {
       logger.debug("Cannot resolve the blocks of the database", e);
     }

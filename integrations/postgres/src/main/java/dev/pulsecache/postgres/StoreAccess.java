@@ -1,6 +1,7 @@
 package dev.pulsecache.postgres;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.pulsecache.api.Batch;
 import dev.pulsecache.api.CallFuture;
 import dev.pulsecache.api.ServiceException;
 import dev.pulsecache.api.StoreWriter;
@@ -143,6 +144,16 @@ final class StoreAccess {
       }
     }
     return call.join();
+  }
+
+  /** Commits {@code batch} without waiting. The callbacks must not block. */
+  void commitInBackground(Batch batch, Runnable onAnswer, Runnable onFailure) {
+    CallFuture<Boolean> call = createBackgroundStore().commitAsync(batch);
+    var _ =
+        instance
+            .observeCalls(List.of(call))
+            .thenRunAsync(call::join, Thread::startVirtualThread)
+            .whenComplete((_, failure) -> (failure == null ? onAnswer : onFailure).run());
   }
 
   /** Reads from the shard of {@code sourceId}, to open or close the breaker. */

@@ -8,10 +8,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -171,6 +173,52 @@ final class PostgresFaultTest extends TrackerTestBase {
     connection.commit();
     assertThat(readPrice(1)).isEqualTo("5");
     assertThat(cacheQuery(createPriceQuery(1))).isEqualTo("5");
+  }
+
+  @Test
+  void groupMemberStaysBlockedAcrossFailover() throws Exception {
+    cacheQuery(createPriceQuery(1));
+    connection.setAutoCommit(false);
+    executeSql(connection, UPDATE);
+    String changes = executeSql(connection, "SELECT pulse.get_changes()");
+    connection.rollback();
+    var nextKey = new AtomicLong(1);
+    Runnable otherCommit =
+        () ->
+            tracker
+                .passBarrier(cluster.getInstance(WRITER), changes + " " + nextKey.getAndIncrement())
+                .release();
+    String leaderId = cluster.awaitLeaderId(0);
+    try (var executor = Executors.newFixedThreadPool(20)) {
+      waitUntil(
+          () -> {
+            executor.invokeAll(Collections.nCopies(200, Executors.callable(otherCommit)));
+            return tryPrepareAsGroupMember();
+          });
+    }
+
+    cluster.stopProcess(leaderId);
+    assertBlockedFor(2500);
+    cacheQuery(createPriceQuery(2));
+    connection.commit();
+
+    assertThat(readPrice(1)).isEqualTo("5");
+    assertThat(cacheQuery(createPriceQuery(1))).isEqualTo("5");
+    cluster.startProcess(leaderId);
+    waitUntil(cluster.getReplica(leaderId)::isReady);
+  }
+
+  /** Rolls back and returns false if the transaction got a block of its own. */
+  private boolean tryPrepareAsGroupMember() throws SQLException {
+    CommitBarrier barrier =
+        prepareTransaction("UPDATE prices SET cents = 5, category = random()::text WHERE id = 1");
+    long transactionId = Connections.queryLong(connection, "SELECT pg_current_xact_id()");
+    if (listBlocks().stream().noneMatch(block -> block.transactionId() == transactionId)) {
+      return true;
+    }
+    connection.rollback();
+    barrier.release();
+    return false;
   }
 
   private static void assertBlockedFor(long durationMs) {

@@ -61,10 +61,7 @@ final class ClientLink implements LinkListener {
     } else if (frame instanceof Frame.Ping) {
       link.send(new Frame.Pong());
     } else if (attachment != null && frame instanceof Frame.Reclaim reclaim) {
-      attachment.term.manager.reclaim(
-          attachment.protocolLink,
-          reclaim,
-          call -> call.getEndpoint().equals(shard.getValueEndpoint()));
+      attachment.term.handleReclaim(attachment.protocolLink, reclaim);
     } else if (attachment != null) {
       attachment.protocolLink.receive(frame);
     } else if (frame instanceof Frame.Identify identify) {

@@ -1,16 +1,19 @@
 package dev.pulsecache.store;
 
 import dev.pulsecache.protocol.OriginManager;
+import dev.pulsecache.protocol.OriginState;
 import dev.pulsecache.protocol.WriteBarrier;
+import dev.pulsecache.store.client.BlockValue;
 import dev.pulsecache.store.client.ExternalKeys;
 import dev.pulsecache.store.client.KeyValue;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Holds, for one term, a barrier for each row of {@link ExternalKeys#BLOCKS}. */
 final class ExternalBlocks {
-  private static final byte[] PREFIX = ExternalKeys.BLOCKS.getKey().toBytes();
+  static final byte[] PREFIX = ExternalKeys.BLOCKS.getKey().toBytes();
 
   private final OriginManager manager;
   private final Map<RowKey, WriteBarrier> barriers = new HashMap<>();
@@ -23,10 +26,37 @@ final class ExternalBlocks {
 
   /** Returns the keys that {@code row} blocks, which is none for an ordinary row. */
   static List<byte[]> getBlockedKeys(KeyValue row) {
+    BlockValue value = findValue(row);
+    return value == null ? List.of() : value.blockedKeys();
+  }
+
+  static boolean hasKind(KeyValue row, BlockValue.Kind kind) {
+    BlockValue value = findValue(row);
+    return value != null && value.kind() == kind;
+  }
+
+  private static @Nullable BlockValue findValue(KeyValue row) {
     byte[] value = row.value();
-    return value != null && RowTable.hasPrefix(row.key(), PREFIX)
-        ? ExternalKeys.decodeBlock(value)
-        : List.of();
+    return value != null && RowTable.hasPrefix(row.key(), PREFIX) ? BlockValue.decode(value) : null;
+  }
+
+  /**
+   * Returns whether a batch only closes a group. It needs no barrier, because each member passed
+   * its own. It must not wait for the predecessor's holders either, whose reclaims wait for it.
+   */
+  static boolean isGroupClosing(List<KeyValue> changedRows) {
+    return changedRows.size() == 1 && hasKind(changedRows.getFirst(), BlockValue.Kind.CLOSED_GROUP);
+  }
+
+  /** Records the external keys that {@code row} changes (R17). Call it before the row is stored. */
+  static void recordChanges(KeyValue row, RowTable rows, OriginState origin) {
+    BlockValue value = findValue(row);
+    if (value != null) {
+      value.changedKeys().forEach(origin::recordChange);
+    } else if (RowTable.hasPrefix(row.key(), PREFIX)
+        && hasKind(new KeyValue(row.key(), rows.getValue(row.key())), BlockValue.Kind.OPEN_GROUP)) {
+      origin.recordChangeOfAllKeys(); // Its writer never listed the keys.
+    }
   }
 
   /**

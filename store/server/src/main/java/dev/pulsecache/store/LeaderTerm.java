@@ -1,6 +1,7 @@
 package dev.pulsecache.store;
 
 import dev.pulsecache.protocol.Frame;
+import dev.pulsecache.protocol.GrantorLink;
 import dev.pulsecache.protocol.OriginManager;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.store.client.CallExtent;
@@ -40,6 +41,7 @@ final class LeaderTerm {
   private final StoreContext context;
   private final ShardState shardState;
   private final TermLog log;
+  private final BlockGroups groups;
 
   private Consumer<KeyValue> rowListener = _ -> {};
   private State state = State.SERVING;
@@ -57,6 +59,8 @@ final class LeaderTerm {
         new OwnershipCheck(
             context.shard(), shardState.rows, operations -> submitLocalWrite(operations, _ -> {}));
     this.reads = new ReadPipeline(context, shardState.rows, manager, log, ownership);
+    this.groups = new BlockGroups(context, manager, ownership.layout, shardState.rows);
+    manager.setUnloggedBarriers(groups);
     this.pipeline =
         new WritePipeline(context, shardState, manager, log, ownership, this::handleAppliedRow);
   }
@@ -73,6 +77,7 @@ final class LeaderTerm {
 
   private void handleAppliedRow(KeyValue row) {
     blocks.handleAppliedRow(row);
+    groups.handleAppliedRow(row);
     ownership.layout.applyRow(row);
     rowListener.accept(row);
   }
@@ -87,6 +92,12 @@ final class LeaderTerm {
 
   long getTermId() {
     return log.getTermId();
+  }
+
+  void handleReclaim(GrantorLink link, Frame.Reclaim frame) {
+    String valueEndpoint = context.shard().getValueEndpoint();
+    groups.scheduleReclaim(
+        () -> manager.reclaim(link, frame, call -> call.getEndpoint().equals(valueEndpoint)));
   }
 
   /** Returns whether reads and writes are accepted: the term has a quorum and is not ending. */
@@ -107,6 +118,10 @@ final class LeaderTerm {
     WriteRequest write;
     try {
       write = WriteRequest.decode(call.argument());
+      if (BlockGroups.isMemberWrite(write)) {
+        groups.handleMemberWrite(write, responder);
+        return;
+      }
     } catch (IllegalArgumentException e) {
       responder.accept(
           WriteReply.createError(Status.INVALID_REQUEST, String.valueOf(e.getMessage())));
@@ -174,6 +189,7 @@ final class LeaderTerm {
     closed.complete(true);
     log.close();
     pipeline.refuseUnproposedWrites(NOT_LEADER);
+    groups.close();
     manager.close();
   }
 }

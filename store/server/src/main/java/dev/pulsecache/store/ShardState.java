@@ -25,14 +25,14 @@ final class ShardState {
   void applyEntry(long term, LogEntry entry) {
     if (entry.barrierTerm() == term) {
       for (Command command : entry.commands()) {
-        applyCommand(command);
         if (command instanceof Command.SetRow(KeyValue row)) {
           if (ShardLayout.isMapKey(row.key())) {
             origin.recordChangeOfAllKeys();
           }
           origin.recordChange(row.key());
-          ExternalBlocks.getBlockedKeys(row).forEach(origin::recordChange);
+          ExternalBlocks.recordChanges(row, rows, origin);
         }
+        applyCommand(command);
       }
     }
   }

@@ -181,7 +181,7 @@ final class WritePipeline {
     batch.replies = evaluation.replies;
     batch.changedRows = evaluation.evaluator.getChangedRows();
     batch.commands = evaluation.evaluator.createCommands(batch.changedRows);
-    if (batch.changedRows.isEmpty()) {
+    if (batch.changedRows.isEmpty() || ExternalBlocks.isGroupClosing(batch.changedRows)) {
       readyBatches.add(batch);
     } else {
       beginBarrier(batch);

@@ -13,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.pulsecache.api.ReadEndpoint;
 import dev.pulsecache.config.ReplicaConfig;
 import dev.pulsecache.store.RangeMove.Step;
+import dev.pulsecache.store.client.BlockValue;
 import dev.pulsecache.store.client.ExternalKeys;
 import dev.pulsecache.store.client.KeyValue;
 import dev.pulsecache.store.client.PartitionRange;
@@ -163,7 +164,9 @@ final class ReshardTest {
                             .isPresent()));
     List<Integer> sources = IntStream.range(0, 10).boxed().toList();
     for (int source : sources) {
-      byte[] block = ExternalKeys.encodeBlock(List.of(ExternalKeys.KEYS.getKey(source, "row")));
+      byte[] block =
+          BlockValue.createBlock(List.of(ExternalKeys.KEYS.getKey(source, "row").toBytes()))
+              .encode();
       cluster.evaluate(
           WRITER,
           context ->

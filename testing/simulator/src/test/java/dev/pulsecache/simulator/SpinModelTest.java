@@ -22,6 +22,7 @@ class SpinModelTest {
   private static final Path MIGRATION_MODEL = Path.of("src/test/spin/migration.pml");
   private static final Path RESHARDING_MODEL = Path.of("src/test/spin/resharding.pml");
   private static final Path HIT_MODEL = Path.of("src/test/spin/hit.pml");
+  private static final Path GROUP_MODEL = Path.of("src/test/spin/groups.pml");
 
   @TempDir Path workingDirectory;
 
@@ -268,6 +269,26 @@ class SpinModelTest {
       })
   void weakenedReshardingServesStaleValue(String clause) throws Exception {
     assertServesStaleValue(RESHARDING_MODEL, "-DWEAKEN_" + clause);
+  }
+
+  @Test
+  void groupModelHasNoCounterexample() throws Exception {
+    assertHasNoCounterexample(GROUP_MODEL, "-DFRESHNESS_ONLY");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "FOREIGN_GRANT",
+        "FOREIGN_RECLAIM",
+        "OWN_RECLAIM",
+        "JOIN_CLOSED",
+        "BLOCKED_KEYS",
+        "CHANGED_KEYS",
+        "OPEN_DELETION"
+      })
+  void weakenedGroupServesStaleValue(String clause) throws Exception {
+    assertServesStaleValue(GROUP_MODEL, "-DWEAKEN_R22_" + clause);
   }
 
   private void assertHasNoCounterexample(Path model, String macros) throws Exception {

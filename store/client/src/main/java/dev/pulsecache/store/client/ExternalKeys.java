@@ -1,10 +1,7 @@
 package dev.pulsecache.store.client;
 
 import dev.pulsecache.api.Codec;
-import dev.pulsecache.api.Key;
 import dev.pulsecache.api.Table;
-import dev.pulsecache.transport.FieldCodec;
-import java.util.List;
 
 /**
  * The reserved tables through which the store tracks data that another database holds. The first
@@ -16,23 +13,19 @@ public final class ExternalKeys {
       Table.of("pulse.keys", Codec.bytes()).withPartitionParts(1);
 
   /**
-   * Each row lists some {@link #KEYS}. Writing the row passes their barrier, and every leader
-   * blocks them until the row is deleted.
+   * Each row is a {@link BlockValue}, which lists some {@link #KEYS}. Writing the row passes their
+   * barrier, and every leader blocks them until the row is deleted.
    */
   public static final Table<byte[]> BLOCKS =
       Table.of("pulse.blocks", Codec.bytes()).withPartitionParts(1);
 
+  /**
+   * Never stored. A batch that expects an open group in {@link #BLOCKS}, and then writes or deletes
+   * a row here, blocks or unblocks the keys of that row's {@link BlockValue} in the leader's memory
+   * (R22). The expectation fails at any leader but the one that opened the group.
+   */
+  public static final Table<byte[]> MEMBERS =
+      Table.of("pulse.block_members", Codec.bytes()).withPartitionParts(1);
+
   private ExternalKeys() {}
-
-  public static byte[] encodeBlock(List<Key<byte[]>> keys) {
-    return FieldCodec.encodeMessage(
-        output ->
-            FieldCodec.writeList(
-                output, keys, (key, list) -> FieldCodec.writeBytes(list, key.toBytes())));
-  }
-
-  public static List<byte[]> decodeBlock(byte[] value) {
-    return FieldCodec.decodeMessage(
-        value, input -> FieldCodec.readList(input, FieldCodec::readBytes));
-  }
 }
