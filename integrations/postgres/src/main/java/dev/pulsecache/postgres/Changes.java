@@ -21,13 +21,13 @@ record Changes(
 
   /** A result of {@code pulse.format_changes()}, and how long the transaction had been open. */
   record Transaction(long id, List<Long> keys, String digest, long ageNs) {
-    static Transaction parse(String text, String ageUs) {
+    static Transaction parse(String text, long ageNs) {
       List<Long> fields = Arrays.stream(text.split(" ", -1)).map(Long::valueOf).toList();
       return new Transaction(
           fields.getFirst(),
-          fields.subList(1, fields.size()),
+          fields.stream().skip(1).distinct().toList(),
           computeDigest(text),
-          TimeUnit.MICROSECONDS.toNanos(Long.parseLong(ageUs)));
+          ageNs);
     }
   }
 
@@ -47,7 +47,8 @@ record Changes(
         Long.parseLong(fields.group(2)),
         Long.parseLong(fields.group(4)),
         Long.parseLong(fields.group(5)),
-        Transaction.parse(fields.group(6), fields.group(3)));
+        Transaction.parse(
+            fields.group(6), TimeUnit.MICROSECONDS.toNanos(Long.parseLong(fields.group(3)))));
   }
 
   private static String computeDigest(String text) {

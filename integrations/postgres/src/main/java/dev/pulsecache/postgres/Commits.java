@@ -1,12 +1,19 @@
 package dev.pulsecache.postgres;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.pulsecache.postgres.PostgresDriver.TransactionState;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.OffsetDateTime;
 import java.util.Optional;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The steps between the last change of a transaction and its commit. The transaction holds its row
@@ -16,18 +23,16 @@ import java.util.function.Supplier;
  * @param deadlineNs returns the deadline of the barrier
  */
 record Commits(Supplier<BlockWriter> writer, LongSupplier deadlineNs) {
-  /**
-   * Returns {@code pulse.format_changes()}, the identity of the attachment, and the transaction's
-   * age in microseconds. It works without the schema.
-   */
+  /** It works without the schema. */
   private static final String CHANGED_KEYS_SQL =
       """
-      SELECT pg_current_xact_id_if_assigned()::text || rtrim(nullif(current_setting('pulse.keys', true), ''))
-        || ',' || split_part(current_setting('pulse.guard_id', true), ' ', 2)
-        || ',' || (date_part('epoch', clock_timestamp() - now()) * 1000000)::bigint::text
+      SELECT current_setting('pulse.keys', true), pg_current_xact_id_if_assigned(),
+        current_setting('pulse.cluster_id', true), pg_postmaster_start_time(), now(), clock_timestamp()
       """;
 
   private static final String CONFIRM_SQL = "SELECT pulse.confirm_barrier(?)";
+
+  private record ChangedKeys(String attachmentId, Changes.Transaction transaction) {}
 
   /** Passes any barrier that the open transaction needs, and commits it. */
   void commitTransaction(Connection connection) throws SQLException {
@@ -52,30 +57,51 @@ record Commits(Supplier<BlockWriter> writer, LongSupplier deadlineNs) {
 
   private Optional<CommitBarrier> confirmChanges(Connection connection, String confirmationSql)
       throws SQLException {
-    String changedKeys =
+    ChangedKeys changedKeys =
         PostgresDriver.getTransactionState(connection) == TransactionState.OPEN
-            ? Connections.queryText(connection, CHANGED_KEYS_SQL)
+            ? fetchChangedKeys(connection)
             : null;
     if (changedKeys == null) {
       return Optional.empty();
     }
-    String[] fields = changedKeys.split(",", -1);
     BlockWriter blockWriter = writer.get();
     long deadline = deadlineNs.getAsLong();
-    BlockWriter.Target target = blockWriter.findTarget(fields[1]);
+    BlockWriter.Target target = blockWriter.findTarget(changedKeys.attachmentId);
     if (target == null) {
       String changes = Connections.queryText(connection, "SELECT pulse.get_changes()");
       if (changes == null) {
         return Optional.empty(); // The database is detached.
       }
-      target = blockWriter.registerTarget(fields[1], Changes.parse(changes), deadline);
+      target =
+          blockWriter.registerTarget(changedKeys.attachmentId, Changes.parse(changes), deadline);
     }
-    CommitBarrier barrier =
-        blockWriter.passBarrier(target, Changes.Transaction.parse(fields[0], fields[2]), deadline);
+    CommitBarrier barrier = blockWriter.passBarrier(target, changedKeys.transaction, deadline);
     try (PreparedStatement confirmation = connection.prepareStatement(confirmationSql)) {
       confirmation.setString(1, barrier.getReceipt());
       confirmation.execute();
     }
     return Optional.of(barrier);
+  }
+
+  /** Returns null if the transaction has changed nothing that is tracked. */
+  private static @Nullable ChangedKeys fetchChangedKeys(Connection connection) throws SQLException {
+    try (PreparedStatement query = connection.prepareStatement(CHANGED_KEYS_SQL);
+        ResultSet row = query.executeQuery()) {
+      row.next();
+      String keys = requireNonNullElse(row.getString(1), "");
+      if (keys.isEmpty()) {
+        return null;
+      }
+      String clusterId = requireNonNullElse(row.getString(3), "");
+      return new ChangedKeys(
+          clusterId.isEmpty() ? "" : clusterId + " " + getInstant(row, 4).toEpochMilli(),
+          Changes.Transaction.parse(
+              row.getString(2) + keys.stripTrailing(),
+              Duration.between(getInstant(row, 5), getInstant(row, 6)).toNanos()));
+    }
+  }
+
+  private static Instant getInstant(ResultSet row, int columnIndex) throws SQLException {
+    return row.getObject(columnIndex, OffsetDateTime.class).toInstant();
   }
 }

@@ -71,7 +71,7 @@ final class GroupOpener {
           current = new Current(target, group);
           isOpening = false;
           long remainingNs = nowNs + BlockWriter.JOIN_WINDOW_NS - store.getMonotonicNs();
-          var _ = executor.schedule(group::close, remainingNs, TimeUnit.NANOSECONDS);
+          var _ = executor.schedule((Runnable) group::close, remainingNs, TimeUnit.NANOSECONDS);
         },
         () -> {
           // The opening may have applied.

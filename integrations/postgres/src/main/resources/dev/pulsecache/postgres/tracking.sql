@@ -131,7 +131,8 @@ BEGIN
   EXECUTE format(
     'CREATE OR REPLACE FUNCTION pulse.record_rows_%s() RETURNS trigger LANGUAGE plpgsql AS %L',
     to_hex(tracked.table_key),
-    format('BEGIN PERFORM pulse.record_change(%L, %s); RETURN NULL; END', tracked.table_key, row_keys));
+    format('DECLARE unused text; BEGIN unused := pulse.record_change(%L, %s); RETURN NULL; END',
+           tracked.table_key, row_keys));
 END $$;
 
 CREATE OR REPLACE FUNCTION pulse.get_column_seed(table_key bigint, column_name text) RETURNS bigint

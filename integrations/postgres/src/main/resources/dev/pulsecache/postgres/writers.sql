@@ -2,23 +2,25 @@
 --
 -- A transaction's state is in transaction-local settings, which follow savepoints and, unlike a
 -- shared table, cause no serialization failures:
---   pulse.keys      the changed keys, each between spaces
---   pulse.guard_id  identifies the pending commit check, so that RESET ALL cannot hide changes.
---                   While the database is attached, a second word identifies the cluster and server.
---   pulse.receipt   the cluster whose barrier the changes have passed, and their digest
+--   pulse.keys        the changed keys, each between spaces
+--   pulse.cluster_id  the cluster to which the database is attached, if any
+--   pulse.receipt     the cluster whose barrier the changes have passed, and their digest
+--
+-- A check is queued whenever pulse.keys stops being empty, and each check that passes empties it.
+-- So if RESET ALL hides changes, one check finds no keys and fails.
+--
+-- The server initializes every expression anew in each transaction, so the path of a transaction
+-- with one change has as few as possible. An assignment costs less than PERFORM.
 
+-- It has no search_path of its own, so every name must be qualified.
 CREATE OR REPLACE FUNCTION pulse.queue_commit_check() RETURNS void LANGUAGE plpgsql
-SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET jit = off AS $$
+SECURITY DEFINER SET enable_seqscan = off AS $$
 DECLARE
-  guard_row tid;
+  guard_row pg_catalog.tid;
 BEGIN
   SET CONSTRAINTS pulse.check_commit DEFERRED;
-  INSERT INTO pulse.commit_guard
-    VALUES (set_config('pulse.guard_id', gen_random_uuid()::text || coalesce(
-      (SELECT ' ' || hashfloat8extended(date_part('epoch', pg_postmaster_start_time()), cluster_id)::text
-       FROM pulse.installation), ''), true))
-    RETURNING ctid INTO guard_row;
-  DELETE FROM pulse.commit_guard WHERE ctid = guard_row;
+  INSERT INTO pulse.commit_guard VALUES ('') RETURNING ctid INTO guard_row;
+  DELETE FROM pulse.commit_guard WHERE ctid OPERATOR(pg_catalog.=) guard_row;
 END $$;
 
 -- Records a change. NULL row_keys, or more than about 1,000 keys in total, stand for all rows.
@@ -26,20 +28,25 @@ CREATE OR REPLACE FUNCTION pulse.record_change(table_key bigint, row_keys bigint
 LANGUAGE plpgsql AS $$
 DECLARE
   max_length CONSTANT int := 20480;
-  keys text := coalesce(current_setting('pulse.keys', true), '');
+  keys text := current_setting('pulse.keys', true);
+  unused text;
   key bigint;
 BEGIN
+  IF (keys <> '') IS NOT TRUE THEN
+    unused := set_config('pulse.keys',
+      concat(' ', array_to_string(coalesce(row_keys, ARRAY[~table_key]) || table_key, ' '), ' '), true);
+    PERFORM set_config('pulse.cluster_id', cluster_id::text, true) FROM pulse.installation;
+    unused := pulse.queue_commit_check();
+    RETURN;
+  END IF;
   -- A maintenance command undoes its settings, and so would lose keys. Only there does UNLISTEN fail.
+  -- For a first change, the server itself refuses to queue the check.
   BEGIN
     UNLISTEN pulse_unused_channel;
   EXCEPTION WHEN insufficient_privilege THEN
     RAISE EXCEPTION 'a function cannot change a table that Pulse Cache tracks during REFRESH MATERIALIZED VIEW, CREATE INDEX or another maintenance command'
       USING ERRCODE = 'feature_not_supported', HINT = 'Make the change in a separate statement.';
   END;
-  IF keys = '' THEN
-    PERFORM pulse.queue_commit_check();
-    keys := ' ';
-  END IF;
   IF row_keys IS NULL OR octet_length(keys) > max_length THEN
     row_keys := ARRAY[~table_key];
   END IF;
@@ -77,19 +84,21 @@ RETURN set_config('pulse.receipt', receipt, true);
 
 CREATE OR REPLACE FUNCTION pulse.check_commit() RETURNS trigger LANGUAGE plpgsql AS $$
 DECLARE
-  receipt text[] := string_to_array(current_setting('pulse.receipt', true), ':');
-  is_confirmed boolean := NEW.guard_id = current_setting('pulse.guard_id', true)
-    AND receipt[2] = encode(sha256(convert_to(pulse.format_changes(), 'UTF8')), 'hex');
+  receipt text := current_setting('pulse.receipt', true);
+  digest text := encode(sha256(textsend(pulse.format_changes())), 'hex');
   binding pulse.binding;
+  unused text;
 BEGIN
   -- Attaching truncates this table. So it waits for this transaction, or an older snapshot is empty.
   SELECT * INTO binding FROM pulse.binding;
-  IF is_confirmed AND binding.cluster_id IS NULL THEN
-    PERFORM pulse.bind_cluster(receipt[1]::bigint, 0);
+  IF binding.cluster_id IS NULL THEN
+    IF split_part(receipt, ':', 2) = digest THEN
+      PERFORM pulse.bind_cluster(split_part(receipt, ':', 1)::bigint, 0);
+    END IF;
     SELECT * INTO binding FROM pulse.binding;
   END IF;
   IF binding.is_enforced IS NOT FALSE
-      AND (is_confirmed AND receipt[1] = binding.cluster_id::text) IS NOT TRUE THEN
+      AND (receipt = binding.cluster_id::text || ':' || digest) IS NOT TRUE THEN
     RAISE EXCEPTION 'this transaction changed a table that Pulse Cache tracks, or the schema, but did not pass the write barrier of the cluster to which the database is attached'
       USING ERRCODE = 'object_not_in_prerequisite_state',
         HINT = 'Run the SQL with "pulse postgres exec", or commit through PostgresTracker, the '
@@ -100,7 +109,7 @@ BEGIN
           '"pulse postgres detach".';
   END IF;
   -- A later change, by a deferred trigger for example, must queue another check.
-  PERFORM set_config('pulse.keys', '', true);
+  unused := set_config('pulse.keys', '', true);
   -- A crash could otherwise undo a commit that a cached result has already seen.
   IF current_setting('synchronous_commit') = 'off' THEN
     PERFORM set_config('synchronous_commit', 'on', true);

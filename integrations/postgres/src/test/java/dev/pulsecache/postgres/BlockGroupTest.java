@@ -32,7 +32,7 @@ final class BlockGroupTest {
 
   record Request(long sourceId, long key) {}
 
-  private enum GroupEnding {
+  enum GroupEnding {
     CLOSED,
     LEFT_OPEN,
     DELETED_WHILE_OPEN

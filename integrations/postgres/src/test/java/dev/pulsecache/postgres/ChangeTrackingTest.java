@@ -258,6 +258,8 @@ final class ChangeTrackingTest extends TrackerTestBase {
                     cluster.getInstance(WRITER),
                     session -> executeSql(session, "DELETE FROM prices WHERE id = 2;" + command)))
         .hasMessageContaining("separate statement");
+    assertThatThrownBy(() -> executeSql(connection, command))
+        .hasMessageContaining("security-restricted operation");
     assertThat(readPrice(1)).isEqualTo("100");
   }
 
