@@ -13,7 +13,6 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -94,7 +93,15 @@ final class DifferentialTest extends TrackerTestBase {
               server.getUrl() + (settings.isEmpty() ? "&preferQueryMode=simple" : "")));
       executeSql(sessions.getLast(), settings);
     }
-    List<Case> cases = Stream.generate(() -> generateCase(choices)).limit(QUERY_COUNT).toList();
+    List<Case> cases = new ArrayList<>();
+    for (int index = 0; index < QUERY_COUNT; index++) {
+      cases.add(
+          createCase(QueryGenerator.generateQuery(choices), choices.pickIndex(sessions.size())));
+    }
+    // The few generated queries with these expressions may have no rows.
+    for (String expression : QueryGenerator.IMPLICIT_INPUTS) {
+      cases.add(createCase(new GeneratedQuery("SELECT " + expression, List.of()), 0));
+    }
     String change = "";
     for (int step = 0; step < STEP_COUNT; step++) {
       waitUntil(() -> listBlocks().isEmpty());
@@ -120,9 +127,7 @@ final class DifferentialTest extends TrackerTestBase {
     }
   }
 
-  private Case generateCase(Choices choices) {
-    GeneratedQuery query = QueryGenerator.generateQuery(choices);
-    int sessionIndex = choices.pickIndex(sessions.size());
+  private Case createCase(GeneratedQuery query, int sessionIndex) {
     return new Case(
         query,
         sessionIndex,

@@ -8,6 +8,10 @@ import java.util.stream.IntStream;
 
 /** Generates queries on the schema of {@link ChangeGenerator}. Each has a total order. */
 final class QueryGenerator {
+  /** Expressions with an input that is no table or function of the query tree. */
+  static final List<String> IMPLICIT_INPUTS =
+      List.of("to_json('sad'::mood)::text", "to_json(ROW(1, 2)::row_type)::text");
+
   private final Choices choices;
   private final List<String> parameters = new ArrayList<>();
   private int aliasCount;
@@ -33,7 +37,7 @@ final class QueryGenerator {
       outputs.add("(" + generateSubquery("sum(%s.val)", aliases) + ")");
     }
     if (choices.pickIndex(12) == 0) {
-      outputs.add(generateImplicitInput());
+      outputs.add(choices.pick(IMPLICIT_INPUTS));
     }
     var from = new StringBuilder(generateSource(aliases.getFirst(), List.of()));
     for (int index = 1; index < aliases.size(); index++) {
@@ -61,11 +65,6 @@ final class QueryGenerator {
             .collect(Collectors.joining(", "));
     return "SELECT * FROM (SELECT %s FROM %s WHERE %s) result ORDER BY %s, result::text"
         .formatted(outputs, from, where, order);
-  }
-
-  /** Returns an expression with an input that is no table or function of the query tree. */
-  private String generateImplicitInput() {
-    return choices.pick("to_json('sad'::mood)::text", "to_json(ROW(1, 2)::row_type)::text");
   }
 
   private String createAlias() {
