@@ -255,8 +255,6 @@ final class LoadClient {
       if (!tryComplete()) {
         return;
       }
-      WriteSharing.recordReply(
-          request.invocation.endpoint().getName(), getTimeNs() - request.dueNs);
       // The due time is in the schedule, and the latency is not shortened.
       long offsetNs = scaled.toScheduleNs(request.dueNs) - request.dueNs;
       request.measurement.recordSuccess(sentNs + offsetNs, getTimeNs() + offsetNs);

@@ -76,10 +76,8 @@ final class ScaleRun {
     printer.accept(Summary.HEADER);
     runTraffic(0, workload.warmupS(), new Period());
     var scored = new Period();
-    WriteSharing.isEnabled = Boolean.getBoolean("mesh.sharing");
     runTraffic(workload.warmupS(), workload.durationS(), scored);
     Map<String, Long> linkCountsByEdge = sampler.countLinksByEdge();
-    WriteSharing.printCounts();
     var idle = new Period();
     sampler.runAndSample(idleDuration.toNanos() / 2);
     sampler.runAndSample(idleDuration.toNanos() / 2, idle);

@@ -64,7 +64,6 @@ final class TrafficCounters implements WriteObserver {
   public void recordWrite(InMemoryProcess process, List<Frame> frames) {
     Node receiver = cluster.getNode(process);
     writeCount++;
-    WriteSharing.recordWrite(sender.process, process, frames);
     packetCount += process.getHost().equals(sender.process.getHost()) ? 0 : 1;
     frameCount += frames.size();
     for (Frame frame : frames) {

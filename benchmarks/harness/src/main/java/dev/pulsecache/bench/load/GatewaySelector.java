@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies a {@link Balancing} policy to the requests of one load balancer. Thread-safe. */
 public final class GatewaySelector {
-  private static final int BOUND = Integer.getInteger("mesh.bound", 0);
   private final Balancing balancing;
   private final Map<Address, AtomicInteger> outstandingCounts = new ConcurrentHashMap<>();
   private volatile List<Address> candidates = List.of();
@@ -50,15 +49,6 @@ public final class GatewaySelector {
   private Address selectGateway(
       Invocation invocation, @Nullable Address excluded, RandomGenerator random) {
     HashRing currentRing = ring;
-    if (currentRing != null && BOUND > 0) {
-      Address owner = currentRing.findOwner(invocation.arguments().get(0).toString(), excluded);
-      Address next = currentRing.findOwner(invocation.arguments().get(0).toString(), owner);
-      double mean =
-          outstandingCounts.values().stream().mapToInt(AtomicInteger::get).average().orElse(0);
-      return excluded == null && getOutstandingCount(owner).get() > Math.ceil(mean * BOUND / 100)
-          ? next
-          : owner;
-    }
     if (currentRing != null && invocation.arguments().size() > 0) {
       return currentRing.findOwner(
           URLEncoder.encode(invocation.arguments().get(0).toString(), StandardCharsets.US_ASCII),

@@ -167,8 +167,7 @@ public final class Placement {
         (link, load) -> {
           Member caller = getMember(link.caller());
           Member callee = getMember(link.callee());
-          if (load > MIN_LINK_LOAD_SHARE * Math.min(caller.load, callee.load)
-              && !Boolean.getBoolean("mesh.nolocal")) {
+          if (load > MIN_LINK_LOAD_SHARE * Math.min(caller.load, callee.load)) {
             caller.neighbors.add(new Neighbor(callee, load));
             callee.neighbors.add(new Neighbor(caller, load));
           }

@@ -34,8 +34,6 @@ import org.jspecify.annotations.Nullable;
 public final class WorkloadSchema {
   private final List<Table<StoredRow>> tables;
   private final List<byte[]> keyPrefixes;
-  static final boolean PARTS = Boolean.getBoolean("mesh.parts");
-  static final boolean NOROW = Boolean.getBoolean("mesh.norow");
   private final List<Endpoint<ListValue, CallResult>> endpoints;
   private final Map<String, TableSpec> routingTablesByService = new HashMap<>();
   private final IdentityHashMap<Step.Put, PutFunction> putFunctions = new IdentityHashMap<>();
@@ -124,9 +122,7 @@ public final class WorkloadSchema {
 
   private static Table<StoredRow> createTable(TableSpec spec) {
     return Table.of(
-            spec.name(),
-            new BinaryCodec<>(spec.valueBytes(), StoredRow::writeTo, StoredRow::readFrom))
-        .withPartitionParts(PARTS ? 1 : Integer.MAX_VALUE);
+        spec.name(), new BinaryCodec<>(spec.valueBytes(), StoredRow::writeTo, StoredRow::readFrom));
   }
 
   private Endpoint<ListValue, CallResult> createEndpoint(EndpointSpec spec, String entryService) {
@@ -157,7 +153,7 @@ public final class WorkloadSchema {
         .flatMap(
             step ->
                 step.action() instanceof Step.Get get
-                        && (PARTS || get.key().size() == 1)
+                        && get.key().size() == 1
                         && get.key().getFirst() instanceof Expression.Variable part
                         && part.slot() == 0
                     ? Stream.of(get.table())
@@ -167,7 +163,7 @@ public final class WorkloadSchema {
 
   private Object getRoutingKey(@Nullable TableSpec routingTable, ListValue arguments) {
     Value first = arguments.size() == 0 ? Value.ZERO : arguments.get(0);
-    if (routingTable != null && !NOROW) {
+    if (routingTable != null) {
       return getKey(routingTable, ListValue.of(first));
     }
     return first instanceof IntegerValue(long integer) ? integer : first;

@@ -105,14 +105,6 @@ public final class Caller {
     return callees.values();
   }
 
-  public dev.pulsecache.transport.Link batchResponses(dev.pulsecache.transport.Link link) {
-    var batching = new BatchingLink(link, loop, clock);
-    for (int count = 0; count < 50; count++) {
-      batching.recordTransit(Long.getLong("mesh.batch", 0) * 2_000_000);
-    }
-    return batching;
-  }
-
   public Clock getClock() {
     return clock;
   }

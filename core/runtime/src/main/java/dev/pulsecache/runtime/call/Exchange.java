@@ -10,7 +10,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The attempts to get one response, for one call or several coalesced ones. Event loop only. */
 final class Exchange implements Route.DeferredCall {
-  private static final long HEDGE_NS = Long.getLong("mesh.hedge", 0) * 1_000_000;
   final CallKey key;
   final RequestKind kind;
   final CallPolicy policy;
@@ -92,9 +91,6 @@ final class Exchange implements Route.DeferredCall {
     connection = selected;
     boolean isSent = selected.trySend(this, nowNs);
     outstandingAttemptCount++;
-    if (HEDGE_NS > 0 && kind != RequestKind.WRITE && peer.leaderRead == null) {
-      caller.loop.schedule(() -> handleStall(selected), HEDGE_NS);
-    }
     if (!isSent) {
       handleLinkFailure(selected, false, "the link is closed or its send queue is full");
     }

@@ -28,7 +28,6 @@ public final class KeyShare {
   /** No process restarts this quickly, so a shorter outage was only that of a link. */
   private static final long MIN_RESTART_NS = 500_000_000;
 
-  private static final boolean NOSHARE = Boolean.getBoolean("mesh.noshare");
   private final Clock clock;
   private double share = MAX_SHARE;
   private long updatedNs;
@@ -60,7 +59,6 @@ public final class KeyShare {
   /** Takes one call as a sample of the time since the previous one. */
   public void recordCall(boolean isSlow, long nowNs) {
     share = getShare(nowNs);
-    isSlow &= !NOSHARE;
     if (isSlow && share > MIN_SLOW_SHARE) {
       double durationNs = (double) Math.min(nowNs - updatedNs, MAX_SAMPLE_DURATION_NS);
       share =

@@ -31,10 +31,6 @@ public final class InboundLinks {
 
   /** Registers an established link and returns its listener. */
   public LinkListener acceptLink(Link link) {
-    return acceptBatchedLink(services.caller().batchResponses(link));
-  }
-
-  private LinkListener acceptBatchedLink(Link link) {
     GrantorLink protocolLink = manager.openGrantorLink(link, link.getPeerId());
     var callerLink = new CallerLink(link, protocolLink);
     openLinks.add(link);
