@@ -65,6 +65,7 @@ BEGIN
 END $$;
 
 -- Always empty. An insert queues one commit check, which a TRUNCATE trigger could not do itself.
+-- Only versions 1 and 2 read the column.
 CREATE UNLOGGED TABLE IF NOT EXISTS pulse.commit_guard (guard_id text NOT NULL);
 
 CREATE OR REPLACE FUNCTION pulse.get_version() RETURNS int LANGUAGE sql RETURN 3;

@@ -82,23 +82,33 @@ END $$;
 CREATE OR REPLACE FUNCTION pulse.confirm_barrier(receipt text) RETURNS text LANGUAGE sql
 RETURN set_config('pulse.receipt', receipt, true);
 
+CREATE OR REPLACE FUNCTION pulse.get_receipt_cluster_id() RETURNS bigint LANGUAGE sql
+RETURN substring(current_setting('pulse.receipt', true), '^(-?[0-9]+):')::bigint;
+
+CREATE OR REPLACE FUNCTION pulse.has_receipt(cluster_id bigint) RETURNS boolean LANGUAGE sql
+RETURN current_setting('pulse.receipt', true)
+  = cluster_id::text || ':' || encode(sha256(textsend(pulse.format_changes())), 'hex');
+
+-- A later change, by a deferred trigger for example, must queue another check. And a crash must not
+-- undo a commit that a cached result has already seen.
+CREATE OR REPLACE FUNCTION pulse.finish_check() RETURNS text LANGUAGE sql
+RETURN set_config('pulse.keys', '', true) || CASE WHEN current_setting('synchronous_commit') = 'off'
+  THEN set_config('synchronous_commit', 'on', true) END;
+
+-- PostgreSQL 18 runs it as the owner of queue_commit_check, but with the session's search_path. So
+-- it must have no unqualified name and no operator. The functions above bind theirs at creation.
 CREATE OR REPLACE FUNCTION pulse.check_commit() RETURNS trigger LANGUAGE plpgsql AS $$
 DECLARE
-  receipt text := current_setting('pulse.receipt', true);
-  digest text := encode(sha256(textsend(pulse.format_changes())), 'hex');
   binding pulse.binding;
-  unused text;
+  unused pg_catalog.text;
 BEGIN
   -- Attaching truncates this table. So it waits for this transaction, or an older snapshot is empty.
   SELECT * INTO binding FROM pulse.binding;
   IF binding.cluster_id IS NULL THEN
-    IF split_part(receipt, ':', 2) = digest THEN
-      PERFORM pulse.bind_cluster(split_part(receipt, ':', 1)::bigint, 0);
-    END IF;
+    PERFORM pulse.bind_cluster(id, 0) FROM pulse.get_receipt_cluster_id() AS id WHERE pulse.has_receipt(id);
     SELECT * INTO binding FROM pulse.binding;
   END IF;
-  IF binding.is_enforced IS NOT FALSE
-      AND (receipt = binding.cluster_id::text || ':' || digest) IS NOT TRUE THEN
+  IF binding.is_enforced IS NOT FALSE AND pulse.has_receipt(binding.cluster_id) IS NOT TRUE THEN
     RAISE EXCEPTION 'this transaction changed a table that Pulse Cache tracks, or the schema, but did not pass the write barrier of the cluster to which the database is attached'
       USING ERRCODE = 'object_not_in_prerequisite_state',
         HINT = 'Run the SQL with "pulse postgres exec", or commit through PostgresTracker, the '
@@ -108,12 +118,7 @@ BEGIN
           'SET CONSTRAINTS ALL IMMEDIATE or RESET ALL. If the cluster is down, run '
           '"pulse postgres detach".';
   END IF;
-  -- A later change, by a deferred trigger for example, must queue another check.
-  unused := set_config('pulse.keys', '', true);
-  -- A crash could otherwise undo a commit that a cached result has already seen.
-  IF current_setting('synchronous_commit') = 'off' THEN
-    PERFORM set_config('synchronous_commit', 'on', true);
-  END IF;
+  unused := pulse.finish_check();
   RETURN NULL;
 END $$;
 

@@ -238,6 +238,20 @@ final class ChangeTrackingTest extends TrackerTestBase {
     assertFresh(query, "0", "INSERT INTO named VALUES (1)", "1");
   }
 
+  /**
+   * PostgreSQL 18 runs a deferred trigger as the role that queued it, which is the schema's owner.
+   */
+  @Test
+  void commitCheckIgnoresSearchPath() {
+    commitSql(
+        """
+        CREATE FUNCTION public.sha256(bytea) RETURNS bytea LANGUAGE plpgsql AS 'BEGIN RAISE ''called as %'', current_user; END';
+        SET LOCAL search_path = public, pg_catalog;
+        UPDATE prices SET cents = 5 WHERE id = 1
+        """);
+    assertThat(readPrice(1)).isEqualTo("5");
+  }
+
   /** PostgreSQL undoes the settings of such a command, and so its list of keys. */
   @ParameterizedTest
   @ValueSource(
