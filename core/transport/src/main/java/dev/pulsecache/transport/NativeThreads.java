@@ -17,6 +17,7 @@ public final class NativeThreads {
   /** Enough for the kernel's limit of 8,192 cores. */
   private static final long MASK_WORD_COUNT = 128;
 
+  private static final int PRIO_PROCESS = 0;
   private static final int RUSAGE_THREAD = 1;
   private static final int RUSAGE_WORD_COUNT = 18;
   private static final int RU_NVCSW_INDEX = 16;
@@ -27,8 +28,19 @@ public final class NativeThreads {
       findFunction("sched_getaffinity", JAVA_INT, JAVA_LONG, ADDRESS);
   private static final MethodHandle SET_AFFINITY =
       findFunction("sched_setaffinity", JAVA_INT, JAVA_LONG, ADDRESS);
+  private static final MethodHandle SETPRIORITY =
+      findFunction("setpriority", JAVA_INT, JAVA_INT, JAVA_INT);
 
   private NativeThreads() {}
+
+  /** Sets the nice value of one thread. Has no effect if the kernel refuses. */
+  public static void setNiceValue(int threadId, int niceValue) {
+    try {
+      var _ = (int) SETPRIORITY.invokeExact(PRIO_PROCESS, threadId, niceValue);
+    } catch (Throwable e) {
+      throw new IllegalStateException("setpriority(" + threadId + ") failed", e);
+    }
+  }
 
   /** Returns how often the calling thread has blocked. Waiting for a core does not count. */
   public static long getVoluntarySwitchCount() {

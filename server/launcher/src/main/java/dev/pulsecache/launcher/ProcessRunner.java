@@ -66,6 +66,7 @@ public final class ProcessRunner {
     installSignalHandlers(stopRequest);
     HeapSizer.install();
     touchInitialHeap();
+    CompilerThreads.lowerPriorityAfterWarmUp();
     var watcher = new ClusterFileWatcher(Path.of(arguments[1]));
     ClusterConfig config = watcher.getConfig();
     ProcessConfig processConfig = config.getProcess(arguments[3]);
