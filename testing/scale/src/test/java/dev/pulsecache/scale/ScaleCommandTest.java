@@ -102,6 +102,27 @@ class ScaleCommandTest {
   }
 
   @Test
+  void auditsOfLargeCallTreesAreRare() throws IOException {
+    Path config = Files.writeString(directory.resolve("base.yaml"), "audit_sample_rate: 1");
+    String workload =
+        """
+        name: wide
+        duration_s: 41
+        warmup_s: 1
+        services: {web: {instances: 1, entry: true}, leaf: {instances: 1}}
+        endpoints:
+          leaf.get_item: {kind: read, args: [item], returns: item}
+          web.get_page: {kind: read, steps: [{call: leaf.get_item, args: [item], each: item, over: "range(100)", mode: parallel}]}
+        streams: [{name: hits, arrival: even, rate: [[0, 10], [41, 10]], mix: [{call: web.get_page}]}]
+        """;
+
+    JsonNode report = runCommand(directory, workload, "--base-config=" + config, "--idle=1");
+
+    // Every call belongs to an audit. Two audits a second would make 20 per request.
+    assertThat(report.get("remote_calls_per_request").asDouble()).isBetween(0.5, 2.0);
+  }
+
+  @Test
   void mergedKeysGiveTheCallsOfTheExactRun() throws IOException {
     double exact = runCommand(directory, WORKLOAD).get("remote_calls_per_request").asDouble();
     double merged =

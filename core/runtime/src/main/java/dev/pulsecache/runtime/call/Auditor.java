@@ -26,6 +26,9 @@ public final class Auditor {
   /** An audit runs a whole uncached call tree, so audits are also limited in time. */
   private static final long MIN_SAMPLE_INTERVAL_NS = 500_000_000;
 
+  private static final long MAX_SAMPLE_INTERVAL_NS = 60_000_000_000L;
+  private static final long INTERVAL_PER_HANDLER_RUN_NS = 100_000_000;
+
   private final CacheManager manager;
   private final Clock clock;
   private final RandomGenerator random;
@@ -45,14 +48,18 @@ public final class Auditor {
     this.sampleRate = sampleRate;
   }
 
-  /** Returns whether to audit the current hit. Thread-safe. */
-  public boolean shouldSample() {
+  /** Returns whether to audit {@code hit}. Thread-safe. */
+  public boolean shouldSample(@Nullable Outcome hit) {
     if (random.nextDouble() >= sampleRate) {
       return false;
     }
     long nowNs = clock.getMonotonicNs();
+    int runCount = hit instanceof CachedResponse cached ? cached.getRunCount() : 1;
+    long intervalNs =
+        Math.clamp(
+            runCount * INTERVAL_PER_HANDLER_RUN_NS, MIN_SAMPLE_INTERVAL_NS, MAX_SAMPLE_INTERVAL_NS);
     long dueNs = nextSampleNs.get();
-    return nowNs >= dueNs && nextSampleNs.compareAndSet(dueNs, nowNs + MIN_SAMPLE_INTERVAL_NS);
+    return nowNs >= dueNs && nextSampleNs.compareAndSet(dueNs, nowNs + intervalNs);
   }
 
   /** Thread-safe. */

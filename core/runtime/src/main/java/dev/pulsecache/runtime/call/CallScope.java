@@ -104,7 +104,7 @@ public final class CallScope {
     }
     R shared = DecodedValue.find(entry.getAttachment(), decoder);
     recordHit(callee, entry, shared != null);
-    if (caller.auditor.shouldSample()) {
+    if (caller.auditor.shouldSample(entry)) {
       var call =
           new Call<>(
               this, callee, key, routingHash.getAsLong(), RequestKind.READ_UNCACHED, decoder);

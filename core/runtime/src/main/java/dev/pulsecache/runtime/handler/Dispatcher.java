@@ -125,7 +125,7 @@ public final class Dispatcher {
 
   private @Nullable Outcome findResult(HostedEndpoint endpoint, CallKey key) {
     Outcome hit = savesResults(endpoint) ? manager.findResult(key) : null;
-    if (hit != null && auditor.shouldSample()) {
+    if (hit != null && auditor.shouldSample(hit)) {
       var audit = new Frame.Request(0, RequestKind.READ_UNCACHED, key, AUDIT_TIMEOUT_NS, null);
       services
           .loop()

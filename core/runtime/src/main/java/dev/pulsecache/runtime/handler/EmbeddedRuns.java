@@ -62,10 +62,11 @@ public final class EmbeddedRuns implements EmbeddedEndpoint {
 
   @Override
   public boolean admitHit(byte[] argument) {
-    if (auditor.shouldSample()) {
+    var hit = manager.peekResult(createKey(argument));
+    if (auditor.shouldSample(hit)) {
       return false;
     }
-    endpoint.counters.recordHit(manager.peekResult(createKey(argument)));
+    endpoint.counters.recordHit(hit);
     return true;
   }
 
