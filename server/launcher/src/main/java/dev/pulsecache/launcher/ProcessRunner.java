@@ -7,6 +7,7 @@ import dev.pulsecache.config.ClusterFileWatcher;
 import dev.pulsecache.config.InvalidInputException;
 import dev.pulsecache.config.ProcessConfig;
 import dev.pulsecache.config.ReplicaConfig;
+import dev.pulsecache.launcher.heap.ProcessHeap;
 import java.io.IOException;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandleProxies;
@@ -64,9 +65,8 @@ public final class ProcessRunner {
     LauncherAttachment.applyToCurrentProcess();
     var stopRequest = new CountDownLatch(1);
     installSignalHandlers(stopRequest);
-    HeapSizer.install();
-    touchInitialHeap();
     CompilerThreads.lowerPriorityAfterWarmUp();
+    ProcessHeap.startThreads();
     var watcher = new ClusterFileWatcher(Path.of(arguments[1]));
     ClusterConfig config = watcher.getConfig();
     ProcessConfig processConfig = config.getProcess(arguments[3]);
@@ -89,15 +89,6 @@ public final class ProcessRunner {
       logger.info("Draining {}", processConfig.id());
       process.drain().get(DRAIN_TIMEOUT.toMillis(), MILLISECONDS);
     }
-  }
-
-  /**
-   * Zeroes most of the initial heap, so that its page faults do not occur in collector pauses.
-   * {@code -XX:+AlwaysPreTouch} would also touch each later expansion, inside a pause.
-   */
-  private static void touchInitialHeap() {
-    long sizeBytes = Math.min(Runtime.getRuntime().freeMemory() * 3 / 4, 1 << 30);
-    var _ = new byte[(int) sizeBytes];
   }
 
   /**

@@ -9,7 +9,6 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 
 /**
  * Builds the command line of a cluster process, with JVM options that suit many per machine.
@@ -21,7 +20,6 @@ public final class JvmCommand {
 
   private static final long MIN_INITIAL_HEAP_BYTES = 32 << 20;
   private static final long MAX_INITIAL_HEAP_BYTES = 256 << 20;
-  private static final int MAX_COLLECTOR_THREAD_COUNT = 4;
 
   private static final List<String> DEFAULT_OPTIONS =
       List.of(
@@ -49,29 +47,6 @@ public final class JvmCommand {
           "-XX:FreqInlineSize=100",
           "-XX:InlineSmallCode=1000");
 
-  private static final String SHENANDOAH = "-XX:+UseShenandoahGC";
-  private static final String G1 = "-XX:+UseG1GC";
-
-  /**
-   * By default, the control thread wakes up every millisecond, which costs 4% of a core on a
-   * virtual machine, and pacing stalls an allocating thread for up to 10 ms at a time.
-   */
-  private static final List<String> SHENANDOAH_OPTIONS =
-      List.of(
-          SHENANDOAH,
-          "-XX:+UnlockExperimentalVMOptions",
-          "-XX:ShenandoahControlIntervalMin=100",
-          "-XX:ShenandoahControlIntervalMax=100",
-          "-XX:-ShenandoahPacing",
-          "-XX:ShenandoahLearningSteps=0");
-
-  /** An object that survives a young collection is usually cached, so it is promoted early. */
-  private static final List<String> G1_OPTIONS =
-      List.of(G1, "-XX:MaxGCPauseMillis=10", "-XX:MaxNewSize=48m", "-XX:MaxTenuringThreshold=1");
-
-  private static final Map<String, List<String>> OPTIONS_BY_COLLECTOR =
-      Map.of(SHENANDOAH, SHENANDOAH_OPTIONS, G1, G1_OPTIONS);
-
   private JvmCommand() {}
 
   /** Returns the command that runs {@code process} on this JVM's JDK. */
@@ -88,31 +63,15 @@ public final class JvmCommand {
     command.addAll(DEFAULT_OPTIONS);
     int coreCount = Runtime.getRuntime().availableProcessors();
     long processCount = Math.max(1, countProcessesOnHost(config, process));
-    command.add("-XX:ParallelGCThreads=" + Math.min(coreCount, MAX_COLLECTOR_THREAD_COUNT));
-    command.add(
-        "-XX:ConcGCThreads="
-            + Math.clamp(coreCount / processCount / 2, 1, MAX_COLLECTOR_THREAD_COUNT));
     boolean hasHeapLimit =
         userOptions.stream().anyMatch(option -> option.matches("-Xmx.*|-XX:Max(HeapSize|RAM).*"));
     long initialHeapBytes =
         hasHeapLimit ? MIN_INITIAL_HEAP_BYTES : getInitialHeapBytes(config.memory(), processCount);
-    command.add("-Xms" + (initialHeapBytes >> 20) + "m");
     if (processCount > coreCount) {
       command.addAll(SHARED_CORE_OPTIONS);
     }
-    String collector =
-        userOptions.stream()
-            .filter(option -> option.matches("-XX:\\+Use\\w+GC"))
-            .findFirst()
-            .orElse(G1);
-    if (OPTIONS_BY_COLLECTOR.containsKey(collector)) {
-      command.addAll(OPTIONS_BY_COLLECTOR.get(collector));
-      // bin/pulse creates the cache, which ZGC cannot load.
-      String aotCache = System.getProperty("pulse.aotCache", "");
-      if (!aotCache.isEmpty()) {
-        command.add("-XX:AOTCache=" + aotCache);
-      }
-    }
+    command.addAll(
+        CollectorOptions.listOptions(userOptions, initialHeapBytes, coreCount, processCount));
     // A replica keeps the JVM's default limit, because no budget bounds the data that it stores.
     if (process instanceof InstanceConfig) {
       command.add("-Xmx" + (getHeapBytes(config.memory()) >> 20) + "m");
@@ -144,8 +103,8 @@ public final class JvmCommand {
   }
 
   /**
-   * The initial heap is touched at start-up, which keeps its page faults out of collector pauses.
-   * The processes of a host take at most a quarter of its memory in this way.
+   * The initial heap becomes resident at start-up. The processes of a host take at most a quarter
+   * of its memory in this way.
    */
   private static long getInitialHeapBytes(MemoryLimits memory, long processCount) {
     long hostBytes =
