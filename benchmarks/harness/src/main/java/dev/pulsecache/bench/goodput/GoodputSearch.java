@@ -42,6 +42,10 @@ public final class GoodputSearch {
   private static final double INITIAL_STEP = 0.25;
   private static final double ERROR_LIMIT_STEP = 0.1;
   private static final double MIN_RATE_FACTOR = 1.0 / 32;
+  private static final double MAX_QUEUE_DELAY_MS = 250;
+
+  /** The p99 of equal full-length probes differs by about this ratio. */
+  private static final double MARGINAL_LATENCY_RATIO = 1.3;
 
   private final Prober prober;
   private final int warmupS;
@@ -125,6 +129,10 @@ public final class GoodputSearch {
     double factor = estimate;
     for (int count = 0; count < MAX_CONFIRMATION_COUNT && factor > minFactor; count++) {
       Probe probe = runProbe(factor, CONFIRMATION_DURATION_S, limits);
+      if (!probe.passed()
+          && limits.listExceeded(probe.figures(), MARGINAL_LATENCY_RATIO).isEmpty()) {
+        probe = runProbe(factor, CONFIRMATION_DURATION_S, limits);
+      }
       if (probe.passed()) {
         best = probe;
       } else {
@@ -168,11 +176,20 @@ public final class GoodputSearch {
             .orElse("the number of probes; repeat the search with a higher --rate-factor"));
   }
 
+  /** A short probe ends before a growing queue turns into timeouts. */
+  private boolean hasQueue(PeriodReport figures) {
+    return probes.stream()
+        .filter(Probe::passed)
+        .anyMatch(probe -> figures.readP50Ms() > probe.figures().readP50Ms() + MAX_QUEUE_DELAY_MS);
+  }
+
   private Probe runProbe(double factor, int durationS, Limits limits)
       throws IOException, InterruptedException {
     Measurement measurement = prober.runProbe(factor, durationS);
     PeriodReport figures = measurement.figures;
-    probes.add(new Probe(factor, limits.areMet(figures), figures, measurement.bottleneck));
+    boolean hasPassed =
+        limits.areMet(figures) && (durationS == CONFIRMATION_DURATION_S || !hasQueue(figures));
+    probes.add(new Probe(factor, hasPassed, figures, measurement.bottleneck));
     progressLog.accept(
         "%4d s %2d s probe %s: %s"
             .formatted(

@@ -21,15 +21,23 @@ enum Limits {
 
   /** Describes each limit that {@code figures} exceed. */
   List<String> listExceeded(PeriodReport figures) {
+    return listExceeded(figures, 1);
+  }
+
+  /** The same, with the latency limits multiplied by {@code latencyRatio}. */
+  List<String> listExceeded(PeriodReport figures, double latencyRatio) {
     List<String> exceeded = new ArrayList<>();
     if (figures.achievedRps() == 0) {
       exceeded.add("no successful request");
     }
     addIfExceeded(exceeded, "errors", 100 * figures.errorShare(), MAX_ERROR_PERCENT, "%");
     if (this == LATENCY_AND_ERRORS) {
-      addIfExceeded(exceeded, "read p50", figures.readP50Ms(), MAX_READ_P50_MS, " ms");
-      addIfExceeded(exceeded, "read p99", figures.readP99Ms(), MAX_READ_P99_MS, " ms");
-      addIfExceeded(exceeded, "write p99", figures.writeP99Ms(), MAX_WRITE_P99_MS, " ms");
+      addIfExceeded(
+          exceeded, "read p50", figures.readP50Ms(), latencyRatio * MAX_READ_P50_MS, " ms");
+      addIfExceeded(
+          exceeded, "read p99", figures.readP99Ms(), latencyRatio * MAX_READ_P99_MS, " ms");
+      addIfExceeded(
+          exceeded, "write p99", figures.writeP99Ms(), latencyRatio * MAX_WRITE_P99_MS, " ms");
     }
     return exceeded;
   }

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.DoubleBinaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -104,6 +105,52 @@ class GoodputSearchTest {
       factors.accept(prober.findGoodput().goodput().confirmation().rateFactor());
     }
     assertThat(factors.getMax() / factors.getMin()).isLessThan(1.1);
+  }
+
+  @Test
+  void repeatsFullLengthProbeThatFailsMarginally() throws Exception {
+    var hasFailed = new AtomicBoolean();
+    GoodputResult result =
+        new SimulatedProber(
+                (_, durationS) -> durationS == 30 && !hasFailed.getAndSet(true) ? 0 : 5, 9)
+            .findGoodput();
+
+    var confirmations =
+        result.probes().stream()
+            .filter(probe -> probe.figures().endS() - probe.figures().startS() == 30)
+            .toList();
+    assertThat(confirmations.get(1).rateFactor()).isEqualTo(confirmations.get(0).rateFactor());
+  }
+
+  @Test
+  void stopsRisingWhenShortProbesQueueWithoutErrors() throws Exception {
+    GoodputSearch.Prober prober =
+        new GoodputSearch.Prober() {
+          private int timeS;
+
+          @Override
+          public void runRamp(int durationS) {}
+
+          @Override
+          public GoodputSearch.Measurement runProbe(double factor, int durationS) {
+            timeS += durationS;
+            return new GoodputSearch.Measurement(
+                createFigures(
+                    Map.of(
+                        "endS",
+                        timeS,
+                        "achievedRps",
+                        1,
+                        "readP50Ms",
+                        factor > 3 ? 1000 : 1,
+                        "errorShare",
+                        factor > 3 && durationS == 30 ? 0.1 : 0)),
+                "");
+          }
+        };
+
+    assertThat(new GoodputSearch(prober, WARMUP_S, _ -> {}).findGoodput().probes())
+        .allMatch(probe -> probe.rateFactor() < 4);
   }
 
   @Test
