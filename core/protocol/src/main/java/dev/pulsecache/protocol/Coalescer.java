@@ -22,8 +22,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Coalescer<R> {
   private static final long INITIAL_DELAY_NS = 50_000_000;
+
+  /** An execution of a key that races writes will probably not be saved, so reads wait less. */
   private static final long WRITTEN_KEY_DELAY_NS =
-      Long.getLong("pulse.writtenKeyDelayNs", INITIAL_DELAY_NS);
+      Long.getLong("pulse.writtenKeyDelayNs", 5_000_000);
+
   private static final int MAX_DELAY_DOUBLINGS = 10;
 
   /** Executes and answers reads. Both methods may call back into the coalescer. */

@@ -60,6 +60,23 @@ class CoalescerTest implements Coalescer.Driver<String> {
   }
 
   @Test
+  void startsNextExecutionSoonerOnlyAfterRaceWithWrite() {
+    completeUnsaved(UnsavedReason.ERROR);
+    submitTwoReads10MsApart();
+    assertThat(executions).hasSize(2);
+
+    completeUnsaved(UnsavedReason.INVALIDATED);
+    submitTwoReads10MsApart();
+    assertThat(executions).hasSize(4);
+  }
+
+  private void submitTwoReads10MsApart() {
+    coalescer.submit(KEY, "d");
+    chain.advanceMs(10);
+    coalescer.submit(KEY, "e");
+  }
+
+  @Test
   void stalledExecutionDoesNotStallLaterReads() {
     chain.advanceMs(100);
     coalescer.tick();
