@@ -39,7 +39,10 @@ final class WritePipeline {
   static final int TARGET_BYTES = 2 << 20;
 
   /** An entry costs three disk syncs whatever its size; see journal/store-writes.md. */
-  private static final long MIN_ENTRY_INTERVAL_NS = 2_000_000;
+  private static final long MAX_ENTRY_INTERVAL_NS = 2_000_000;
+
+  /** After a small entry, waiting would collect few writes, so the interval is shorter. */
+  private static final long ENTRY_INTERVAL_PER_WRITE_NS = 500_000;
 
   private static final int MAX_BATCH_WRITE_COUNT = 4096;
 
@@ -233,15 +236,14 @@ final class WritePipeline {
       context.loop().schedule(() -> isTimerScheduled = false, nextEntryNs - proposedNs);
       return;
     }
-    nextEntryNs =
-        proposedNs
-            + Experiments.getValue(Experiments.ENTRY_INTERVAL_NS, (int) MIN_ENTRY_INTERVAL_NS);
     List<WriteBatch> batches = new ArrayList<>();
     List<Command> commands = new ArrayList<>();
+    int writeCount = 0;
     for (long entryBytes = 0; entryBytes < TARGET_BYTES && !readyBatches.isEmpty(); ) {
       WriteBatch batch = readyBatches.remove();
       unproposedBatches.remove(batch);
       batches.add(batch);
+      writeCount += batch.replies.size();
       if (batch.barrier != null) {
         batch.barrier.markProposed();
       }
@@ -250,6 +252,11 @@ final class WritePipeline {
         entryBytes += command.getMaxEncodedBytes();
       }
     }
+    nextEntryNs =
+        proposedNs
+            + Experiments.getValue(
+                Experiments.ENTRY_INTERVAL_NS,
+                (int) Math.min(MAX_ENTRY_INTERVAL_NS, writeCount * ENTRY_INTERVAL_PER_WRITE_NS));
     isEntryOutstanding = true;
 
     log.commitCommands(commands, () -> finishBatches(batches, proposedNs));
