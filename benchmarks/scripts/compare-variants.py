@@ -80,7 +80,7 @@ def apply_variant(variant):
             policy, slice_ns = os.SCHED_BATCH, 30_000_000
         elif name in ("GC", "VM") and "gcslice" in settings:
             slice_ns = 100_000
-        if applied.get(tid, (os.SCHED_OTHER, 0, server_cpus)) != (policy, slice_ns, cpus) and os.path.exists(f"/proc/{tid}"):
+        if name not in ("main", "http") and applied.get(tid, (os.SCHED_OTHER, 0, server_cpus)) != (policy, slice_ns, cpus) and os.path.exists(f"/proc/{tid}"):
             applied[tid] = (policy, slice_ns, cpus)
             set_policy(tid, policy, slice_ns)
             os.sched_setaffinity(tid, cpus)

@@ -46,7 +46,7 @@ public final class ProcessHost implements MeterBinder, AutoCloseable {
   /** Throws {@link dev.pulsecache.config.InvalidInputException} if a TLS file is unusable. */
   public ProcessHost(ClusterConfig config, ChannelCustomizer customizer) {
     channelFactory = ChannelFactory.create(config, customizer);
-    loop = EpollLoop.createPinned("pulse-main");
+    loop = EpollLoop.createCoordinated("pulse-main");
     addCloseAction(loop::close);
     TlsCredentials credentials = channelFactory.getCredentials();
     if (credentials != null) {

@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.invoke.MethodHandles;
@@ -13,6 +14,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.BitSet;
 
 /**
@@ -31,22 +33,43 @@ final class CoreTable {
   /** Moving costs the processor's caches, so a smaller gain is ignored. */
   private static final int MIN_GAIN_PERMILLE = 50;
 
+  // Thresholds of the loops' total load, per core.
+  private static final int PINNING_LOAD_PERMILLE = 250;
+  private static final int BATCHING_LOAD_PERMILLE = 620;
+  private static final int HYSTERESIS_PERMILLE = 60;
+
+  /**
+   * How a loop is scheduled.
+   *
+   * @param core its only core, or -1. The kernel would often wake it on the sender's busy core.
+   * @param isBatched whether it trades latency for fewer context switches
+   */
+  record Assignment(int core, boolean isBatched) {
+    static final Assignment NONE = new Assignment(-1, false);
+
+    boolean isPinned() {
+      return core >= 0;
+    }
+  }
+
   private final ByteBuffer table;
 
   private int ownOffset;
   private long ownRow;
   private int core = -1;
+  private Assignment assignment = Assignment.NONE;
 
   CoreTable(Path file) {
     try (var channel = FileChannel.open(file, CREATE, READ, WRITE, NOFOLLOW_LINKS)) {
       table = channel.map(FileChannel.MapMode.READ_WRITE, 0, FILE_BYTES);
     } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      throw new UncheckedIOException("pulse.coreTable: cannot map " + file, e);
     }
   }
 
-  /** Publishes this loop's share of a core, and returns the core that it should use. */
-  int selectCore(BitSet allowedCores, int loadPermille, int nowS) {
+  /** Publishes this loop's share of a core, and returns its next assignment. */
+  @CanIgnoreReturnValue
+  Assignment publishLoad(BitSet allowedCores, int loadPermille, int nowS) {
     var otherLoads = new int[allowedCores.length()];
     var _ = (boolean) ROWS.compareAndSet(table, ownOffset, ownRow, 0L);
     for (int offset = 0; offset < FILE_BYTES; offset += Long.BYTES) {
@@ -76,7 +99,24 @@ final class CoreTable {
         break;
       }
     }
-    return core;
+    int hostLoadPermille =
+        (Arrays.stream(otherLoads).sum() + loadPermille) / allowedCores.cardinality();
+    int forced = Experiments.getValue(Experiments.NO_PINNING, 0) / 1000;
+    if (forced > 0) {
+      return forced == 1 ? Assignment.NONE : new Assignment(core, forced == 3);
+    }
+    assignment =
+        isAboveThreshold(hostLoadPermille, PINNING_LOAD_PERMILLE, assignment.isPinned())
+            ? new Assignment(
+                core,
+                isAboveThreshold(hostLoadPermille, BATCHING_LOAD_PERMILLE, assignment.isBatched()))
+            : Assignment.NONE;
+    return assignment;
+  }
+
+  private static boolean isAboveThreshold(
+      int loadPermille, int thresholdPermille, boolean wasAbove) {
+    return loadPermille > thresholdPermille - (wasAbove ? HYSTERESIS_PERMILLE : 0);
   }
 
   private static boolean isLive(long row, int nowS) {

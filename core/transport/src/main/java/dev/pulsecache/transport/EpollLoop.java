@@ -27,13 +27,19 @@ public final class EpollLoop implements IoLoop {
     nettyLoop = new NettyLoop(threadName, this::finishIteration, GuardedTask::runTask);
   }
 
-  /** Creates a loop for a process's requests, which {@code pulse.coreTable} pins to a core. */
-  public static EpollLoop createPinned(String threadName) {
+  /**
+   * Creates a loop that takes part in {@link CoreSharing} if the property {@code pulse.coreTable}
+   * names a file. That cuts the tail latency of a host with more busy loops than cores severalfold.
+   * It is off by default because it cannot see the load of other programs; set it on hosts that run
+   * little else. See journal/core-sharing.md.
+   */
+  public static EpollLoop createCoordinated(String threadName) {
     var loop = new EpollLoop(threadName);
-    if (CoreAffinity.TABLE_FILE != null) {
-      var affinity = new CoreAffinity(Path.of(CoreAffinity.TABLE_FILE));
-      loop.execute(() -> loop.nettyLoop.setOwnerChangeListener(affinity::releaseThread));
-      loop.scheduleWithFixedDelay(affinity::updateAffinity, CoreAffinity.INTERVAL_NS);
+    String tableFile = System.getProperty("pulse.coreTable", "");
+    if (!tableFile.isEmpty()) {
+      var sharing = new CoreSharing(new CoreTable(Path.of(tableFile)), loop.nettyLoop.throttle);
+      loop.execute(() -> loop.nettyLoop.setOwnerChangeListener(sharing::releaseThread));
+      loop.scheduleWithFixedDelay(sharing::updateAssignment, CoreSharing.INTERVAL_NS);
     }
     return loop;
   }

@@ -31,6 +31,11 @@ public abstract class ForwardingLink implements Link {
   }
 
   @Override
+  public boolean isUnixSocket() {
+    return delegate.isUnixSocket();
+  }
+
+  @Override
   public boolean isOpen() {
     return delegate.isOpen();
   }

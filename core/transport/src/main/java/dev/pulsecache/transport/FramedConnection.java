@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.unix.DomainSocketChannel;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
@@ -222,5 +223,9 @@ public abstract class FramedConnection<F> extends ByteToMessageDecoder {
   @Override
   public String toString() {
     return peerId;
+  }
+
+  public boolean isUnixSocket() {
+    return channel instanceof DomainSocketChannel;
   }
 }

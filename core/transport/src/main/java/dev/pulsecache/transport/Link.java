@@ -25,4 +25,9 @@ public interface Link extends FrameSink {
   default long getQueuedBytes() {
     return 0;
   }
+
+  /** Returns whether the link is a Unix socket, which sends no packets. */
+  default boolean isUnixSocket() {
+    return false;
+  }
 }

@@ -17,6 +17,8 @@ public final class NativeThreads {
   /** Enough for the kernel's limit of 8,192 cores. */
   private static final long MASK_WORD_COUNT = 128;
 
+  private static final int SCHED_OTHER = 0;
+  private static final int SCHED_BATCH = 3;
   private static final int PRIO_PROCESS = 0;
   private static final int RUSAGE_THREAD = 1;
   private static final int RUSAGE_WORD_COUNT = 18;
@@ -28,6 +30,8 @@ public final class NativeThreads {
       findFunction("sched_getaffinity", JAVA_INT, JAVA_LONG, ADDRESS);
   private static final MethodHandle SET_AFFINITY =
       findFunction("sched_setaffinity", JAVA_INT, JAVA_LONG, ADDRESS);
+  private static final MethodHandle SET_SCHEDULER =
+      findFunction("sched_setscheduler", JAVA_INT, JAVA_INT, ADDRESS);
   private static final MethodHandle SETPRIORITY =
       findFunction("setpriority", JAVA_INT, JAVA_INT, JAVA_INT);
 
@@ -79,6 +83,16 @@ public final class NativeThreads {
       var _ = (int) SET_AFFINITY.invokeExact(threadId, mask.byteSize(), mask);
     } catch (Throwable e) {
       throw new IllegalStateException("sched_setaffinity(" + threadId + ") failed", e);
+    }
+  }
+
+  /** A batch thread preempts no other when it wakes up. Has no effect if the kernel refuses. */
+  static void setBatchPolicy(int threadId, boolean isBatch) {
+    try (var arena = Arena.ofConfined()) {
+      int policy = isBatch ? SCHED_BATCH : SCHED_OTHER;
+      var _ = (int) SET_SCHEDULER.invokeExact(threadId, policy, arena.allocate(JAVA_INT));
+    } catch (Throwable e) {
+      throw new IllegalStateException("sched_setscheduler(" + threadId + ") failed", e);
     }
   }
 

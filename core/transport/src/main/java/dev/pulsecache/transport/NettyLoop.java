@@ -8,7 +8,6 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +24,8 @@ final class NettyLoop extends SingleThreadIoEventLoop {
   private static final long TASK_QUANTUM_NS = TimeUnit.MILLISECONDS.toNanos(TASK_QUANTUM_MS);
   private static final long PREEMPTIBLE_QUANTUM_NS = 20_000_000;
 
+  final PollThrottle throttle = new PollThrottle();
+
   private final String threadName;
   private final Runnable iterationFinisher;
   private final Consumer<Runnable> taskRunner;
@@ -35,10 +36,6 @@ final class NettyLoop extends SingleThreadIoEventLoop {
   private Runnable ownerChangeListener = () -> {};
   private @Nullable PreemptibleTask currentTask;
   private boolean isTerminating;
-  private long eventCount;
-  private long windowStartNs = System.nanoTime();
-  private long eventGapNs = Integer.MAX_VALUE;
-  private long lastPollNs = windowStartNs;
 
   /**
    * Creates the loop.
@@ -78,10 +75,7 @@ final class NettyLoop extends SingleThreadIoEventLoop {
   protected void run() {
     owner = Thread.currentThread();
     while (preemptibleTasks.isEmpty() && !isShuttingDown()) {
-      if (!hasTasks()) {
-        delayPoll();
-      }
-      eventCount += runIo();
+      pollSockets();
       runAllTasks(TASK_QUANTUM_NS);
       iterationFinisher.run();
     }
@@ -94,23 +88,11 @@ final class NettyLoop extends SingleThreadIoEventLoop {
     super.run();
   }
 
-  private void delayPoll() {
-    int intervalNs = Experiments.getValue(Experiments.POLL_INTERVAL_NS, 0);
-    if (intervalNs == 0) {
-      return;
+  private void pollSockets() {
+    if (!hasTasks()) {
+      throttle.awaitNextPoll();
     }
-    long nowNs = System.nanoTime();
-    if (nowNs - windowStartNs > 20_000_000) {
-      eventGapNs = (nowNs - windowStartNs) / Math.max(1, eventCount);
-      windowStartNs = nowNs;
-      eventCount = 0;
-    }
-    long delayNs = lastPollNs + intervalNs - nowNs;
-    if (delayNs > eventGapNs * 3 / 2 && delayNs > 60_000) {
-      LockSupport.parkNanos(delayNs);
-      nowNs = System.nanoTime();
-    }
-    lastPollNs = nowNs;
+    throttle.recordEvents(runIo());
   }
 
   private void runWatchdog() {
@@ -152,10 +134,8 @@ final class NettyLoop extends SingleThreadIoEventLoop {
     private void runIteration() {
       if (!preemptibleTasks.isEmpty()) {
         execute(() -> {}); // Keeps the next poll from blocking.
-      } else if (!hasTasks()) {
-        delayPoll();
       }
-      eventCount += runIo();
+      pollSockets();
       runAllTasks(TASK_QUANTUM_NS);
       long deadlineNs = System.nanoTime() + PREEMPTIBLE_QUANTUM_NS;
       while (!preemptibleTasks.isEmpty() && System.nanoTime() < deadlineNs) {

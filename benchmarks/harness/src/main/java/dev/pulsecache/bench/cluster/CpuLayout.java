@@ -1,14 +1,13 @@
 package dev.pulsecache.bench.cluster;
 
 import dev.pulsecache.config.InvalidInputException;
+import dev.pulsecache.launcher.local.LaunchOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,13 +22,7 @@ public record CpuLayout(List<Integer> allCpus, int serverCoreCount) {
     List<Integer> cpus =
         Files.readAllLines(Path.of("/proc/self/status")).stream()
             .filter(line -> line.startsWith(AFFINITY_FIELD))
-            .flatMap(line -> Pattern.compile("(\\d+)(?:-(\\d+))?").matcher(line).results())
-            .flatMapToInt(
-                range ->
-                    IntStream.rangeClosed(
-                        Integer.parseInt(range.group(1)),
-                        Integer.parseInt(range.group(range.group(2) == null ? 1 : 2))))
-            .boxed()
+            .flatMap(line -> LaunchOptions.parseCpuList(line).stream())
             .toList();
     int count = Objects.requireNonNullElse(serverCoreCount, Math.max(1, cpus.size() * 3 / 4));
     if (count < 1 || count > cpus.size()) {

@@ -249,7 +249,7 @@ public final class HttpServer implements AutoCloseable {
       while (additionalGroups.size() < loopCount) {
         additionalGroups.add(
             new ConnectionGroup(
-                EpollLoop.createPinned("pulse-http-" + additionalGroups.size()), () -> {}));
+                EpollLoop.createCoordinated("pulse-http-" + additionalGroups.size()), () -> {}));
       }
       additionalLoopCount = loopCount;
     }

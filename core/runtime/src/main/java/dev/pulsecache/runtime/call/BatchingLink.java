@@ -2,7 +2,6 @@ package dev.pulsecache.runtime.call;
 
 import dev.pulsecache.protocol.Clock;
 import dev.pulsecache.protocol.Frame;
-import dev.pulsecache.transport.Experiments;
 import dev.pulsecache.transport.ForwardingLink;
 import dev.pulsecache.transport.IoLoop;
 import dev.pulsecache.transport.Link;
@@ -47,7 +46,7 @@ final class BatchingLink extends ForwardingLink {
   }
 
   private long getIntervalNs() {
-    return Experiments.getValue(Experiments.NO_WRITE_BATCHING, 0) == 0 ? meanTransitNs / 2 : 0;
+    return isUnixSocket() ? 0 : meanTransitNs / 2;
   }
 
   @Override

@@ -6,7 +6,9 @@ import static org.awaitility.Awaitility.await;
 import dev.pulsecache.protocol.Frame;
 import dev.pulsecache.transport.ChannelFactory;
 import dev.pulsecache.transport.EpollLoop;
+import dev.pulsecache.transport.ForwardingLink;
 import dev.pulsecache.transport.IoLoop;
+import dev.pulsecache.transport.Link;
 import dev.pulsecache.transport.LinkListener;
 import dev.pulsecache.transport.LinkSettings;
 import dev.pulsecache.transport.SystemClock;
@@ -23,6 +25,18 @@ import org.junit.jupiter.params.provider.ValueSource;
 class BatchingLinkTest implements LinkListener {
   @AutoClose private final IoLoop loop = new EpollLoop("batching");
   private final List<Frame> receivedFrames = new CopyOnWriteArrayList<>();
+
+  /** Stands in for a link to another host. */
+  private static final class NetworkLink extends ForwardingLink {
+    NetworkLink(Link link) {
+      super(link);
+    }
+
+    @Override
+    public boolean isUnixSocket() {
+      return false;
+    }
+  }
 
   @Override
   public void onFrame(Frame frame) {
@@ -43,7 +57,9 @@ class BatchingLinkTest implements LinkListener {
         loop.submit(
                 () ->
                     new BatchingLink(
-                        transport.connect(address, null, this), loop, SystemClock.INSTANCE))
+                        new NetworkLink(transport.connect(address, null, this)),
+                        loop,
+                        SystemClock.INSTANCE))
             .get();
     await().until(() -> loop.submit(link::wasEstablished).get());
     List<Frame> frames = LongStream.range(0, 1000).<Frame>mapToObj(Frame.Keep::new).toList();

@@ -62,6 +62,23 @@ class HandlerSchedulerTest {
   }
 
   @Test
+  void waitsForCoreDoNotMoveHandlerOffLoop() {
+    IntStream.range(0, 200).forEach(_ -> profile.recordSlice(10_000));
+    IntStream.range(0, 200).forEach(_ -> profile.recordElapsedTime(20_000_000));
+
+    assertThat(profile.isShort(0)).isTrue();
+    assertThat(profile.needsActiveTime()).isTrue();
+  }
+
+  @Test
+  void blockedTimeCountsAsActive() throws InterruptedException {
+    var stopwatch = new ThreadStopwatch();
+    Thread.sleep(50);
+
+    assertThat(stopwatch.measureActiveNs()).isGreaterThanOrEqualTo(50_000_000);
+  }
+
+  @Test
   void longOrStallingSlicesKeepHandlerOffLoop() {
     IntStream.range(0, 200).forEach(_ -> profile.recordSlice(10_000));
     assertThat(profile.isShort(0)).isTrue();

@@ -69,17 +69,17 @@ public final class JvmCommand {
         hasHeapLimit ? MIN_INITIAL_HEAP_BYTES : getInitialHeapBytes(config.memory(), processCount);
     if (processCount > coreCount) {
       command.addAll(SHARED_CORE_OPTIONS);
+      if (process.linkAddress().isLoopback()) {
+        command.add("-Dpulse.coreTable=/dev/shm/pulse-cores-" + System.getProperty("user.name"));
+        // Code on a pinned event loop would otherwise count one processor.
+        command.add("-XX:ActiveProcessorCount=" + options.countCores());
+      }
     }
     command.addAll(
         CollectorOptions.listOptions(userOptions, initialHeapBytes, coreCount, processCount));
     // A replica keeps the JVM's default limit, because no budget bounds the data that it stores.
     if (process instanceof InstanceConfig) {
       command.add("-Xmx" + (getHeapBytes(config.memory()) >> 20) + "m");
-    }
-    // Temporary: benchmarks/scripts/compare-variants.py gives each process other options.
-    String experiment = System.getenv("PULSE_OPTIONS_" + process.id().replace('-', '_'));
-    if (experiment != null) {
-      command.addAll(List.of(experiment.split(" ", -1)));
     }
     command.addAll(userOptions);
     command.addAll(List.of("-cp", getClassPath(options), options.mainClassName()));

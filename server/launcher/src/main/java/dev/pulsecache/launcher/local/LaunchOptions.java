@@ -4,6 +4,8 @@ import dev.pulsecache.config.ProcessConfig;
 import dev.pulsecache.config.yaml.YamlNode;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /**
  * How the processes of a cluster are started. Kept in the state directory for later restarts.
@@ -52,6 +54,27 @@ public record LaunchOptions(
         hosts,
         "jvm_options",
         jvmOptions);
+  }
+
+  /** Returns the number of cores that each process may use. */
+  int countCores() {
+    return cpuList.isEmpty()
+        ? Runtime.getRuntime().availableProcessors()
+        : parseCpuList(cpuList).size();
+  }
+
+  /** Returns the cores of a list of numbers and ranges, such as {@code 0-3,8}. */
+  public static List<Integer> parseCpuList(String cpuList) {
+    return Pattern.compile("(\\d+)(?:-(\\d+))?")
+        .matcher(cpuList)
+        .results()
+        .flatMapToInt(
+            range ->
+                IntStream.rangeClosed(
+                    Integer.parseInt(range.group(1)),
+                    Integer.parseInt(range.group(range.group(2) == null ? 1 : 2))))
+        .boxed()
+        .toList();
   }
 
   boolean isLocal(ProcessConfig process) {

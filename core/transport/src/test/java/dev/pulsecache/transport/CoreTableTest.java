@@ -1,0 +1,59 @@
+package dev.pulsecache.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pulsecache.transport.CoreTable.Assignment;
+import java.nio.file.Path;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class CoreTableTest {
+  private static final BitSet CORES_1_AND_3 = BitSet.valueOf(new long[] {0b1010});
+
+  @TempDir Path directory;
+
+  private CoreTable openTable() {
+    return new CoreTable(directory.resolve("cores"));
+  }
+
+  @Test
+  void balancesAllowedCoresAfterLoadsChange() {
+    List<CoreTable> loops = Stream.generate(this::openTable).limit(4).toList();
+    loops.forEach(loop -> loop.publishLoad(CORES_1_AND_3, 300, 10));
+
+    int[] loads = {600, 200, 200, 200};
+    var loadsByCore = new int[4];
+    for (int index = 0; index < loads.length; index++) {
+      loops.get(index).publishLoad(CORES_1_AND_3, loads[index], 11);
+    }
+    for (int index = 0; index < loads.length; index++) {
+      loadsByCore[loops.get(index).publishLoad(CORES_1_AND_3, loads[index], 11).core()] +=
+          loads[index];
+    }
+
+    assertThat(loadsByCore).containsExactly(0, 600, 0, 600);
+  }
+
+  @Test
+  void pinsAndBatchesByHostLoadWithHysteresis() {
+    CoreTable loop = openTable();
+    assertThat(loop.publishLoad(CORES_1_AND_3, 400, 10)).isEqualTo(Assignment.NONE);
+
+    openTable().publishLoad(CORES_1_AND_3, 800, 10);
+    assertThat(loop.publishLoad(CORES_1_AND_3, 400, 10)).isEqualTo(new Assignment(1, false));
+    assertThat(loop.publishLoad(CORES_1_AND_3, 500, 10)).isEqualTo(new Assignment(1, true));
+    assertThat(loop.publishLoad(CORES_1_AND_3, 400, 10)).isEqualTo(new Assignment(1, true));
+  }
+
+  @Test
+  void ignoresLoopThatStoppedPublishing() {
+    CoreTable loop = openTable();
+    openTable().publishLoad(CORES_1_AND_3, 1000, 10);
+
+    assertThat(loop.publishLoad(CORES_1_AND_3, 100, 11).isPinned()).isTrue();
+    assertThat(loop.publishLoad(CORES_1_AND_3, 100, 13)).isEqualTo(Assignment.NONE);
+  }
+}
