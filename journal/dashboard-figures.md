@@ -57,7 +57,11 @@ A poll scrapes at most 400 processes, spread evenly over the services, and each 
 stubs that serve 191 lines for each of 2,800 processes, with every counter changing, the dashboard used 24% to 37% of one core between 30 s and
 70 s after its start, and 60 MB of heap; the document had 107 kB. In a profile the JIT compiler was still the largest part, and the polling thread
 next. Scanning each process for edges only once gave no measurable gain. With miss causes, key samples and one open page, 2,800 stubs cost 34% to 41% of a
-core in three intervals of 14 s, and 1.0 GB resident at the default heap of a 125 GB machine; `-Xms64m` made that 0.7 GB. No real cluster of that size was tried.
+core in three intervals of 14 s, and 1.0 GB resident at the default heap of a 125 GB machine; `-Xms64m` made that 0.7 GB.
+
+No real cluster of that size was tried. The closest was 51 real processes of the 45 services under load, behind an nginx that relayed 2,800 ports
+to them in the proportions of the full cluster, without TLS. A scrape had 253 lines on average. With the page's requests every 2 s, the dashboard used
+27% to 36% of a core in six intervals of 14 s, and 0.97 GB.
 
 Polling now continues while no page is open, because "since when?" needs a history from before the operator looked.
 

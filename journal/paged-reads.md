@@ -37,3 +37,22 @@ of a busy machine, so these are rough.
 
 A hundred times the rows cost 0.3 to 0.5 ms more. I did not profile it; the skip list no longer fits the CPU caches, and a descending
 step searches from its top.
+
+## Large pages under overload
+
+Pages of 10,000 rows were offered at 1,500/s, over ten times the capacity, beside 100 gets/s. Three causes were in the store:
+
+- Gets waited behind the pages in one queue. A scan is now probed for 32 KiB, and continues in a second queue if it has more. Its limit would be a
+  poor guide, because most scans without one are small.
+- On a backlogged link, each page was evaluated once to learn its size, and again to be sent.
+- The reads that waited for that link were reported to no entry service.
+
+One run each, on 3 cores of a busy machine; the last 15 of 20 s:
+
+| | Gets refused | Get p50 per 5 s, ms | Pages timed out |
+|---|--:|---|--:|
+| Before | 13% | 1,318, 139, 97 | 168 |
+| After | 0 | 71, 53, 13 | 0 |
+
+Admitted pages still took up to 4 s. The timely gets kept the delayed share of the [concurrency limit](overload.md) below its target, so the limit
+stayed at 87. With 5 gets/s it fell to its minimum of 16, and pages took 240 to 510 ms, which is that concurrency divided by their throughput.

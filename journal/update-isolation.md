@@ -1,4 +1,4 @@
-# Isolating update functions
+# Isolating update and initial value functions
 
 ## Problem
 
@@ -30,7 +30,25 @@ Leader CPU per update, with every update in its own batch, which is the worst ca
 
 The ranges overlap. A profile puts about 4% of the leader's Java samples in creating and mounting the virtual threads, which a function does not need.
 
-## Open
+## Initial value functions
 
-Initial value functions still run on the event loop, because a get is evaluated inside a step of the origin manager. An endless one stalls the
-leader, which `/readyz` and the log report.
+They ran inside a step of the origin manager, so an endless one froze the leader too. Most gets of the benchmarks call one, so it must stay cheap.
+
+| Option | Outcome |
+|---|---|
+| One scheduled run per get | Not built. A virtual thread for every get |
+| Compute the value before the get, if the row is absent | Not built. The row can be deleted while the get waits for a proposal |
+| The get finds the row absent, leaves the manager, and starts again with the value. One run computes a table's waiting keys | Chosen |
+
+Gets of one key share a computation. Otherwise four retries of one bad key would disable the table. A delete no longer takes part in early cutoff if
+its table has initial values, because the barrier would have to compute one.
+
+Leader CPU per uncached get of an initial value, in µs; three alternating runs on 3 cores of a busy machine. The later build has other changes too.
+
+| Connections | Before | Isolated |
+|--:|---|---|
+| 32 | 7.0, 6.2, 6.5 | 6.3, 7.5, 6.6 |
+| 1 | 116, 52, 89 | 70, 85, 96 |
+
+The ranges overlap. With an endless function, no call of another key failed and the leader kept its term. For the first 3 s, those calls took up to
+0.6 s. I suspected admission, but these were collector pauses; the function allocated in its loop. During a second such key, the slowest took 89 ms.
