@@ -1,6 +1,7 @@
 package dev.pulsecache.runtime;
 
 import dev.pulsecache.protocol.Clock;
+import dev.pulsecache.runtime.admission.CompilerMonitor;
 import dev.pulsecache.runtime.routing.NameResolver;
 import dev.pulsecache.transport.ChannelFactory;
 import dev.pulsecache.transport.SystemClock;
@@ -8,6 +9,7 @@ import dev.pulsecache.transport.Transport;
 import dev.pulsecache.transport.TransportFactory;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param channelFactory opens the sockets that are not links
  * @param handlerCarrier runs every slice of every handler's virtual thread; if null, slices run on
  *     the event loop and on worker threads
+ * @param isCompilerBusy whether the JVM that warms up with this node is compiling much
  */
 public record NodeOptions(
     Clock clock,
@@ -27,7 +30,8 @@ public record NodeOptions(
     ChannelFactory channelFactory,
     TransportFactory transportFactory,
     @Nullable Executor handlerCarrier,
-    NameResolver nameResolver) {
+    NameResolver nameResolver,
+    BooleanSupplier isCompilerBusy) {
   /** The system's clock and resolver, and plaintext on loopback. */
   public static final NodeOptions DEFAULT =
       new NodeOptions(
@@ -36,16 +40,24 @@ public record NodeOptions(
           ChannelFactory.LOOPBACK,
           ChannelFactory.LOOPBACK,
           null,
-          NameResolver.SYSTEM);
+          NameResolver.SYSTEM,
+          () -> false);
 
   public NodeOptions withClock(Clock newClock) {
     return new NodeOptions(
-        newClock, random, channelFactory, transportFactory, handlerCarrier, nameResolver);
+        newClock,
+        random,
+        channelFactory,
+        transportFactory,
+        handlerCarrier,
+        nameResolver,
+        isCompilerBusy);
   }
 
   /** Also makes {@code factory} the transport factory. */
   public NodeOptions withChannelFactory(ChannelFactory factory) {
-    return new NodeOptions(clock, random, factory, factory, handlerCarrier, nameResolver);
+    return new NodeOptions(
+        clock, random, factory, factory, handlerCarrier, nameResolver, isCompilerBusy);
   }
 
   /** Applies {@code decorator} to each transport of the current transport factory. */
@@ -54,11 +66,24 @@ public record NodeOptions(
         (loop, clusterName, instanceId, settings) ->
             decorator.apply(
                 transportFactory.createTransport(loop, clusterName, instanceId, settings));
-    return new NodeOptions(clock, random, channelFactory, factory, handlerCarrier, nameResolver);
+    return new NodeOptions(
+        clock, random, channelFactory, factory, handlerCarrier, nameResolver, isCompilerBusy);
+  }
+
+  /** For the only node of its JVM. */
+  public NodeOptions withCompilerMonitor() {
+    return new NodeOptions(
+        clock,
+        random,
+        channelFactory,
+        transportFactory,
+        handlerCarrier,
+        nameResolver,
+        new CompilerMonitor()::checkBusy);
   }
 
   public NodeOptions withNameResolver(NameResolver resolver) {
     return new NodeOptions(
-        clock, random, channelFactory, transportFactory, handlerCarrier, resolver);
+        clock, random, channelFactory, transportFactory, handlerCarrier, resolver, isCompilerBusy);
   }
 }

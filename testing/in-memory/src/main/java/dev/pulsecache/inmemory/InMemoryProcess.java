@@ -95,7 +95,8 @@ public final class InMemoryProcess implements Clock, TransportFactory {
         ChannelFactory.LOOPBACK,
         this,
         this::executeSlice,
-        name -> List.of(InetAddress.ofLiteral(name)));
+        name -> List.of(InetAddress.ofLiteral(name)),
+        () -> false);
   }
 
   private void executeSlice(Runnable slice) {

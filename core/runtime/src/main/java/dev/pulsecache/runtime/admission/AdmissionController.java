@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Queue;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,12 @@ import org.jspecify.annotations.Nullable;
 public final class AdmissionController {
   /** Fewer requests than this in a whole cluster overload nothing, however slow it is. */
   private static final double MIN_CLUSTER_LIMIT = 16;
+
+  /** A new JVM is slow at any load, and a low limit would only take away its batching. */
+  private static final double WARM_UP_CLUSTER_LIMIT = 512;
+
+  /** After this many requests, busy compilers no longer mean a new JVM. */
+  private static final int MAX_WARM_UP_REQUEST_COUNT = 200_000;
 
   /** An older request with no reported delay waits for something else, and frees its slot. */
   private static final long SLOT_TIMEOUT_NS = 300_000_000;
@@ -66,6 +73,9 @@ public final class AdmissionController {
   private final Queue<Permit> permits = new ArrayDeque<>();
 
   private @Nullable EndpointLoad lowPriorityEndpoint;
+  private BooleanSupplier isCompilerBusy = () -> false;
+  private int instanceCount = 1;
+  private long admittedCount;
   private int slotCount;
   private long lastReleaseNs;
   private long lastSlotDurationNs;
@@ -81,12 +91,15 @@ public final class AdmissionController {
   public AdmissionController(Clock clock) {
     this.clock = clock;
     this.lastShortWaitNs = clock.getMonotonicNs();
-    setInstanceCount(1);
   }
 
   /** Sets the number of instances that admit requests to this service. */
   public void setInstanceCount(int instanceCount) {
-    limit.setMinimum(MIN_CLUSTER_LIMIT / instanceCount);
+    this.instanceCount = instanceCount;
+  }
+
+  public void setCompilerCheck(BooleanSupplier check) {
+    isCompilerBusy = check;
   }
 
   public double getLimit() {
@@ -159,6 +172,9 @@ public final class AdmissionController {
     permits.removeIf(permit -> !permit.hasSlot || permit.expireSlot(nowNs));
     if (nowNs >= intervalEndNs) {
       intervalEndNs = nowNs + ConcurrencyLimit.INTERVAL_NS;
+      boolean isWarmingUp =
+          admittedCount < MAX_WARM_UP_REQUEST_COUNT && isCompilerBusy.getAsBoolean();
+      limit.setMinimum((isWarmingUp ? WARM_UP_CLUSTER_LIMIT : MIN_CLUSTER_LIMIT) / instanceCount);
       limit.finishInterval(slotCount, delayThreshold.pollEligibleCount(nowNs));
       delayThreshold.finishInterval();
       updatePriorities();
@@ -216,6 +232,7 @@ public final class AdmissionController {
     private Permit(EndpointLoad endpoint, long nowNs) {
       this.endpoint = endpoint;
       this.startNs = nowNs;
+      admittedCount++;
       endpoint.recordStart();
       delayThreshold.recordStart(nowNs);
       limit.recordSlotCount(++slotCount);

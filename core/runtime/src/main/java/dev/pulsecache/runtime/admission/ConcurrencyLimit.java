@@ -139,7 +139,7 @@ final class ConcurrencyLimit {
         limit = limit * Math.pow(2, headroom * streak / MAX_RISE_STREAK) + ADDITIVE_INCREASE;
       }
     }
-    limit = Math.clamp(limit, minLimit, maxLimit);
+    limit = Math.max(minLimit, Math.min(limit, maxLimit));
     peakSlotCount = slotCount;
     timelyCount = 0;
     delayedCount = 0;
