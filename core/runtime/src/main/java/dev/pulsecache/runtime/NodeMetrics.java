@@ -44,6 +44,7 @@ final class NodeMetrics {
     AdmissionController admission = node.dispatcher.getAdmissionController();
     meters.addGauge("admission.limit", () -> (long) admission.getLimit());
     meters.addGauge("admission.waiting.requests", admission::getWaitingCount);
+    meters.addGauge("link.latency.nanoseconds", node.caller.getTransitMonitor()::getMeanLatencyNs);
     meters.addGauge("queue.delay.nanoseconds", node.dispatcher.getAdmission()::getStandingDelayNs);
     meters.addCounter("audit.comparisons", node.caller.getAuditor()::getComparisonCount);
     meters.addCounter("audit.mismatches", node.caller.getAuditor()::getMismatchCount);

@@ -23,7 +23,7 @@ public final class AdmissionController {
   private static final double MIN_CLUSTER_LIMIT = 16;
 
   /** A new JVM is slow at any load, and a low limit would only take away its batching. */
-  private static final double WARM_UP_CLUSTER_LIMIT = 512;
+  private static final double WARM_UP_CLUSTER_LIMIT = 2048;
 
   /** After this many requests, busy compilers no longer mean a new JVM. */
   private static final int MAX_WARM_UP_REQUEST_COUNT = 200_000;
@@ -74,11 +74,13 @@ public final class AdmissionController {
 
   private @Nullable EndpointLoad lowPriorityEndpoint;
   private BooleanSupplier isCompilerBusy = () -> false;
+  private long networkLatencyNs;
   private int instanceCount = 1;
   private long admittedCount;
   private int slotCount;
   private long lastReleaseNs;
   private long lastSlotDurationNs;
+  private boolean isWarmingUp;
   private boolean isServingQueues;
   private long intervalEndNs = Long.MIN_VALUE;
   private long lastShortWaitNs;
@@ -96,6 +98,10 @@ public final class AdmissionController {
   /** Sets the number of instances that admit requests to this service. */
   public void setInstanceCount(int instanceCount) {
     this.instanceCount = instanceCount;
+  }
+
+  public void setNetworkLatencyNs(long latencyNs) {
+    networkLatencyNs = latencyNs;
   }
 
   public void setCompilerCheck(BooleanSupplier check) {
@@ -172,11 +178,10 @@ public final class AdmissionController {
     permits.removeIf(permit -> !permit.hasSlot || permit.expireSlot(nowNs));
     if (nowNs >= intervalEndNs) {
       intervalEndNs = nowNs + ConcurrencyLimit.INTERVAL_NS;
-      boolean isWarmingUp =
-          admittedCount < MAX_WARM_UP_REQUEST_COUNT && isCompilerBusy.getAsBoolean();
+      isWarmingUp = admittedCount < MAX_WARM_UP_REQUEST_COUNT && isCompilerBusy.getAsBoolean();
       limit.setMinimum((isWarmingUp ? WARM_UP_CLUSTER_LIMIT : MIN_CLUSTER_LIMIT) / instanceCount);
       limit.finishInterval(slotCount, delayThreshold.pollEligibleCount(nowNs));
-      delayThreshold.finishInterval();
+      delayThreshold.updateValue(networkLatencyNs, isWarmingUp);
       updatePriorities();
     }
     detectSustainedOverload(nowNs);
@@ -191,7 +196,7 @@ public final class AdmissionController {
       growthThresholdCount = 0;
     } else if (getWaitingCount() > growthThresholdCount) {
       growthThresholdCount = getWaitingCount() + getWaitingCount() / 8;
-      if (waitNs > MAX_BURST_WAIT_NS && nowNs - lastShortWaitNs > MAX_BURST_NS) {
+      if (!isWarmingUp && waitNs > MAX_BURST_WAIT_NS && nowNs - lastShortWaitNs > MAX_BURST_NS) {
         overloadEndNs = nowNs + RECOVERY_PERIOD_NS;
       }
     }
@@ -223,9 +228,8 @@ public final class AdmissionController {
   public final class Permit {
     private final EndpointLoad endpoint;
     private final long startNs;
-    private final double startConcurrency;
+    private final double startLimit;
     private boolean hasSlot = true;
-    private boolean wasReported;
     private boolean isDelayed;
     private @Nullable Integer congestionSourceId;
 
@@ -236,14 +240,16 @@ public final class AdmissionController {
       endpoint.recordStart();
       delayThreshold.recordStart(nowNs);
       limit.recordSlotCount(++slotCount);
-      this.startConcurrency = Math.min(slotCount, limit.getValue());
+      this.startLimit = limit.getValue();
       permits.add(this);
     }
 
     /** Records that the request has met congestion at a {@link CongestionSource}. */
     public void recordCongestion(int sourceId) {
-      wasReported = true;
-      congestionSourceId = sourceId;
+      // A wait for a lease explains the request's age, whatever queue it meets afterwards.
+      if (congestionSourceId == null || congestionSourceId != CongestionSource.LEASE) {
+        congestionSourceId = sourceId;
+      }
       checkDelay(clock.getMonotonicNs());
     }
 
@@ -256,7 +262,7 @@ public final class AdmissionController {
     private void recordDelay(int sourceId) {
       if (!isDelayed) {
         congestionSourceId = null;
-        isDelayed = limit.recordDelayedRequest(sourceId, startConcurrency);
+        isDelayed = limit.recordDelayedRequest(sourceId, startLimit);
       }
     }
 
@@ -265,7 +271,6 @@ public final class AdmissionController {
       long nowNs = clock.getMonotonicNs();
       if (status == Status.OK) {
         endpoint.recordSuccess(nowNs - startNs);
-        delayThreshold.recordLatency(nowNs - startNs, wasReported);
       } else if (status == Status.OVERLOADED) {
         recordDelay(CongestionSource.QUEUE);
       }

@@ -50,7 +50,7 @@ final class ConcurrencyLimit {
   private int timelyCount;
   private int slowUnreportedCount;
   private int delayedCount;
-  private double delayedConcurrencySum;
+  private double delayedLimitSum;
 
   double getValue() {
     return limit;
@@ -85,9 +85,9 @@ final class ConcurrencyLimit {
   /**
    * Records a delay, and returns false if it is ignored because only that one host is slow.
    *
-   * @param startConcurrency the concurrency at which the request was admitted
+   * @param startLimit the limit under which the request was admitted
    */
-  boolean recordDelayedRequest(int sourceId, double startConcurrency) {
+  boolean recordDelayedRequest(int sourceId, double startLimit) {
     if (sourceId == CongestionSource.LEASE) {
       return true;
     }
@@ -103,7 +103,7 @@ final class ConcurrencyLimit {
             && slowHostVoteCount >= MIN_SLOW_HOST_VOTE_COUNT;
     if (!isOnlySlowHost) {
       delayedCount++;
-      delayedConcurrencySum += startConcurrency;
+      delayedLimitSum += startLimit;
     }
     return !isOnlySlowHost;
   }
@@ -126,7 +126,7 @@ final class ConcurrencyLimit {
         double excess = (delayedShare - TARGET_DELAYED_SHARE) / (1 - TARGET_DELAYED_SHARE);
         streak = excess > 0.5 ? Math.clamp(streak - 1, -MAX_FALL_STREAK, -1) : -1;
         // Requests that were admitted before a fall say nothing about the limit after it.
-        double concurrency = delayedConcurrencySum / delayedCount;
+        double concurrency = Math.min(delayedLimitSum / delayedCount, Math.max(1, peakSlotCount));
         limit = Math.min(limit, concurrency * Math.pow(2, excess * streak / MAX_FALL_STREAK));
       } else if (delayedShare <= TARGET_DELAYED_SHARE) {
         double headroom = 1 - delayedShare / TARGET_DELAYED_SHARE;
@@ -143,6 +143,6 @@ final class ConcurrencyLimit {
     peakSlotCount = slotCount;
     timelyCount = 0;
     delayedCount = 0;
-    delayedConcurrencySum = 0;
+    delayedLimitSum = 0;
   }
 }

@@ -3,28 +3,25 @@ package dev.pulsecache.runtime.admission;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 
 /**
- * The age from which a request that has met a queue counts as delayed: a multiple of the usual
- * median latency. On a slow network nearly every request is older than a fixed threshold, and short
- * queues there raise throughput, because frames share packets. Event loop only.
+ * The age from which a request that has met a queue counts as delayed: a multiple of the network's
+ * latency. On a slow network nearly every request is older than a fixed threshold, and short queues
+ * there raise throughput, because frames share packets. Event loop only.
  */
 final class DelayThreshold {
-  private static final int MEDIAN_MULTIPLIER = 10;
-  private static final double MIN_NS = 20e6;
-  private static final double MAX_NS = 250e6;
-
-  /** The step per interval, which doubles the threshold in seven seconds. */
-  private static final double STEP_FACTOR = 1.01;
+  private static final int LATENCY_MULTIPLIER = 150;
+  private static final long MIN_NS = 20_000_000;
+  private static final long MAX_NS = 250_000_000;
 
   private final LongArrayFIFOQueue startTimesNs = new LongArrayFIFOQueue();
-  private double thresholdNs = MIN_NS;
+  private long thresholdNs = MIN_NS;
 
-  // The current interval. Only unreported requests raise the threshold, so it follows no queue.
-  private int requestCount;
-  private int fastCount;
-  private int slowUnreportedCount;
+  void updateValue(long networkLatencyNs, boolean isWarmingUp) {
+    thresholdNs =
+        isWarmingUp ? MAX_NS : Math.clamp(LATENCY_MULTIPLIER * networkLatencyNs, MIN_NS, MAX_NS);
+  }
 
   boolean isExceeded(long ageNs) {
-    return (double) ageNs >= thresholdNs;
+    return ageNs >= thresholdNs;
   }
 
   void recordStart(long nowNs) {
@@ -39,25 +36,5 @@ final class DelayThreshold {
       eligibleCount++;
     }
     return eligibleCount;
-  }
-
-  void recordLatency(long latencyNs, boolean wasReported) {
-    requestCount++;
-    if (!isExceeded(MEDIAN_MULTIPLIER * latencyNs)) {
-      fastCount++;
-    } else if (!wasReported) {
-      slowUnreportedCount++;
-    }
-  }
-
-  void finishInterval() {
-    if (2 * slowUnreportedCount > requestCount) {
-      thresholdNs = Math.min(MAX_NS, thresholdNs * STEP_FACTOR);
-    } else if (2 * fastCount > requestCount) {
-      thresholdNs = Math.max(MIN_NS, thresholdNs / STEP_FACTOR);
-    }
-    requestCount = 0;
-    fastCount = 0;
-    slowUnreportedCount = 0;
   }
 }

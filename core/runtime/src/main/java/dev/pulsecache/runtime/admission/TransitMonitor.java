@@ -23,11 +23,13 @@ public final class TransitMonitor {
   private static final long LINK_WINDOW_NS = 3_000_000_000L;
   private static final long PROCESS_WINDOW_NS = 100_000_000;
   private static final long MAX_MEAN_SAMPLE_NS = 250_000_000;
+  private static final long MAX_LATENCY_SAMPLE_NS = 5_000_000;
   private static final int MAX_DELAYED_PERMILLE = 500;
   private static final int MEAN_SMOOTHING_DIVISOR = 16;
 
   private final WindowedMinimum processMinimum = new WindowedMinimum(PROCESS_WINDOW_NS);
   private long meanNs;
+  private long meanLatencyNs;
   private int delayedPermille;
   private volatile int ownHostId;
   private int lastDelayedHostId;
@@ -56,6 +58,11 @@ public final class TransitMonitor {
     return meanNs;
   }
 
+  /** Returns the moving average of the called links' latencies, which excludes queueing. */
+  public long getMeanLatencyNs() {
+    return meanLatencyNs;
+  }
+
   /** Returns whether a transit time is far above those of this process's other calls. */
   public boolean isOutlier(long transitNs) {
     return transitNs > 2 * meanNs + MIN_OUTLIER_EXCESS_NS;
@@ -78,6 +85,9 @@ public final class TransitMonitor {
       linkMinimum.addSample(transitNs, nowNs);
       processMinimum.addSample(transitNs, nowNs);
       meanNs += (Math.min(transitNs, MAX_MEAN_SAMPLE_NS) - meanNs) / MEAN_SMOOTHING_DIVISOR;
+      meanLatencyNs +=
+          (Math.min(linkMinimum.getValue(), MAX_LATENCY_SAMPLE_NS) - meanLatencyNs)
+              / MEAN_SMOOTHING_DIVISOR;
       boolean isDelayed = isDelayed(transitNs);
       delayedPermille += ((isDelayed ? 1000 : 0) - delayedPermille) / MEAN_SMOOTHING_DIVISOR;
       if (isDelayed) {

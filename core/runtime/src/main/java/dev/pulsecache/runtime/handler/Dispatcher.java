@@ -306,6 +306,7 @@ public final class Dispatcher {
     deadlines.expireOverdue(nowNs);
     coalescer.tick();
     admission.tick(nowNs);
+    admissionController.setNetworkLatencyNs(caller.getTransitMonitor().getMeanLatencyNs());
     admissionController.tick(nowNs);
   }
 
