@@ -37,20 +37,8 @@ public final class AdmissionController {
   /** However low the limit is, a request is admitted this long after the previous one. */
   private static final double MAX_IDLE_NS = 1e9;
 
-  /** A burst lasts while the wait is above this. */
-  private static final long SHORT_WAIT_NS = 100_000_000;
-
-  // A burst whose queue grows beyond both of these is sustained overload.
-  private static final long MAX_BURST_NS = 2_000_000_000L;
-  private static final long MAX_BURST_WAIT_NS = 1_000_000_000;
-
-  private static final int MAX_WAITING_COUNT = 8192;
-
   /** The longest wait in sustained overload. */
   private static final long OVERLOAD_WAIT_NS = 20_000_000;
-
-  /** Sustained overload ends this long after the last refusal. */
-  private static final long RECOVERY_PERIOD_NS = 1_000_000_000;
 
   /** A client's request. The controller calls exactly one of these methods. */
   public interface Request {
@@ -64,6 +52,8 @@ public final class AdmissionController {
 
   private final Clock clock;
   private final ConcurrencyLimit limit = new ConcurrencyLimit();
+  private final OverloadDetector overload;
+  private final SlowHostVote slowHostVote = new SlowHostVote();
   private final DelayThreshold delayThreshold = new DelayThreshold();
   private final Map<String, EndpointLoad> endpoints = new LinkedHashMap<>();
   private final Queue<WaitingRequest> queue = new ArrayDeque<>();
@@ -83,16 +73,10 @@ public final class AdmissionController {
   private boolean isWarmingUp;
   private boolean isServingQueues;
   private long intervalEndNs = Long.MIN_VALUE;
-  private long lastShortWaitNs;
-
-  /** The queue has grown when it exceeds this, which is an eighth above its last peak. */
-  private int growthThresholdCount;
-
-  private long overloadEndNs = Long.MIN_VALUE;
 
   public AdmissionController(Clock clock) {
     this.clock = clock;
-    this.lastShortWaitNs = clock.getMonotonicNs();
+    this.overload = new OverloadDetector(clock.getMonotonicNs());
   }
 
   /** Sets the number of instances that admit requests to this service. */
@@ -125,9 +109,7 @@ public final class AdmissionController {
     }
     (endpoint.equals(lowPriorityEndpoint) ? lowPriorityQueue : queue)
         .add(new WaitingRequest(request, endpoint, nowNs, timeoutNs / 2));
-    if (getWaitingCount() > MAX_WAITING_COUNT) {
-      overloadEndNs = nowNs + RECOVERY_PERIOD_NS;
-    }
+    overload.recordQueueLength(getWaitingCount(), nowNs);
     serveQueues(nowNs);
   }
 
@@ -161,8 +143,8 @@ public final class AdmissionController {
   private void serveQueue(Queue<WaitingRequest> requests, long nowNs) {
     for (WaitingRequest next = requests.peek(); next != null; next = requests.peek()) {
       long waitNs = nowNs - next.arrivalNs;
-      if (waitNs > OVERLOAD_WAIT_NS && nowNs < overloadEndNs) {
-        overloadEndNs = nowNs + RECOVERY_PERIOD_NS;
+      if (waitNs > OVERLOAD_WAIT_NS && overload.isSustained(nowNs)) {
+        overload.extendOverload(nowNs);
         requests.remove().request.refuseWork();
       } else if (waitNs > next.maxWaitNs) {
         requests.remove().request.refuseWork();
@@ -184,22 +166,11 @@ public final class AdmissionController {
       delayThreshold.updateValue(networkLatencyNs, isWarmingUp);
       updatePriorities();
     }
-    detectSustainedOverload(nowNs);
-    serveQueues(nowNs);
-  }
-
-  /** Clients that wait for their answers form a queue that does not grow, and need no refusals. */
-  private void detectSustainedOverload(long nowNs) {
-    long waitNs = Math.max(getWaitNs(queue, nowNs), getWaitNs(lowPriorityQueue, nowNs));
-    if (waitNs <= SHORT_WAIT_NS) {
-      lastShortWaitNs = nowNs;
-      growthThresholdCount = 0;
-    } else if (getWaitingCount() > growthThresholdCount) {
-      growthThresholdCount = getWaitingCount() + getWaitingCount() / 8;
-      if (!isWarmingUp && waitNs > MAX_BURST_WAIT_NS && nowNs - lastShortWaitNs > MAX_BURST_NS) {
-        overloadEndNs = nowNs + RECOVERY_PERIOD_NS;
-      }
+    if (!isWarmingUp) {
+      long waitNs = Math.max(getWaitNs(queue, nowNs), getWaitNs(lowPriorityQueue, nowNs));
+      overload.recordWait(waitNs, getWaitingCount(), nowNs);
     }
+    serveQueues(nowNs);
   }
 
   private static long getWaitNs(Queue<WaitingRequest> requests, long nowNs) {
@@ -231,7 +202,14 @@ public final class AdmissionController {
     private final double startLimit;
     private boolean hasSlot = true;
     private boolean isDelayed;
-    private @Nullable Integer congestionSourceId;
+    private boolean isStalled;
+
+    // Reports that take effect once the request is old enough.
+    private @Nullable Integer delaySourceId;
+    private @Nullable Integer stallSourceId;
+
+    /** A wait for a lease explains the request's age, whatever queues it meets. */
+    private boolean hasAwaitedLease;
 
     private Permit(EndpointLoad endpoint, long nowNs) {
       this.endpoint = endpoint;
@@ -246,23 +224,35 @@ public final class AdmissionController {
 
     /** Records that the request has met congestion at a {@link CongestionSource}. */
     public void recordCongestion(int sourceId) {
-      // A wait for a lease explains the request's age, whatever queue it meets afterwards.
-      if (congestionSourceId == null || congestionSourceId != CongestionSource.LEASE) {
-        congestionSourceId = sourceId;
+      if (sourceId == CongestionSource.LEASE) {
+        hasAwaitedLease = true;
+      } else if (CongestionSource.isStall(sourceId)) {
+        stallSourceId = sourceId;
+      } else {
+        delaySourceId = sourceId;
       }
       checkDelay(clock.getMonotonicNs());
     }
 
     private void checkDelay(long nowNs) {
-      if (congestionSourceId != null && delayThreshold.isExceeded(nowNs - startNs)) {
-        recordDelay(congestionSourceId);
+      if (!delayThreshold.isExceeded(nowNs - startNs)) {
+        return;
       }
+      isStalled =
+          isStalled
+              || hasAwaitedLease
+              || (stallSourceId != null && slowHostVote.checkRelevance(stallSourceId));
+      if (delaySourceId != null && !hasAwaitedLease) {
+        recordDelay(delaySourceId);
+      }
+      stallSourceId = null;
+      delaySourceId = null;
     }
 
     private void recordDelay(int sourceId) {
-      if (!isDelayed) {
-        congestionSourceId = null;
-        isDelayed = limit.recordDelayedRequest(sourceId, startLimit);
+      if (!isDelayed && slowHostVote.checkRelevance(sourceId)) {
+        isDelayed = true;
+        limit.recordDelayedRequest(startLimit);
       }
     }
 
@@ -282,7 +272,7 @@ public final class AdmissionController {
     /** Returns whether the permit has no slot afterwards. */
     private boolean expireSlot(long nowNs) {
       checkDelay(nowNs);
-      if (nowNs - startNs >= (isDelayed ? DELAYED_SLOT_TIMEOUT_NS : SLOT_TIMEOUT_NS)) {
+      if (nowNs - startNs >= (isDelayed || isStalled ? DELAYED_SLOT_TIMEOUT_NS : SLOT_TIMEOUT_NS)) {
         releaseSlot(nowNs, false);
       }
       return !hasSlot;
@@ -291,10 +281,11 @@ public final class AdmissionController {
     private void releaseSlot(long nowNs, boolean isFinished) {
       if (hasSlot) {
         hasSlot = false;
-        if (!isDelayed && isFinished && nowNs < overloadEndNs) {
+        boolean isTimely = !isDelayed && !isStalled;
+        if (isTimely && isFinished && overload.isSustained(nowNs)) {
           limit.recordOverloadRequest(
               delayThreshold.isExceeded(nowNs - startNs - endpoint.getCostNs()));
-        } else if (!isDelayed) {
+        } else if (isTimely) {
           limit.recordTimelyRequest(slotCount + getWaitingCount(), isFinished);
         }
         slotCount--;

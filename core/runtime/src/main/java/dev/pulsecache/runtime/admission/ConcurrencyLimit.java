@@ -27,9 +27,6 @@ final class ConcurrencyLimit {
   /** A request that outlasts its slot shows that many more slots will be needed. */
   private static final int SLOW_REQUEST_INCREASE = 8;
 
-  /** A host is the only slow one if its delays outnumber all others by this many. */
-  private static final int MIN_SLOW_HOST_VOTE_COUNT = 8;
-
   /**
    * In sustained overload, each reported delay also explains this many slow, unreported requests.
    */
@@ -40,10 +37,6 @@ final class ConcurrencyLimit {
 
   /** The consecutive intervals with few delays or, if negative, with many. */
   private int streak = MAX_RISE_STREAK;
-
-  // Boyer and Moore's majority vote over the sources of recent delays.
-  private int slowHostId;
-  private int slowHostVoteCount;
 
   // The current interval.
   private int peakSlotCount;
@@ -82,30 +75,10 @@ final class ConcurrencyLimit {
     slowUnreportedCount += isSlow ? 1 : 0;
   }
 
-  /**
-   * Records a delay, and returns false if it is ignored because only that one host is slow.
-   *
-   * @param startLimit the limit under which the request was admitted
-   */
-  boolean recordDelayedRequest(int sourceId, double startLimit) {
-    if (sourceId == CongestionSource.LEASE) {
-      return true;
-    }
-    if (slowHostVoteCount == 0) {
-      slowHostId = sourceId;
-    }
-    slowHostVoteCount =
-        Math.min(
-            slowHostVoteCount + (sourceId == slowHostId ? 1 : -1), 4 * MIN_SLOW_HOST_VOTE_COUNT);
-    boolean isOnlySlowHost =
-        sourceId != CongestionSource.QUEUE
-            && sourceId == slowHostId
-            && slowHostVoteCount >= MIN_SLOW_HOST_VOTE_COUNT;
-    if (!isOnlySlowHost) {
-      delayedCount++;
-      delayedLimitSum += startLimit;
-    }
-    return !isOnlySlowHost;
+  /** Records a delay of a request that was admitted under {@code startLimit}. */
+  void recordDelayedRequest(double startLimit) {
+    delayedCount++;
+    delayedLimitSum += startLimit;
   }
 
   /**

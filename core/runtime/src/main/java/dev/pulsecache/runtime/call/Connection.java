@@ -7,6 +7,7 @@ import dev.pulsecache.protocol.HolderLink;
 import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.RequestKind;
 import dev.pulsecache.protocol.UnsavedReason;
+import dev.pulsecache.runtime.admission.CongestionSource;
 import dev.pulsecache.runtime.admission.TransitMonitor;
 import dev.pulsecache.transport.LinkListener;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -296,7 +297,7 @@ final class Connection implements LinkListener {
   }
 
   private void reportCongestion(Exchange exchange) {
-    exchange.policy.congestionListener().accept(transit.getHostId());
+    exchange.policy.congestionListener().accept(CongestionSource.markAsStall(transit.getHostId()));
   }
 
   void tick(long nowNs) {

@@ -51,7 +51,9 @@ public final class Admission {
   /** Returns why {@code request} may not run here, or null. */
   @Nullable Outcome findRefusal(IncomingRequest request) {
     QueueDelayMonitor queueDelay = request.endpoint.queueDelay;
+    // A client's request has just been admitted, with this delay taken into account.
     if (queueDelay.isOverloaded()
+        && !(request instanceof ClientRequest)
         && request.endpoint.runningHandlerCount >= MIN_SHEDDING_HANDLER_COUNT
         && queueDelay.isSheddable(request.frame)) {
       return Failures.SHED;

@@ -24,8 +24,7 @@ sealed class IncomingRequest implements DeadlineList.Operation permits ClientReq
   /** Whether a handler was started to save it, and it is not coalesced with another request. */
   boolean hasOwnRun;
 
-  private boolean hasReportedCongestion;
-  private boolean hasReportedQueue;
+  private int reportedKindMask;
   private boolean isSaveOptional;
   private boolean isDone;
 
@@ -54,15 +53,12 @@ sealed class IncomingRequest implements DeadlineList.Operation permits ClientReq
     return endpoint.mode == CacheMode.OFF ? UnsavedReason.DISABLED : UnsavedReason.NOT_REQUESTED;
   }
 
-  /**
-   * Tells the entry service of the first congestion, and of the first queue, which it never
-   * ignores.
-   */
+  /** Tells the entry service of the first queue, the first stall and the first slow link. */
   void reportCongestion(int sourceId) {
-    boolean isQueue = sourceId == CongestionSource.QUEUE;
-    if (!isDone && !(isQueue ? hasReportedQueue : hasReportedCongestion)) {
-      hasReportedQueue |= isQueue;
-      hasReportedCongestion = true;
+    int kindBit =
+        sourceId == CongestionSource.QUEUE ? 1 : CongestionSource.isStall(sourceId) ? 2 : 4;
+    if (!isDone && (reportedKindMask & kindBit) == 0) {
+      reportedKindMask |= kindBit;
       sendCongestionNotice(sourceId);
     }
   }
