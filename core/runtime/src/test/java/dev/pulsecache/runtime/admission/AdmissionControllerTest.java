@@ -161,6 +161,40 @@ class AdmissionControllerTest {
     assertThat(startCount).isLessThan(100);
   }
 
+  @Test
+  void keepsItsLimitThroughAStallOfEveryLink() {
+    offerLoad(1000);
+    double limit = admission.getLimit();
+    startCount = 0;
+    downstream = _ -> new Behavior(800, CongestionSource.markAsStall(2 + startCount % 10));
+    offerLoad(700);
+    assertThat(startCount).isLessThan(100);
+    assertThat(admission.getLimit()).isGreaterThanOrEqualTo(limit);
+
+    downstream = _ -> new Behavior(800, NO_QUEUE);
+    offerLoad(4000);
+    assertThat(refusalCounts).isEmpty();
+  }
+
+  @Test
+  void toleratesShortQueuesOnASlowNetwork() {
+    admission.setNetworkLatencyNs(2 * MILLISECOND_NS);
+    downstream = _ -> new Behavior(60, CongestionSource.QUEUE);
+    offerLoad(5000);
+    assertThat(refusalCounts).isEmpty();
+  }
+
+  @Test
+  void refusesNothingUntilANewJvmHasCompiledItsCode() {
+    admission.setCompilerCheck(() -> nowNs < 4000 * MILLISECOND_NS);
+    downstream = _ -> new Behavior(200, CongestionSource.QUEUE);
+    offerLoad(4000);
+    assertThat(refusalCounts).isEmpty();
+
+    offerLoad(4000);
+    assertThat(refusalCounts).isNotEmpty();
+  }
+
   private void offerLoad(int durationMs) {
     for (int step = 0; step < durationMs; step++) {
       clock.nowNs += MILLISECOND_NS;

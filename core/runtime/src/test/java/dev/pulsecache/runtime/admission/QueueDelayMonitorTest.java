@@ -23,4 +23,18 @@ class QueueDelayMonitorTest {
             1, RequestKind.READ, new CallKey("leaf.get", new byte[0]), TIMEOUT_NS, null);
     assertThat(monitor.isOverloaded() && monitor.isSheddable(request)).isEqualTo(isShedExpected);
   }
+
+  @ParameterizedTest
+  @CsvSource({"3, true", "30, false"})
+  void reportsQueueingOnlyIfPausesAreFrequent(int ticksPerPause, boolean isQueueingExpected) {
+    var monitor = new QueueDelayMonitor(0, TIMEOUT_NS);
+    long nowMs = 0;
+    for (int tick = 1; tick <= 60; tick++) {
+      nowMs += tick % ticksPerPause == 0 ? 120 : 20;
+      monitor.tick(nowMs * 1_000_000, 0);
+    }
+
+    assertThat(monitor.getStandingDelayNs()).isZero();
+    assertThat(monitor.isQueueing()).isEqualTo(isQueueingExpected);
+  }
 }
