@@ -1,7 +1,7 @@
 # PostgreSQL as the source of truth
 
 This entry describes schema version 1. [sql-derivation.md](sql-derivation.md) replaced its declarations and its handling of DDL, and
-[postgresql-outage.md](postgresql-outage.md) extends its blocks.
+[postgresql-outage.md](postgresql-outage.md) and [unlogged-barriers.md](unlogged-barriers.md) extend its blocks.
 
 **Problem.** The barrier must precede the commit, but PostgreSQL commits, not the store. The design was checked against
 the PostgreSQL 15 manual, and `ChangeTrackingTest` and `PostgresFaultTest` run the cases below on a real server.

@@ -31,6 +31,17 @@ defaults stays invisible here.
 sessions would then cache old answers for good. Instead an instance drops its results whenever a session's defaults differ from the last
 ones. While a pool has both kinds of connection, it caches little. No trigger fires for these commands, so a poll interval remains.
 
+Refusing these commands is impossible, and a hit cannot ask the database. What PostgreSQL itself orders decides what can be promised:
+
+| Command | Observed on PostgreSQL 15 | Rule |
+|---|---|---|
+| `ALTER ROLE` or `DATABASE ... SET` | An open session keeps the old value. | A new connection with other defaults passes the barrier of the schema key before its first statement. Before, only its own instance dropped results, and did not wait for its callers. |
+| `ALTER SYSTEM` | With the postmaster stopped, `pg_reload_conf()` returned true, and the same session still had the old value a second later. | The poll |
+| Memberships and `BYPASSRLS` | Effective at once | A wrapped connection recognizes the command, and its commit passes the barrier. From psql, the poll's 250 ms are a real gap. |
+
+Caching only sessions whose every setting comes from the JDBC URL would close the first two rows, but `search_path` affects nearly every query, so
+nothing would be cached by default.
+
 A check in `WHERE` disappears from a query that the planner proves empty, such as that of a role without a policy. That was harmless
 while a separate check preceded it. It is now the `OFFSET`.
 
@@ -55,6 +66,24 @@ Commits await an election for 3 s, each holding a connection. Waiting less would
 not know the pool's size. It does see its own poll wait for a connection; commits then give up after 1.2 s. A waiting commit also starts a
 probe at once, where the next one could be a second away.
 
+That covered only a failing store. With 4 s leases, commits that wait for a dead holder exhaust the pool too: 15 a second fill 20 connections
+in 1.3 s, and reads time out 2 s later. The pool may also be that of another process, whose writers wait for the row locks. One rule now replaces
+the 1.2 s: commits are shed once the poll, or ten sessions, have waited for 0.9 s. The promise check for Java, at full load, one run each:
+
+| Fault | Failed reads, writes before | After | Slowest read before, after |
+|---|--:|--:|--:|
+| A reader pauses | 44, 17 | 0, 101 | 2.2 s, 0.6 s |
+| A reader crashes | 58, 11 | 0, 101 | 2.1 s, 1.4 s |
+
+More writes fail, but with 503 and no effect, where they had 500 or 504. A fixed limit on every barrier would be simpler, but would fail the commits
+of a quiet service at each crash. Repeating the transaction after the barrier is impossible, since only the application can.
+
+## The commit check ran as a superuser
+
+PostgreSQL 18 runs a deferred trigger as the role that queued it. A `SECURITY DEFINER` function queues the commit check, which resolved `sha256`
+through the session's `search_path`. This was found while removing a `SET search_path` for speed. The check now calls only functions whose
+bodies are bound at creation, which cost nothing measurable.
+
 ## The second per step of the differential test
 
 `log_min_duration_statement` showed one generated join on tables without statistics, which PostgreSQL 15 compiled for 0.8 to 1.0 s at each
@@ -62,4 +91,6 @@ execution, untracked ones included. The tracker added one compilation: its `LIMI
 now run without JIT. The test's sessions have the default again, and its tables are analyzed.
 
 With the extended generators, seeds 0 and 4 to 7 on PostgreSQL 15, and 0 and 5 to 7 on 18, found no difference. Four of five new mutants
-were detected in their first seed. The one for row types survived four seeds, so `DerivationTest` is the evidence for that rule.
+were detected in their first seed. The one for row types survived four seeds, for two reasons. Its migration occurred in one seed of eight. Once every seed had it, the mutant
+still survived seed 0, which has a single query with a row type, under a filter. Every run now also selects each such expression by itself, and detects
+the mutant at step 1.
