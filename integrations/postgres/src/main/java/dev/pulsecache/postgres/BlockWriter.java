@@ -26,7 +26,10 @@ final class BlockWriter {
   static final long JOIN_WINDOW_NS = TimeUnit.MILLISECONDS.toNanos(200);
 
   private static final long MAX_PAUSE_NS = TimeUnit.MILLISECONDS.toNanos(2);
-  private static final int MIN_CONSECUTIVE_WRITE_COUNT = 4;
+
+  /** Shorter runs occur by chance on a row that is worth caching between its writes. */
+  private static final int MIN_CONSECUTIVE_WRITE_COUNT = 16;
+
   private static final int MAX_SHARED_KEY_COUNT = 64;
   private static final int MAX_HISTORY_COUNT = 4096;
 

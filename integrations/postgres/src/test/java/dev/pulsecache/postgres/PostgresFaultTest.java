@@ -160,7 +160,7 @@ final class PostgresFaultTest extends TrackerTestBase {
             executeSql(connection, UPDATE);
             CommitBarrier barrier =
                 tracker.prepareCommit(cluster.getInstance(WRITER), connection).orElseThrow();
-            if (count >= 20
+            if (count >= 32
                 && listBlocks().stream().allMatch(block -> block.transactionId() == Block.SHARED)) {
               return true;
             }
