@@ -142,10 +142,10 @@ final class ReadPipeline {
   }
 
   private final class PendingGet extends PendingRead implements InitialValueQueue.Get, OriginRead {
-    private WriteReply answer = ABSENT;
+    private Status status = Status.OK;
     private @Nullable WriteReply initialValue;
 
-    /** Set while {@link #answer} lacks the initial value. */
+    /** Set if the last {@link #readBody} lacked the initial value. */
     private @Nullable InitialValueQueue awaitedQueue;
 
     PendingGet(GrantorLink link, ResponsePacer pacer, Frame.Request request, boolean isSheddable) {
@@ -176,11 +176,13 @@ final class ReadPipeline {
     @Override
     public byte[] readBody() {
       awaitedQueue = null;
+      WriteReply answer;
       try {
         answer = readAnswer(call.argument());
       } catch (RuntimeException e) {
         answer = FunctionFailures.describeFailure(e); // The key is malformed.
       }
+      status = answer.status();
       return answer.body();
     }
 
@@ -205,7 +207,7 @@ final class ReadPipeline {
 
     @Override
     public Status getStatus() {
-      return answer.status();
+      return status;
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.pulsecache.store;
 
 import static dev.pulsecache.store.StoreCluster.TIMEOUT;
 import static dev.pulsecache.store.StoreCluster.waitUntil;
+import static dev.pulsecache.store.TestApplication.BLOBS;
 import static dev.pulsecache.store.TestApplication.INCREMENT;
 import static dev.pulsecache.store.TestApplication.READER;
 import static dev.pulsecache.store.TestApplication.SQUARES;
@@ -30,6 +31,8 @@ final class InitialValueIsolationTest {
    * The initial value is the key. For a negative one, the function computes until it is released.
    */
   private static final Table<Long> NUMBERS = Table.of("numbers", Long.class);
+
+  private static final int BLOB_BYTES = 50_000;
 
   private final AtomicBoolean isReleased = new AtomicBoolean();
   private final AtomicInteger slowRunCount = new AtomicInteger();
@@ -101,6 +104,19 @@ final class InitialValueIsolationTest {
     assertThat(startGet(2).join()).isEqualTo(2);
   }
 
+  @Test
+  void largeInitialValuesWaitForABackloggedLink() {
+    startCluster("60s");
+    var keys = LongStream.range(0, 200).mapToObj(index -> BLOBS.getKey(index)).toList();
+
+    assertThat(
+            cluster
+                .evaluateAsync(READER, TIMEOUT, context -> context.getStore().getAll(keys))
+                .join())
+        .hasSize(keys.size())
+        .allMatch(value -> value.orElseThrow().length == BLOB_BYTES);
+  }
+
   private void startCluster(String requestTimeout) {
     cluster =
         new StoreCluster(
@@ -110,6 +126,7 @@ final class InitialValueIsolationTest {
             Map.of("request_timeout", requestTimeout, "audit_sample_rate", 0),
             registry -> {
               new TestApplication().register(registry);
+              registry.addInitialValues(BLOBS, _ -> new byte[BLOB_BYTES]);
               registry.addInitialValues(NUMBERS, key -> computeInitialValue(key.getLong(0)));
             });
   }
