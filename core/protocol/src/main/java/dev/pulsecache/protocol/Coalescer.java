@@ -24,8 +24,7 @@ public final class Coalescer<R> {
   private static final long INITIAL_DELAY_NS = 50_000_000;
 
   /** An execution of a key that races writes will probably not be saved, so reads wait less. */
-  private static final long WRITTEN_KEY_DELAY_NS =
-      Long.getLong("pulse.writtenKeyDelayNs", 5_000_000);
+  private static final long WRITTEN_KEY_DELAY_NS = 5_000_000;
 
   private static final int MAX_DELAY_DOUBLINGS = 10;
 

@@ -101,10 +101,6 @@ final class CoreTable {
     }
     int hostLoadPermille =
         (Arrays.stream(otherLoads).sum() + loadPermille) / allowedCores.cardinality();
-    int forced = Experiments.getValue(Experiments.NO_PINNING, 0) / 1000;
-    if (forced > 0) {
-      return forced == 1 ? Assignment.NONE : new Assignment(core, forced == 3);
-    }
     assignment =
         isAboveThreshold(hostLoadPermille, PINNING_LOAD_PERMILLE, assignment.isPinned())
             ? new Assignment(

@@ -8,7 +8,7 @@ import java.util.concurrent.locks.LockSupport;
  * Event loop only.
  */
 final class PollThrottle {
-  private static final int INTERVAL_NS = 1_000_000;
+  private static final long INTERVAL_NS = 700_000;
   private static final long WINDOW_NS = 20_000_000;
 
   /** The kernel's timer slack would double a shorter sleep. */
@@ -41,8 +41,7 @@ final class PollThrottle {
       windowStartNs = nowNs;
       eventCount = 0;
     }
-    long remainingNs =
-        lastPollNs + Experiments.getValue(Experiments.POLL_INTERVAL_NS, INTERVAL_NS) - nowNs;
+    long remainingNs = lastPollNs + INTERVAL_NS - nowNs;
     long delayNs = remainingNs > Math.max(MIN_DELAY_NS, meanEventGapNs * 3 / 2) ? remainingNs : 0;
     lastPollNs = nowNs + delayNs;
     return delayNs;

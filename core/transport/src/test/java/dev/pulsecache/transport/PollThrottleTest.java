@@ -7,7 +7,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class PollThrottleTest {
   @ParameterizedTest
-  @CsvSource({"1000, 100000, 900000", "1000, 1000000, 0", "100, 100000, 0"})
+  @CsvSource({"1000, 100000, 600000", "1000, 1000000, 0", "100, 100000, 0"})
   void delaysOnlyWhenSeveralEventsAreExpected(
       int eventCount, long iterationNs, long expectedDelayNs) {
     long startNs = 100_000_000;

@@ -9,7 +9,6 @@ import dev.pulsecache.protocol.WriteBarrier;
 import dev.pulsecache.runtime.call.TraceSpan;
 import dev.pulsecache.store.client.KeyValue;
 import dev.pulsecache.store.client.WriteId;
-import dev.pulsecache.transport.Experiments;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -253,10 +252,7 @@ final class WritePipeline {
       }
     }
     nextEntryNs =
-        proposedNs
-            + Experiments.getValue(
-                Experiments.ENTRY_INTERVAL_NS,
-                (int) Math.min(MAX_ENTRY_INTERVAL_NS, writeCount * ENTRY_INTERVAL_PER_WRITE_NS));
+        proposedNs + Math.min(MAX_ENTRY_INTERVAL_NS, writeCount * ENTRY_INTERVAL_PER_WRITE_NS);
     isEntryOutstanding = true;
 
     log.commitCommands(commands, () -> finishBatches(batches, proposedNs));

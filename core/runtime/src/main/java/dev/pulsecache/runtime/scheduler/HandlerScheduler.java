@@ -1,6 +1,5 @@
 package dev.pulsecache.runtime.scheduler;
 
-import dev.pulsecache.transport.Experiments;
 import dev.pulsecache.transport.IoLoop;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
@@ -70,15 +69,15 @@ public final class HandlerScheduler {
     return true;
   }
 
+  /** The stopwatch starts late, so that a short iteration makes no system call for it. */
   void finishInlineSlice(SliceProfile profile) {
     inlineSliceCount++;
     usedBudgetNs += timer.finishSlice(profile, System.nanoTime());
-    int budgetNs = Experiments.getValue(Experiments.ITERATION_BUDGET_NS, ITERATION_BUDGET_NS);
     if (budgetStopwatch == null) {
-      if (usedBudgetNs >= budgetNs / 4) {
+      if (usedBudgetNs >= ITERATION_BUDGET_NS / 4) {
         budgetStopwatch = new ThreadStopwatch();
       }
-    } else if (usedBudgetNs >= budgetNs) {
+    } else if (usedBudgetNs >= ITERATION_BUDGET_NS) {
       isBudgetExhausted =
           (double) budgetStopwatch.measureActiveNs()
               >= MIN_ACTIVE_SHARE * (double) budgetStopwatch.getElapsedNs();

@@ -1,7 +1,6 @@
 package dev.pulsecache.runtime.scheduler;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import dev.pulsecache.transport.Experiments;
 
 /**
  * Predicts whether an endpoint's next slice (a run from one blocking point to the next) is short
@@ -9,8 +8,6 @@ import dev.pulsecache.transport.Experiments;
  */
 final class SliceProfile {
   private static final int MAX_INLINE_MEAN_NS = 1_000_000;
-  private static final boolean IS_GATEWAY =
-      System.getProperty("sun.java.command", "").contains("--id gateway");
   private static final int SMOOTHING_DIVISOR = 32;
 
   /**
@@ -36,11 +33,7 @@ final class SliceProfile {
   private long penaltyNs = MIN_PENALTY_NS;
 
   boolean isShort(long nowNs) {
-    return meanNs
-            <= (IS_GATEWAY
-                ? Experiments.getValue(Experiments.MAX_INLINE_MEAN_NS, MAX_INLINE_MEAN_NS)
-                : MAX_INLINE_MEAN_NS)
-        && nowNs >= penaltyEndNs;
+    return meanNs <= MAX_INLINE_MEAN_NS && nowNs >= penaltyEndNs;
   }
 
   int getMeanNs() {
