@@ -166,12 +166,12 @@ class AdmissionControllerTest {
     offerLoad(1000);
     double limit = admission.getLimit();
     startCount = 0;
-    downstream = _ -> new Behavior(800, CongestionSource.markAsStall(2 + startCount % 10));
-    offerLoad(700);
+    downstream = _ -> new Behavior(500, CongestionSource.markAsStall(2 + startCount % 10));
+    offerLoad(400);
     assertThat(startCount).isLessThan(100);
     assertThat(admission.getLimit()).isGreaterThanOrEqualTo(limit);
 
-    downstream = _ -> new Behavior(800, NO_QUEUE);
+    downstream = _ -> new Behavior(500, NO_QUEUE);
     offerLoad(4000);
     assertThat(refusalCounts).isEmpty();
   }
@@ -186,7 +186,7 @@ class AdmissionControllerTest {
 
   @Test
   void refusesNothingUntilANewJvmHasCompiledItsCode() {
-    admission.setCompilerCheck(() -> nowNs < 4000 * MILLISECOND_NS);
+    admission.setCompilerCheck(() -> clock.getMonotonicNs() < 4000 * MILLISECOND_NS);
     downstream = _ -> new Behavior(200, CongestionSource.QUEUE);
     offerLoad(4000);
     assertThat(refusalCounts).isEmpty();
