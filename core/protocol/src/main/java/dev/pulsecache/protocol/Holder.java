@@ -228,8 +228,8 @@ final class Holder implements ResponseTable.Owner {
   @Override
   public void onBodyDropped(int entry, byte[] body) {
     removeIfUnused(entry);
-    if (entries.getState(entry) == VALID) {
-      CachedResponse handle = entries.getHandle(entry);
+    CachedResponse handle = entries.getHandle(entry);
+    if (handle.isValid()) {
       handle.contentDigest = computeDigest(handle.status(), body);
     }
   }
