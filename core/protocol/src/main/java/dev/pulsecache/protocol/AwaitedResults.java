@@ -62,7 +62,7 @@ final class AwaitedResults {
     probedGrantCount += grantCount;
     waiters.probeDeadlineNs = manager.clock.getMonotonicNs() + PROBE_TIMEOUT_NS;
     waitersByResult.put(result, waiters);
-    Revocation revocation = grantor.results.getHandle(result).revocation;
+    Revocation revocation = grantor.results.getRecord(result).revocation;
     for (int grant = grantor.grantsByResult.getFirst(result);
         grant != NONE;
         grant = grantor.grantsByResult.getNext(grant)) {

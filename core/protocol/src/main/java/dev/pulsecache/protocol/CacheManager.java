@@ -1,6 +1,6 @@
 package dev.pulsecache.protocol;
 
-import static dev.pulsecache.protocol.CachedResponse.NO_BYTES;
+import static dev.pulsecache.protocol.CallRecord.NO_BYTES;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -204,7 +204,7 @@ public final class CacheManager extends Manager {
     long guardBytes = Guards.MAX_PER_RESULT * Guards.RECORD_BYTES;
     CachedResponse[] guards =
         budget.hasDependencyCapacity(
-                Grantor.getResultBytes(key, readSet.entries.size()) + guardBytes)
+                grantor.getResultBytes(key, readSet.entries.size()) + guardBytes)
             ? holder.guards.replaceHotEntries(readSet.entries)
             : Guards.NONE;
     return addResult(key, status, body, readSet, guards);
@@ -232,7 +232,9 @@ public final class CacheManager extends Manager {
             readSet.expiry,
             guards,
             readSet.entries.size(),
-            Guards.isGuard(key) ? 0 : Math.clamp(readSet.runCount, 1, Integer.MAX_VALUE));
+            Guards.isGuard(key.getEndpoint())
+                ? 0
+                : Math.clamp(readSet.runCount, 1, Integer.MAX_VALUE));
     for (CachedResponse entry : readSet.entries) {
       holder.edges.add(result.slot, entry.slot);
     }
@@ -251,14 +253,15 @@ public final class CacheManager extends Manager {
       return UnsavedReason.INVALIDATED;
     } else if (readSet.height > Deadlines.MAX_HEIGHT) {
       return UnsavedReason.TOO_HIGH;
-    } else if (!tryReserve(Grantor.getResultBytes(key, readSet.entries.size()), body.length)) {
+    } else if (!tryReserve(grantor.getResultBytes(key, readSet.entries.size()), body.length)) {
       return UnsavedReason.OUT_OF_BUDGET;
     }
     // The entries are checked last, because making room may have evicted one.
     long leaseLimitNs = leaseLimits.getNs(readSet.height);
     for (CachedResponse entry : readSet.entries) {
       if (!entry.table.equals(holder.entries)) {
-        throw new IllegalArgumentException("readSet holds " + entry.key + ", which is no entry");
+        throw new IllegalArgumentException(
+            "readSet holds " + entry.getKey() + ", which is no entry");
       } else if (!entry.isValid()) {
         return UnsavedReason.INVALIDATED;
       }
@@ -290,7 +293,8 @@ public final class CacheManager extends Manager {
               .keySet()
               .longStream()
               .filter(
-                  id -> filter.test(holder.entries.getHandle(link.entriesByGrantId.get(id)).key))
+                  id ->
+                      filter.test(holder.entries.getHandle(link.entriesByGrantId.get(id)).getKey()))
               .toArray();
       tasks.add(
           new RevocationTask(

@@ -9,37 +9,20 @@ import org.jspecify.annotations.Nullable;
  * A handle to a saved response: an entry at its holder, or a result at its grantor. Public methods
  * are lock-free and may be called from any thread.
  */
-public final class CachedResponse implements Outcome {
+public final class CachedResponse extends CallRecord implements Outcome {
   static final VarHandle STAMPS = MethodHandles.arrayElementVarHandle(int[].class);
-  static final byte[] NO_BYTES = new byte[0];
 
   private static final FillCause[] FILL_CAUSES = FillCause.values();
-  private static final int MAX_FREQUENCY = 3;
   private static final long MAX_WALL_CLOCK_SKEW_MS = 600_000;
 
-  final ResponseTable<?> table;
-  final int slot;
-  final CallKey key;
   final @Nullable Expiry expiry;
   final byte height;
 
   /** Responses of the same table that must be servable for this one to be (R15). */
   final CachedResponse[] guards;
 
-  // Eviction state. Hits update the frequency with a benign race.
-  @Nullable ResponseQueue queue;
-  @Nullable CachedResponse previous;
-  @Nullable CachedResponse next;
-  byte frequency;
-
-  /** Whether the body is indexed and counts against the budget. */
-  boolean isStored;
-
   /** Null unless the response is observed and has had no hit. Hits clear it with a benign race. */
   @Nullable ReuseObserver reuseObserver;
-
-  /** For statistics: why a result was revoked. One that is removed unrevoked was evicted. */
-  Revocation revocation = Revocation.EVICTED;
 
   /** The ordinal of {@link #getFillCause}; a reference would enlarge the object. */
   private byte fillCauseIndex;
@@ -58,8 +41,6 @@ public final class CachedResponse implements Outcome {
   byte @Nullable [] contentDigest;
 
   private final int[] stampPage;
-  private final short stampOffset;
-  private final int validStamp;
   private volatile @Nullable Object attachment;
 
   CachedResponse(
@@ -73,10 +54,8 @@ public final class CachedResponse implements Outcome {
       CachedResponse[] guards,
       int runCount,
       AtomicLongArray deadlinesNs) {
+    super(table, slot, key);
     this.runCount = runCount;
-    this.table = table;
-    this.slot = slot;
-    this.key = key;
     this.status = status;
     this.body = body;
     this.height = (byte) height;
@@ -84,8 +63,6 @@ public final class CachedResponse implements Outcome {
     this.guards = guards;
     this.deadlinesNs = deadlinesNs;
     this.stampPage = table.getPage(slot);
-    this.stampOffset = (short) table.getOffset(slot);
-    this.validStamp = table.getValidStamp(slot);
   }
 
   @Override
@@ -124,6 +101,7 @@ public final class CachedResponse implements Outcome {
   }
 
   /** Returns whether this response has never been invalidated or removed. It may be suspended. */
+  @Override
   public boolean isValid() {
     for (CachedResponse guard : guards) {
       if (!guard.hasValidStamp()) {
@@ -138,7 +116,7 @@ public final class CachedResponse implements Outcome {
   }
 
   private int getStamp() {
-    return (int) STAMPS.getVolatile(stampPage, (int) stampOffset);
+    return (int) STAMPS.getVolatile(stampPage, table.getOffset(slot));
   }
 
   /**
@@ -209,11 +187,6 @@ public final class CachedResponse implements Outcome {
     this.attachment = attachment;
   }
 
-  /** Returns whether the slot still holds this response's record, in any state. */
-  boolean isAllocated() {
-    return table.getValidStamp(slot) == validStamp;
-  }
-
   /** Reports the first hit or the removal to {@code observer}. Manager's thread only. */
   public void observeReuse(ReuseObserver observer) {
     if (frequency == 0 && isStored) {
@@ -221,6 +194,7 @@ public final class CachedResponse implements Outcome {
     }
   }
 
+  @Override
   void recordHit() {
     ReuseObserver observer = reuseObserver;
     if (observer != null) {
@@ -228,20 +202,17 @@ public final class CachedResponse implements Outcome {
       observer.recordFirstHit();
     }
     Deadlines.markUsed(deadlinesNs);
-    byte current = frequency;
-    if (current < MAX_FREQUENCY) {
-      frequency = (byte) (current + 1);
-    }
+    super.recordHit();
     for (CachedResponse guard : guards) {
       guard.recordHit();
     }
   }
 
-  /** Returns an unpublished handle to the same record with other content. */
-  CachedResponse withContent(Status newStatus, byte[] newBody) {
+  @Override
+  CachedResponse withoutBody() {
     var copy =
         new CachedResponse(
-            table, slot, key, newStatus, newBody, height, expiry, guards, runCount, deadlinesNs);
+            table, slot, getKey(), status, NO_BYTES, height, expiry, guards, runCount, deadlinesNs);
     copy.revocation = revocation;
     copy.contentDigest = contentDigest;
     return copy;

@@ -137,7 +137,7 @@ final class CallResender {
 
   private void resendCall(long grantId, int attemptCount, long nowNs) {
     int entry = findReplaceableEntry(grantId);
-    if (entry == NONE || Guards.isGuard(holder.entries.getHandle(entry).key)) {
+    if (entry == NONE || Guards.isGuard(holder.entries.getHandle(entry).endpoint)) {
       return;
     }
     if (holder.edges.edgesByEntry.isEmpty(entry)) {
@@ -146,7 +146,7 @@ final class CallResender {
     }
     window.acquire();
     manager.resend(
-        holder.entries.getHandle(entry).key,
+        holder.entries.getHandle(entry).getKey(),
         holder.getRoutingHash(entry),
         outcome -> handleOutcome(grantId, attemptCount + 1, nowNs, outcome),
         () -> window.recordCongestion(nowNs, manager.clock.getMonotonicNs()));

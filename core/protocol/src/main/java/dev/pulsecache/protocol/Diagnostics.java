@@ -51,8 +51,8 @@ public final class Diagnostics {
         continue;
       }
       int entry = holder.edges.get(edge, EdgeTable.ENTRY);
-      CallKey key = holder.entries.getHandle(entry).key;
-      if (!Guards.isGuard(key)) {
+      CallKey key = holder.entries.getHandle(entry).getKey();
+      if (!Guards.isGuard(key.getEndpoint())) {
         dependencies.add(new Dependency(key, holder.getLink(entry).getPeerName()));
       }
     }
@@ -67,7 +67,7 @@ public final class Diagnostics {
       if (grantor.grants.isInvalidated(grant)) {
         keysByLink
             .computeIfAbsent(grantor.getLink(grant), _ -> new ArrayList<>())
-            .add(grantor.results.getHandle(grantor.grants.get(grant, GrantTable.RESULT)).key);
+            .add(grantor.results.getRecord(grantor.grants.get(grant, GrantTable.RESULT)).getKey());
       }
     }
     List<PendingInvalidations> pending = new ArrayList<>();

@@ -34,7 +34,7 @@ final class EarlyCutoff {
     void onResolved(CachedResponse result) {
       if (result.isAllocated() && grantor.isLive(result.slot)) {
         hasLiveDependent = true;
-        policy.recordUnchangedResult(result.key.getEndpoint());
+        policy.recordUnchangedResult(result.endpoint);
       }
       if (--unresolvedCount > 0) {
         return;
@@ -78,7 +78,7 @@ final class EarlyCutoff {
       return;
     }
     holder.entries.transitionTo(entry, EntryState.PROBED);
-    CallKey entryKey = holder.entries.getHandle(entry).key;
+    CallKey entryKey = holder.entries.getHandle(entry).getKey();
     var pending = new PendingProbe(link, probe, dependentCount);
     for (int edge = dependents.getFirst(entry); edge != NONE; edge = dependents.getNext(edge)) {
       CachedResponse result = grantor.results.getHandle(holder.edges.get(edge, EdgeTable.RESULT));
@@ -88,12 +88,12 @@ final class EarlyCutoff {
           && grantor.isLive(result.slot)
           && holder.edges.isOnlyEdgeOfResult(edge)
           && result.guards.length == 0
-          && !Guards.isGuard(result.key)
+          && !Guards.isGuard(result.endpoint)
           && result.expiry == null
-          && policy.tryAcquire(result.key.getEndpoint())) {
+          && policy.tryAcquire(result.endpoint)) {
         var rerun =
             new Rerun(
-                result.key,
+                result.getKey(),
                 entryKey,
                 probe,
                 output ->

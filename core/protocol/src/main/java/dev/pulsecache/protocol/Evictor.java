@@ -46,8 +46,8 @@ final class Evictor {
     return evictionCount;
   }
 
-  void add(CachedResponse response) {
-    int hash = response.key.hashCode();
+  void add(CallRecord response) {
+    int hash = response.getKey().hashCode();
     boolean wasEvicted = evictionCount > 0 && ghosts[hash & (ghosts.length - 1)] == hash;
     boolean isWarmingUp =
         evictionCount == 0
@@ -56,11 +56,11 @@ final class Evictor {
     (wasEvicted || isWarmingUp ? main : probation).add(response);
   }
 
-  void addMetadataOnly(CachedResponse result) {
+  void addMetadataOnly(CallRecord result) {
     metadataOnly.add(result);
   }
 
-  void remove(CachedResponse response) {
+  void remove(CallRecord response) {
     if (main.equals(response.queue)) {
       addGhost(response); // The successor of an invalidated response skips probation.
     }
@@ -74,7 +74,7 @@ final class Evictor {
       return false;
     }
     while (budget.resultBytes + byteCount > limit) {
-      CachedResponse victim = pollVictim();
+      CallRecord victim = pollVictim();
       if (victim != null) {
         recordEviction(victim);
         victim.table.dropBody(victim);
@@ -89,7 +89,7 @@ final class Evictor {
     for (int step = 0; step < stepLimit && budget.needsEviction(); step++) {
       // Metadata-only results are examined in proportion to their share of all records.
       int recordCount = metadataOnly.size() + probation.size() + main.size();
-      CachedResponse victim =
+      CallRecord victim =
           (long) step * recordCount < (long) stepLimit * metadataOnly.size()
               ? metadataOnly.peek()
               : pollVictim();
@@ -110,9 +110,9 @@ final class Evictor {
   }
 
   /** Takes one step of the policy, and returns a dequeued victim if the step found one. */
-  private @Nullable CachedResponse pollVictim() {
+  private @Nullable CallRecord pollVictim() {
     boolean isProbation = (long) probation.size() * MAIN_TO_PROBATION_RATIO > main.size();
-    CachedResponse oldest = (isProbation ? probation : main).peek();
+    CallRecord oldest = (isProbation ? probation : main).peek();
     if (oldest == null) {
       return null;
     }
@@ -125,13 +125,13 @@ final class Evictor {
     return null;
   }
 
-  private void recordEviction(CachedResponse victim) {
+  private void recordEviction(CallRecord victim) {
     evictionCount++;
     addGhost(victim);
   }
 
-  private void addGhost(CachedResponse response) {
-    int hash = response.key.hashCode();
+  private void addGhost(CallRecord response) {
+    int hash = response.getKey().hashCode();
     ghosts[hash & (ghosts.length - 1)] = hash;
   }
 }

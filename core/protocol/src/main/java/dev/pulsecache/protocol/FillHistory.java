@@ -46,7 +46,7 @@ public final class FillHistory {
   /** Records why {@code result} can serve no further hit. */
   @SuppressWarnings("EnumOrdinal") // Ordinals are stored within this class only.
   void recordRemoval(CachedResponse result, Clock clock) {
-    int hash = result.key.hashCode();
+    int hash = result.getKey().hashCode();
     Revocation revocation = result.getRevocation();
     FillCause cause = revocation.cause();
     if (result.expiry != null && result.expiry.hasPassed(clock)) {
@@ -65,7 +65,7 @@ public final class FillHistory {
     if (isShadow(result)) {
       return FillCause.SHADOW;
     }
-    int hash = result.key.hashCode();
+    int hash = result.getKey().hashCode();
     int tombstone = tombstones[hash & (tombstones.length - 1)];
     if (tombstone == 0 || (tombstone & ~CAUSE_MASK) != getFingerprint(hash)) {
       return FillCause.NEW;
@@ -75,7 +75,7 @@ public final class FillHistory {
     byte[] key =
         cause == FillCause.WRITTEN && callHashes[keyIndex] == hash ? writtenKeys[keyIndex] : null;
     if (key != null) {
-      addSample(new WriteSample(result.key.getEndpoint(), key, nowNs));
+      addSample(new WriteSample(result.endpoint, key, nowNs));
     }
     return cause;
   }

@@ -62,7 +62,11 @@ final class Grantor implements ResponseTable.Owner {
 
   Grantor(Manager manager) {
     this.manager = manager;
-    this.results = new ResponseTable<>(WIDTH, this, manager, ResultState.values());
+    int overheadBytes =
+        manager instanceof CacheManager
+            ? ResponseTable.RESULT_OVERHEAD_BYTES
+            : ResponseTable.KEY_OVERHEAD_BYTES;
+    this.results = new ResponseTable<>(WIDTH, overheadBytes, this, manager, ResultState.values());
     this.grants = new GrantTable(manager);
     this.grantsByResult =
         new RecordList(results, FIRST_GRANT, grants, GrantTable.PREVIOUS, GrantTable.NEXT);
@@ -73,8 +77,8 @@ final class Grantor implements ResponseTable.Owner {
     this.lastTickNs = manager.clock.getMonotonicNs();
   }
 
-  static long getResultBytes(CallKey key, int edgeCount) {
-    return ResponseTable.getRecordBytes(key) + (long) edgeCount * EdgeTable.RECORD_BYTES;
+  long getResultBytes(CallKey key, int edgeCount) {
+    return results.getRecordBytes(key.getArgument()) + (long) edgeCount * EdgeTable.RECORD_BYTES;
   }
 
   /** Adds a result. The caller has made room for it, and adds its {@code edgeCount} edges next. */
@@ -87,18 +91,9 @@ final class Grantor implements ResponseTable.Owner {
       CachedResponse[] guards,
       int edgeCount,
       int runCount) {
-    int slot = results.allocate();
-    results.set(slot, HEIGHT, height);
-    results.set(slot, FIRST_GRANT, NONE);
-    results.set(slot, FIRST_EDGE, NONE);
-    results.set(slot, FIRST_WAITING_EDGE, NONE);
-    results.set(slot, SUSPENDED_EDGE_COUNT, 0);
-    results.set(slot, BYTE_COUNT, (int) getResultBytes(key, edgeCount));
-    results.set(slot, FAN_OUT, runCount == 0 ? 0 : 1); // A key or a guard is no handler's result.
-    for (CachedResponse guard : guards) {
-      results.add(guard.slot, FAN_OUT, 1);
-    }
-    results.transitionTo(slot, VALID);
+    int slot = allocateResult(key, height, edgeCount);
+    results.set(slot, FAN_OUT, runCount == 0 ? 0 : 1); // A guard is no handler's result.
+    countAtGuards(guards, 1);
     var result =
         new CachedResponse(
             results,
@@ -123,6 +118,34 @@ final class Grantor implements ResponseTable.Owner {
     return result;
   }
 
+  /** Adds the result of an origin's key or range. The caller has made room for it. */
+  CallRecord addKey(CallKey key) {
+    var result = new CallRecord(results, allocateResult(key, 0, 0), key);
+    results.publish(result);
+    return result;
+  }
+
+  private int allocateResult(CallKey key, int height, int edgeCount) {
+    int slot = results.allocate();
+    results.set(slot, HEIGHT, height);
+    results.set(slot, FIRST_GRANT, NONE);
+    results.set(slot, FIRST_EDGE, NONE);
+    results.set(slot, FIRST_WAITING_EDGE, NONE);
+    results.set(slot, SUSPENDED_EDGE_COUNT, 0);
+    results.set(slot, BYTE_COUNT, (int) getResultBytes(key, edgeCount));
+    results.set(slot, FAN_OUT, 0);
+    results.transitionTo(slot, VALID);
+    return slot;
+  }
+
+  private void countAtGuards(CachedResponse[] guards, int resultCount) {
+    for (CachedResponse guard : guards) {
+      if (guard.isValid()) {
+        results.add(guard.slot, FAN_OUT, resultCount);
+      }
+    }
+  }
+
   @Override
   public void onUnpublished(CachedResponse result) {
     if (result.getRunCount() > 0) {
@@ -133,7 +156,7 @@ final class Grantor implements ResponseTable.Owner {
   /** Records, for statistics, why {@code result} is about to be revoked or probed. */
   void setRevocation(int result, Revocation revocation) {
     if (isLive(result) && results.getState(result) != SUPERSEDED) {
-      results.getHandle(result).revocation = revocation;
+      results.getRecord(result).revocation = revocation;
     }
   }
 
@@ -165,7 +188,7 @@ final class Grantor implements ResponseTable.Owner {
     GrantorLink link = getLink(grant);
     grants.markInvalidated(
         grant, Math.max(lastTickNs + MIN_TIMEOUT_NS, link.sentLimits.getNs(height)));
-    Revocation revocation = results.getHandle(grants.get(grant, GrantTable.RESULT)).revocation;
+    Revocation revocation = results.getRecord(grants.get(grant, GrantTable.RESULT)).revocation;
     link.enqueueInvalidation(grants.getId(grant), revocation);
     invalidatedGrantCount++;
   }
@@ -239,7 +262,7 @@ final class Grantor implements ResponseTable.Owner {
     return WorkQueue.createScan(
         results.getSlotLimit(),
         result -> {
-          if (results.getState(result) != FREE && filter.test(results.getHandle(result).key)) {
+          if (results.getState(result) != FREE && filter.test(results.getRecord(result).getKey())) {
             setRevocation(result, revocation);
             revoke(result);
           }
@@ -304,7 +327,7 @@ final class Grantor implements ResponseTable.Owner {
     if (isRevoking(result)) {
       revokingResultCount--;
       markDead(result);
-    } else if (results.get(result, HEIGHT) == 0 || !results.getHandle(result).isStored) {
+    } else if (results.get(result, HEIGHT) == 0 || !results.getRecord(result).isStored) {
       revoke(result); // It has neither a holder nor a body to answer from.
     }
   }
@@ -321,7 +344,7 @@ final class Grantor implements ResponseTable.Owner {
     if (grantsByResult.isEmpty(result)) {
       revoke(result);
     } else if (!isRevoking(result)) {
-      manager.evictor.addMetadataOnly(results.getHandle(result));
+      manager.evictor.addMetadataOnly(results.getRecord(result));
     }
   }
 
@@ -340,10 +363,8 @@ final class Grantor implements ResponseTable.Owner {
       remainingSteps -= 1 + manager.removeEdges(result, remainingSteps);
       if (results.get(result, FIRST_EDGE) == NONE) {
         manager.budget.reclaimableBytes -= results.get(result, BYTE_COUNT);
-        for (CachedResponse guard : results.getHandle(result).guards) {
-          if (guard.isValid()) {
-            results.add(guard.slot, FAN_OUT, -1);
-          }
+        if (results.getRecord(result) instanceof CachedResponse response) {
+          countAtGuards(response.guards, -1);
         }
         results.free(deadResults.popInt());
       }

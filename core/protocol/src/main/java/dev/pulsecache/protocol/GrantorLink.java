@@ -80,9 +80,9 @@ public final class GrantorLink extends ProtocolLink {
     send(new Frame.UnsavedResponse(request.requestId(), outcome.status(), outcome.body(), reason));
   }
 
-  long addGrant(CachedResponse result) {
-    int grant = allocateGrant(result.height);
-    manager.grantor.attachGrant(grant, result.slot);
+  long addGrant(int result, int height) {
+    int grant = allocateGrant(height);
+    manager.grantor.attachGrant(grant, result);
     return manager.grantor.grants.getId(grant);
   }
 
@@ -101,7 +101,7 @@ public final class GrantorLink extends ProtocolLink {
     if (grant != RecordTable.NONE) {
       return manager.grantor.grants.getId(grant);
     }
-    long grantId = addGrant(guard);
+    long grantId = addGrant(guard.slot, guard.height);
     send(new Frame.Guard(grantId, guard.height));
     return grantId;
   }
@@ -111,7 +111,7 @@ public final class GrantorLink extends ProtocolLink {
     for (int index = 0; index < guardIds.length; index++) {
       guardIds[index] = grantGuard(result.guards[index]);
     }
-    long grantId = addGrant(result);
+    long grantId = addGrant(result.slot, result.height);
     Expiry expiry =
         result.expiry == null
             ? null

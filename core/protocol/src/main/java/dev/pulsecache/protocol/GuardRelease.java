@@ -30,7 +30,7 @@ final class GuardRelease {
     for (; nextIndex < grantIds.length; nextIndex++) {
       int entry = link.entriesByGrantId.get(grantIds[nextIndex]);
       if (entry != NONE && holder.entries.getState(entry) != EntryState.DEAD) {
-        if (!Guards.isGuard(holder.entries.getHandle(entry).key)) {
+        if (!Guards.isGuard(holder.entries.getHandle(entry).endpoint)) {
           return false;
         }
         guardIds.add(grantIds[nextIndex]);

@@ -25,7 +25,7 @@ final class Guards {
   private static final String ENDPOINT = "$guard";
 
   static final long RECORD_BYTES =
-      Grantor.getResultBytes(new CallKey(ENDPOINT, new byte[Long.BYTES]), 1);
+      ResponseTable.RESULT_OVERHEAD_BYTES + Long.BYTES + EdgeTable.RECORD_BYTES;
 
   private static final int DEFAULT_THRESHOLD = 512;
 
@@ -43,8 +43,8 @@ final class Guards {
     this.manager = manager;
   }
 
-  static boolean isGuard(CallKey key) {
-    return key.getEndpoint().equals(ENDPOINT);
+  static boolean isGuard(String endpoint) {
+    return endpoint.equals(ENDPOINT);
   }
 
   CallKey createKey() {
@@ -71,7 +71,7 @@ final class Guards {
 
   private boolean isHot(CachedResponse entry) {
     int edgeCount = manager.holder.entries.get(entry.slot, Holder.EDGE_COUNT);
-    return edgeCount >= threshold || (edgeCount >= NESTED_THRESHOLD && isGuard(entry.key));
+    return edgeCount >= threshold || (edgeCount >= NESTED_THRESHOLD && isGuard(entry.endpoint));
   }
 
   private @Nullable CachedResponse findOrAddGuard(CachedResponse entry) {

@@ -47,7 +47,9 @@ final class Holder implements ResponseTable.Owner {
   Holder(CacheManager manager) {
     this.guards = new Guards(manager);
     this.grantor = manager.grantor;
-    this.entries = new ResponseTable<>(WIDTH, this, manager, EntryState.values());
+    this.entries =
+        new ResponseTable<>(
+            WIDTH, ResponseTable.ENTRY_OVERHEAD_BYTES, this, manager, EntryState.values());
     this.edges = new EdgeTable(entries, grantor.results, manager.budget);
     this.replacer = new EntryReplacer(manager, this);
   }

@@ -180,7 +180,8 @@ public final class HolderLink extends ProtocolLink {
       reason = UnsavedReason.ERROR;
     } else if (!acceptsEntries() || cache.isDraining) {
       reason = UnsavedReason.DISABLED;
-    } else if (!manager.tryReserve(ResponseTable.getRecordBytes(key), saved.body().length)) {
+    } else if (!manager.tryReserve(
+        holder.entries.getRecordBytes(key.getArgument()), saved.body().length)) {
       reason = UnsavedReason.OUT_OF_BUDGET;
     } else {
       CachedResponse[] guards = findGuards(saved.guardIds());
@@ -223,7 +224,7 @@ public final class HolderLink extends ProtocolLink {
         new Frame.SavedResponse(
             0,
             Status.OK,
-            CachedResponse.NO_BYTES,
+            CallRecord.NO_BYTES,
             guard.grantId(),
             guard.height(),
             null,

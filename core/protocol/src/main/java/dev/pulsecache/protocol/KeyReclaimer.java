@@ -88,7 +88,7 @@ final class KeyReclaimer {
         nextEntry = entries.nextSetBit(nextEntry + 1)) {
       if (isReclaimable(nextEntry)) {
         batch.add(nextEntry);
-        calls.add(holder.entries.getHandle(nextEntry).key);
+        calls.add(holder.entries.getHandle(nextEntry).getKey());
         byteCount += calls.getLast().getArgument().length;
       }
     }

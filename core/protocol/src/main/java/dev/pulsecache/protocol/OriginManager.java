@@ -1,6 +1,6 @@
 package dev.pulsecache.protocol;
 
-import static dev.pulsecache.protocol.CachedResponse.NO_BYTES;
+import static dev.pulsecache.protocol.CallRecord.NO_BYTES;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -183,14 +183,14 @@ public final class OriginManager extends Manager {
   }
 
   private Outcome findOrAddResult(CallKey key, Status status, byte[] body) {
-    CachedResponse result = grantor.results.find(key);
+    CallRecord result = grantor.results.findRecord(key);
     if (result != null && result.isValid()) {
       result.recordHit();
     } else if (result != null && grantor.isRevoking(result.slot)) {
       // A new result would displace this one from the index, where a barrier must find it.
       return new Outcome.Unsaved(status, body, UnsavedReason.INVALIDATED);
-    } else if (tryReserve(Grantor.getResultBytes(key, 0), 0)) {
-      result = addResult(key);
+    } else if (tryReserve(grantor.getResultBytes(key, 0), 0)) {
+      result = grantor.addKey(key);
       KeyRange range = KeyRange.fromResultKey(key);
       if (range != null) {
         scannedRanges.addRange(range);
@@ -198,7 +198,17 @@ public final class OriginManager extends Manager {
     } else {
       return new Outcome.Unsaved(status, body, UnsavedReason.OUT_OF_BUDGET);
     }
-    return result.withContent(status, body);
+    return new CachedResponse(
+        grantor.results,
+        result.slot,
+        key,
+        status,
+        body,
+        0,
+        null,
+        Guards.NONE,
+        0,
+        leaseLimits.timesNs);
   }
 
   /**
@@ -246,9 +256,9 @@ public final class OriginManager extends Manager {
     if (position.termId() == log.getTermId()) {
       // Within one term, the results of the old link's grants may still fill the budget.
       var _ = reclaim(2);
-      CachedResponse result = grantor.results.find(new CallKey(KEY, key));
+      CallRecord result = grantor.results.findRecord(new CallKey(KEY, key));
       if (result != null && result.isValid() && tryReserve(GrantTable.RECORD_BYTES, 0)) {
-        return link.addGrant(result);
+        return link.addGrant(result.slot, 0);
       }
     }
     return reclaimedGrants.addGrant(link, key);
@@ -257,14 +267,10 @@ public final class OriginManager extends Manager {
   /** Returns the slot of the result that a reclaimed grant joins. Its memory has been reserved. */
   private int findOrAddReclaimedResult(byte[] key) {
     var resultKey = new CallKey(KEY, key);
-    CachedResponse result = grantor.results.find(resultKey);
+    CallRecord result = grantor.results.findRecord(resultKey);
     return result != null && (result.isValid() || grantor.isRevoking(result.slot))
         ? result.slot
-        : addResult(resultKey).slot;
-  }
-
-  private CachedResponse addResult(CallKey key) {
-    return grantor.addResult(key, Status.OK, NO_BYTES, 0, null, Guards.NONE, 0, 0);
+        : grantor.addKey(resultKey).slot;
   }
 
   /**
@@ -343,7 +349,7 @@ public final class OriginManager extends Manager {
 
   private void resolveFor(
       WriteBarrier barrier, byte[] writtenKey, CallKey key, @Nullable OriginRead nextValue) {
-    CachedResponse result = grantor.results.find(key);
+    CallRecord result = grantor.results.findRecord(key);
     if (result == null) {
       return;
     }
@@ -375,7 +381,7 @@ public final class OriginManager extends Manager {
   @Override
   void onResultFreed(int result) {
     recordFanOut(result);
-    KeyRange range = KeyRange.fromResultKey(grantor.results.getHandle(result).key);
+    KeyRange range = KeyRange.fromResultKey(grantor.results.getRecord(result).getKey());
     if (range != null) {
       scannedRanges.removeRange(range);
     }

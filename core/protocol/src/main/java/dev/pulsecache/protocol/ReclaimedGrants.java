@@ -17,7 +17,7 @@ import java.util.function.ToIntFunction;
  */
 final class ReclaimedGrants {
   private static final int KEY_PAGE_BYTES = 1 << 16;
-  private static final int BUDGET_BYTES_PER_BUCKET = 256;
+  private static final int BUDGET_BYTES_PER_BUCKET = 128;
   private static final int MAX_BUCKET_COUNT = 1 << 22;
 
   // Fields of a record.
@@ -61,7 +61,7 @@ final class ReclaimedGrants {
   long addGrant(GrantorLink link, byte[] key) {
     int hash = CallKey.HASHER.hashBytesToInt(key);
     boolean isReserved = findRecord(getLastRecord(hash), hash, key) != NONE;
-    int resultBytes = isReserved ? 0 : ResponseTable.getRecordBytes(key);
+    int resultBytes = isReserved ? 0 : grantor.results.getRecordBytes(key);
     if (!manager.tryReserve(resultBytes + GrantTable.RECORD_BYTES, 0)) {
       return Frame.Reclaimed.REFUSED;
     }

@@ -46,6 +46,6 @@ public final class Rerun {
    * uncacheable. Its result is then revoked.
    */
   public void fail() {
-    complete(Status.FAILED, CachedResponse.NO_BYTES);
+    complete(Status.FAILED, CallRecord.NO_BYTES);
   }
 }

@@ -4,11 +4,11 @@ import org.jspecify.annotations.Nullable;
 
 /** An intrusive FIFO queue of handles, with constant-time removal. */
 final class ResponseQueue {
-  private @Nullable CachedResponse first;
-  private @Nullable CachedResponse last;
+  private @Nullable CallRecord first;
+  private @Nullable CallRecord last;
   private int size;
 
-  @Nullable CachedResponse peek() {
+  @Nullable CallRecord peek() {
     return first;
   }
 
@@ -16,7 +16,7 @@ final class ResponseQueue {
     return size;
   }
 
-  void add(CachedResponse response) {
+  void add(CallRecord response) {
     response.queue = this;
     response.previous = last;
     if (last == null) {
@@ -29,7 +29,7 @@ final class ResponseQueue {
   }
 
   /** Removes {@code response} from the queue that holds it, if any. */
-  static void unlink(CachedResponse response) {
+  static void unlink(CallRecord response) {
     ResponseQueue queue = response.queue;
     if (queue == null) {
       return;

@@ -4,15 +4,17 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** The records of all entries, or of all results, with their handles and an index by call. */
 final class ResponseTable<S extends Enum<S> & RecordState<S>> extends StampedTable<S> {
 
-  /** Heap bytes of a record, its handle, its key, two array headers and its index nodes. */
-  private static final int OVERHEAD_BYTES = 240;
+  // The heap bytes of a record besides its argument, with compact object headers: its fields, its
+  // handle, the headers and padding of its arrays, and its share of the indexes.
+  static final int KEY_OVERHEAD_BYTES = 112;
+  static final int RESULT_OVERHEAD_BYTES = 176;
+  static final int ENTRY_OVERHEAD_BYTES = 208;
 
   /** The protocol role whose records a table holds. */
   interface Owner {
@@ -36,23 +38,22 @@ final class ResponseTable<S extends Enum<S> & RecordState<S>> extends StampedTab
   private final Clock clock;
   private final MemoryBudget budget;
   private final Evictor evictor;
-  private final List<@Nullable CachedResponse> handles = new ArrayList<>();
-  private final ConcurrentHashMap<CallKey, CachedResponse> index = new ConcurrentHashMap<>();
+  private final List<@Nullable CallRecord> handles = new ArrayList<>();
+  private final CallIndex index;
+  private final int overheadBytes;
 
-  ResponseTable(int width, Owner owner, Manager manager, S[] states) {
+  ResponseTable(int width, int overheadBytes, Owner owner, Manager manager, S[] states) {
     super(width, manager, states);
+    this.overheadBytes = overheadBytes;
+    this.index = new CallIndex(manager.budget.limits.dependencyBytes());
     this.owner = owner;
     this.clock = manager.clock;
     this.budget = manager.budget;
     this.evictor = manager.evictor;
   }
 
-  static int getRecordBytes(CallKey key) {
-    return getRecordBytes(key.getArgument());
-  }
-
-  static int getRecordBytes(byte[] argument) {
-    return OVERHEAD_BYTES + argument.length;
+  int getRecordBytes(byte[] argument) {
+    return overheadBytes + argument.length;
   }
 
   @Override
@@ -61,13 +62,18 @@ final class ResponseTable<S extends Enum<S> & RecordState<S>> extends StampedTab
   }
 
   /** Returns the newest handle for {@code key}, in any state. Thread-safe. */
+  @Nullable CallRecord findRecord(CallKey key) {
+    return index.find(key);
+  }
+
+  /** Like {@link #findRecord}, except at an origin, whose records are no responses. */
   @Nullable CachedResponse find(CallKey key) {
-    return index.get(key);
+    return (CachedResponse) index.find(key);
   }
 
   /** Returns a servable handle for {@code key} and counts the hit. Thread-safe. */
   @Nullable CachedResponse findServable(CallKey key, Clock clock) {
-    CachedResponse response = index.get(key);
+    CachedResponse response = find(key);
     if (response == null || !response.isServable(clock)) {
       return null;
     }
@@ -75,7 +81,12 @@ final class ResponseTable<S extends Enum<S> & RecordState<S>> extends StampedTab
     return response;
   }
 
+  /** Like {@link #getRecord}, except at an origin. */
   CachedResponse getHandle(int slot) {
+    return (CachedResponse) getRecord(slot);
+  }
+
+  CallRecord getRecord(int slot) {
     return requireNonNull(handles.get(slot));
   }
 
@@ -99,50 +110,53 @@ final class ResponseTable<S extends Enum<S> & RecordState<S>> extends StampedTab
   }
 
   /** Publishes the handle of a new record. A displaced record stays tracked without its body. */
-  void publish(CachedResponse response) {
-    if (response.slot == handles.size()) {
-      handles.add(response);
+  void publish(CallRecord record) {
+    if (record.slot == handles.size()) {
+      handles.add(record);
     } else {
-      handles.set(response.slot, response);
+      handles.set(record.slot, record);
     }
-    response.isStored = true;
-    budget.resultBytes += response.body().length;
-    budget.dependencyBytes += getRecordBytes(response.key);
-    CachedResponse displaced = index.put(response.key, response);
+    record.isStored = true;
+    budget.resultBytes += record.body().length;
+    budget.dependencyBytes += getRecordBytes(record.argument);
+    CallRecord displaced = index.put(record);
     if (displaced != null) {
       dropBody(displaced);
     }
-    evictor.add(response);
+    evictor.add(record);
   }
 
-  void dropBody(CachedResponse response) {
-    unpublish(response);
-    handles.set(response.slot, response.withContent(response.status(), CachedResponse.NO_BYTES));
-    owner.onBodyDropped(response.slot, response.body());
+  void dropBody(CallRecord record) {
+    unpublish(record);
+    handles.set(record.slot, record.withoutBody());
+    owner.onBodyDropped(record.slot, record.body());
   }
 
   @Override
   void free(int slot) {
-    CachedResponse response = getHandle(slot);
-    unpublish(response);
-    budget.dependencyBytes -= getRecordBytes(response.key);
+    CallRecord record = getRecord(slot);
+    unpublish(record);
+    budget.dependencyBytes -= getRecordBytes(record.argument);
     handles.set(slot, null);
     suspendedCount -= isSuspended(slot) ? 1 : 0;
     super.free(slot);
   }
 
-  private void unpublish(CachedResponse response) {
-    evictor.remove(response);
-    if (response.isStored) {
-      response.isStored = false;
+  private void unpublish(CallRecord record) {
+    evictor.remove(record);
+    if (!record.isStored) {
+      return;
+    }
+    record.isStored = false;
+    index.remove(record);
+    budget.resultBytes -= record.body().length;
+    if (record instanceof CachedResponse response) {
       ReuseObserver observer = response.reuseObserver;
       // A suspended response had no hit because of a fault, which says nothing about its reuse.
       if (observer != null && !isSuspended(response.slot)) {
         observer.recordUnusedRemoval();
       }
-      index.remove(response.key, response);
       owner.onUnpublished(response);
-      budget.resultBytes -= response.body().length;
     }
   }
 }

@@ -18,7 +18,7 @@ public record Revocation(FillCause cause, byte[] key) {
   private static final Revocation DEPENDENCY_EVICTED = new Revocation(FillCause.DEPENDENCY_EVICTED);
 
   private Revocation(FillCause cause) {
-    this(cause, CachedResponse.NO_BYTES);
+    this(cause, CallRecord.NO_BYTES);
   }
 
   static Revocation ofWrite(byte[] key) {

@@ -39,7 +39,7 @@ final class RevocationScan implements WorkQueue.Task {
   private void visitResult(int result) {
     Grantor grantor = manager.grantor;
     if (grantor.results.getState(result) != ResultState.FREE
-        && filter.test(grantor.results.getHandle(result).key)) {
+        && filter.test(grantor.results.getRecord(result).getKey())) {
       barrier.addPrecondition();
       grantor.awaitedResults.revoke(result, barrier::satisfyPrecondition);
     }

@@ -58,7 +58,7 @@ final class RevocationTask implements WorkQueue.Task {
     holder.entries.transitionTo(entry, needsAck ? EntryState.INVALIDATED : EntryState.RELEASING);
     if (mode == Mode.RELEASE_RESPONSES
         && !needsAck
-        && Guards.isGuard(holder.entries.getHandle(entry).key)) {
+        && Guards.isGuard(holder.entries.getHandle(entry).endpoint)) {
       nextIndex++;
       return 1;
     }

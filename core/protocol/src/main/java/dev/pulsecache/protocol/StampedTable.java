@@ -53,6 +53,10 @@ class StampedTable<S extends Enum<S> & RecordState<S>> extends RecordTable {
     return (getGeneration(slot) << GENERATION_SHIFT) | VALID_ORDINAL;
   }
 
+  final boolean isValid(int slot) {
+    return (get(slot, STAMP) & STATE_MASK) == VALID_ORDINAL;
+  }
+
   final int getSuspensionFlags(int slot) {
     return get(slot, STAMP) & SUSPENSION_MASK;
   }

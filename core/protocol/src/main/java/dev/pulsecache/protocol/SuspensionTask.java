@@ -38,6 +38,6 @@ final class SuspensionTask implements WorkQueue.Task {
    */
   private boolean isExempt(int entry) {
     return flag == StampedTable.SUSPENDED_BY_LINK
-        && Guards.isGuard(holder.entries.getHandle(entry).key);
+        && Guards.isGuard(holder.entries.getHandle(entry).endpoint);
   }
 }

@@ -41,7 +41,7 @@ public final class TableInvariants {
       if (state == ResultState.FREE) {
         continue;
       }
-      countBytes(grantor.results.getHandle(result));
+      countBytes(grantor.results.getRecord(result));
       RecordList grants = grantor.grantsByResult;
       boolean isRevoking = state == ResultState.REVOKING;
       revokingCount += isRevoking ? 1 : 0;
@@ -86,7 +86,7 @@ public final class TableInvariants {
       if (state == EntryState.FREE) {
         continue;
       }
-      countBytes(holder.entries.getHandle(entry));
+      countBytes(holder.entries.getRecord(entry));
       check(
           holder.getLink(entry).entriesByGrantId.get(holder.getGrantId(entry)) == entry,
           "an entry is indexed by its link",
@@ -149,9 +149,13 @@ public final class TableInvariants {
     return countsByEntry;
   }
 
-  private void countBytes(CachedResponse response) {
-    bodyBytes += response.isStored ? response.body().length : 0;
-    dependencyBytes += ResponseTable.getRecordBytes(response.key);
+  private void countBytes(CallRecord record) {
+    check(
+        record.isStored == record.equals(record.table.findRecord(record.getKey())),
+        "a record is indexed exactly if it is stored",
+        record.slot);
+    bodyBytes += record.isStored ? record.body().length : 0;
+    dependencyBytes += record.table.getRecordBytes(record.argument);
   }
 
   private void checkBudget() {

@@ -2,6 +2,7 @@ package dev.pulsecache.protocol;
 
 import static dev.pulsecache.protocol.TestChain.createKey;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.jetbrains.lincheck.datastructures.ManagedStrategyGuaranteeKt.forClasses;
 
 import java.lang.reflect.Method;
 import java.util.List;
@@ -135,7 +136,12 @@ class ConcurrentHitTest {
   }
 
   private static ModelCheckingOptions createOptions() {
-    return new ModelCheckingOptions().iterations(0).invocationsPerIteration(MAX_INTERLEAVINGS);
+    // Hashing is a pure function, whose byte array views Lincheck cannot instrument.
+    return new ModelCheckingOptions()
+        .addGuarantee(
+            forClasses(name -> name.startsWith("com.dynatrace.hash4j.")).allMethods().ignore())
+        .iterations(0)
+        .invocationsPerIteration(MAX_INTERLEAVINGS);
   }
 
   private static ExecutionScenario createScenario(
