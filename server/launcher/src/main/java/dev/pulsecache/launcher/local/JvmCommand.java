@@ -47,6 +47,13 @@ public final class JvmCommand {
           "-XX:FreqInlineSize=100",
           "-XX:InlineSmallCode=1000");
 
+  /**
+   * By default, C2 omits the branches that have not run yet. A first invalidation or a fault then
+   * discards the compiled hot methods just when they are needed. See journal/hot-item-fan-out.md.
+   */
+  private static final List<String> NO_SPECULATION_OPTIONS =
+      List.of("-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0");
+
   private JvmCommand() {}
 
   /** Returns the command that runs {@code process} on this JVM's JDK. */
@@ -61,6 +68,7 @@ public final class JvmCommand {
     }
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(DEFAULT_OPTIONS);
+    command.addAll(NO_SPECULATION_OPTIONS);
     int coreCount = Runtime.getRuntime().availableProcessors();
     long processCount = Math.max(1, countProcessesOnHost(config, process));
     boolean hasHeapLimit =
