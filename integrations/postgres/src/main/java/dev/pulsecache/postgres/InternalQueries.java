@@ -11,7 +11,6 @@ import java.sql.SQLWarning;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 
 /**
  * Runs the tracker's own queries on an application's connection. Their local settings are undone,
@@ -21,9 +20,8 @@ final class InternalQueries {
   private static final String SAVEPOINT = "SAVEPOINT pulse;";
   private static final String ROLLBACK = "ROLLBACK TO pulse;RELEASE pulse";
 
-  /** Sent by {@code pulse.check_session} and {@code pulse.report_misprediction}. */
-  private static final Map<String, UnsavedReason> REASONS_BY_STATE =
-      Map.of("01PC1", UnsavedReason.UNTRACKED_SESSION, "01PC2", UnsavedReason.UNTRACKED_STATEMENT);
+  /** Sent by {@code pulse.check_session}. */
+  private static final String SESSION_CHANGED_STATE = "01PC1";
 
   final Object physicalConnection;
 
@@ -61,17 +59,6 @@ final class InternalQueries {
     return addOffset(query, formatCheck(session, "installation") + " FROM pulse.installation");
   }
 
-  /** Adds a last parameter: the array of keys that {@code keyQuery} is expected to return. */
-  String addPredictionCheck(String query, Session session, String keyQuery) {
-    return addOffset(
-        query,
-        formatCheck(session, "installation")
-            + " + CASE WHEN ARRAY(SELECT key FROM ("
-            + keyQuery
-            + ") AS keys(row_set, key)) = CAST(? AS bigint[]) THEN 0"
-            + " ELSE pulse.report_misprediction() END FROM pulse.installation");
-  }
-
   /** Checks only what can change once a query of the same transaction has passed the full check. */
   String addTransactionCheck(String query, Session session) {
     return addOffset(
@@ -100,10 +87,10 @@ final class InternalQueries {
     for (SQLWarning warning = statement.getWarnings();
         warning != null;
         warning = warning.getNextWarning()) {
-      UnsavedReason reason = REASONS_BY_STATE.get(String.valueOf(warning.getSQLState()));
-      if (reason != null) {
+      if (SESSION_CHANGED_STATE.equals(warning.getSQLState())) {
         statement.clearWarnings();
-        throw new UncacheableException(reason, String.valueOf(warning.getMessage()));
+        throw new UncacheableException(
+            UnsavedReason.UNTRACKED_SESSION, String.valueOf(warning.getMessage()));
       }
     }
   }

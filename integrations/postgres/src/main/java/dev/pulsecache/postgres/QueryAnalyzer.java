@@ -41,7 +41,6 @@ final class QueryAnalyzer {
   record PlanKey(
       String template, List<String> parameterTypes, boolean isExternal, long fingerprint) {}
 
-  final JoinedKeyCache joinedKeys = new JoinedKeyCache();
   private final Cache<PlanKey, ReadPlan> plans =
       Caffeine.newBuilder()
           .maximumWeight(MAX_CACHED_CHARACTER_COUNT)

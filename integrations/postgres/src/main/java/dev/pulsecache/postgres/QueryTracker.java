@@ -21,7 +21,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.StringJoiner;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -42,13 +41,7 @@ final class QueryTracker {
   private final InternalQueries queries;
   private final QueryText query;
   private final Map<Integer, List<Value>> valuesByRowSet = new HashMap<>();
-  private final List<JoinedKeyCache.Row> queriedRows = new ArrayList<>();
   private final long startNs;
-  private boolean isPredictionEnabled;
-  private @Nullable Prediction prediction;
-
-  /** {@code rows} are granted without running {@code keyQuery} first. */
-  private record Prediction(int executionHash, Fragment keyQuery, List<JoinedKeyCache.Row> rows) {}
 
   /**
    * The session that this run has verified in the open transaction, under the schema key's grant.
@@ -97,28 +90,8 @@ final class QueryTracker {
     verifiedSession = session;
   }
 
-  /** The caller must bind {@link #listCheckParameters}, and be able to repeat a failed query. */
-  void enablePrediction() {
-    isPredictionEnabled = query.parameters().size() <= ReadPlan.MAX_VALUE_COUNT;
-  }
-
-  /** Returns the parameters that {@link #addCheck} appends. */
-  List<Parameter> listCheckParameters() {
-    if (prediction == null) {
-      return List.of();
-    }
-    List<Parameter> parameters = new ArrayList<>(prediction.keyQuery.selectParameters(query));
-    var keys = new StringJoiner(",", "{", "}");
-    prediction.rows.forEach(row -> keys.add(String.valueOf(row.value().key())));
-    parameters.add(new Parameter.Literal(keys.toString()));
-    return parameters;
-  }
-
   /** Returns the SQL to run in place of {@code sql}. */
   String addCheck(String sql, Session session) {
-    if (prediction != null) {
-      return queries.addPredictionCheck(sql, session, prediction.keyQuery.sql());
-    }
     return session.equals(verifiedSession)
         ? queries.addTransactionCheck(sql, session)
         : queries.addSessionCheck(sql, session);
@@ -134,9 +107,6 @@ final class QueryTracker {
 
   /** Makes the next query on this connection fetch the session. */
   void invalidateSession() {
-    if (prediction != null) {
-      analyzer.joinedKeys.removeRows(prediction.executionHash);
-    }
     monitor.sessions.setSession(queries.physicalConnection, null);
   }
 
@@ -205,14 +175,9 @@ final class QueryTracker {
   }
 
   private void addValue(ResultSet row) throws SQLException {
-    queriedRows.add(
-        new JoinedKeyCache.Row(
-            row.getInt(1), new Value(row.getObject(2, Long.class), row.getString(3))));
-    addRow(queriedRows.getLast());
-  }
-
-  private void addRow(JoinedKeyCache.Row row) {
-    valuesByRowSet.computeIfAbsent(row.rowSetIndex(), _ -> new ArrayList<>()).add(row.value());
+    valuesByRowSet
+        .computeIfAbsent(row.getInt(1), _ -> new ArrayList<>())
+        .add(new Value(row.getObject(2, Long.class), row.getString(3)));
   }
 
   private void obtainPlanGrants(ReadPlan readPlan, Session session)
@@ -231,17 +196,8 @@ final class QueryTracker {
     plan.wholeTables().forEach(table -> addWholeTable(labelsByKey, table));
     long sourceId = session.database().sourceId();
     Set<Integer> overflowedRowSets = new HashSet<>();
-    int stageCount = plan.keyQueries().size();
-    boolean isPredictable = isPredictionEnabled && stageCount > 1 && hashParameters(plan, 0);
-    int executionHash = JoinedKeyCache.hashExecution(plan, valuesByRowSet);
-    var rows = isPredictable ? analyzer.joinedKeys.findRows(executionHash) : null;
-    if (rows != null) {
-      Fragment keyQuery = Fragment.join(" UNION ALL ", plan.keyQueries().subList(1, stageCount));
-      prediction = new Prediction(executionHash, keyQuery, rows);
-      rows.forEach(this::addRow);
-    }
-    for (int stage = 0; stage < stageCount; stage++) {
-      if (prediction == null && !hashParameters(plan, stage)) {
+    for (int stage = 0; stage < plan.keyQueries().size(); stage++) {
+      if (!hashParameters(plan, stage)) {
         obtainKeyGrants(sourceId, labelsByKey);
         Fragment keyQuery = plan.keyQueries().get(stage);
         queries.executeKeyQuery(
@@ -262,9 +218,6 @@ final class QueryTracker {
           addRows(labelsByKey, rowSet, values);
         }
       }
-    }
-    if (isPredictable && prediction == null) {
-      analyzer.joinedKeys.putRows(executionHash, queriedRows);
     }
     obtainKeyGrants(sourceId, labelsByKey);
   }

@@ -15,7 +15,6 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.EnumSet;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -195,15 +194,9 @@ final class TrackedStatement extends JdbcProxy {
   private Object executeChecked(
       ReadContext context, Method method, QueryTracker tracker, String body)
       throws SQLException, UncacheableException {
-    if (preparedSql != null
-        && PostgresDriver.getTransactionState(connection.getDelegate())
-            == PostgresDriver.TransactionState.IDLE) {
-      tracker.enablePrediction();
-    }
     Session session = tracker.obtainGrants(/* isExternal= */ false);
     String sql = tracker.addCheck(body, session);
-    List<Parameter> checkParameters = tracker.listCheckParameters();
-    Statement target = preparedSql == null ? statement : prepareSubstitute(sql, checkParameters);
+    Statement target = preparedSql == null ? statement : prepareSubstitute(sql);
     Object result = null;
     try {
       result =
@@ -217,20 +210,12 @@ final class TrackedStatement extends JdbcProxy {
       markUncacheable(e.reason, e.detail);
     } catch (SQLException e) {
       tracker.invalidateSession();
-      if (!checkParameters.isEmpty() && String.valueOf(e.getSQLState()).matches("(22|3F|42).*")) {
-        // The embedded key query may have caused it. The transaction had no earlier statement.
-        Connections.executeSql(connection.getDelegate(), "ROLLBACK");
-        closeSubstitute();
-        throw new UncacheableException(
-            UnsavedReason.UNTRACKED_STATEMENT, "the query failed with SQLSTATE " + e.getSQLState());
-      }
       throw e;
     }
     return requireNonNull(result);
   }
 
-  private PreparedStatement prepareSubstitute(String sql, List<Parameter> checkParameters)
-      throws SQLException {
+  private PreparedStatement prepareSubstitute(String sql) throws SQLException {
     PreparedStatement target =
         connection
             .getDelegate()
@@ -247,9 +232,6 @@ final class TrackedStatement extends JdbcProxy {
     target.setQueryTimeout(statement.getQueryTimeout());
     for (Map.Entry<Integer, Parameter> entry : parameters.entrySet()) {
       entry.getValue().bind(target, entry.getKey());
-    }
-    for (int index = 0; index < checkParameters.size(); index++) {
-      checkParameters.get(index).bind(target, parameters.size() + index + 1);
     }
     return target;
   }

@@ -115,14 +115,6 @@ BEGIN
   RETURN 0;
 END $$;
 
--- Also a part of that OFFSET, if the query joined other rows than those whose grants were predicted.
-CREATE OR REPLACE FUNCTION pulse.report_misprediction()
-RETURNS bigint LANGUAGE plpgsql STABLE PARALLEL RESTRICTED AS $$
-BEGIN
-  RAISE INFO 'the query joins other rows than it did before' USING ERRCODE = '01PC2';
-  RETURN 0;
-END $$;
-
 -- Makes the server send the rewritten tree of each further statement of this transaction.
 CREATE OR REPLACE FUNCTION pulse.begin_analysis() RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
