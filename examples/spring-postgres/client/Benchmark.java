@@ -27,6 +27,7 @@ final class Benchmark {
   private static final double ZIPF_EXPONENT = 0.99;
   private static final int CONNECTION_COUNT = 16;
   private static final int RUN_COUNT = 3;
+  private static final int SLICE_S = 2;
   private static final int STOREFRONT_PORT = 8080;
   private static final int CATALOG_PORT = 8082;
   private static final int CATALOG_ADMIN_PORT = 9002;
@@ -57,7 +58,25 @@ final class Benchmark {
           new Workload("100% reads", "/products/", 100),
           new Workload("chain, 85%", "/offers/", 85));
 
-  private record Result(double requestsPerS, double hitRate, String cpuPerRequest) {}
+  /** {@code cpuNs} is by role, as {@link CpuMeter} lists it. */
+  private record Result(long elapsedNs, long requestCount, long readCount, long hitCount, List<Long> cpuNs) {
+    Result addResult(Result other) {
+      return new Result(
+          elapsedNs + other.elapsedNs,
+          requestCount + other.requestCount,
+          readCount + other.readCount,
+          hitCount + other.hitCount,
+          IntStream.range(0, cpuNs.size()).mapToObj(index -> cpuNs.get(index) + other.cpuNs.get(index)).toList());
+    }
+
+    double getRate() {
+      return requestCount * 1e9 / elapsedNs;
+    }
+
+    String formatCpuPerRequest() {
+      return cpuNs.stream().map(ns -> "%,.0f".formatted(ns / 1e3 / requestCount)).collect(Collectors.joining(" + "));
+    }
+  }
 
   private final double[] cumulativeWeights =
       IntStream.rangeClosed(1, PRODUCT_COUNT).mapToDouble(id -> Math.pow(id, -ZIPF_EXPONENT)).toArray();
@@ -69,7 +88,7 @@ final class Benchmark {
     Arrays.parallelPrefix(cumulativeWeights, Double::sum);
     Pattern names = Pattern.compile(System.getenv().getOrDefault("WORKLOADS", ""));
     int warmUpS = Integer.parseInt(System.getenv().getOrDefault("WARM_UP_S", "15"));
-    int durationS = Integer.parseInt(System.getenv().getOrDefault("DURATION_S", "5"));
+    int durationS = Integer.parseInt(System.getenv().getOrDefault("DURATION_S", "10"));
     List<Workload> workloads =
         WORKLOADS.stream().filter(workload -> names.matcher(workload.name).find()).toList();
     for (Workload workload : workloads) {
@@ -84,11 +103,18 @@ final class Benchmark {
     for (Workload workload : workloads) {
       List<Result> baseline = new ArrayList<>();
       List<Result> cached = new ArrayList<>();
-      runWorkload(workload, hosts[0], durationS);
+      runWorkload(workload, hosts[0], SLICE_S);
       runWorkload(workload, hosts[1], 2 * warmUpS); // Replaces the last workload's cache contents.
       for (int run = 0; run < RUN_COUNT; run++) {
-        baseline.add(runWorkload(workload, hosts[0], durationS));
-        cached.add(runWorkload(workload, hosts[1], durationS));
+        List<Result> baselineSlices = new ArrayList<>();
+        List<Result> cachedSlices = new ArrayList<>();
+        // The speed of a virtual machine varies within seconds, so each run alternates too.
+        for (int elapsedS = 0; elapsedS < durationS; elapsedS += SLICE_S) {
+          baselineSlices.add(runWorkload(workload, hosts[0], SLICE_S));
+          cachedSlices.add(runWorkload(workload, hosts[1], SLICE_S));
+        }
+        baseline.add(baselineSlices.stream().reduce(Result::addResult).orElseThrow());
+        cached.add(cachedSlices.stream().reduce(Result::addResult).orElseThrow());
       }
       printRow(workload, baseline, cached);
     }
@@ -98,18 +124,18 @@ final class Benchmark {
     System.out.printf(
         "| %s | %,.0f | %,.0f | %.0f%% | %s | %s | %s |%n",
         workload.name,
-        getMedian(baseline).requestsPerS,
-        getMedian(cached).requestsPerS,
-        100 * getMedian(cached).hitRate,
+        getMedian(baseline).getRate(),
+        getMedian(cached).getRate(),
+        100.0 * getMedian(cached).hitCount / Math.max(1, getMedian(cached).readCount),
         IntStream.range(0, RUN_COUNT)
-            .mapToObj(run -> "%.2f".formatted(cached.get(run).requestsPerS / baseline.get(run).requestsPerS))
+            .mapToObj(run -> "%.2f".formatted(cached.get(run).getRate() / baseline.get(run).getRate()))
             .collect(Collectors.joining(", ")),
-        getMedian(baseline).cpuPerRequest,
-        getMedian(cached).cpuPerRequest);
+        getMedian(baseline).formatCpuPerRequest(),
+        getMedian(cached).formatCpuPerRequest());
   }
 
   private static Result getMedian(List<Result> results) {
-    return results.stream().sorted(Comparator.comparing(Result::requestsPerS)).toList().get(RUN_COUNT / 2);
+    return results.stream().sorted(Comparator.comparing(Result::getRate)).toList().get(RUN_COUNT / 2);
   }
 
   private Result runWorkload(Workload workload, String host, int durationS) throws Exception {
@@ -143,11 +169,12 @@ final class Benchmark {
         task.get();
       }
     }
-    long requestCount = readCount.get() + writeCount.sum();
     return new Result(
-        requestCount * 1e9 / (System.nanoTime() - startNs),
-        hitCount.doubleValue() / Math.max(1, readCount.get()),
-        cpuMeter.formatUsage(requestCount));
+        System.nanoTime() - startNs,
+        readCount.get() + writeCount.sum(),
+        readCount.get(),
+        hitCount.sum(),
+        cpuMeter.listUsedNs());
   }
 
   private int chooseId() {

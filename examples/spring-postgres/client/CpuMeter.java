@@ -4,7 +4,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Measures the CPU time of the processes that run in the working directory or below it. */
@@ -29,11 +28,9 @@ final class CpuMeter {
     }
   }
 
-  /** Returns each role's microseconds per request since this meter was created. */
-  String formatUsage(long requestCount) {
-    return Stream.of(Role.values())
-        .map(role -> "%,.0f".formatted(getUsedNs(role) / 1e3 / requestCount))
-        .collect(Collectors.joining(" + "));
+  /** Returns each role's CPU time since this meter was created. */
+  List<Long> listUsedNs() {
+    return Stream.of(Role.values()).map(this::getUsedNs).toList();
   }
 
   private long getUsedNs(Role role) {
