@@ -16,7 +16,7 @@ final class EndpointDecoder {
   private static final List<String> ACTION_FIELDS =
       List.of("get", "put", "call", "let", "parallel");
 
-  /** Stands for an action whose mistake has been reported. */
+  /** Stands for an action whose error has been reported. */
   private static final Step.Action INVALID_ACTION = new Step.Let(Expression.Constant.ZERO);
 
   private enum Kind {

@@ -16,7 +16,7 @@ public record WorkloadFile(Workload workload, String mergedText) {
   /**
    * Reads files; a later file's top-level fields replace an earlier file's.
    *
-   * @throws InvalidInputException with the file, line and field of every mistake
+   * @throws InvalidInputException with the file, line and field of every error
    */
   public static WorkloadFile read(List<Path> files, Overrides overrides) {
     return YamlFiles.read(files, root -> decode(root, overrides));

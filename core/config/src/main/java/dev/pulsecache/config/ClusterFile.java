@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A valid cluster file: the YAML document and the {@link ClusterConfig} that it decodes to. Edits
  * apply to the document, so a new field needs no code for writing. Immutable. Every factory method
- * and edit throws {@link InvalidInputException} with all of the document's mistakes.
+ * and edit throws {@link InvalidInputException} with all of the document's errors.
  */
 public final class ClusterFile {
   private final Map<String, Object> document;

@@ -1,7 +1,7 @@
 package dev.pulsecache.config;
 
 /**
- * Mistakes in a file or argument that the user supplied. The message has one line per mistake; the
+ * Errors in a file or argument that the user supplied. The message has one line per error; the
  * {@code pulse} command prints it without a stack trace and exits with status 2.
  */
 public final class InvalidInputException extends RuntimeException {

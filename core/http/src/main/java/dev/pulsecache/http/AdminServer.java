@@ -80,7 +80,7 @@ public final class AdminServer implements AutoCloseable {
     this(channelFactory, address, registry, readiness, DEFAULT_CONNECTION_COUNT);
   }
 
-  /** Creates a server with room for more clients than a process has. */
+  /** Creates a server with capacity for more clients than a process has. */
   public AdminServer(
       ChannelFactory channelFactory,
       InetSocketAddress address,

@@ -32,7 +32,7 @@ final class HotKeyTable {
     final long[] counts = new long[SLOT_COUNT * WIDTH];
     byte[] key = NO_KEY;
 
-    /** Halves every second, so that a key that is no longer written gives up its bucket. */
+    /** Halves every second, so that a key that is no longer written loses its bucket. */
     long voteCount;
 
     long currentSecond;

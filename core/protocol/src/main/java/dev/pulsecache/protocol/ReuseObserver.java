@@ -1,6 +1,6 @@
 package dev.pulsecache.protocol;
 
-/** Learns whether saved responses were worth saving. Each one is reported once, barring a race. */
+/** Learns whether saved responses were reused. Each one is reported once, barring a race. */
 public interface ReuseObserver {
   /** Called at a response's first hit, on any thread. */
   void recordFirstHit();

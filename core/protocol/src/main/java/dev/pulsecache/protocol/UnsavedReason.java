@@ -18,7 +18,7 @@ public enum UnsavedReason {
   LEASE_BEHIND,
   /** The result is above {@code max_height}. */
   TOO_HIGH,
-  /** A memory budget has no room (R12). */
+  /** A memory budget is exhausted (R12). */
   OUT_OF_BUDGET,
   /** The instance is draining, or caching is switched off. */
   DISABLED,

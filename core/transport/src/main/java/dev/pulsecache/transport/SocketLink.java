@@ -51,7 +51,7 @@ final class SocketLink extends FramedConnection<Frame> implements Link {
 
   static SocketLink createInbound(
       SocketTransport transport, String address, Function<Link, LinkListener> acceptor) {
-    // The connecting side times out first, so it never sends frames to a side that has given up.
+    // The connecting side times out first, so it never sends frames to a side that has closed.
     var link =
         new SocketLink(transport, address, null, 2 * transport.getSettings().connectTimeoutNs());
     link.acceptor = acceptor;

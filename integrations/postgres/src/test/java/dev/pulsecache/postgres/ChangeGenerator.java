@@ -53,7 +53,8 @@ final class ChangeGenerator {
             CREATE CAST (mood AS json) WITH FUNCTION format_mood;
             """
                 .formatted(
-                    choices.pick("varchar(5)", "text COLLATE ignore_case"), choices.oddType.sql()));
+                    choices.choose("varchar(5)", "text COLLATE ignore_case"),
+                    choices.oddType.sql()));
     sql.append(SHARED_POLICY)
         .append(generatePolicy())
         .append(generateFunction())
@@ -66,44 +67,45 @@ final class ChangeGenerator {
   }
 
   String generateWrite() {
-    String table = choices.pick("a", "a", "b", "b", "c", "c", "d_parent", "untracked", "tenant.a");
-    String where = " WHERE id = " + choices.pickId();
-    return switch (choices.pickIndex(8)) {
+    String table =
+        choices.choose("a", "a", "b", "b", "c", "c", "d_parent", "untracked", "tenant.a");
+    String where = " WHERE id = " + choices.chooseId();
+    return switch (choices.chooseIndex(8)) {
       case 0 -> "DELETE FROM " + table + where;
-      case 1 -> "UPDATE " + table + " SET id = " + choices.pickId() + where;
-      case 2, 3 -> "UPDATE " + table + " SET val = " + choices.pickIndex(100) + where;
+      case 1 -> "UPDATE " + table + " SET id = " + choices.chooseId() + where;
+      case 2, 3 -> "UPDATE " + table + " SET val = " + choices.chooseIndex(100) + where;
       default -> generateUpsert(table);
     };
   }
 
   String generateMigration() {
-    String alter = "DROP VIEW joined, grouped; ALTER TABLE " + choices.pick("a", "b");
-    return switch (choices.pickIndex(18)) {
+    String alter = "DROP VIEW joined, grouped; ALTER TABLE " + choices.choose("a", "b");
+    return switch (choices.chooseIndex(18)) {
       case 0 ->
           "ALTER TABLE a RENAME TO swap; ALTER TABLE b RENAME TO a; ALTER TABLE swap RENAME TO b";
       case 1 ->
           alter
               + " ALTER ref TYPE "
-              + choices.pick("int", "bigint", "numeric")
+              + choices.choose("int", "bigint", "numeric")
               + ";"
               + generateViews();
       case 2 ->
           alter
               + " ALTER tag TYPE "
-              + choices.pick("text", "text COLLATE ignore_case")
+              + choices.choose("text", "text COLLATE ignore_case")
               + ";"
               + generateViews();
       case 3, 4 -> generateViews();
       case 5 -> generatePolicy();
       case 6 -> generateFunction();
-      case 7 -> "ALTER TABLE b " + choices.pick("ENABLE", "DISABLE") + " ROW LEVEL SECURITY";
+      case 7 -> "ALTER TABLE b " + choices.choose("ENABLE", "DISABLE") + " ROW LEVEL SECURITY";
       case 8 ->
-          choices.pick(
+          choices.choose(
               "ALTER TABLE c DETACH PARTITION c_high",
               "ALTER TABLE c ATTACH PARTITION c_high FOR VALUES FROM (5) TO (99)");
       case 9 ->
           "CREATE TABLE tenant.a (LIKE b INCLUDING ALL);"
-              + choices.pick("", "SELECT pulse.track_table('tenant.a')");
+              + choices.choose("", "SELECT pulse.track_table('tenant.a')");
       case 10 -> "DROP TABLE tenant.a";
       case 11 -> "ALTER TABLE d_parent ALTER val TYPE int USING val + 1";
       case 12 ->
@@ -112,7 +114,7 @@ final class ChangeGenerator {
       case 14 -> "DROP OWNED BY readers";
       case 15 -> ROW_TYPE_CHANGE;
       case 16 -> "DROP POLICY IF EXISTS shared ON b;" + SHARED_POLICY;
-      default -> "TRUNCATE " + choices.pick("c_low", "tenant.a");
+      default -> "TRUNCATE " + choices.choose("c_low", "tenant.a");
     };
   }
 
@@ -121,11 +123,11 @@ final class ChangeGenerator {
             + " SET (ref, tag, odd, val) = (excluded.ref, excluded.tag, excluded.odd, excluded.val);")
         .formatted(
             table,
-            choices.pickId(),
-            choices.pickIndex(8) == 0 ? "NULL" : choices.pickId(),
-            choices.pick(TAGS),
-            choices.pick(choices.oddType.values()),
-            choices.pickIndex(100));
+            choices.chooseId(),
+            choices.chooseIndex(8) == 0 ? "NULL" : choices.chooseId(),
+            choices.choose(TAGS),
+            choices.choose(choices.oddType.values()),
+            choices.chooseIndex(100));
   }
 
   private String generateViews() {
@@ -135,15 +137,15 @@ final class ChangeGenerator {
         GRANT SELECT ON ALL TABLES IN SCHEMA public TO reader;
         """
         .formatted(
-            choices.pick("JOIN", "LEFT JOIN"),
-            choices.pick("id", "ref"),
-            choices.pick("ref", "tag"));
+            choices.choose("JOIN", "LEFT JOIN"),
+            choices.choose("id", "ref"),
+            choices.choose("ref", "tag"));
   }
 
   private String generatePolicy() {
     return "DROP POLICY IF EXISTS visible ON b; CREATE POLICY visible ON b USING (%s);"
         .formatted(
-            choices.pick(
+            choices.choose(
                 "val < 70",
                 "EXISTS (SELECT FROM c WHERE c.id = b.id)",
                 "id IN (SELECT id FROM c WHERE val > 20)"));
@@ -151,6 +153,6 @@ final class ChangeGenerator {
 
   private String generateFunction() {
     return "CREATE OR REPLACE FUNCTION count_related(numeric) RETURNS bigint %s LANGUAGE sql AS 'SELECT count(*) FROM %s WHERE ref = $1';"
-        .formatted(choices.pick("STABLE", "IMMUTABLE"), choices.pick(TABLES));
+        .formatted(choices.choose("STABLE", "IMMUTABLE"), choices.choose(TABLES));
   }
 }

@@ -64,20 +64,20 @@ final class Choices {
     this.oddType = ODD_TYPES.get(Math.floorMod(seed, ODD_TYPES.size()));
   }
 
-  int pickIndex(int count) {
+  int chooseIndex(int count) {
     return random.nextInt(count);
   }
 
   /** Few ids make rows meet. */
-  int pickId() {
-    return 1 + pickIndex(8);
+  int chooseId() {
+    return 1 + chooseIndex(8);
   }
 
-  String pick(String... alternatives) {
-    return pick(List.of(alternatives));
+  String choose(String... alternatives) {
+    return choose(List.of(alternatives));
   }
 
-  String pick(List<String> alternatives) {
-    return alternatives.get(pickIndex(alternatives.size()));
+  String choose(List<String> alternatives) {
+    return alternatives.get(chooseIndex(alternatives.size()));
   }
 }

@@ -96,7 +96,7 @@ final class DifferentialTest extends TrackerTestBase {
     List<Case> cases = new ArrayList<>();
     for (int index = 0; index < QUERY_COUNT; index++) {
       cases.add(
-          createCase(QueryGenerator.generateQuery(choices), choices.pickIndex(sessions.size())));
+          createCase(QueryGenerator.generateQuery(choices), choices.chooseIndex(sessions.size())));
     }
     // The few generated queries with these expressions may have no rows.
     for (String expression : QueryGenerator.IMPLICIT_INPUTS) {

@@ -1,6 +1,16 @@
 /**
  * The Spring Boot starter. Applications use {@link dev.pulsecache.spring.PulseCacheable} and {@link
  * dev.pulsecache.spring.PulseCache}.
+ *
+ * <p>The implementation is package-private. Read each part from its first class:
+ *
+ * <ul>
+ *   <li>Start-up: {@code PulseAutoConfiguration}, {@code EmbeddedNode}
+ *   <li>A cached call: {@code CachedMethod}, {@code MethodCall}, {@code MethodRun}
+ *   <li>Its inputs: {@code TrackingScope}, {@code RecordedInputs}, {@code ObservedConnection}
+ *   <li>Instrumentation: {@code Agent}, {@code Hook}, {@code HookListeners}
+ *   <li>Calls between services: {@code ClusterCalls}, {@code LinkServer}
+ * </ul>
  */
 @NullMarked
 package dev.pulsecache.spring;

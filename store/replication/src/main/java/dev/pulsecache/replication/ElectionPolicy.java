@@ -10,8 +10,8 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when one replica gives up on a leader. It performs no I/O, and safety does not depend on
- * it. Confined to one thread.
+ * Decides when one replica considers a leader failed. It performs no I/O, and safety does not
+ * depend on it. Confined to one thread.
  *
  * <p>A new term costs every client its link, so it must be likely to help. Each replica pings its
  * peers in every tick, and a follower counts a tick against the leader only if the other followers

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * Replaying those undo records after the iterated rows gives exactly the state at the capture.
  */
 final class RowTable {
-  /** Leaves room for the log since the last snapshot, the grants and the collector. */
+  /** Reserves memory for the log since the last snapshot, the grants and the collector. */
   static final long MAX_HEAP_BYTES = Runtime.getRuntime().maxMemory() / 3;
 
   static final long ROW_OVERHEAD_BYTES = 72;

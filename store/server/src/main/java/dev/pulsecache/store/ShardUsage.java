@@ -4,7 +4,7 @@ import dev.pulsecache.config.InvalidInputException;
 
 /** The heap bytes that a shard's rows take, and the most that they may take. */
 public record ShardUsage(long rowBytes, long maxRowBytes) {
-  /** Leaves room for the reserved tables and the layout rows. */
+  /** Reserves memory for the reserved tables and the layout rows. */
   private static final double USABLE_SHARE = 0.99;
 
   /**

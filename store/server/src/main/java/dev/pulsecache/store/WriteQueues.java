@@ -20,7 +20,7 @@ final class WriteQueues {
   static final long MAX_TOTAL_BYTES =
       Math.clamp(Runtime.getRuntime().maxMemory() / 16, 16 << 20, 64 << 20);
 
-  /** A key whose barrier is stuck leaves room for the others. */
+  /** A key whose barrier is stalled leaves capacity for the others. */
   static final long MAX_KEY_BYTES = MAX_TOTAL_BYTES / 4;
 
   private final Map<RowKey, KeyQueue> queues = new HashMap<>();

@@ -37,7 +37,7 @@ public sealed class TestClient permits TestKit {
    * Calls {@code endpoint} through its cache, and returns the response.
    *
    * @throws ServiceException if the call did not succeed. An exception that a handler threw by
-   *     mistake is attached as suppressed.
+   *     error is attached as suppressed.
    */
   @CanIgnoreReturnValue
   public final <Q, R> R call(Endpoint<Q, R> endpoint, Q request) {

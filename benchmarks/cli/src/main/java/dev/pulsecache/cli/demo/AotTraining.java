@@ -28,7 +28,7 @@ final class AotTraining {
     for (ProcessConfig process : config.getProcesses()) {
       PulseProcess.start(config, process, ProcessOptions.DEFAULT);
     }
-    try (var client = new ShopClient(config.getHttpAddresses());
+    try (var client = new DemoClient(config.getHttpAddresses());
         var traffic = new DemoTraffic(client)) {
       traffic.start();
       Thread.sleep(TRAFFIC_DURATION);

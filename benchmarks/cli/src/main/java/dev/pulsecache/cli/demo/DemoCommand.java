@@ -92,7 +92,7 @@ public final class DemoCommand implements Callable<Integer> {
 
   private void runDashboard() throws IOException, InterruptedException {
     try (LocalCluster cluster = startCluster(true);
-        var client = new ShopClient(cluster.getConfig().getHttpAddresses());
+        var client = new DemoClient(cluster.getConfig().getHttpAddresses());
         var traffic = new DemoTraffic(client);
         var server =
             new DashboardServer(
@@ -107,7 +107,7 @@ public final class DemoCommand implements Callable<Integer> {
 
   private DemoReport runCluster(boolean cachingEnabled) throws IOException, InterruptedException {
     try (LocalCluster cluster = startCluster(cachingEnabled);
-        var client = new ShopClient(cluster.getConfig().getHttpAddresses())) {
+        var client = new DemoClient(cluster.getConfig().getHttpAddresses())) {
       System.out.printf(
           "%d processes, %d shoppers%n",
           cluster.getConfig().getProcesses().size(), DemoTraffic.SHOPPER_COUNT);
@@ -115,7 +115,7 @@ public final class DemoCommand implements Callable<Integer> {
     }
   }
 
-  private DemoReport runTraffic(ClusterConfig config, ShopClient client)
+  private DemoReport runTraffic(ClusterConfig config, DemoClient client)
       throws IOException, InterruptedException {
     var traffic = new DemoTraffic(client);
     Histogram readLatencyNs;
@@ -140,7 +140,7 @@ public final class DemoCommand implements Callable<Integer> {
 
   /** Prints one line per second, and returns the read latencies of the whole phase. */
   private static Histogram showProgress(
-      String phase, int phaseDurationS, ShopClient client, DemoTraffic traffic)
+      String phase, int phaseDurationS, DemoClient client, DemoTraffic traffic)
       throws InterruptedException {
     var phaseLatencyNs = new Histogram(3);
     for (int second = 1; second <= phaseDurationS; second++) {

@@ -45,7 +45,7 @@ final class DemoTraffic implements AutoCloseable {
   final LongAdder priceChangeCount = new LongAdder();
   final LongAdder orderCount = new LongAdder();
 
-  private final ShopClient client;
+  private final DemoClient client;
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
   private final Map<String, Integer> sentPricesCents = new ConcurrentHashMap<>();
   private final Map<String, Integer> acknowledgedPricesCents = new ConcurrentHashMap<>();
@@ -56,7 +56,7 @@ final class DemoTraffic implements AutoCloseable {
     void run() throws IOException, InterruptedException;
   }
 
-  DemoTraffic(ShopClient client) {
+  DemoTraffic(DemoClient client) {
     this.client = client;
   }
 

@@ -94,7 +94,8 @@ public final class GoodputSearch {
   }
 
   /**
-   * One pause can fail a short probe, so a failure on latency ends a fast climb only if it repeats.
+   * One pause can fail a short probe, so a failure on latency ends a fast increase only if it
+   * repeats.
    */
   private Probe runStep(Staircase staircase, Limits limits)
       throws IOException, InterruptedException {

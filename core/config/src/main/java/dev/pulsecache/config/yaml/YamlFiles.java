@@ -24,7 +24,7 @@ import org.snakeyaml.engine.v2.api.YamlUnicodeReader;
 
 /**
  * Reads YAML strictly. A decoder function converts the root {@link YamlNode} to a model. Every
- * mistake that it meets, and every field that it never asks for, is then thrown in one {@link
+ * error that it meets, and every field that it never asks for, is then thrown in one {@link
  * InvalidInputException} as {@code file:line: field: message} lines.
  */
 public final class YamlFiles {
@@ -103,7 +103,7 @@ public final class YamlFiles {
     try {
       model = decoder.apply(root);
     } catch (RuntimeException e) {
-      // A placeholder for an invalid value can make the decoder fail; the mistake is the cause.
+      // A placeholder for an invalid value can make the decoder fail; the error is the cause.
       errors.throwIfNotEmpty();
       throw e;
     }

@@ -18,10 +18,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * One position in a YAML document, whose value may be absent. Not thread-safe.
  *
- * <p>No method throws on bad input. An {@code as...} method records the mistake and returns a
- * placeholder of the right type, so that decoding continues and finds the remaining mistakes. A
- * node records only its first mistake. An absent scalar is a mistake unless {@link #orDefault}
- * supplied a value; an absent list or mapping is empty unless {@link #require} was called.
+ * <p>No method throws on bad input. An {@code as...} method records the error and returns a
+ * placeholder of the right type, so that decoding continues and finds the remaining errors. A node
+ * records only its first error. An absent scalar is an error unless {@link #orDefault} supplied a
+ * value; an absent list or mapping is empty unless {@link #require} was called.
  */
 public final class YamlNode {
   private static final int MAX_QUOTED_LENGTH = 80;
@@ -69,12 +69,12 @@ public final class YamlNode {
     return location.value() instanceof YamlValue.Mapping;
   }
 
-  /** Returns false once a mistake was recorded for this node: its value is then a placeholder. */
+  /** Returns false once an error was recorded for this node: its value is then a placeholder. */
   public boolean isValid() {
     return valid;
   }
 
-  /** Returns whether any mistake was recorded in the whole document so far. */
+  /** Returns whether any error was recorded in the whole document so far. */
   public boolean hasDocumentErrors() {
     return !errors.isEmpty();
   }
@@ -87,7 +87,7 @@ public final class YamlNode {
     return this;
   }
 
-  /** Records a mistake if this node is absent. Returns this node. */
+  /** Records an error if this node is absent. Returns this node. */
   public YamlNode require() {
     if (!isPresent()) {
       reportError("required field is missing");
@@ -95,7 +95,7 @@ public final class YamlNode {
     return this;
   }
 
-  /** Records a mistake. The file, line and field are prepended and a scalar value is appended. */
+  /** Records an error. The file, line and field are prepended and a scalar value is appended. */
   public void reportError(String message) {
     if (valid) {
       valid = false;

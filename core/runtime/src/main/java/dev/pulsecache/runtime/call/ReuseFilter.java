@@ -9,14 +9,14 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides whether a miss of one endpoint is worth saving when no caller's result needs it. Event
+ * Decides whether a miss of one endpoint should be saved when no caller's result needs it. Event
  * loop only, unless a method says otherwise. See journal/adaptive-admission.md.
  *
  * <p>Every miss is saved until the filter becomes <i>selective</i>, for one of two reasons. Either
  * the endpoint has almost no hits, or its responses are invalidated or evicted unused more often
  * than they are hit: each of those costs an invalidation and an acknowledgement per level, and
  * keeps a lease running. A selective filter saves only keys that miss repeatedly, as TinyLFU does.
- * When many keys repeat, it tries saving everything again, after a back-off if that was wasteful
+ * When many keys repeat, it tries saving everything again, after a back-off if reuse was low
  * before.
  */
 public final class ReuseFilter implements ReuseObserver {
@@ -134,7 +134,7 @@ public final class ReuseFilter implements ReuseObserver {
     }
   }
 
-  /** Returns true once after saving was found wasteful, when the unused responses should go too. */
+  /** Returns true once after reuse was found low, when the unused responses should go too. */
   public boolean pollRevocationRequest() {
     boolean wasRequested = isRevocationRequested;
     isRevocationRequested = false;

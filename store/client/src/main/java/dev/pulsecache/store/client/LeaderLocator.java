@@ -57,7 +57,7 @@ final class LeaderLocator {
     this.caller = caller;
     this.leaderRead = leaderRead;
     this.waitingCalls = waitingCalls;
-    // About 300 ms before the followers give up, which takes 0.6 s at 2 s leases and 1.3 s from 4
+    // About 300 ms before the followers time out, which takes 0.6 s at 2 s leases and 1.3 s from 4
     // s.
     this.silenceTimeoutNs =
         Math.clamp((caller.getLeaseDurationNs() - 1_100_000_000) / 3, 300_000_000L, 1_000_000_000L);

@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  *       acknowledgements. Any entry that they helped to commit is therefore committed by now, and
  *       is in a peer's log.
  *   <li>Any later round yields a {@link Bound}. A candidate stores its term before it asks for
- *       votes, so the highest term is at least that of every forgotten vote. A log that is not
- *       before the most advanced log contains every committed entry.
+ *       votes, so the highest term is at least that of every lost vote. A log that is not before
+ *       the most advanced log contains every committed entry.
  * </ol>
  *
  * <p>The replica then follows leaders, but votes only in later terms and as if it had that log.
@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * bound until one of them is told to create the group.
  */
 final class Recovery {
-  /** Upper bounds of the terms and the committed entries that the replica may have forgotten. */
+  /** Upper bounds of the terms and the committed entries that the replica may have lost. */
   record Bound(int term, LogPosition lastEntry) {}
 
   private final List<String> peerIds;

@@ -14,7 +14,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Sends each request to a random gateway of one shop and records its latency. Thread-safe. */
-final class ShopClient implements AutoCloseable {
+final class DemoClient implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(15);
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
   private static final int MAX_ATTEMPT_COUNT = 100;
@@ -35,7 +35,7 @@ final class ShopClient implements AutoCloseable {
           .executor(Runnable::run)
           .build();
 
-  ShopClient(List<Address> gateways) {
+  DemoClient(List<Address> gateways) {
     this.gateways = gateways;
   }
 
