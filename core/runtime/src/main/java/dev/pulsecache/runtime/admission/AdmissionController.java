@@ -115,6 +115,9 @@ public final class AdmissionController {
 
   /** A limit below 1 is the share of the time for which the only slot is in use. */
   private boolean hasFreeSlot(EndpointLoad endpoint, long nowNs) {
+    if (!endpoint.hasFreeSlot()) {
+      return false;
+    }
     double value = limit.getValue();
     if (value < 1) {
       double idleNs = Math.min(MAX_IDLE_NS, (double) lastSlotDurationNs * (1 / value - 1));
@@ -147,6 +150,9 @@ public final class AdmissionController {
         overload.extendOverload(nowNs);
         requests.remove().request.refuseWork();
       } else if (waitNs > next.maxWaitNs) {
+        if (!isWarmingUp) {
+          overload.extendOverload(nowNs); // Only these refusals keep the queue from growing.
+        }
         requests.remove().request.refuseWork();
       } else if (hasFreeSlot(next.endpoint, nowNs)) {
         requests.remove().request.startWork(new Permit(next.endpoint, nowNs));
@@ -179,9 +185,13 @@ public final class AdmissionController {
 
   private void updatePriorities() {
     double totalWorkNs = endpoints.values().stream().mapToDouble(EndpointLoad::getWorkNs).sum();
-    lowPriorityEndpoint = null;
+    if (lowPriorityEndpoint != null) {
+      lowPriorityEndpoint.adaptLimit(endpoints.values(), Math.ceil(limit.getMinimum() / 2));
+      // Its limit lowers its share of the work, so it stays selected while it has one.
+      lowPriorityEndpoint = lowPriorityEndpoint.isLimited() ? lowPriorityEndpoint : null;
+    }
     for (EndpointLoad endpoint : endpoints.values()) {
-      if (endpoint.getWorkNs() > totalWorkNs / 2) {
+      if (lowPriorityEndpoint == null && endpoint.getWorkNs() > totalWorkNs / 2) {
         lowPriorityEndpoint = endpoint;
       }
       endpoint.finishInterval();
@@ -253,6 +263,7 @@ public final class AdmissionController {
       if (!isDelayed && slowHostVote.checkRelevance(sourceId)) {
         isDelayed = true;
         limit.recordDelayedRequest(startLimit);
+        endpoint.delayedCount += sourceId == CongestionSource.QUEUE ? 1 : 0;
       }
     }
 
@@ -288,6 +299,7 @@ public final class AdmissionController {
         } else if (isTimely) {
           limit.recordTimelyRequest(slotCount + getWaitingCount(), isFinished);
         }
+        endpoint.timelyCount += isTimely ? 1 : 0;
         slotCount--;
         endpoint.slotCount--;
         lastReleaseNs = nowNs;

@@ -49,6 +49,10 @@ final class ConcurrencyLimit {
     return limit;
   }
 
+  double getMinimum() {
+    return minLimit;
+  }
+
   void setMinimum(double newMinLimit) {
     minLimit = newMinLimit;
   }

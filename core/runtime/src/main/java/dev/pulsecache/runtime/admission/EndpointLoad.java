@@ -1,11 +1,20 @@
 package dev.pulsecache.runtime.admission;
 
-/** An estimate of the work that one entry endpoint has caused recently. Event loop only. */
+import java.util.Collection;
+
+/**
+ * An estimate of the work that one entry endpoint has caused recently, and a limit for it while
+ * nearly all of its requests are delayed. The timely requests of cheap endpoints hide that from the
+ * {@link ConcurrencyLimit}. Event loop only.
+ */
 final class EndpointLoad {
   private static final double WORK_DECAY = 0.9;
 
   /** Lets the cost follow a handler that has become slower. It doubles in seven seconds. */
   private static final double COST_GROWTH = 1.01;
+
+  private static final double MAX_DELAYED_SHARE = 0.8;
+  private static final double LIMIT_STEP_FACTOR = 1.25;
 
   /** The least latency of a successful request, which excludes queueing. 0 before the first. */
   private double costNs;
@@ -13,6 +22,11 @@ final class EndpointLoad {
   private double requestCount;
 
   int slotCount;
+  private double slotLimit = Double.POSITIVE_INFINITY;
+
+  // The current interval.
+  int timelyCount;
+  int delayedCount;
 
   void recordStart() {
     requestCount++;
@@ -31,7 +45,34 @@ final class EndpointLoad {
     return requestCount * costNs;
   }
 
+  boolean isLimited() {
+    return Double.isFinite(slotLimit);
+  }
+
+  boolean hasFreeSlot() {
+    return slotCount < slotLimit;
+  }
+
+  /** Call it before {@link #finishInterval}, if the endpoint has a queue of its own. */
+  void adaptLimit(Collection<EndpointLoad> allEndpoints, double minLimit) {
+    boolean areOthersTimely =
+        allEndpoints.stream()
+                .filter(other -> !other.equals(this))
+                .mapToInt(other -> other.timelyCount - other.delayedCount)
+                .sum()
+            > 0;
+    if (areOthersTimely && delayedCount > MAX_DELAYED_SHARE * (delayedCount + timelyCount)) {
+      slotLimit = Math.max(minLimit, Math.min(slotLimit, slotCount) / LIMIT_STEP_FACTOR);
+    } else if (slotLimit > 2 * slotCount) {
+      slotLimit = Double.POSITIVE_INFINITY;
+    } else if (!areOthersTimely || timelyCount > delayedCount) {
+      slotLimit *= LIMIT_STEP_FACTOR;
+    }
+  }
+
   void finishInterval() {
+    timelyCount = 0;
+    delayedCount = 0;
     costNs *= requestCount >= 1 ? COST_GROWTH : 1;
     requestCount *= WORK_DECAY;
   }

@@ -120,11 +120,10 @@ class AdmissionControllerTest {
 
   @Test
   void givesACongestedEndpointHalfOfTheOverallShareAndSparesTheOther() {
+    // The first endpoint takes 100 ms, and completes half of the offered rate.
+    var server = new QueueingServer(2 * MILLISECOND_NS / REQUESTS_PER_MILLISECOND, 100);
     downstream =
-        endpoint ->
-            endpoint.equals(first)
-                ? new Behavior(100 + completions.size(), startCount % 10)
-                : new Behavior(2, NO_QUEUE);
+        endpoint -> endpoint.equals(first) ? server.addRequest() : new Behavior(2, NO_QUEUE);
     offerLoad(5000);
     refusalCounts.clear();
 
@@ -133,6 +132,45 @@ class AdmissionControllerTest {
     assertThat(refusalCounts).containsOnlyKeys(first);
     double share = 1 - refusalCounts.getOrDefault(first, 0) / (1000.0 * REQUESTS_PER_MILLISECOND);
     assertThat(share).isGreaterThan(0.5 * (share + 1) / 2);
+    assertThat(server.getWaitMs()).isLessThan(250);
+  }
+
+  @Test
+  void keepsTheLatencyOfAnOverloadedEndpointBesideManyTimelyRequests() {
+    // The first endpoint has one server, which takes 25 ms per request.
+    var server = new QueueingServer(25 * MILLISECOND_NS, 25);
+    downstream =
+        endpoint -> endpoint.equals(first) ? server.addRequest() : new Behavior(1, NO_QUEUE);
+    offerLoad(10_000);
+    refusalCounts.clear();
+    offerLoad(2000);
+
+    assertThat(refusalCounts).containsOnlyKeys(first);
+    assertThat(server.getWaitMs()).isBetween(25L, 250L);
+
+    downstream = _ -> new Behavior(2, NO_QUEUE);
+    offerLoad(1500);
+    refusalCounts.clear();
+    offerLoad(500);
+    assertThat(refusalCounts).isEmpty();
+  }
+
+  @Test
+  void shortensAQueueThatBeganAtItsPeakLength() {
+    downstream = _ -> new Behavior(100, CongestionSource.QUEUE);
+    for (int count = 0; count < 3000; count++) {
+      offerRequest(first);
+    }
+
+    runEachMillisecond(
+        5000,
+        () -> {
+          if (clock.nowNs % (4 * MILLISECOND_NS) == 0) {
+            offerRequest(first);
+          }
+        });
+
+    assertThat(admission.getWaitingCount()).isLessThan(20);
   }
 
   @Test
@@ -195,19 +233,49 @@ class AdmissionControllerTest {
     assertThat(refusalCounts).isNotEmpty();
   }
 
+  /** Starts one request per {@code intervalNs}, and reports a wait above 10 ms. */
+  private final class QueueingServer {
+    private final long intervalNs;
+    private final long latencyMs;
+    private long nextStartNs;
+
+    QueueingServer(long intervalNs, long latencyMs) {
+      this.intervalNs = intervalNs;
+      this.latencyMs = latencyMs;
+    }
+
+    Behavior addRequest() {
+      long waitMs = getWaitMs();
+      nextStartNs = Math.max(nextStartNs, clock.getMonotonicNs()) + intervalNs;
+      return new Behavior(waitMs + latencyMs, waitMs > 10 ? CongestionSource.QUEUE : NO_QUEUE);
+    }
+
+    long getWaitMs() {
+      return Math.max(0, nextStartNs - clock.getMonotonicNs()) / MILLISECOND_NS;
+    }
+  }
+
   private void offerLoad(int durationMs) {
+    runEachMillisecond(
+        durationMs,
+        () -> {
+          for (int index = 0; index < REQUESTS_PER_MILLISECOND; index++) {
+            offerRequest(first);
+          }
+          for (int index = 0; index < REQUESTS_PER_MILLISECOND; index++) {
+            offerRequest(second);
+          }
+        });
+  }
+
+  private void runEachMillisecond(int durationMs, Runnable client) {
     for (int step = 0; step < durationMs; step++) {
       clock.nowNs += MILLISECOND_NS;
       List<Completion> due =
           completions.stream().filter(next -> next.dueNs <= clock.nowNs).toList();
       completions.removeIf(next -> next.dueNs <= clock.nowNs);
       due.forEach(next -> next.permit.finishRequest(Status.OK));
-      for (int index = 0; index < REQUESTS_PER_MILLISECOND; index++) {
-        offerRequest(first);
-      }
-      for (int index = 0; index < REQUESTS_PER_MILLISECOND; index++) {
-        offerRequest(second);
-      }
+      client.run();
       if (clock.nowNs % Manager.TICK_INTERVAL_NS == 0) {
         admission.tick(clock.nowNs);
       }
