@@ -108,8 +108,7 @@ final class ConcurrencyLimit {
       } else if (delayedShare <= TARGET_DELAYED_SHARE) {
         double headroom = 1 - delayedShare / TARGET_DELAYED_SHARE;
         streak = headroom > 0.5 ? Math.clamp(streak + 1, 1, MAX_RISE_STREAK) : Math.max(1, streak);
-        // Slow requests that no report explains may have slow handlers, so they only limit the
-        // step.
+        // Unexplained slowness may come from handlers, so it only limits the step.
         if (slowUnreportedCount > TARGET_DELAYED_SHARE * sampleCount) {
           streak = 1;
         }
@@ -119,6 +118,7 @@ final class ConcurrencyLimit {
     limit = Math.max(minLimit, Math.min(limit, maxLimit));
     peakSlotCount = slotCount;
     timelyCount = 0;
+    slowUnreportedCount = 0;
     delayedCount = 0;
     delayedLimitSum = 0;
   }

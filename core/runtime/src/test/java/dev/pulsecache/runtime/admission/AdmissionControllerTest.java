@@ -215,6 +215,28 @@ class AdmissionControllerTest {
   }
 
   @Test
+  void toleratesAMinorityOfDelayedRequestsAgainAfterAnOverload() {
+    downstream =
+        _ ->
+            new Behavior(
+                30 + completions.size() / 4,
+                startCount % 2 == 0 ? CongestionSource.QUEUE : NO_QUEUE);
+    offerLoad(5000);
+    assertThat(refusalCounts).isNotEmpty();
+
+    downstream = _ -> new Behavior(2, NO_QUEUE);
+    offerLoad(3000);
+    refusalCounts.clear();
+    downstream =
+        _ ->
+            startCount % 5 == 0
+                ? new Behavior(30, CongestionSource.QUEUE)
+                : new Behavior(2, NO_QUEUE);
+    offerLoad(4000);
+    assertThat(refusalCounts).isEmpty();
+  }
+
+  @Test
   void toleratesShortQueuesOnASlowNetwork() {
     admission.setNetworkLatencyNs(2 * MILLISECOND_NS);
     downstream = _ -> new Behavior(60, CongestionSource.QUEUE);
