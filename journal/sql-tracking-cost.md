@@ -1,7 +1,7 @@
 # The cost of a tracked miss and write
 
 **Problem.** With 85% reads, the cache halved a JPA service's throughput. The target for misses and for writes is 0.7 of the untracked rate.
-It is not met.
+This entry has the first attempts, and [unlogged-barriers.md](unlogged-barriers.md) the largest gain for writes.
 
 `EntityBenchmark` loads an entity with three queries in one transaction, the last a join on a foreign key. A write then updates one row.
 PostgreSQL 15, three store replicas and 16 clients share three cores of a machine with a load average of 20 to 30. With schema version 2,
@@ -73,5 +73,30 @@ readers used wrong keys.
 
 ## What is left
 
-The query for a join's keys could run inside the application's statement, and count if those grants were held beforehand. The row trigger and
-its guard row cost about 0.1 ms per transaction.
+The query for a join's keys could run inside the application's statement, and count if those grants were held beforehand.
+
+## The triggers
+
+Server CPU per transaction of a select and an update, from the backend's `schedstat`: the median of 1,501, on PostgreSQL 15 and a loaded machine. The variants
+alternate after each transaction, so CPU caches are as cold as with a pool. Each column is one run.
+
+| Variant | µs | µs |
+|---|--:|--:|
+| No trigger | 526 | 521 |
+| An empty row trigger | 547 | |
+| The floor: it inserts a guard row, whose deferred trigger is empty | 581 | 582 |
+| Before, with the query for the keys and the confirmation | 1,010 | 1,033 |
+| Assignments in place of `PERFORM` | 982 | |
+| Also no subtransaction, and no read of the installation | 946 | |
+| Only a simpler query for the keys | | 986 |
+| **Kept:** that query, assignments, a short path for the first change, no random guard id and no `SET search_path` | | 902 |
+| Also without deleting the guard row | | 880 |
+| Also without `SET CONSTRAINTS` | | 834 |
+
+Wrong guess: the guard row is the cost. It is 35 µs. The rest is spread over about 75 function calls, each of which PL/pgSQL initializes again in every
+transaction; with 15 transactions between switches, no single removal showed more than 30 µs, apart from the whole check. A trigger in C would come near the floor, but hosted
+databases do not load one. The last two rows were not kept: guard rows would need another cleaner, and `SET CONSTRAINTS ALL IMMEDIATE` before a change would
+need a second, queued check.
+
+Eight writers of one row then reached 0.41 to 0.61 of the untracked rate, with a median of 0.50 (15 rounds of 1 s, PostgreSQL 18, three cores). The row lock is
+held 0.85 ms longer: about 0.4 ms of this server time, and the round trip for the keys.

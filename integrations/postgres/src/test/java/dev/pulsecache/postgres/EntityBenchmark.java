@@ -37,8 +37,8 @@ final class EntityBenchmark {
   private static final String INSTANCE = "app-0";
   private static final int OWNER_COUNT = 100_000;
   private static final int ZIPF_OWNER_COUNT = 10_000;
-  private static final int ROUND_COUNT = 3;
-  private static final int ROUND_SECONDS = 3;
+  private static final int ROUND_COUNT = 15;
+  private static final int ROUND_SECONDS = 1;
   private static final int WARMUP_SECONDS = 20;
   private static final ReadEndpoint<Request, String> READ =
       ReadEndpoint.of("app.read", Request.class, String.class);
