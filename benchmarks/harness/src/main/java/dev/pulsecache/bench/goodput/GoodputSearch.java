@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * Finds the highest rates that meet the goodput limits, and the error limit alone, for 30 seconds.
  *
  * <p>A {@link Staircase} of short probes follows the capacity while the compilers and caches warm
- * up. Its last reversals give an estimate, from which full-length probes step up or down. See
- * journal/goodput-search.md.
+ * up. Its last reversals give an estimate, from which full-length probes step up or down. The error
+ * limit comes first, because the latency takes longer to settle. See journal/goodput-search.md.
  */
 public final class GoodputSearch {
   /** Offers multiples of the workload's rate. */
@@ -60,18 +60,14 @@ public final class GoodputSearch {
 
   public GoodputResult findGoodput() throws IOException, InterruptedException {
     Staircase staircase = runWarmup();
-    double warmFactor = staircase.getFactor();
-    Probe goodput = findCapacity(staircase, Limits.LATENCY_AND_ERRORS, REVERSAL_COUNT, null);
-    Capacity goodputCapacity = describeCapacity(goodput, Limits.LATENCY_AND_ERRORS);
     // Errors have a sharp threshold, so its first crossing in each direction locates it.
-    double startFactor =
-        goodput == null ? warmFactor : goodput.rateFactor() * (1 + ERROR_LIMIT_STEP);
-    Capacity errorLimit =
-        describeCapacity(
-            findCapacity(new Staircase(startFactor, ERROR_LIMIT_STEP), Limits.ERRORS, 2, goodput),
-            Limits.ERRORS);
+    double startFactor = staircase.getFactor() * (1 + INITIAL_STEP);
+    findCapacity(new Staircase(startFactor, ERROR_LIMIT_STEP), Limits.ERRORS, 2);
+    findCapacity(staircase, Limits.LATENCY_AND_ERRORS, REVERSAL_COUNT);
+    Capacity goodput = describeCapacity(Limits.LATENCY_AND_ERRORS);
+    Capacity errorLimit = describeCapacity(Limits.ERRORS);
     return new GoodputResult(
-        goodput == null ? errorLimit : goodputCapacity,
+        goodput == null ? errorLimit : goodput,
         errorLimit,
         goodput != null,
         List.copyOf(probes),
@@ -105,30 +101,26 @@ public final class GoodputSearch {
         : probe;
   }
 
-  /** Returns the best confirmation, which is {@code known} if no higher rate is confirmed. */
-  private @Nullable Probe findCapacity(
-      Staircase staircase, Limits limits, int reversalCount, @Nullable Probe known)
+  private void findCapacity(Staircase staircase, Limits limits, int reversalCount)
       throws IOException, InterruptedException {
-    double minFactor = known == null ? MIN_RATE_FACTOR : known.rateFactor();
     for (int count = 0;
         count < MAX_PROBE_COUNT && staircase.getReversalCount() < reversalCount;
         count++) {
-      if (staircase.getFactor() <= minFactor) {
-        return known;
+      if (staircase.getFactor() <= MIN_RATE_FACTOR) {
+        return;
       }
       staircase.addOutcome(runStep(staircase, limits).passed());
     }
-    return confirmCapacity(staircase.estimateThreshold(reversalCount), minFactor, limits, known);
+    confirmCapacity(staircase.estimateThreshold(reversalCount), limits);
   }
 
   /** Steps up or down from {@code estimate} until a pass and a failure bracket it, then bisects. */
-  private @Nullable Probe confirmCapacity(
-      double estimate, double minFactor, Limits limits, @Nullable Probe known)
+  private void confirmCapacity(double estimate, Limits limits)
       throws IOException, InterruptedException {
     Probe best = null;
     double failedFactor = Double.POSITIVE_INFINITY;
     double factor = estimate;
-    for (int count = 0; count < MAX_CONFIRMATION_COUNT && factor > minFactor; count++) {
+    for (int count = 0; count < MAX_CONFIRMATION_COUNT && factor > MIN_RATE_FACTOR; count++) {
       Probe probe = runProbe(factor, CONFIRMATION_DURATION_S, limits);
       if (!probe.passed()
           && limits.listExceeded(probe.figures(), MARGINAL_LATENCY_RATIO).isEmpty()) {
@@ -151,11 +143,21 @@ public final class GoodputSearch {
         break;
       }
     }
-    return best == null ? known : best;
   }
 
-  /** Explains the capacity by the last failure above it, a full-length one if there is any. */
-  private @Nullable Capacity describeCapacity(@Nullable Probe confirmation, Limits limits) {
+  /**
+   * Returns the highest full-length probe within {@code limits}, explained by the last failure
+   * above it, a full-length one if there is any.
+   */
+  private @Nullable Capacity describeCapacity(Limits limits) {
+    Probe confirmation =
+        probes.stream()
+            .filter(
+                probe ->
+                    getDurationS(probe) == CONFIRMATION_DURATION_S
+                        && limits.areMet(probe.figures()))
+            .max(Comparator.comparingDouble(Probe::rateFactor))
+            .orElse(null);
     if (confirmation == null) {
       return null;
     }
@@ -164,8 +166,7 @@ public final class GoodputSearch {
         probes.reversed().stream()
             .filter(probe -> probe.rateFactor() > confirmation.rateFactor())
             .filter(probe -> !limits.areMet(probe.figures()))
-            .max(
-                Comparator.comparingInt(probe -> probe.figures().endS() - probe.figures().startS()))
+            .max(Comparator.comparingInt(GoodputSearch::getDurationS))
             .map(
                 probe ->
                     String.format(
@@ -175,6 +176,10 @@ public final class GoodputSearch {
                         probe.figures().offeredRps(),
                         probe.bottleneck()))
             .orElse("the number of probes; repeat the search with a higher --rate-factor"));
+  }
+
+  private static int getDurationS(Probe probe) {
+    return probe.figures().endS() - probe.figures().startS();
   }
 
   /** A short probe ends before a growing queue turns into timeouts. */

@@ -10,7 +10,6 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.DoubleBinaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -109,17 +108,14 @@ class GoodputSearchTest {
 
   @Test
   void repeatsFullLengthProbeThatFailsMarginally() throws Exception {
-    var hasFailed = new AtomicBoolean();
-    GoodputResult result =
-        new SimulatedProber(
-                (_, durationS) -> durationS == 30 && !hasFailed.getAndSet(true) ? 0 : 5, 9)
-            .findGoodput();
+    GoodputResult result = new SimulatedProber((_, _) -> 5, 9).findGoodput();
 
-    var confirmations =
-        result.probes().stream()
-            .filter(probe -> probe.figures().endS() - probe.figures().startS() == 30)
-            .toList();
-    assertThat(confirmations.get(1).rateFactor()).isEqualTo(confirmations.get(0).rateFactor());
+    assertThat(result.probes())
+        .filteredOn(probe -> probe.figures().endS() - probe.figures().startS() == 30)
+        .filteredOn(probe -> !probe.passed() && probe.figures().errorShare() == 0)
+        .extracting(GoodputResult.Probe::rateFactor)
+        .hasSize(2)
+        .satisfies(factors -> assertThat(factors.getFirst()).isEqualTo(factors.getLast()));
   }
 
   @Test
