@@ -166,7 +166,11 @@ public final class AdmissionController {
     permits.removeIf(permit -> !permit.hasSlot || permit.expireSlot(nowNs));
     if (nowNs >= intervalEndNs) {
       intervalEndNs = nowNs + ConcurrencyLimit.INTERVAL_NS;
-      isWarmingUp = admittedCount < MAX_WARM_UP_REQUEST_COUNT && isCompilerBusy.getAsBoolean();
+      // A later burst of compilation must not interrupt the handling of an overload.
+      isWarmingUp =
+          (isWarmingUp || !overload.isSustained(nowNs))
+              && admittedCount < MAX_WARM_UP_REQUEST_COUNT
+              && isCompilerBusy.getAsBoolean();
       limit.setMinimum((isWarmingUp ? WARM_UP_CLUSTER_LIMIT : MIN_CLUSTER_LIMIT) / instanceCount);
       limit.finishInterval(slotCount, delayThreshold.pollEligibleCount(nowNs));
       delayThreshold.updateValue(networkLatencyNs, isWarmingUp);

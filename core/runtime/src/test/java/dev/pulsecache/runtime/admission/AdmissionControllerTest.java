@@ -255,6 +255,18 @@ class AdmissionControllerTest {
     assertThat(refusalCounts).isNotEmpty();
   }
 
+  @Test
+  void keepsItsLimitIfCompilationResumesDuringOverload() {
+    downstream = _ -> new Behavior(200, CongestionSource.QUEUE);
+    offerLoad(4000);
+    double limit = admission.getLimit();
+
+    admission.setCompilerCheck(() -> true);
+    offerLoad(1000);
+
+    assertThat(admission.getLimit()).isEqualTo(limit);
+  }
+
   /** Starts one request per {@code intervalNs}, and reports a wait above 10 ms. */
   private final class QueueingServer {
     private final long intervalNs;
