@@ -63,6 +63,7 @@ public final class ReuseFilter implements ReuseObserver {
   private @Nullable MissHistory history;
 
   private @Nullable MissHistory sampledHistory;
+  private int maxLastDistance = MAX_LAST_DISTANCE;
   private int maxEarlierDistance = MAX_EARLIER_DISTANCE;
   private boolean areHitsCommon;
   private int consecutiveUnshareableCount;
@@ -88,6 +89,7 @@ public final class ReuseFilter implements ReuseObserver {
    */
   public void startSelective() {
     minReuseCount = COMMON_WINDOW_REUSE_COUNT;
+    maxLastDistance = 0; // One repeat may be chance, and would start a lease.
     maxEarlierDistance = MAX_EARLIER_DISTANCE / 8;
     becomeSelective();
   }
@@ -113,7 +115,7 @@ public final class ReuseFilter implements ReuseObserver {
     boolean isAdmitted =
         areHitsCommon
             ? distance != MissHistory.NEVER
-            : distance < MAX_LAST_DISTANCE || history.getEarlierDistance(hash) < maxEarlierDistance;
+            : distance < maxLastDistance || history.getEarlierDistance(hash) < maxEarlierDistance;
     history.recordMiss(hash);
     return isAdmitted;
   }

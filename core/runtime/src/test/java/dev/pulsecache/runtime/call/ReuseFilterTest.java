@@ -1,5 +1,6 @@
 package dev.pulsecache.runtime.call;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pulsecache.protocol.CallKey;
@@ -117,6 +118,13 @@ class ReuseFilterTest {
     countAdmitted(5000);
     countAdmitted(5000);
     assertThat(countAdmitted(5000)).isEqualTo(5000);
+  }
+
+  @Test
+  void selectiveStartSavesAKeyAtItsThirdMiss() {
+    filter.startSelective();
+
+    assertThat(List.of(admitKey(1), admitKey(1), admitKey(1))).containsExactly(false, false, true);
   }
 
   @Test
