@@ -19,6 +19,8 @@ import java.util.Map;
 public final class LoadEstimate {
   private static final double MAX_ARRIVAL_COUNT = 50_000;
 
+  private static final double HANDLER_RUN_CPU_S = 5e-6;
+
   // The CPU time at each end of a link.
   private static final double EXCHANGE_CPU_S = 5e-6;
   private static final double PACKET_PAIR_CPU_S = 100e-6;
@@ -39,6 +41,7 @@ public final class LoadEstimate {
     rates.forEach(
         (flow, rate) -> {
           switch (flow) {
+            case Flow.HandlerRuns(ProcessId process) -> addLoad(process, rate * HANDLER_RUN_CPU_S);
             case Flow.HandlerTime(ProcessId process) -> addLoad(process, rate);
             case Flow.Exchanges link -> {
               double packetRate =
@@ -79,8 +82,8 @@ public final class LoadEstimate {
     var warmSample = new TrafficSample(workload, merged.streams(), shardCount, isCaching);
     warmSample.runArrivals(arrivalCount);
     var warmTotals = sumByRoles(warmSample.runArrivals(arrivalCount));
-    rates.values().removeIf(amount -> amount == 0);
     var coldTotals = sumByRoles(rates);
+    rates.keySet().removeIf(flow -> !coldTotals.containsKey(flow.listRoles()));
     rates.replaceAll(
         (flow, amount) ->
             totalRate
@@ -92,7 +95,13 @@ public final class LoadEstimate {
 
   private static Map<List<String>, Double> sumByRoles(Map<Flow, Double> amounts) {
     Map<List<String>, Double> totals = new HashMap<>();
-    amounts.forEach((flow, amount) -> totals.merge(flow.listRoles(), amount, Double::sum));
+    // Handler time scales with the runs, whose cost only the sample with all keys shows.
+    amounts.forEach(
+        (flow, amount) -> {
+          if (!(flow instanceof Flow.HandlerTime)) {
+            totals.merge(flow.listRoles(), amount, Double::sum);
+          }
+        });
     return totals;
   }
 

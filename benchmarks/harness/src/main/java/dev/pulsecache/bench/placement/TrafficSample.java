@@ -35,7 +35,13 @@ final class TrafficSample extends SequentialExecutor {
   /** Bounds the time of a run, for workloads with large requests. */
   private static final long MAX_STEP_COUNT = 3_000_000;
 
-  private static final double LOOKUP_CPU_S = 2e-6;
+  private static final double LOOKUP_CPU_S = 8e-6;
+
+  /**
+   * A sample is too short for rare writes, which mostly invalidate results with many rows beneath
+   * them. So a result counts as invalid with a probability of its rows divided by this.
+   */
+  private static final int ALWAYS_INVALID_ROW_COUNT = 200;
 
   /** A call or row, as one process has cached it. */
   private record CacheKey(ProcessId holder, String name, ListValue arguments) {}
@@ -56,6 +62,11 @@ final class TrafficSample extends SequentialExecutor {
 
   private ProcessId current = ProcessId.CLIENT;
   private long stepCount;
+  private long rowCount;
+
+  /** For the current request, results with more rows beneath them are invalid. */
+  private int maxValidRowCount;
+
   private long sequence;
 
   /** {@code streams} are those of {@code workload}, or of a copy with fewer keys. */
@@ -91,6 +102,7 @@ final class TrafficSample extends SequentialExecutor {
       Bindings bindings = entry.drawBindings(random, 0, sequence, sequence + 1);
       for (StreamSpec.Request request : entry.requests()) {
         charges.clear();
+        maxValidRowCount = 1 + random.nextInt(ALWAYS_INVALID_ROW_COUNT);
         current = ProcessId.CLIENT;
         try {
           callEndpoint(request.endpoint(), Expression.evaluateAll(request.arguments(), bindings));
@@ -114,11 +126,16 @@ final class TrafficSample extends SequentialExecutor {
             endpoint.service(),
             isClient ? (int) (sequence % gatewayCount) : findOwner(endpoint, arguments));
     int chargeCount = charges.size();
+    long initialRowCount = rowCount;
     current = callee;
     Value result = super.callEndpoint(endpoint, arguments);
     current = caller;
+    charges.add(new Charge(new Flow.HandlerRuns(callee), 1));
     charges.add(new Charge(new Flow.HandlerTime(callee), endpoint.cpuUs() / 1e6));
-    boolean isCacheable = !endpoint.isWrite() && endpoint.isDeterministic();
+    boolean isCacheable =
+        !endpoint.isWrite()
+            && endpoint.isDeterministic()
+            && rowCount - initialRowCount <= maxValidRowCount;
     String name = endpoint.getName();
     int exchangeCount = isCacheable && !isClient ? updateCache(caller, name, arguments, result) : 1;
     if (exchangeCount == 0 || (isCacheable && updateCache(callee, name, arguments, result) == 0)) {
@@ -137,6 +154,7 @@ final class TrafficSample extends SequentialExecutor {
   @Override
   protected Value readRow(TableSpec table, ListValue key) {
     stepCount++;
+    rowCount++;
     ProcessId leader = findLeader(table, key);
     Value value = getRow(leader, table, key);
     chargeCall(current, leader, updateCache(current, table.name(), key, value));

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pulsecache.config.ClusterFile;
 import dev.pulsecache.config.ProcessConfig;
+import dev.pulsecache.workload.Overrides;
+import dev.pulsecache.workload.WorkloadFile;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -80,6 +82,29 @@ class PlacementTest {
                 "d"))
         .hasSize(4)
         .contains(Set.of("auth-0"));
+  }
+
+  @Test
+  void expectsRareWritesToRecomputeWideResults() {
+    String text =
+        """
+        name: test
+        duration_s: 10
+        services: {web: {instances: 1, entry: true}, wide: {instances: 1}, narrow: {instances: 1}}
+        tables: {item: {service: narrow, key: [id], init: 1}}
+        endpoints:
+          narrow.get_item: {kind: read, args: [id], cpu_us: 1000, steps: [{get: item, key: [id]}]}
+          wide.list_items: {kind: read, cpu_us: 1000, steps: [{call: narrow.get_item, args: [id], each: id, over: "range(100)"}]}
+          web.get_page: {kind: read, steps: [{call: wide.list_items}]}
+        streams: [{name: reads, arrival: even, rate: [[0, 100], [10, 100]], mix: [{call: web.get_page}]}]
+        """;
+
+    var estimate = LoadEstimate.sampleWorkload(WorkloadFile.parse(text, Overrides.NONE), 1, true);
+
+    // Half of 100 calls a second, at 1 ms and 100 lookups each.
+    assertThat(estimate.getProcessLoad(new ProcessId("wide", 0))).isBetween(0.08, 0.12);
+    assertThat(estimate.getProcessLoad(new ProcessId("narrow", 0))).isZero();
+    assertThat(estimate.getProcessLoad(ProcessId.CLIENT)).isFinite();
   }
 
   @Test

@@ -1,6 +1,5 @@
 package dev.pulsecache.runtime.call;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pulsecache.protocol.CallKey;
@@ -8,6 +7,7 @@ import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.protocol.UnsavedReason;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
