@@ -99,6 +99,10 @@ Three cases had only been documented. Each got a test before any change.
 | A fallback without an exception | Lettuce's `isOpen()` gave a cached fallback. By reading, so did `getNow`, since the 5 ms wait for tasks hid that it came too early. | A hook on the *result* of such checks. Marking every call would exclude each successful `tryAcquire`, which a bulkhead makes for all requests. |
 | A plain map as a cache | A stale hit, which the audit finds once the map has changed. | It is a mutable field. Hooking `Map.get` would need a stack walk per call, and could not tell a cache from a constant table. |
 
+Looking for siblings of the first case found two real ones. A tenant in an attribute of a span or an observation was in no key; such a read
+now prevents the save. And a Tomcat valve runs before the request's listeners, so its thread-local, if it had no encoding, was taken
+for a buffer, and one tenant's result was cached under a key without the tenant. The request's state now starts in a first valve.
+
 A timer counts if it became due before the run ended, whether or not it ran. Observing it would need a registration per timer, and
 Reactor's `timeout(duration, fallback)` creates no exception.
 

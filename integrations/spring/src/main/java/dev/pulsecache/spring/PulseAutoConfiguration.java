@@ -24,6 +24,7 @@ import org.springframework.boot.health.contributor.HealthIndicator;
 import org.springframework.boot.http.client.ClientHttpRequestFactoryBuilder;
 import org.springframework.boot.http.client.HttpClientSettings;
 import org.springframework.boot.restclient.RestClientCustomizer;
+import org.springframework.boot.tomcat.ConfigurableTomcatWebServerFactory;
 import org.springframework.boot.web.servlet.FilterRegistrationBean;
 import org.springframework.boot.web.servlet.ServletListenerRegistrationBean;
 import org.springframework.boot.webclient.WebClientCustomizer;
@@ -154,6 +155,15 @@ public final class PulseAutoConfiguration {
   static DataSourcePostProcessor pulseDataSourcePostProcessor(
       ObjectProvider<EmbeddedNode> node, ObjectProvider<PulseProperties> properties) {
     return new DataSourcePostProcessor(node, properties);
+  }
+
+  @Configuration(proxyBeanMethods = false)
+  @ConditionalOnClass(ConfigurableTomcatWebServerFactory.class)
+  static class TomcatConfiguration {
+    @Bean
+    RequestValve.Installer pulseValveInstaller() {
+      return new RequestValve.Installer();
+    }
   }
 
   @Configuration(proxyBeanMethods = false)

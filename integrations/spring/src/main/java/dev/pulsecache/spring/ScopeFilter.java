@@ -20,7 +20,7 @@ record ScopeFilter(LinkServer server) implements Filter {
   static final class RequestListener implements ServletRequestListener {
     @Override
     public void requestInitialized(ServletRequestEvent event) {
-      ThreadState.startRequest();
+      ThreadState.startRequest(/* isInValve= */ false);
     }
 
     @Override

@@ -45,6 +45,7 @@ final class ThreadState {
 
   boolean ignoresEvents;
 
+  private boolean isInValve;
   private final List<Connection> connections = new ArrayList<>();
   private final boolean isRequest;
   private final @Nullable ThreadState previous = CURRENT.get();
@@ -56,9 +57,15 @@ final class ThreadState {
     this.task = task;
   }
 
-  static void startRequest() {
-    finishRequest(); // An asynchronous request ends on another thread.
-    CURRENT.set(new ThreadState(true, null));
+  /** Keeps a state that the {@link RequestValve} has started. */
+  static void startRequest(boolean isInValve) {
+    ThreadState state = CURRENT.get();
+    if (state == null || !state.isInValve) {
+      finishRequest(); // An asynchronous request ends on another thread.
+      state = new ThreadState(true, null);
+      state.isInValve = isInValve;
+      CURRENT.set(state);
+    }
   }
 
   static void finishRequest() {

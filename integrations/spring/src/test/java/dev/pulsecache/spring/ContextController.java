@@ -29,8 +29,14 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.atomic.AtomicReference;
+import org.apache.catalina.connector.Request;
+import org.apache.catalina.connector.Response;
+import org.apache.catalina.valves.ValveBase;
 import org.slf4j.LoggerFactory;
 import org.slf4j.MDC;
+import org.springframework.boot.tomcat.ConfigurableTomcatWebServerFactory;
+import org.springframework.boot.web.server.WebServerFactoryCustomizer;
+import org.springframework.context.annotation.Bean;
 import org.springframework.context.i18n.LocaleContextHolder;
 import org.springframework.http.ResponseEntity;
 import org.springframework.security.access.prepost.PreAuthorize;
@@ -52,6 +58,7 @@ class ContextController {
   private static final ThreadLocal<String> INHERITED_TENANT = new InheritableThreadLocal<>();
   private static final ThreadLocal<TenantBean> HOLDER = ThreadLocal.withInitial(TenantBean::new);
   private static final ThreadLocal<AtomicReference<String>> OPAQUE_TENANT = new ThreadLocal<>();
+  private static final ThreadLocal<AtomicReference<String>> VALVE_TENANT = new ThreadLocal<>();
   private static final ContextKey<String> TENANT_KEY = ContextKey.named("tenant");
   private static final ExecutorService POOL =
       Executors.newFixedThreadPool(2, Thread.ofPlatform().daemon().factory());
@@ -120,6 +127,21 @@ class ContextController {
         HOLDER.get().setName(null);
       }
     }
+  }
+
+  /** A valve runs before every listener and filter. */
+  @Bean
+  static WebServerFactoryCustomizer<ConfigurableTomcatWebServerFactory> tenantValveCustomizer() {
+    return factory ->
+        factory.addEngineValves(
+            new ValveBase(true) {
+              @Override
+              public void invoke(Request request, Response response)
+                  throws IOException, ServletException {
+                VALVE_TENANT.set(new AtomicReference<>(request.getHeader("Tenant")));
+                getNext().invoke(request, response);
+              }
+            });
   }
 
   private final TenantBean bean;
@@ -233,6 +255,9 @@ class ContextController {
     switch (kind) {
       case "opaque" -> {
         return OPAQUE_TENANT.get().get();
+      }
+      case "valve" -> {
+        return VALVE_TENANT.get().get();
       }
       case "otel-baggage" -> {
         return String.valueOf(Baggage.current().getEntryValue("tenant"));

@@ -61,6 +61,7 @@ class ContextTest {
   @ParameterizedTest
   @CsvSource({
     "opaque, thread_state, a",
+    "valve, thread_state, a",
     "otel-baggage, thread_state, null",
     "otel-baggage-map, thread_state, a",
     "otel-baggage-loop, thread_state, a",
