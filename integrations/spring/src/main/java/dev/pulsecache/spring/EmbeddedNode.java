@@ -35,7 +35,6 @@ final class EmbeddedNode implements MeterBinder, AutoCloseable {
   private volatile @Nullable PostgresTracker tracker;
 
   EmbeddedNode(PulseProperties properties) throws IOException {
-    Agent.install();
     var watcher = new ClusterFileWatcher(Path.of(properties.clusterFile()));
     ClusterConfig config = watcher.getConfig();
     if (!(config.getProcess(properties.instanceId()) instanceof InstanceConfig instanceConfig)) {

@@ -148,6 +148,8 @@ public final class PulseAutoConfiguration {
 
   @Bean
   static CacheablePostProcessor pulseCacheablePostProcessor(ApplicationContext context) {
+    // Precedes the application's beans: a pool's running worker would keep its original code.
+    Agent.install();
     return new CacheablePostProcessor(context);
   }
 
