@@ -63,7 +63,9 @@ public final class SlowPeerDetector {
             .map(Peer::getSlowPeerDetector)
             .filter(
                 peer ->
-                    peer.slowRoundTripCount > 0 && nowNs - peer.lastSlowNs < MIN_SLOW_DURATION_NS)
+                    peer.isEjected
+                        || (peer.slowRoundTripCount > 0
+                            && nowNs - peer.lastSlowNs < MIN_SLOW_DURATION_NS))
             .count();
     return slowCount < servicePeers.size()
         && slowCount <= Math.max(1, servicePeers.size() / MAX_SLOW_SHARE_DIVISOR);
