@@ -7,7 +7,6 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
@@ -59,11 +58,9 @@ final class CoreTable {
   private int core = -1;
   private Assignment assignment = Assignment.NONE;
 
-  CoreTable(Path file) {
+  CoreTable(Path file) throws IOException {
     try (var channel = FileChannel.open(file, CREATE, READ, WRITE, NOFOLLOW_LINKS)) {
       table = channel.map(FileChannel.MapMode.READ_WRITE, 0, FILE_BYTES);
-    } catch (IOException e) {
-      throw new UncheckedIOException("pulse.coreTable: cannot map " + file, e);
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.pulsecache.transport;
 
 import io.netty.channel.EventLoop;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -9,6 +10,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * An {@link IoLoop} on epoll and one daemon thread at a time. An iteration runs tasks and timers
@@ -16,6 +19,7 @@ import java.util.concurrent.TimeUnit;
  * awake.
  */
 public final class EpollLoop implements IoLoop {
+  private static final Logger logger = LoggerFactory.getLogger(EpollLoop.class);
   private static final long SHUTDOWN_TIMEOUT_S = 5;
 
   private final List<Runnable> iterationHooks = new CopyOnWriteArrayList<>();
@@ -37,9 +41,14 @@ public final class EpollLoop implements IoLoop {
     var loop = new EpollLoop(threadName);
     String tableFile = System.getProperty("pulse.coreTable", "");
     if (!tableFile.isEmpty()) {
-      var sharing = new CoreSharing(new CoreTable(Path.of(tableFile)), loop.nettyLoop.throttle);
-      loop.execute(() -> loop.nettyLoop.setOwnerChangeListener(sharing::releaseThread));
-      loop.scheduleWithFixedDelay(sharing::updateAssignment, CoreSharing.INTERVAL_NS);
+      try {
+        var sharing = new CoreSharing(new CoreTable(Path.of(tableFile)), loop.nettyLoop.throttle);
+        loop.execute(() -> loop.nettyLoop.setOwnerChangeListener(sharing::releaseThread));
+        loop.scheduleWithFixedDelay(sharing::updateAssignment, CoreSharing.INTERVAL_NS);
+      } catch (IOException e) {
+        logger.warn(
+            "Cores are not shared, because pulse.coreTable={} cannot be mapped", tableFile, e);
+      }
     }
     return loop;
   }

@@ -1,6 +1,7 @@
 package dev.pulsecache.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import java.nio.file.Path;
 import java.util.BitSet;
@@ -20,19 +21,19 @@ class CoreSharingTest {
     return loop.submit(() -> NativeThreads.getAffinity(0)).join();
   }
 
+  private CoreTable openTable() {
+    return assertDoesNotThrow(() -> new CoreTable(directory.resolve("cores")));
+  }
+
   private void updateOnSaturatedHost(CoreSharing sharing) {
     int nowS = (int) TimeUnit.NANOSECONDS.toSeconds(System.nanoTime());
-    allowedCores.stream()
-        .forEach(
-            _ ->
-                new CoreTable(directory.resolve("cores"))
-                    .publishLoad(allowedCores, 1000, nowS + 2));
+    allowedCores.stream().forEach(_ -> openTable().publishLoad(allowedCores, 1000, nowS + 2));
     sharing.updateAssignment();
   }
 
   @Test
   void pinsOnlyTheLoopAndOnlyUntilReleased() {
-    var sharing = new CoreSharing(new CoreTable(directory.resolve("cores")), new PollThrottle());
+    var sharing = new CoreSharing(openTable(), new PollThrottle());
     loop.runUnlessStopped(
         () -> {
           updateOnSaturatedHost(sharing);

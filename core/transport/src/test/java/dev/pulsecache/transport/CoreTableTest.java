@@ -3,10 +3,10 @@ package dev.pulsecache.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pulsecache.transport.CoreTable.Assignment;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -15,13 +15,13 @@ class CoreTableTest {
 
   @TempDir Path directory;
 
-  private CoreTable openTable() {
+  private CoreTable openTable() throws IOException {
     return new CoreTable(directory.resolve("cores"));
   }
 
   @Test
-  void balancesAllowedCoresAfterLoadsChange() {
-    List<CoreTable> loops = Stream.generate(this::openTable).limit(4).toList();
+  void balancesAllowedCoresAfterLoadsChange() throws IOException {
+    List<CoreTable> loops = List.of(openTable(), openTable(), openTable(), openTable());
     loops.forEach(loop -> loop.publishLoad(CORES_1_AND_3, 300, 10));
 
     int[] loads = {600, 200, 200, 200};
@@ -38,7 +38,7 @@ class CoreTableTest {
   }
 
   @Test
-  void pinsAndBatchesByHostLoadWithHysteresis() {
+  void pinsAndBatchesByHostLoadWithHysteresis() throws IOException {
     CoreTable loop = openTable();
     assertThat(loop.publishLoad(CORES_1_AND_3, 400, 10)).isEqualTo(Assignment.NONE);
 
@@ -49,7 +49,7 @@ class CoreTableTest {
   }
 
   @Test
-  void ignoresLoopThatStoppedPublishing() {
+  void ignoresLoopThatStoppedPublishing() throws IOException {
     CoreTable loop = openTable();
     openTable().publishLoad(CORES_1_AND_3, 1000, 10);
 
