@@ -83,7 +83,7 @@ public final class Shard {
     return new CallKey(valueEndpoint, key);
   }
 
-  CallKey createScanCall(ScanRequest request) {
+  public CallKey createScanCall(ScanRequest request) {
     return new CallKey(scanEndpoint, request.encode());
   }
 
