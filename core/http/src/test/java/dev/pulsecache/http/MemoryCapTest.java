@@ -22,6 +22,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Offers a process with 64 MiB of heap and of direct memory several times that amount. */
 @Timeout(180)
@@ -81,6 +83,18 @@ class MemoryCapTest {
       assertThat(client.readResponse().getStatusCode()).isIn(200, 503);
     }
 
+    assertStillServing();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, 200", "1000, 8"})
+  void survivesABurstOfUnreadSmallResponses(int clientCount, int requestCount) throws Exception {
+    for (int index = 0; index < clientCount; index++) {
+      openConnections(1, formatZerosRequests(20_000 + index * requestCount % 12_000, requestCount));
+    }
+    for (RawHttpClient client : clients) {
+      assertThat(client.readResponse().getStatusCode()).isIn(200, 503);
+    }
     assertStillServing();
   }
 
