@@ -5,7 +5,7 @@
 set -euo pipefail
 : "${SERVER_CPU:=0}" "${CLIENT_CPUS:=1-4}" "${CONNECTION_COUNT:=128}"
 : "${ROUND_COUNT:=5}" "${DURATION_S:=5}" "${WARMUP_S:=30}"
-: "${NGINX_PORT:=7001}" "${VARNISH_PORT:=7002}"
+: "${PROXIES:=nginx varnish}" "${NGINX_PORT:=7001}" "${VARNISH_PORT:=7002}"
 
 source "$(dirname "$0")/../http-servers.sh"
 declare -A urls pids
@@ -69,18 +69,19 @@ count_responses() {
     awk '/Non-2xx|Socket errors/ { print > "/dev/stderr"; exit 1 } /requests in/ { print $1 }'
 }
 
-for server in pulse nginx varnish; do
+for server in pulse $PROXIES; do
   "start_$server"
   curl -fsS "${urls[$server]}/shop/get_item?item=[1-10000]" >"$server.bodies"
   cmp pulse.bodies "$server.bodies"
 done
-pids[nginx]=$(<nginx.pid)
-pids[varnish]=$(<varnish.pid)
+for server in $PROXIES; do
+  pids[$server]=$(<"$server.pid")
+done
 count_responses pulse "$WARMUP_S" >/dev/null
 
 printf '%-5s %-8s %8s %14s\n' round server hits/s hits/CPU-second
 for round in $(seq "$ROUND_COUNT"); do
-  for server in pulse nginx varnish; do
+  for server in pulse $PROXIES; do
     start_ticks=$(get_cpu_ticks "${pids[$server]}")
     hit_count=$(count_responses "$server" "$DURATION_S")
     cpu_ticks=$(($(get_cpu_ticks "${pids[$server]}") - start_ticks))
