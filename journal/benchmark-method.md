@@ -49,9 +49,24 @@ closes, and releases them on TCP's retransmission schedule. It is installed only
 ## The TTL comparison
 
 The comparison is fair only if the TTL cache is as fast as it can be. Its hit is one concurrent map lookup and one clock
-read, it shares decoded values and coalesces misses through the same runtime code as the product, and it pays for no
+read, it shares decoded values and coalesces misses, and it pays for no
 leases or dependency records. The live audit is off in `ttl` and `async`, because it would find their stale results and
 stop caching.
+
+It was first a branch in the runtime, and then a `ReadInterceptor` that nothing else used. It is now a map in the workload's handlers, as a team would
+write it, and a decorator of the gateway. A decorator of the transport, as for `async`, would cost each hit a task on the event loop and a decode.
+
+To check that the move did not slow the baseline, `hotel-reservation` ran in mode `ttl` on two server cores of a loaded machine. CPU per request in µs:
+
+| Runs | Interceptor | In the handlers |
+|---|--:|--:|
+| Alternating, 1,600 requests/s; the JIT compilers saturated the cores | 1,126, 1,296, 1,540 | 2,444, 1,231, 1,061 |
+| Alternating, 800 requests/s, first compiler tier only | 2,156, 2,060, 2,178 | 2,205, 2,136, 2,116 |
+| The same, with fewer futures per miss | 2,298, 2,110, 2,159 | 2,423, 2,331, 2,305 |
+| That version, with both clusters at once on the same cores, 360 requests/s each | 3,045, 3,512, 2,879 | 3,076, 3,322, 2,877 |
+
+Handler runs per request are equal (7.1 at 800 requests/s). The third row suggests a loss of 5 to 10%. Only in the fourth do both versions
+meet the same noise, and it shows none, though its cores were saturated. No quiet machine has repeated this.
 
 ## The goodput search
 

@@ -76,3 +76,22 @@ could have been granted after it had changed.
 The first version still ran out of memory under a 64 MiB cap, because workers produced responses faster than the loop counted them.
 A handler's output now counts from when it is encoded. On a shared machine, 300 readers of such rows then got 230 responses/s with no
 closed link, and one closed-loop reader of small rows waited 29 ms on average, behind the kernel's socket buffers.
+
+## One TCP stack
+
+Links and Raft connections each had their own output batching, queue limit, handshake state and error handling. Raft messages as a further
+frame type would have left one format as well. But the released link format has no checksum and a smaller frame limit, and a link's listener does not learn
+of a partly received frame, which keeps a follower from starting an election. So `FramedConnection` has the connection, and each side its format.
+
+CPU in µs by `LinkBenchmark` and `CommitBenchmark`: medians and ranges of five alternating runs, on 3 cores of a loaded machine.
+
+| Case | Two stacks | One (`9a838aa`) |
+|---|--:|--:|
+| Link, 200 B, 64 in flight | 2.57 (2.00 to 2.85) | 2.59 (1.84 to 2.62) |
+| Link, 200 B, one in flight | 86 (69 to 88) | 76 (63 to 80) |
+| Link, 1 MiB | 1,233 (1,016 to 1,388) | 1,010 (828 to 1,517) |
+| Raft, 256 B, one outstanding | 573 (497 to 632) | 487 (470 to 543) |
+| Raft, 256 B, 256 outstanding | 12.2 (11.9 to 13.6) | 12.3 (7.9 to 12.8) |
+| Raft, 64 KiB | 1,153 (967 to 1,217) | 1,000 (893 to 1,259) |
+
+Every difference is within the noise. Raft's congestion signal lost its hysteresis: it is now one threshold of 512 KiB.

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -36,8 +37,8 @@ public final class TtlCache {
     /** Completes with null if the read's result must not be shared. */
     final CompletableFuture<@Nullable Object> value = new CompletableFuture<>();
 
-    /** Completes when a second read waits for {@link #value}. */
-    final CompletableFuture<@Nullable Void> awaited = new CompletableFuture<>();
+    /** The first read that waits for {@link #value} runs this. */
+    final AtomicReference<@Nullable Runnable> waitListener = new AtomicReference<>();
 
     volatile long expiryNs = System.nanoTime() + LIFETIME_NS;
     int sizeBytes;
@@ -57,8 +58,9 @@ public final class TtlCache {
       ReadContext context, Object key, int sizeBytes, Supplier<CallFuture<R>> sender) {
     TimedEntry found = findEntry(key);
     if (found != null) {
-      if (!found.value.isDone()) {
-        found.awaited.complete(null);
+      Runnable listener = found.value.isDone() ? null : found.waitListener.getAndSet(null);
+      if (listener != null) {
+        listener.run();
       }
       return () -> {
         Object value = found.value.join();
@@ -66,37 +68,37 @@ public final class TtlCache {
       };
     }
     CallFuture<R> call = sender.get();
-    TimedEntry added = addEntry(key);
-    Runnable publisher =
-        () -> {
-          try {
-            completeEntry(added, call.join(), sizeBytes);
-          } catch (RuntimeException _) {
-            completeEntry(added, null, 0);
-          }
-        };
+    var added = new TimedEntry(key);
     // Other reads must not wait for this handler's join, because it may be waiting for theirs.
-    added
-        .awaited
-        .thenRun(
-            () -> {
-              if (!added.value.isDone()) {
-                var reads = StoreClient.fromContext(context).getExternalReads();
-                reads.observeCalls(List.of(call)).thenRun(publisher);
-              }
-            })
-        .exceptionally(
-            _ -> {
-              completeEntry(added, null, 0); // The handler has returned without a join.
-              return null;
-            });
+    added.waitListener.set(() -> publishWhenDone(context, added, call, sizeBytes));
+    addEntry(added);
     return () -> {
       if (!added.value.isDone()) {
-        publisher.run();
+        publishResult(added, call, sizeBytes);
       }
       Object value = added.value.join();
       return value != null ? (R) value : call.join();
     };
+  }
+
+  private void publishWhenDone(
+      ReadContext context, TimedEntry entry, CallFuture<?> call, int sizeBytes) {
+    try {
+      StoreClient.fromContext(context)
+          .getExternalReads()
+          .observeCalls(List.of(call))
+          .thenRun(() -> publishResult(entry, call, sizeBytes));
+    } catch (IllegalStateException _) {
+      completeEntry(entry, null, 0); // The handler has returned.
+    }
+  }
+
+  private void publishResult(TimedEntry entry, CallFuture<?> call, int sizeBytes) {
+    try {
+      completeEntry(entry, call.join(), sizeBytes);
+    } catch (RuntimeException _) {
+      completeEntry(entry, null, 0);
+    }
   }
 
   /** Returns a fetcher that answers a gateway's reads from this cache. */
@@ -117,7 +119,8 @@ public final class TtlCache {
               }
             });
       } else {
-        TimedEntry added = addEntry(key);
+        var added = new TimedEntry(key);
+        addEntry(added);
         delegate.fetchOutcome(
             endpoint,
             key,
@@ -142,7 +145,7 @@ public final class TtlCache {
     return entry != null && entry.expiryNs - System.nanoTime() > 0 ? entry : null;
   }
 
-  private synchronized TimedEntry addEntry(Object key) {
+  private synchronized void addEntry(TimedEntry added) {
     long nowNs = System.nanoTime();
     while (!expiryQueue.isEmpty()
         && (usedBytes > budgetBytes || expiryQueue.element().expiryNs - nowNs <= 0)) {
@@ -150,18 +153,16 @@ public final class TtlCache {
       entries.remove(oldest.key, oldest);
       usedBytes -= oldest.sizeBytes;
     }
-    var added = new TimedEntry(key);
-    entries.put(key, added);
+    entries.put(added.key, added);
     expiryQueue.add(added);
-    return added;
   }
 
   private void completeEntry(TimedEntry entry, @Nullable Object value, int sizeBytes) {
-    if (value == null) {
+    if (value == null && !entry.value.isDone()) {
       entries.remove(entry.key, entry);
     }
     if (entry.value.complete(value)) {
-      entry.awaited.complete(null); // Releases the context that its callback refers to.
+      entry.waitListener.set(null); // Releases the handler's context.
       synchronized (this) {
         if (entry.equals(entries.get(entry.key))) {
           entry.expiryNs = System.nanoTime() + LIFETIME_NS;
