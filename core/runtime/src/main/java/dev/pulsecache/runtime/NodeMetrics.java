@@ -80,7 +80,8 @@ final class NodeMetrics {
       }
     }
     for (Callee callee : node.caller.getCallees()) {
-      if (knownCounters.add(callee.getCounters())) {
+      // The store client has callees for every shard, most of which an instance never calls.
+      if (callee.getCounters().hasCalls() && knownCounters.add(callee.getCounters())) {
         addCallCounters("call", callee.getName(), callee.getCounters());
       }
     }

@@ -333,9 +333,11 @@ class CachingTest {
     startChain((context, _) -> context.call(LEAF, 0), (_, key) -> key);
     List.of(1, 2, 3).forEach(key -> cluster.call(FRONT, key));
     var registry = new SimpleMeterRegistry();
+    cluster.getNode("middle-0").caller.addCallee("leaf.unused", (_, _) -> null);
 
     cluster.getNode("middle-0").bindTo(registry);
 
+    assertThat(registry.find("pulse.call.hits").tag("endpoint", "leaf.unused").meters()).isEmpty();
     assertThat(registry.get("pulse.dependency.edges").gauge().value()).isEqualTo(3);
     assertThat(
             registry

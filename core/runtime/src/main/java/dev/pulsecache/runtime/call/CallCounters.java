@@ -5,6 +5,7 @@ import dev.pulsecache.protocol.FillCause;
 import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.protocol.UnsavedReason;
+import java.util.Arrays;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +47,10 @@ public final class CallCounters {
     } else {
       countsByFillCause[((CachedResponse) outcome).getFillCause().ordinal()]++;
     }
+  }
+
+  public boolean hasCalls() {
+    return Arrays.stream(countsByStatus).anyMatch(count -> count > 0) || getHitCount() > 0;
   }
 
   public long getHitCount() {
