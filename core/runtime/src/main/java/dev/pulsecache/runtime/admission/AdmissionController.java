@@ -135,15 +135,16 @@ public final class AdmissionController {
     if (!isServingQueues) {
       isServingQueues = true;
       try {
-        serveQueue(queue, nowNs);
-        serveQueue(lowPriorityQueue, nowNs);
+        serveQueue(/* isMainQueue= */ true, nowNs);
+        serveQueue(/* isMainQueue= */ false, nowNs);
       } finally {
         isServingQueues = false;
       }
     }
   }
 
-  private void serveQueue(Queue<WaitingRequest> requests, long nowNs) {
+  private void serveQueue(boolean isMainQueue, long nowNs) {
+    Queue<WaitingRequest> requests = isMainQueue ? queue : lowPriorityQueue;
     for (WaitingRequest next = requests.peek(); next != null; next = requests.peek()) {
       long waitNs = nowNs - next.arrivalNs;
       if (waitNs > OVERLOAD_WAIT_NS && overload.isSustained(nowNs)) {
@@ -156,6 +157,9 @@ public final class AdmissionController {
         requests.remove().request.refuseWork();
       } else if (hasFreeSlot(next.endpoint, nowNs)) {
         requests.remove().request.startWork(new Permit(next.endpoint, nowNs));
+      } else if (isMainQueue && !next.endpoint.hasFreeSlot()) {
+        // It arrived before its endpoint got a limit, and must not block the others.
+        lowPriorityQueue.add(requests.remove());
       } else {
         return;
       }

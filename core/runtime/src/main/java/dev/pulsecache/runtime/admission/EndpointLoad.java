@@ -27,6 +27,7 @@ final class EndpointLoad {
   // The current interval.
   int timelyCount;
   int delayedCount;
+  private boolean hadSuccess;
 
   void recordStart() {
     requestCount++;
@@ -34,6 +35,7 @@ final class EndpointLoad {
   }
 
   void recordSuccess(long latencyNs) {
+    hadSuccess = true;
     costNs = costNs == 0 ? (double) latencyNs : Math.min(costNs, (double) latencyNs);
   }
 
@@ -73,7 +75,8 @@ final class EndpointLoad {
   void finishInterval() {
     timelyCount = 0;
     delayedCount = 0;
-    costNs *= requestCount >= 1 ? COST_GROWTH : 1;
+    costNs *= hadSuccess ? COST_GROWTH : 1;
+    hadSuccess = false;
     requestCount *= WORK_DECAY;
   }
 }
