@@ -124,9 +124,12 @@ final class HolderLease {
     lastArrivalNs = nowNs;
   }
 
-  /** Returns whether leases still arrive, however late. */
-  boolean isArriving(long nowNs) {
-    return nowNs - lastArrivalNs < scaleTimeoutNs(MAX_ARRIVAL_GAP_FACTOR);
+  /**
+   * Returns whether a store leader's leases still arrive, however late. A service is not awaited:
+   * its lapse would stop the hits of all callers, and other instances can take its calls.
+   */
+  boolean isOriginRenewing(long nowNs) {
+    return position != null && nowNs - lastArrivalNs < scaleTimeoutNs(MAX_ARRIVAL_GAP_FACTOR);
   }
 
   /** R9. The timeout scales with the grantor's lease, whose renewals may be less frequent. */
@@ -188,15 +191,27 @@ final class HolderLease {
    * for a link timeout, unless it has been stable and will still be on time at its next renewal.
    */
   boolean tryRejoin(long nowNs) {
-    LeaseSettings settings = manager.settings;
-    double renewalShare = (double) settings.getRenewalTimeoutNs() / settings.leaseDurationNs();
-    boolean canRejoin =
-        (canJoin(nowNs) && nowNs - lastLateNs >= scaleTimeoutNs(1))
-            || (nowNs >= unstableEndNs && canJoin(nowNs + (long) (durationNs * renewalShare)));
+    boolean canRejoin = hasStayedOnTime(nowNs) || (nowNs >= unstableEndNs && isPrompt(nowNs));
     if (canRejoin) {
       unstableEndNs = nowNs + scaleTimeoutNs(UNSTABLE_FACTOR);
     }
     return canRejoin;
+  }
+
+  /** R9: returns whether a late link is current again. A slow service's link must not alternate. */
+  boolean hasRecovered(long nowNs) {
+    return isOnTime(nowNs) && (hasStayedOnTime(nowNs) || isPrompt(nowNs));
+  }
+
+  private boolean hasStayedOnTime(long nowNs) {
+    return canJoin(nowNs) && nowNs - lastLateNs >= scaleTimeoutNs(1);
+  }
+
+  /** Returns whether the link could still join at its next renewal. */
+  private boolean isPrompt(long nowNs) {
+    LeaseSettings settings = manager.settings;
+    double renewalShare = (double) settings.getRenewalTimeoutNs() / settings.leaseDurationNs();
+    return canJoin(nowNs + (long) (durationNs * renewalShare));
   }
 
   boolean isOnTime(long nowNs) {

@@ -278,7 +278,7 @@ public final class HolderLink extends ProtocolLink {
       lease.transitionTo(isCurrent ? State.CURRENT : State.LATE);
       // The previous sample may have waited for the connection, which shortens every deadline.
       sendClockSample();
-    } else if (lease.getState() == State.RECOVERING && lease.isOnTime(nowNs)) {
+    } else if (lease.getState() == State.RECOVERING && lease.hasRecovered(nowNs)) {
       lease.transitionTo(State.CURRENT);
     }
     if (hasSuspendedEntries && lease.canResume()) {
@@ -376,7 +376,7 @@ public final class HolderLink extends ProtocolLink {
    */
   private boolean isSuspensionDue(long nowNs) {
     boolean isRenewalExpected =
-        isClosed ? group.findSuccessor(this) != null : lease.isArriving(nowNs);
+        isClosed ? group.findSuccessor(this) != null : lease.isOriginRenewing(nowNs);
     return lease.hasRecoveryTimedOut(nowNs, isRenewalExpected)
         || (migration != null && migration.isServiceUnavailable());
   }
