@@ -23,7 +23,7 @@ public final class AdmissionController {
   private static final double MIN_CLUSTER_LIMIT = 16;
 
   /** A new JVM is slow at any load, and a low limit would only take away its batching. */
-  private static final double WARM_UP_CLUSTER_LIMIT = 2048;
+  private static final double WARM_UP_CLUSTER_LIMIT = 256;
 
   /** After this many requests, busy compilers no longer mean a new JVM. */
   private static final int MAX_WARM_UP_REQUEST_COUNT = 200_000;
@@ -176,7 +176,8 @@ public final class AdmissionController {
               && admittedCount < MAX_WARM_UP_REQUEST_COUNT
               && isCompilerBusy.getAsBoolean();
       limit.setMinimum((isWarmingUp ? WARM_UP_CLUSTER_LIMIT : MIN_CLUSTER_LIMIT) / instanceCount);
-      limit.finishInterval(slotCount, delayThreshold.pollEligibleCount(nowNs));
+      limit.finishInterval(
+          slotCount, delayThreshold.pollEligibleCount(nowNs), overload.isSustained(nowNs));
       delayThreshold.updateValue(networkLatencyNs, isWarmingUp);
       updatePriorities();
     }

@@ -21,6 +21,9 @@ final class ConcurrencyLimit {
 
   private static final int MAX_FALL_STREAK = 4;
 
+  /** In sustained overload, the limit rises by the smallest step for so long after a fall. */
+  private static final int SLOW_RISE_INTERVAL_COUNT = 10;
+
   /** Makes the limits of different instances converge. */
   private static final double ADDITIVE_INCREASE = 0.25;
 
@@ -37,6 +40,8 @@ final class ConcurrencyLimit {
 
   /** The consecutive intervals with few delays or, if negative, with many. */
   private int streak = MAX_RISE_STREAK;
+
+  private long intervalsSinceFall;
 
   // The current interval.
   private int peakSlotCount;
@@ -91,7 +96,7 @@ final class ConcurrencyLimit {
    * @param eligibleCount the requests that could have become delayed in this interval. While none
    *     is admitted, only slow ones are left, and their share of the samples means nothing.
    */
-  void finishInterval(int slotCount, int eligibleCount) {
+  void finishInterval(int slotCount, int eligibleCount, boolean isOverloaded) {
     double maxLimit = Math.max(IDLE_LIMIT, Math.max(1.25 * peakSlotCount, 0.9 * limit));
     if (timelyCount + delayedCount > 0) {
       int sampleCount = Math.max(eligibleCount, timelyCount + delayedCount);
@@ -102,6 +107,7 @@ final class ConcurrencyLimit {
       if (delayedShare > TARGET_DELAYED_SHARE + 0.5 / Math.sqrt(sampleCount)) {
         double excess = (delayedShare - TARGET_DELAYED_SHARE) / (1 - TARGET_DELAYED_SHARE);
         streak = excess > 0.5 ? Math.clamp(streak - 1, -MAX_FALL_STREAK, -1) : -1;
+        intervalsSinceFall = 0;
         // Requests that were admitted before a fall say nothing about the limit after it.
         double concurrency = Math.min(delayedLimitSum / delayedCount, Math.max(1, peakSlotCount));
         limit = Math.min(limit, concurrency * Math.pow(2, excess * streak / MAX_FALL_STREAK));
@@ -109,13 +115,15 @@ final class ConcurrencyLimit {
         double headroom = 1 - delayedShare / TARGET_DELAYED_SHARE;
         streak = headroom > 0.5 ? Math.clamp(streak + 1, 1, MAX_RISE_STREAK) : Math.max(1, streak);
         // Unexplained slowness may come from handlers, so it only limits the step.
-        if (slowUnreportedCount > TARGET_DELAYED_SHARE * sampleCount) {
+        if (slowUnreportedCount > TARGET_DELAYED_SHARE * sampleCount
+            || (isOverloaded && intervalsSinceFall < SLOW_RISE_INTERVAL_COUNT)) {
           streak = 1;
         }
         limit = limit * Math.pow(2, headroom * streak / MAX_RISE_STREAK) + ADDITIVE_INCREASE;
       }
     }
     limit = Math.max(minLimit, Math.min(limit, maxLimit));
+    intervalsSinceFall++;
     peakSlotCount = slotCount;
     timelyCount = 0;
     slowUnreportedCount = 0;
