@@ -65,3 +65,25 @@ every safepoint would wait for it. So was interrupting overdue handlers: an inte
 
 The limit of 50,000 handlers was per instance, so one endpoint could take all of it. An endpoint may now take as many slots as remain
 free, the dynamic threshold of shared switch buffers, which needs no share per endpoint.
+
+## Waiting for a core, again
+
+The cap and the 20 ms limit still measured wall time. On saturated hosts, workers rose from 0 to 3.4 of about 70 cores, and the loops did less. Since `b3c3dcf`, a slice
+above 0.5 ms makes the endpoint's next 16 slices read the thread's CPU clock. CPU time alone would keep a handler that blocks in native code on the loop, so a slice with a
+voluntary context switch counts in full. The iteration's budget overflows to workers only if the loop had its core for 80% of the time.
+
+## Several cores for one gateway
+
+`two-gateways.yaml`, with variants alternating in one cluster as in [core-sharing.md](core-sharing.md#method):
+
+| Requests/s | Gateway handlers | Read p50 / p99, ms | CPU per request, µs |
+|--:|---|--:|--:|
+| 38,000 | On the loop, up to 5 ms per iteration | 1.0 / 16 | 413 |
+| | All on workers | 1.4 / 17 | 467 |
+| 48,000, pinned | **Up to 5 ms** | 1.3 / 20 | 336 |
+| | Up to 1 ms | 1.3 / 19 | 348 |
+| | Up to 0.3 ms | 1.4 / 17 | 351 |
+
+Moving handlers earlier costs CPU and gains no latency. The main loop looks nearly full at any high rate (0.84 and 0.87 of a core), because its batches grow with the load. Between
+the two runs, short slices began to share a worker: the same 0.48 cores of workers then made 4,000 context switches a second instead of 12,000. A manager per loop was not built. It would
+multiply links and leases, and those are what two gateways save against five.

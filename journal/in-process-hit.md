@@ -22,3 +22,16 @@ machine with errors of up to 60%:
   reused holds none, and it is held softly, because the budget counts only encoded bytes.
 - The first attempt at unmodifiable decoded lists had no effect: Jackson replaces `List` by `ArrayList` before a deserializer
   modifier sees the type. A test caught it, and the codec now registers its own collection deserializers.
+
+## Does the flat encoder show end to end?
+
+The workloads use binary codecs, so they never run it, and we expected to delete it. It does show in HTTP hits of a typed endpoint. Resident gateways with and without it
+were loaded in turn on one core of a shared machine. Thousands of hits per CPU-second, the mean of each process's last four turns:
+
+| Trial | With | Without |
+|--:|---|---|
+| 1 | 56, 59 | 54 |
+| 2 | 55, 53 | 47 |
+| 3 | 47, 43, 41 | 46, 42, 36 |
+
+That is 6% to 15%, and more while the JVM is warming up. It stays.

@@ -48,3 +48,14 @@ and those values are appended, which makes the snapshot exact.
   reads and the coalescer's second request after 50 ms; it now excludes the one and allows for the other by elapsed time.
 - Leaders first returned to their preferred replica whenever it came back. On 12 machines at 4,000 requests/s that cost as much
   as the crash itself: read p99 was 2 to 3 s for 10 s while the caches refilled. They now move only while they hold few grants.
+
+## An interval that follows the load
+
+At 800 writes/s per shard, 2 ms collect fewer than two writes. The interval is now 0.5 ms per write of the previous entry, up to 2 ms (`36a9a50`). With only that traffic, on an idle
+8-core machine, alternating in one cluster:
+
+| Interval | Write p50 / p99, ms | Server CPU per write, µs |
+|---|--:|--:|
+| 2 ms | 1.72 / 4.0 | 666 |
+| **By the previous entry** | 1.07 / 2.5 | 693 |
+| None | 0.98 / 2.6 | 675 |
