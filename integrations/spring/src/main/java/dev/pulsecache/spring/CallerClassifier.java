@@ -32,12 +32,14 @@ final class CallerClassifier {
           "org.apache.logging.",
           "org.apache.tomcat.",
           "org.eclipse.jetty.",
+          "org.hibernate.internal.util.collections.",
           "org.postgresql.",
           "org.slf4j.",
           "org.springframework.aop.framework.",
           "org.springframework.aop.interceptor.",
           "org.springframework.beans.",
           "org.springframework.transaction.",
+          "org.springframework.util.ConcurrentLruCache",
           "org.springframework.web.context.request.RequestContextHolder",
           "tools.jackson.");
 
