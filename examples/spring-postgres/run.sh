@@ -33,7 +33,7 @@ fi
 service_pids=()
 
 stop_processes() {
-  (($? == 0)) || tail -n 20 ./*.log >&2 || true
+  (($? == 0)) || find . -maxdepth 2 -name '*.log' -exec tail -n 200 {} + >&2 || true
   kill "${service_pids[@]}" 2>/dev/null || true
   wait
   "$bin/pulse" down &>/dev/null || true
@@ -96,7 +96,7 @@ case $mode in
     "$java" "$source_directory/client/HitRate.java" "$host"
     ;;
   --benchmark)
-    SHOP_CLASSPATH=$classpath "$source_directory/run.sh" --baseline &>baseline.log &
+    TMPDIR=$PWD SHOP_CLASSPATH=$classpath "$source_directory/run.sh" --baseline &>baseline.log &
     service_pids+=($!)
     wait_for_text "Try:" baseline.log $!
     baseline_host=$(grep -o -m 1 -P 'Try:.*//\K[\d.]+' baseline.log)
