@@ -40,7 +40,7 @@ that is known not to be saved also no longer waits for that loop, which was not 
 Not built: caching the stack walk's verdict (about 1.5% of all CPU time at 85% reads, and a wrong verdict would hide a return value
 from `@PostAuthorize`), and recording the use of only those thread-locals that hold buffers (0.8% of the service).
 
-## Result
+## First result
 
 At `25e0645`, with the changes at the JDBC level. Rates are medians of three alternating runs of 5 s.
 
@@ -61,7 +61,50 @@ At 85% reads it had been 0.41 to 0.46. Every target below 95% reads is missed. W
 the 15% of writes alone take about half of the uncached mix's time. The three store replicas share the service's cores here.
 
 The row for shadow mode overstates a tracked miss. PostgreSQL takes 1,900 to 2,600 µs for one there, and 650 to 1,000 in normal mode,
-for an unknown reason. A build without the budget reached 0.35 to 0.37 in normal mode.
+because that mode holds no grant of the schema, and so fetches the session for each query. The row has been removed. A build without
+the budget reached 0.35 to 0.37 in normal mode.
+
+## The bottleneck on eight cores
+
+On an 8-core virtual machine with PostgreSQL 18, writes reached 0.28 to 0.34 and 85% reads 0.47 to 0.60 (two runs), with three cores idle. Samples of
+`pg_stat_activity` showed why: 6.2 of the pool's 10 connections were idle in a transaction, against 2.6 without the cache. They waited for the
+store's log. The three shared cores above had hidden that, since there CPU time ran out first. Barriers without a log entry
+([unlogged-barriers.md](unlogged-barriers.md)) and shorter triggers raised the two ratios to 0.57 and 0.95. Nothing on the read side came near that gain.
+
+The read side's candidates were then switched one at a time in one process on such a machine. Figures are requests/s: the median and quartiles of
+7 to 15 alternating runs of 1 s. For tracked misses the budget is off.
+
+| Variant | Tracked misses | 85% reads | Decision |
+|---|--:|--:|---|
+| No cache | 16,189 (15,646 to 16,540), just before | 14,258 (13,606 to 14,986) | |
+| Reference | 5,889 (5,239 to 6,090) | 13,568 (13,284 to 14,601) | |
+| With a savepoint around a key query that opens its transaction | 5,484 (4,951 to 5,792) | 13,829 (13,471 to 14,197) | Omit the savepoint. |
+| Predicted keys (`64d7cbf`) | 5,838 (5,321 to 6,048) | 14,036 (13,442 to 14,499) | Removed |
+| Predicted keys, and no `TrackingBudget` | | 13,245 (12,917 to 13,666) | Keep the budget. At 50% reads it gave 6,586 against 6,204. |
+| Predicted keys, no wait for the save, and no stack walk | | 14,657 (13,983 to 15,050) | Only a bound: it loses `Cache-Status` and `@PostAuthorize`. |
+
+**Predicted keys** remembered the keys that a join had needed for the same parameters, took those grants in one batch with the driving row's, and
+compared them with the real keys inside the application's statement. That reaches the floor of four round trips to PostgreSQL. The wrong guess was that
+round trips are the cost: PostgreSQL took 261 µs per miss either way, since the key query still ran. Not running it at all, which is unsafe, had gained 18% on
+three cores. The price was an unsaved miss after each change of a foreign key, and a retry whenever the embedded query failed.
+
+Batching the grants of a request's *later* queries gains less here than the 15% in [sql-tracking-cost.md](sql-tracking-cost.md): a write revokes
+one key, and the instance keeps the others. At 85% reads, 4,591 tracked misses waited for the store 5,402 times.
+
+These were compared on the three shared cores, in five runs of 2 s, where a difference below 10% is noise:
+
+| Variant | Before | After | Decision |
+|---|--:|--:|---|
+| Track one miss in 64, not in 16, while a method has too few hits (misses only) | 2,972 | 3,062 | Kept |
+| Skip the key query once a key is blocked (85% reads) | 3,833 | 3,852 | Dropped |
+| No coalescing of equal misses (85% reads) | 3,833 | 3,817 | Coalescing stays. |
+| No session check, as a bound (85% reads) | 3,833 | 3,822 | Nothing to gain |
+
+Three small changes were judged only by profiles. Skipping frameworks' thread-locals before any lookup left the starter and the tracker at 7% of an unannotated
+request's samples in the service; its one timed comparison was 9% *slower*, within that noise. A regular expression for header names had been 1.3% of a hit.
+A forwarded request no longer waits for the event loop to find its context.
+
+Not built: depending on all rows of a joined table that is rarely written. It would gain at most that 18% of a miss, and one write would then empty the cache.
 
 ## Overload filled the heap
 
