@@ -29,6 +29,9 @@ final class FunctionRunner {
 
   private static final Logger logger = LoggerFactory.getLogger(FunctionRunner.class);
 
+  /** A longer gap between two ticks is a pause of the process, in which no function could run. */
+  private static final long MAX_TICK_GAP_NS = 200_000_000;
+
   /** Code that calls such functions. Exactly one of the handlers follows, on the event loop. */
   interface Task extends Runnable {
     /** Returns the function that is running, or else the next one. Thread-safe. */
@@ -49,6 +52,8 @@ final class FunctionRunner {
   private final SequencedSet<Run> activeRuns = new LinkedHashSet<>();
 
   private final Queue<Run> returnedRuns = new ArrayDeque<>();
+  private long lastTickNs;
+  private long unpausedNsAtLastTick;
 
   private static final class FunctionState {
     final EndpointSchedule schedule = new EndpointSchedule();
@@ -62,7 +67,7 @@ final class FunctionRunner {
   private final class Run implements Runnable {
     final Task task;
     final HandlerThread thread;
-    final long deadlineNs = clock.getMonotonicNs() + timeoutNs;
+    final long deadlineNs = getUnpausedNs(clock.getMonotonicNs()) + timeoutNs;
     @Nullable Error error;
 
     Run(Task task) {
@@ -87,6 +92,7 @@ final class FunctionRunner {
     this.clock = options.clock();
     this.scheduler = new HandlerScheduler(loop, options.handlerCarrier());
     this.timeoutNs = timeout.toNanos();
+    this.lastTickNs = clock.getMonotonicNs();
   }
 
   void startTask(Task task) {
@@ -126,9 +132,15 @@ final class FunctionRunner {
       var _ = function.schedule.checkWorkerDelayNs();
     }
     long nowNs = clock.getMonotonicNs();
-    while (!activeRuns.isEmpty() && nowNs >= activeRuns.getFirst().deadlineNs) {
+    unpausedNsAtLastTick = getUnpausedNs(nowNs);
+    lastTickNs = nowNs;
+    while (!activeRuns.isEmpty() && unpausedNsAtLastTick >= activeRuns.getFirst().deadlineNs) {
       abandonRun(activeRuns.removeFirst());
     }
+  }
+
+  private long getUnpausedNs(long nowNs) {
+    return unpausedNsAtLastTick + Math.min(nowNs - lastTickNs, MAX_TICK_GAP_NS);
   }
 
   private void abandonRun(Run run) {
