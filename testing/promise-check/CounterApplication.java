@@ -14,6 +14,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
 
 /** Counters that only increase, behind the diamond gateway -> left, right -> counters -> store. */
 public final class CounterApplication implements Application {
@@ -24,6 +25,8 @@ public final class CounterApplication implements Application {
 
   private static final int BUCKET_WIDTH = 8;
   private static final long EXPIRY_PERIOD_MS = 500;
+  private static final int NEW_ROW_KEY = 64;
+  private static final long MAX_INITIAL_VALUE_DELAY_NS = 4_000_000;
   private static final Table<Long> COUNTERS = Table.of("counters", Long.class).withPartitionParts(1);
   private static final Table<Long> APPLY_COUNTS =
       Table.of("apply_counts", Long.class).withPartitionParts(1);
@@ -38,7 +41,9 @@ public final class CounterApplication implements Application {
     registry.addUpdateFunction(INCREMENT);
     registry.addUpdateFunction(COUNT);
 
-    var value = addRead("counters.get_value", CounterApplication::readCounter);
+    var value = ReadEndpoint.of("counters.get_value", Request.class, Long.class)
+        .withRoutingKey(request -> COUNTERS.getKey(request.key));
+    registry.addRead(value, CounterApplication::readCounter);
     var leftValue = addProxy("left.get_value", value);
     var rightValue = addProxy("right.get_value", value);
     addProxy("gateway.get_value", leftValue);
@@ -68,8 +73,7 @@ public final class CounterApplication implements Application {
 
     addProxy("gateway.count_rows", addRead("counters.count_rows", (context, request) ->
         (long) context.getStore().scan(APPLY_COUNTS.getKey(request.key)).size()));
-    addRead("gateway.get_apply_count", (context, request) ->
-        context.getStore().get(APPLY_COUNTS.getKey(request.key, request.id)).orElse(0L));
+    addRead("gateway.get_apply_count", CounterApplication::readApplyCount);
     addProxy("gateway.get_expiry", addRead("left.get_expiry", (context, request) -> {
       context.call(value, request);
       long expiryMs = (System.currentTimeMillis() / EXPIRY_PERIOD_MS + 1) * EXPIRY_PERIOD_MS;
@@ -90,6 +94,25 @@ public final class CounterApplication implements Application {
       commitBatch(context, request, false);
       throw new IllegalStateException("injected failure after write " + request.id);
     });
+    addRowCreation();
+  }
+
+  /** Adds a write that creates a row while its initial value is being read, and then reads it. */
+  private void addRowCreation() {
+    registry.addInitialValues(APPLY_COUNTS, key -> {
+      if (key.getLong(0) == NEW_ROW_KEY) {
+        LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(MAX_INITIAL_VALUE_DELAY_NS));
+      }
+      return 0L;
+    });
+    var applyCount = addRead("counters.get_apply_count", CounterApplication::readApplyCount);
+    registry.addWrite(WriteEndpoint.of("gateway.create_row", Request.class, Long.class),
+        (context, request) -> {
+          var concurrentRead = context.callAsync(applyCount, request);
+          context.getStore().update(APPLY_COUNTS.getKey(request.key, request.id), COUNT, false);
+          concurrentRead.join();
+          return context.call(applyCount, request);
+        });
   }
 
   private static UpdateFunction<Long, Boolean, Long> createIncrement(Table<Long> table) {
@@ -105,6 +128,10 @@ public final class CounterApplication implements Application {
 
   private static long readCounter(ReadContext context, Request request) {
     return context.getStore().get(COUNTERS.getKey(request.key)).orElse(0L);
+  }
+
+  private static long readApplyCount(ReadContext context, Request request) {
+    return context.getStore().get(APPLY_COUNTS.getKey(request.key, request.id)).orElseThrow();
   }
 
   private static List<Long> commitBatch(WriteContext context, Request request, boolean shouldReject) {

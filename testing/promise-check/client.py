@@ -14,6 +14,7 @@ from history import LOST, NOT_SENT, Operation
 # Even keys are written by `increment`, and odd keys by batches that also count each write id.
 HOT_KEYS, WARM_KEYS, FAN_OUT_KEYS, COLD_KEYS = range(0, 6), range(6, 22), range(22, 24), range(24, 64)
 ALL_KEYS = range(COLD_KEYS.stop)
+NEW_ROW_KEY = ALL_KEYS.stop  # It has apply counts, with a slow initial value function, but no counter.
 
 Stream = collections.namedtuple("Stream", "method endpoints keys id_count requests_per_s")
 STREAMS = [
@@ -36,6 +37,8 @@ STREAMS = [
     # These two keep writes in flight at the instant of every fault.
     Stream("POST", ["increment"], [0], 0, 150),
     Stream("POST", ["commit_batch"], [1], 0, 150),
+    Stream("POST", ["create_row"], [NEW_ROW_KEY], 0, 20),
+    Stream("GET", ["count_rows"], [3], 1, 4),  # It becomes a large scan within a minute.
 ]
 # Stalled calls of one endpoint and key are throttled, so that other calls keep their rates.
 MAX_UNTHROTTLED_CALLS = 3

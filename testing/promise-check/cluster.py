@@ -170,6 +170,18 @@ class Cluster:
         self.kill_processes(self.list_processes(kind="store"))
         self.run_pulse("up")
 
+    def start_without_disks(self):
+        """Hides the data directories of shard 1, which must then refuse to start empty."""
+        replicas = self.list_processes(shard=1)
+        self.kill_processes(replicas)
+        for replica in replicas:
+            os.rename(replica["data_directory"], self.directory / replica["id"])
+        if subprocess.run(self.create_command("up"), capture_output=True).returncode == 0:
+            raise AssertionError("pulse up started shard 1 without its data directories")
+        for replica in replicas:
+            os.rename(self.directory / replica["id"], replica["data_directory"])
+        self.run_pulse("up")
+
     def pause_process(self, duration_s=3.5, **fields):
         with pause_processes([self.find_process(**fields)]):
             time.sleep(duration_s)
@@ -177,6 +189,28 @@ class Cluster:
     def pause_matching_processes(self, duration_s, **fields):
         with pause_processes(self.list_processes(**fields)):
             time.sleep(duration_s)
+
+    def pause_repeatedly(self, duration_s, **fields):
+        """Lets a process run for 10 ms in every 200 ms."""
+        process = self.find_process(**fields)
+        end_s = time.monotonic() + duration_s
+        while time.monotonic() < end_s:
+            with pause_processes([process]):
+                time.sleep(0.19)
+            time.sleep(0.01)
+
+    def crash_during_drain(self, draining_id, crashing_id):
+        """Kills the source or the destination of a migration, which a paused destination keeps incomplete."""
+        source = self.find_process(id=draining_id)
+        instances = {instance["id"]: instance for instance in self.list_processes(service=source["service"])}
+        with concurrent.futures.ThreadPoolExecutor() as executor:
+            with pause_processes([instance for name, instance in instances.items() if name != draining_id]):
+                drain = executor.submit(self.kill_processes, [source], signal.SIGTERM)
+                time.sleep(0.3)
+            time.sleep(random.uniform(0, 0.02))
+            self.kill_processes([instances[crashing_id]])
+            drain.result()
+        self.run_pulse("up")
 
     def fail_over_twice(self):
         """Pauses shard 0's leader until it has a successor, then resumes it and kills the successor."""

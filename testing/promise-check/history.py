@@ -16,6 +16,7 @@ Phase = collections.namedtuple("Phase", "name start_s end_s allows_errors")
 
 NOT_SENT, LOST = "not_sent", "lost"  # The statuses of requests without an HTTP response.
 BUCKET_WIDTH = 8
+NON_COUNTER_ENDPOINTS = ("get_expiry", "get_nonce", "get_apply_count", "create_row")
 
 
 def may_have_applied(write):
@@ -59,7 +60,7 @@ def check_freshness(operations):
     for operation in operations:
         if operation.is_write:
             writes[operation.key].append(operation)
-        if operation.status == 200 and operation.endpoint not in ("get_expiry", "get_nonce", "get_apply_count"):
+        if operation.status == 200 and operation.endpoint not in NON_COUNTER_ENDPOINTS:
             observations[operation.key].append(operation)
     keys = {key ^ bit for key in observations for bit in (0, 1)}
     bounds = {key: CounterBounds(writes[key], observations[key]) for key in keys}
@@ -107,7 +108,7 @@ def check_writes(operations, final_reads):
 
 
 def check_responses(operations):
-    """Checks expiries, and that no two increments or nonces return the same value."""
+    """Checks expiries, new rows, and that no two increments or nonces return the same value."""
     violation_by_endpoint = {"increment": "lost_write", "get_nonce": "uncacheable_result_shared"}
     first_by_value = {}
     for operation in operations:
@@ -115,6 +116,8 @@ def check_responses(operations):
             continue
         if operation.endpoint == "get_expiry" and operation.values[0] <= operation.start_epoch_s * 1000:
             yield "expired_result", str(operation)
+        if operation.endpoint == "create_row" and operation.values[0] == 0:
+            yield "stale_read", f"the initial value was read after the write: {operation}"
         if operation.endpoint in violation_by_endpoint:
             first = first_by_value.setdefault((operation.endpoint, operation.key, operation.values[0]), operation)
             if first is not operation:

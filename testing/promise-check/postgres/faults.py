@@ -39,6 +39,7 @@ class Faults:
             ("commit: crash writer", partial(self.interrupt_commit, crash_writer)),
             ("commit: two failovers", partial(self.interrupt_commit, cluster.fail_over_twice)),
             ("commit: crash store", partial(self.interrupt_commit, cluster.crash_store)),
+            ("commit: crash both", partial(self.interrupt_commit, self.crash_writer_and_leader)),
             ("pause leader", partial(cluster.pause_process, PAUSE_S, leader=True)),
             ("crash leader", partial(cluster.crash_process, leader=True)),
             ("two failovers", cluster.fail_over_twice),
@@ -87,6 +88,11 @@ class Faults:
 
     def crash_application(self, instance_id):
         self.cluster.kill_processes([self.cluster.find_application(instance_id)])
+        self.cluster.start_stopped_processes()
+
+    def crash_writer_and_leader(self):
+        """With --frequent-commits, this leaves an open group whose members no process knows (R22)."""
+        self.cluster.kill_processes([self.cluster.find_cache("gateway-1"), self.cluster.find_process(leader=True)])
         self.cluster.start_stopped_processes()
 
     def interrupt_commit(self, fault):
