@@ -78,5 +78,5 @@ A late acknowledgement does not say which level is slow, so it only triggers a p
 the median write went from 10 to 330 ms. Refusing new grants left it there for all 35 s, because most writes were the first of their key. Invalidating the
 existing grants too brought it to about 12 ms after 5 s.
 
-An inner instance is exempt: its unsaved responses would prevent every save above it, which turns slow writes into an overload. It keeps delaying the
-writes of what it holds.
+An inner instance is exempt while callers rely on it: its unsaved responses would prevent every save above it, which turns slow writes into an overload. Those callers
+[eject it](slow-holders.md) first.

@@ -30,7 +30,7 @@ that assumption. `39dae0f` no longer replaces keys by content.
 
 A fifth of the seeds now have keys without content, whose handlers read the row elsewhere. That alone exposed the fault in 0 of 400 seeds: a read must
 pass the `RECLAIM` of its key. With a backlog of reclaims, resets during partitions and a read of every call after each outage, it is 14 of 4,000.
-The Spin models still have no such key.
+`migration.pml` now has such keys too (`-DNO_CONTENT`), and finds the stale read when they may be replaced.
 
 ## Other findings
 
@@ -66,18 +66,24 @@ too old. Each end waited for the other, and every read on the link was answered 
 but the runtime avoids late links. The fix changes the seed's schedule before the fault, so the seed alone proves little. A variant that
 repeats after 7.2 s keeps the schedule, and gets the lease within 1 ms. `SilentLinkTest` checks the repetition. It was not reproduced on real processes.
 
-**A read waits for a renewal at a height that lapses in every round (`faults` 497699 and `outages` 51679, open).** Both have mixed leases and clock drift
+**A read waits for a renewal at a height that lapses in every round (`faults` 497699 and `outages` 51679, fixed).** Both have mixed leases and clock drift
 of 1%. The reads enter `RenewalWaiters` (R8) at heights 10 and 11, and at height 16. The last renewal of those heights was too short to last
 until the next, but a full one had occurred 1.2 s and 4.0 s earlier. Since `55f77c6`, reads stop waiting only after a retention time without
-a full renewal. Each wait is still limited by `link_timeout`. Proposed, not tried: also stop waiting after several consecutive short renewals
-while no link is late. A delay further down looks the same at that manager, so this needs the overload benchmarks. The alternative is to renew upstream
-whenever the sent lease would lapse before the next round, which costs frames.
+a full renewal. Each wait is still limited by `link_timeout`. Not waiting after several short renewals would have hidden the lapses, and a delay further down looks the same. Their cause
+was R13: a manager with a long lease passed on a short one only when that doubled it, so each level could halve what remained. Near a lapse, a gain of a quarter now suffices.
+With equal settings and no fault this sends no extra frame. The change alters both seeds' schedules, so `MixedLeaseTest` scripts twelve levels, and fails without it.
 
-**A kept entry cannot migrate between service links (`outages` 417856, open).** A result survived two writes by early cutoff (R14), so its only input was
+**A kept entry cannot migrate between service links (`outages` 417856, fixed).** A result survived two writes by early cutoff (R14), so its only input was
 a kept entry, which is invalid. When that link was reset, `CallResender` skipped the entry, and the end of the migration revoked the result
-with `LINK_LOST`. R16 specifies this, so the survival check requires more than the protocol provides. The cost is a miss. Proposed, not tried:
-resend the call of a kept entry, re-run its dependents on the response as for a probe, and move those whose output is unchanged. That
-changes a safety rule, so `migration.pml` has to cover it first.
+with `LINK_LOST`. The first idea was to re-run its dependents on the resent response. That is unnecessary: `KEEP` has already shown that they hold for the
+probed content, so a kept entry now stores that digest and is replaced like a valid one. Spin finds a stale value if the bytes are not compared, or if the entry is still probed. If the last
+probe's write was aborted, the digest differs and the result is still revoked; a survival check could report that.
+
+## The default lease
+
+The scenarios with 4 s leases first failed in 66 of 5,000 seeds, all because a call still missed after nine retries of 230 ms. R6 refuses saves over a new link until its
+deadline reaches the manager's lease limit, which never decreases. With a shorter lease below, or 5% drift over ten levels, that takes up to one lease. Nine retries are one lease of 2 s,
+so the bound is now written as one lease, and is unchanged for the older scenarios. The same delay applies while a rolling upgrade changes the lease from 2 to 4 s.
 
 ## Keeping the searches small
 
