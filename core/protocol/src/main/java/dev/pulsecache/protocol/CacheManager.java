@@ -92,6 +92,7 @@ public final class CacheManager extends Manager {
   /** Replaces {@link LeaseSettings#getIdleTimeoutNs}. Simulations lower it. */
   public void setIdleTimeout(long timeoutNs) {
     idleTimeoutNs = timeoutNs;
+    isIdle = false;
   }
 
   /** Sets the number of dependents from which an entry gets a guard (R15). Simulations lower it. */

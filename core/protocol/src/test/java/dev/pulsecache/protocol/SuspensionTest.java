@@ -55,6 +55,20 @@ class SuspensionTest {
   }
 
   @Test
+  void slowServiceIsSuspendedBeforeUnrelatedResultsLapse() {
+    for (int tick = 0; tick < 200; tick++) {
+      // Each lease is 600 ms old on arrival, and slow callees have shortened it at height 1.
+      if (tick % 25 == 0) {
+        faulty.receiveLease(1400, 300);
+      }
+      advanceMs(20);
+      assertThat(manager.findResult(UNRELATED)).as("at tick %d", tick).isNotNull();
+    }
+
+    assertThat(manager.getStats().suspendedResultCount()).isOne();
+  }
+
+  @Test
   void missThatDisplacesASuspendedEntryResumesItsDependents() {
     faulty.link.receive(new Frame.Guard(2, 1));
     grantResult(createKey("guarded"), faulty.installEntry("tax", 3, 1, "7", 2));

@@ -37,7 +37,7 @@ class RecoveryTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"slow-instance.yaml", "two-instance-deploy.yaml"})
+  @ValueSource(strings = {"slow-chain.yaml", "slow-instance.yaml", "two-instance-deploy.yaml"})
   void overlayMeetsItsObjectives(String overlayName) throws IOException {
     JsonNode report =
         ScaleCommandTest.runCommand(
