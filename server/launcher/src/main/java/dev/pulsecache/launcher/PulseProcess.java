@@ -14,6 +14,7 @@ import dev.pulsecache.runtime.ServiceNode;
 import dev.pulsecache.sidecar.Sidecar;
 import dev.pulsecache.store.LeaderWarmUp;
 import dev.pulsecache.store.StoreNode;
+import dev.pulsecache.store.WriteWarmUp;
 import dev.pulsecache.transport.IoLoop;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
@@ -77,14 +78,15 @@ public final class PulseProcess implements AutoCloseable {
                 new ReplicaRole(StoreNode.start(loop, config, replica, application, nodeOptions));
           };
       host.addCloseAction(role::close);
-      if (role instanceof ReplicaRole(StoreNode node)) {
-        if (mayCreateShard) {
-          var _ = node.createShard();
-        }
-        host.addCloseAction(
-            LeaderWarmUp.startInBackground(host.createNodeOptions().withClock(options.clock()))
-                ::interrupt);
+      if (mayCreateShard && role instanceof ReplicaRole(StoreNode node)) {
+        var _ = node.createShard();
       }
+      NodeOptions warmUpOptions = host.createNodeOptions().withClock(options.clock());
+      Thread warmUp =
+          role instanceof ReplicaRole
+              ? LeaderWarmUp.startInBackground(warmUpOptions)
+              : WriteWarmUp.startInBackground(warmUpOptions);
+      host.addCloseAction(warmUp::interrupt);
       var process = new PulseProcess(host, role, processConfig.adminAddress());
       options.startListener().accept(process);
       long pid = ProcessHandle.current().pid();

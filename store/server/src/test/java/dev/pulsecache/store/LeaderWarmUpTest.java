@@ -8,7 +8,10 @@ import org.junit.jupiter.api.Test;
 final class LeaderWarmUpTest {
   @Test
   void reclaimsItsKeysInSeveralTerms() throws Exception {
-    assertThat(LeaderWarmUp.runTerms(NodeOptions.DEFAULT, 4).migratedEntryCount())
+    assertThat(
+            WarmUpCluster.runScenario(
+                    NodeOptions.DEFAULT, cluster -> LeaderWarmUp.runTerms(cluster, 4))
+                .migratedEntryCount())
         .isGreaterThan(LeaderWarmUp.ROW_COUNT);
   }
 }
