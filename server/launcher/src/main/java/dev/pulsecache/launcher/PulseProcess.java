@@ -63,10 +63,11 @@ public final class PulseProcess implements AutoCloseable {
     var host = new ProcessHost(config, options.channelCustomizer());
     try {
       IoLoop loop = host.getLoop();
-      NodeOptions nodeOptions =
-          host.createNodeOptions()
-              .withClock(options.clock())
-              .withTransportDecorator(options.transportDecorator());
+      NodeOptions warmUpOptions = host.createNodeOptions().withClock(options.clock());
+      NodeOptions nodeOptions = warmUpOptions.withTransportDecorator(options.transportDecorator());
+      if (processConfig instanceof InstanceConfig) {
+        WriteWarmUp.linkCode(warmUpOptions);
+      }
       ProcessRole role =
           switch (processConfig) {
             case InstanceConfig instance when isSidecar ->
@@ -78,15 +79,12 @@ public final class PulseProcess implements AutoCloseable {
                 new ReplicaRole(StoreNode.start(loop, config, replica, application, nodeOptions));
           };
       host.addCloseAction(role::close);
-      if (mayCreateShard && role instanceof ReplicaRole(StoreNode node)) {
-        var _ = node.createShard();
+      if (role instanceof ReplicaRole(StoreNode node)) {
+        if (mayCreateShard) {
+          var _ = node.createShard();
+        }
+        host.addCloseAction(LeaderWarmUp.startInBackground(warmUpOptions)::interrupt);
       }
-      NodeOptions warmUpOptions = host.createNodeOptions().withClock(options.clock());
-      Thread warmUp =
-          role instanceof ReplicaRole
-              ? LeaderWarmUp.startInBackground(warmUpOptions)
-              : WriteWarmUp.startInBackground(warmUpOptions);
-      host.addCloseAction(warmUp::interrupt);
       var process = new PulseProcess(host, role, processConfig.adminAddress());
       options.startListener().accept(process);
       long pid = ProcessHandle.current().pid();

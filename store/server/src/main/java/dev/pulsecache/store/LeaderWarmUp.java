@@ -46,8 +46,19 @@ public final class LeaderWarmUp {
    *     compiler sees the same classes
    */
   public static Thread startInBackground(NodeOptions options) {
-    return WarmUpCluster.startInBackground(
-        "leader", START_DELAY, options, cluster -> runTerms(cluster, TERM_COUNT));
+    return Thread.ofPlatform()
+        .name("pulse-warm-up")
+        .daemon()
+        .start(
+            () -> {
+              try {
+                Thread.sleep(START_DELAY);
+                WarmUpCluster.runAndLog(
+                    "leader's", options, cluster -> runTerms(cluster, TERM_COUNT));
+              } catch (InterruptedException _) {
+                // The process is stopping.
+              }
+            });
   }
 
   static void runTerms(WarmUpCluster cluster, int termCount) throws InterruptedException {

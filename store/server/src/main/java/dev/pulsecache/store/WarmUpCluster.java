@@ -1,6 +1,7 @@
 package dev.pulsecache.store;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.pulsecache.api.Endpoint;
@@ -23,7 +24,6 @@ import dev.pulsecache.runtime.ServiceNode;
 import dev.pulsecache.transport.EpollLoop;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -54,25 +54,20 @@ record WarmUpCluster(VolatileLog log, ServiceNode client) {
     void run(WarmUpCluster cluster) throws InterruptedException;
   }
 
-  /** Runs {@code scenario} after {@code delay}, on the returned thread. An interrupt ends it. */
-  static Thread startInBackground(
-      String codeName, Duration delay, NodeOptions options, Scenario scenario) {
-    return Thread.ofPlatform()
-        .name("pulse-" + NAME)
-        .daemon()
-        .start(
-            () -> {
-              try {
-                Thread.sleep(delay);
-                var _ = runScenario(options, scenario);
-                logger.info("Warmed up the {} code", codeName);
-              } catch (InterruptedException _) {
-                // The process is stopping.
-              } catch (IOException | RuntimeException e) {
-                logger.warn(
-                    "Cannot warm up the {} code, so its first use may be slower", codeName, e);
-              }
-            });
+  /** Runs {@code scenario}. Its failure costs only time later, so it is logged. */
+  static void runAndLog(String codeName, NodeOptions options, Scenario scenario) {
+    long startNs = System.nanoTime();
+    try {
+      var _ = runScenario(options, scenario);
+      logger.info(
+          "Warmed up the {} code in {} ms",
+          codeName,
+          NANOSECONDS.toMillis(System.nanoTime() - startNs));
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    } catch (IOException | RuntimeException e) {
+      logger.warn("Cannot warm up the {} code, so its first use may be slower", codeName, e);
+    }
   }
 
   /** Returns the statistics of the client. */

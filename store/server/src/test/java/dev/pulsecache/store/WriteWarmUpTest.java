@@ -8,12 +8,10 @@ import org.junit.jupiter.api.Test;
 
 final class WriteWarmUpTest {
   @Test
-  void revokesDependentsOfHotRowAndKeepsUnchangedResults() throws Exception {
-    ManagerStats stats =
-        WarmUpCluster.runScenario(
-            NodeOptions.DEFAULT, cluster -> WriteWarmUp.runRounds(cluster, 2));
+  void revokesResultsAndReclaimsKeys() throws Exception {
+    ManagerStats stats = WarmUpCluster.runScenario(NodeOptions.DEFAULT, WriteWarmUp::runTerms);
 
-    assertThat(stats.revokedResultCount()).isGreaterThan(WriteWarmUp.PAGE_COUNT / 2);
-    assertThat(stats.unchangedResultCount()).isPositive();
+    assertThat(stats.revokedResultCount()).isPositive();
+    assertThat(stats.migratedEntryCount()).isPositive();
   }
 }

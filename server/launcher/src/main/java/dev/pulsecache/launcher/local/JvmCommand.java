@@ -52,7 +52,7 @@ public final class JvmCommand {
    * discards the compiled hot methods just when they are needed. See journal/hot-item-fan-out.md.
    */
   private static final List<String> NO_SPECULATION_OPTIONS =
-      List.of("-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0");
+      List.of("-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0", "-XX:-UseTypeSpeculation");
 
   private JvmCommand() {}
 
