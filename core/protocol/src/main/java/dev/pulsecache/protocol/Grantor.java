@@ -31,7 +31,7 @@ final class Grantor implements ResponseTable.Owner {
   static final int FIRST_WAITING_EDGE = 4;
   private static final int BYTE_COUNT = 5;
 
-  /** For statistics: the results that have become unservable with this one, itself included. */
+  /** The results that become unservable with this one, itself included. It affects only cost. */
   private static final int FAN_OUT = 6;
 
   /** The attached edges that lead to a suspended entry (R20). */
@@ -294,9 +294,13 @@ final class Grantor implements ResponseTable.Owner {
     }
   }
 
+  int getFanOut(int result) {
+    return results.get(result, FAN_OUT);
+  }
+
   /** Returns and resets the fan-out, so that a result with several dependencies counts once. */
   int takeFanOut(int result) {
-    int fanOut = results.get(result, FAN_OUT);
+    int fanOut = getFanOut(result);
     results.set(result, FAN_OUT, 0);
     return Math.max(0, fanOut);
   }

@@ -52,31 +52,58 @@ final class Guards {
   }
 
   /**
-   * Removes some hot entries from {@code entries}, which are all valid, and returns their guards.
+   * Removes the hottest entries from {@code entries}, which are all valid, and returns their
+   * guards.
    */
   CachedResponse[] replaceHotEntries(List<CachedResponse> entries) {
     List<CachedResponse> guards = new ArrayList<>(0);
-    for (int index = entries.size() - 1; index >= 0 && guards.size() < MAX_PER_RESULT; index--) {
-      CachedResponse entry = entries.get(index);
-      CachedResponse guard = isHot(entry) ? findOrAddGuard(entry) : null;
-      if (guard != null) {
-        entries.remove(index);
-        if (!guards.contains(guard)) {
-          guards.add(guard);
-        }
+    while (guards.size() < MAX_PER_RESULT) {
+      CachedResponse entry = findHottestEntry(entries);
+      CachedResponse guard = entry == null ? null : findOrAddGuard(entry);
+      if (guard == null) {
+        break;
       }
+      entries.removeIf(other -> other.equals(entry));
+      guards.add(guard);
     }
     return guards.toArray(NONE);
   }
 
+  /** Returns the hot entry with the most dependents, those of its guard included. */
+  private @Nullable CachedResponse findHottestEntry(List<CachedResponse> entries) {
+    CachedResponse hottest = null;
+    int maxCount = -1;
+    for (CachedResponse entry : entries) {
+      if (isHot(entry)) {
+        CachedResponse guard = findGuard(entry);
+        int dependentCount =
+            getEdgeCount(entry) + (guard == null ? 0 : manager.grantor.getFanOut(guard.slot));
+        if (dependentCount > maxCount) {
+          hottest = entry;
+          maxCount = dependentCount;
+        }
+      }
+    }
+    return hottest;
+  }
+
+  private int getEdgeCount(CachedResponse entry) {
+    return manager.holder.entries.get(entry.slot, Holder.EDGE_COUNT);
+  }
+
+  private @Nullable CachedResponse findGuard(CachedResponse entry) {
+    CachedResponse guard = guardsByEntry.get(entry.slot);
+    return guard != null && guard.isValid() ? guard : null;
+  }
+
   private boolean isHot(CachedResponse entry) {
-    int edgeCount = manager.holder.entries.get(entry.slot, Holder.EDGE_COUNT);
+    int edgeCount = getEdgeCount(entry);
     return edgeCount >= threshold || (edgeCount >= NESTED_THRESHOLD && isGuard(entry.endpoint));
   }
 
   private @Nullable CachedResponse findOrAddGuard(CachedResponse entry) {
-    CachedResponse guard = guardsByEntry.get(entry.slot);
-    if (guard != null && guard.isValid()) {
+    CachedResponse guard = findGuard(entry);
+    if (guard != null) {
       guard.recordHit();
       return guard;
     }
