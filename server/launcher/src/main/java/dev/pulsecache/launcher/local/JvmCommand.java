@@ -49,7 +49,9 @@ public final class JvmCommand {
 
   /**
    * By default, C2 omits the branches that have not run yet. A first invalidation or a fault then
-   * discards the compiled hot methods just when they are needed. See journal/hot-item-fan-out.md.
+   * discards the compiled hot methods just when they are needed. These options prevent that, and
+   * cost about 5% of steady CPU time, because they also disable the intrinsic that allocates a
+   * lambda. See journal/hot-item-fan-out.md.
    */
   private static final List<String> NO_SPECULATION_OPTIONS =
       List.of("-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0", "-XX:-UseTypeSpeculation");
