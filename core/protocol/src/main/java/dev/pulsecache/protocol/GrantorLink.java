@@ -137,7 +137,10 @@ public final class GrantorLink extends ProtocolLink {
       case Frame.ClockSample sample -> handleClockSample(sample.timestampNs(), nowNs);
       case Frame.Identify identify when holderLinkId == null -> holderLinkId = identify.linkId();
       case Frame.HolderPong pong -> monitor.handlePong(pong, nowNs);
-      case Frame.EndLease _ -> isLeased = false;
+      case Frame.EndLease _ -> {
+        isLeased = false;
+        monitor.clearSlowness();
+      }
       case Frame.Retire retire -> manager.grantor.retireLinks(retire.linkIds());
       default -> rejectFrame(frame);
     }

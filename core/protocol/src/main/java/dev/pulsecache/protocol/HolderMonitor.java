@@ -101,6 +101,12 @@ final class HolderMonitor {
     }
   }
 
+  /** A link without a lease is not pinged, so its last answer would count indefinitely. */
+  void clearSlowness() {
+    isSlow = false;
+    isOutlier = false;
+  }
+
   void handlePong(Frame.HolderPong pong, long nowNs) {
     isPingOutstanding = false;
     if (nowNs - pingSentNs < FAST_ROUND_TRIP_NS) {

@@ -43,6 +43,21 @@ class SlowHolderTest {
   }
 
   @Test
+  void slowAnswerBeforeAnIdlePeriodCostsNoGrants() {
+    var entry = (CachedResponse) readRow("never written");
+    readAndWrite(2);
+    connection.upstream.receive(new Frame.EndLease());
+    chain.advanceMs(5000);
+
+    connection.upstream.receive(new Frame.ClockSample(chain.clock.nowNs));
+    connection.toGrantor.isPaused = true;
+    chain.advanceMs(400);
+    holder.runPendingWork();
+
+    assertThat(entry.isValid()).isTrue();
+  }
+
+  @Test
   void holdersThatAreAllSlowKeepGettingGrants() {
     slowPipes.add(chain.serviceToOrigin.toGrantor);
 

@@ -33,7 +33,13 @@ class SimulationTest {
 
   /** Each of these seeds has violated liveness or survival. */
   @ParameterizedTest
-  @CsvSource({"FAULTS, 497699", "OUTAGES, 51679", "OUTAGES, 417856", "DEFAULT_LEASE_OUTAGES, 8694"})
+  @CsvSource({
+    "FAULTS, 497699",
+    "OUTAGES, 28938",
+    "OUTAGES, 51679",
+    "OUTAGES, 417856",
+    "DEFAULT_LEASE_OUTAGES, 8694"
+  })
   void regressionSeedKeepsEveryInvariant(Scenario scenario, long seed) {
     assertThat(SeedRange.runSeeds(scenario, seed, 1, 1).failuresBySeed).isEmpty();
   }
