@@ -15,7 +15,7 @@ R21 [exempted holders with callers](keeping-results.md#slow-holders), so a slow 
 
 ## Figures
 
-The simulation of [draining](draining.md#figures) with `--key-share 0.1`, one seed. Cells are the p99 in ms of one second, about 13 s into the fault. Without a fault,
+The simulation of [draining](draining.md#figures) with `--key-share 0.1`, one seed. Cells are the p99 in ms of one second, 10 to 13 s into the fault. Without a fault,
 reads take 90 and writes 125.
 
 | Fault | Before: read, write | After |
@@ -34,3 +34,16 @@ up to 2 s until the grantors' next ping. A shorter fault gains nothing, and from
 - **R21 timed only invalidations.** After a probe's timeout of 100 ms, a holder with a delay of 200 ms looked fast enough. Probes are now timed too.
 
 The only instance of a service is never ejected, and keeps delaying writes.
+
+## Several slow levels in a row
+
+On 45 machines, a slow host ran a store leader and three services above it. Each level took 0.6 to 0.9 s from the lease, so it lapsed at the first healthy caller. R9 kept that link in the minimum while its leases arrived,
+and hits stopped in the whole cluster. The simulation has those four processes delayed for 8 s at scale 0.05; cells are the read p50 in the fourth and fifth second.
+
+| Rule | ms |
+|---|--:|
+| A link whose leases arrive stays until 0.4 s after its lapse | 379, 618 |
+| A service link with a delayed lease is suspended a sixth of a lease before, if at most half of the links are slow | 344, 176 |
+| **Only a store leader is awaited, and a slow link stays late between renewals** | 145, 183 |
+
+The chosen rule is also the smaller. Its second half matters because such a link is on time after each renewal, which restarted the wait before a suspension.

@@ -85,6 +85,9 @@ The scenarios with 4 s leases first failed in 66 of 5,000 seeds, all because a c
 deadline reaches the manager's lease limit, which never decreases. With a shorter lease below, or 5% drift over ten levels, that takes up to one lease. Nine retries are one lease of 2 s,
 so the bound is now written as one lease, and is unchanged for the older scenarios. The same delay applies while a rolling upgrade changes the lease from 2 to 4 s.
 
+Two more seeds then failed the survival check. In `default_lease_outages` 8694 the result had survived, but its instance had been idle when the check disabled idle timeouts, and ended its
+leases later; a new timeout now ends that state. `outages` 28938 was a fault of R21: an idle link is not pinged, so one slow answer before the idle period cost the holder its grants afterwards.
+
 ## Keeping the searches small
 
 Lapsing leases needed only one new step, `RETIRE` after the last deadline, because the models have no timers. Suspension was expensive:
