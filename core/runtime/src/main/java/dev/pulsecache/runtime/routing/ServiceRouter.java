@@ -40,7 +40,7 @@ final class ServiceRouter implements Router {
   /**
    * A link that carries saved responses needs a lease, and this instance's cache absorbs repeats.
    */
-  private static final int MAX_SAVED_READ_SUBSET_SIZE = 64;
+  private static final int MAX_SAVED_READ_SUBSET_SIZE = 32;
 
   /** A write gains little from the cache of its key's owner. */
   private static final int MAX_WRITE_SUBSET_SIZE = 16;

@@ -112,7 +112,7 @@ class ServiceRouterTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"READ_UNSAVED, 200", "READ, 64", "WRITE, 16"})
+  @CsvSource({"READ_UNSAVED, 200", "READ, 32", "WRITE, 16"})
   void subsetSizeDependsOnTheKindOfCall(RequestKind kind, int expectedCount) {
     ServiceRouter router = createRouter("a", 200, 256);
     LongFunction<Peer> findPeer = key -> router.createRoute(key, kind).selectPeer();
