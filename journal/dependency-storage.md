@@ -56,7 +56,7 @@ of 200 edges, so the busier the loop, the further cleanup fell behind. After 115
 handler runs per request rose from 1.12 to 1.40, and 1.1% of the scan was refused. Each slice now gets one more step per 16 bytes
 requested since the last one.
 
-## Open: eviction under pressure
+## Eviction under pressure
 
 On 45 machines, the run collapsed at 116,000 requests/s. Revocations tripled one second before the first error, and some managers were at their budgets; the
 busiest hosts were also at their packet limit, so the cause is not certain. In the simulation (`--scale 0.01 --rate-factor 3`, budgets of 64 and 24 MiB instead
@@ -71,3 +71,27 @@ of 256 and 128), pressure more than doubles the work. A grantor cannot see the h
 
 The first only delays the overflow, and would pin half of the budget under a scan, so none was kept. The missing signal is use at the holders. They could report it in
 `RELEASE` batches, or a full grantor could ask its holders to release their coldest entries instead of choosing for them.
+
+## Smaller records
+
+To choose among three larger designs, each got its upper bound in a throw-away build of the simulation, at no cost in frames or CPU. The storefront ran with default budgets (`--scale 0.03 --shards 3
+--key-share 0.04`, minutes 15 to 20), and with a quarter of the dependency budget (`--scale 0.01 --rate-factor 2 --key-share 0.1`, minutes 5 to 8). One seed each:
+
+| Calls, frames per request | Bound | Default budgets | A quarter |
+|---|---|--:|--:|
+| Records of 240 bytes | | 3.21, 9.97 | 6.36, 17.9 |
+| Evict from the top | Every hit is counted at every level beneath it | 2.16, 6.48 | 4.24, 11.4 |
+| Coarse records at an origin | Origins never evict | 2.04, 5.62 | 6.11, 16.1 |
+| Flat arrays | Every record counts 110 bytes | 1.76, 4.68 | 2.79, 8.02 |
+| | No bookkeeping is evicted | 1.75, 4.65 | 1.55, 4.18 |
+| **Built: 112 bytes per key, 176 per result, 208 per entry** | | **1.83, 5.10** | |
+
+We had put the cost of eviction at a fifth more frames, from runs of a few minutes. After a quarter of an hour it doubles them. Size beats both changes of the protocol, even at their bounds, and needs no
+new rule.
+
+A record was five objects: the handle, the key, a `ConcurrentHashMap` node and two arrays. The handle is now its own key and hash node, and an origin's, which needs nothing for content or
+hits, has 56 bytes instead of 88. For a key, two entries and a result, the measured heap fell from 1,003 to 838 bytes and the counted bytes from 1,102 to 846. So a third of the gain is from
+no longer counting every record as the largest kind. The index is sized by the budget, and never stops the loop to rehash. It has a secret seed in place of the library's tree bins.
+
+Fully flat arrays would gain the remaining 4% of calls. They were not built: a hit would have to copy a record that may be reused meanwhile, and allocate its handle.
+Sharing one record between an entry and the result that passes it on falls under the same bound.

@@ -122,7 +122,7 @@ cores most in the first row, by 158 and 209 s in all against 10 to 107 s, which 
 | ZGC | 47, 13 | 116, 19 | 112, 332 | 18.6, 18.0 | 0.04 / 18 |
 | Generational Shenandoah, huge pages | 277, 274 | 434, 524 | 537, 537 | 19.1, 18.5 | 0.3 / 31 |
 
-The two options of the second row were not measured apart. So pauses are not what sets the p99: removing them made it worse, because the
+The two options of the second row were not measured apart. We concluded, [wrongly](collector-pauses.md), that pauses are not what sets the p99: removing them made it worse, because the
 concurrent collectors take cores. No run used more than 20.3 of the 24 cores, even while it refused a third of its requests, and on
 a shared machine the loops waited for a core about as long as they ran while a quarter of the cores were idle. Run-queue delay is the
 next suspect; a short scheduler slice for the loops (`sched_setattr`) is untried.

@@ -25,7 +25,7 @@ G1 gives an array above half a region whole regions, so a 530 KB value occupies 
 |---|---|
 | Count whole regions | Not built. It depends on the collector, halves the capacity, and a store that 0.1.0 filled would still not open |
 | Chunks | Chosen. A read of a large value costs one more copy |
-| Off-heap rows | Not built. Worth it for collector pauses, but it needs an allocator and pinning |
+| Off-heap rows | Not built. It needs an allocator and pinning, and [would not end long pauses](collector-pauses.md) |
 
 A follower whose log is full treats an append as a heartbeat without a flow control number, so the leader repeats it after its
 backoff and no election starts. Blocking the follower's loop instead would depose the leader, because all replicas take their
