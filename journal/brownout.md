@@ -39,7 +39,7 @@ fault, unchecked. Cells are refusals from second 160 to 175.
 | `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0` | 130,000, 82,000 | 65,000, 83,000 |
 | Also compiler threads at nice 15 | 74,000 | 139,000 |
 
-CPU use still rose to about 70 cores, and was 5% higher without a fault. Neither was kept.
+CPU use still rose to about 70 cores, and was 5% higher without a fault. Neither was kept then; the first returned for [cold starts](hot-item-fan-out.md#the-first-write-of-a-process).
 
 With a 4 s loss of the majority, leases lapse just as the shard returns, and 127,000 requests wait at once. Refusing sooner would spare the hosts those connections. In the simulation, 0.5 s
 instead of 2 s refused no more requests, but it has no cost for connections; it was not tried on real machines.

@@ -68,3 +68,29 @@ maximum. The square-root rule uses no duration.
 
 ## Whole clusters
 
+`collector-pauses.yaml` on three cores, 45 s, in ms. The first row also lacks the other changes between `d5aeca3` and `93c374f`, so the heap's own gain is not isolated; the first two rows of run 1 show it alone.
+
+| Three alternating runs | Longest pause | Sum of pauses | Collector CPU | Compiler CPU | Read p99 |
+|---|--:|--:|--:|--:|--:|
+| G1 before | 52, 50, 42 | 1,378, 1,997, 1,398 | 4,270, 5,590, 4,800 | 1,620, 2,040, 1,840 | 14, 21, 12 |
+| **G1, prefaulted** | 24, 39, 33 | 806, 854, 784 | 3,300, 3,270, 3,000 | 1,310, 1,660, 1,500 | 11, 11, 10 |
+| Shenandoah, prefaulted | 6.7, 3.8, 4.6 | 46, 35, 30 | 5,530, 4,860, 4,580 | 3,880, 3,670, 2,340 | 19, 17, 10 |
+| ZGC, one run | 7.7 | 17 | 4,470 | 1,310 | 13 |
+
+Single runs against G1 as it was before:
+
+| | G1 | Shenandoah |
+|---|--:|--:|
+| The storefront, 49 JVMs on seven cores: CPU per request, µs | 765 | 748 |
+| Its read p99 per second, ms | median 31 | median 36; 5 to 41 in the 18 s without a delay in the generator |
+| Its resident memory, GiB | 16 | 28 |
+| `hotel-reservation` overloaded on three cores: collector CPU in 35 s (`713d0c3`) | 24 s | 10 s |
+| Its longest pause, ms | 85 | 39 |
+| 45 machines (`713d0c3`): compiler cores 54 s after a cold start | 9 | 22 |
+
+The generator's own heap probably took page faults in the storefront run. Later runs pre-touch it, with `PULSE_JAVA_OPTIONS`.
+
+## Decision
+
+G1 stays the default, so **the default misses the target**. Shenandoah all but meets it, but no complete run showed a better p99: a cycle occupies a core for 0.2 to 0.6 s, and on a busy host the event loops wait for cores already. It also
+warms up more slowly and takes 40 to 80% more memory. One option selects it with all of its settings. Its final version has not run on 24 cores or on several machines.

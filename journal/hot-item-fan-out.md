@@ -58,7 +58,7 @@ guards remove, so there is none. What remains of the write's time includes the 5
 
 When a holder evicts a guard, responses that name it go unsaved on that link until its `RELEASE` is sent, for up to a second.
 
-## Open: 600,000 dependents
+## 600,000 dependents
 
 Guards should make this case cost the same, but it took 459 and 688 ms on six nearly saturated cores. Those runs also peaked at a
 million revoked results a second, so something revoked dependents one by one. A link that went late under CPU starvation would do
@@ -70,3 +70,46 @@ In the simulation the write with 600,000 dependents revokes about 8,000 results,
 with 17,900 results revoked in that second and a longest collector pause of 20 ms. Busy cores rose from 2 to 15 in the same second, as every read began to miss. It was also
 each process's first invalidation, and the first write of `dependency-overflow.yaml` shows the same cost of cold code: 75, 47, 35 and 28 ms, then about 15.
 Exercising the invalidation path at start-up is the next thing to try.
+
+## The first write of a process
+
+With class loading and deoptimization logged, a process's first write loaded about 40 classes, mostly lambdas, and hit about as many uncommon traps. The levels do this one after another.
+`dependency-overflow.yaml` on six server cores of an 8-core machine, and a cold start of `hotel-reservation.yaml` on five with a ramp to 10,000 requests/s. One run per figure:
+
+| Option | First write, ms | Second | Cold start: refused from second 10 to 25 |
+|---|--:|--:|--:|
+| None | 153 | 98 | 0 to 5% |
+| A private shard and client run 384 writes and 3,000 reads in the background, from the start | 93 | 29 | 4 to 57% |
+| The same after 10 s (`55f36c8`) | | | 34 to 53% |
+| No uncommon traps (`-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0`) | 75 | 30 | 0 |
+| No traps, and 8 such writes in the background | 48 | 24 | 0 *; read p50 5 to 18 ms |
+| **No traps, and 8 such writes before the instance listens** | 74, 107, 74 | 36, 30, 65 | 0 *; read p50 2 to 7 ms |
+
+\* Admission had changed by then.
+
+Compiling the write path in advance, which works for [three replicas](leader-warm-up.md), is too expensive in every instance. We first blamed that cold start on a collector that was being tried in the same run.
+
+The short warm-up leaves only a few classes of the product to load, but **its gain in latency is within the noise of these runs**. It runs before the instance listens, so that it takes nothing from the first requests, and
+lengthens the start by 1 to 4 s. A first write of 74 ms then took 17 ms to reach the leader, 35 ms more until the proposal, and 13 ms back. The replicas' own warm-up ran during the first two writes, and the loop of `reports` is
+80% busy. On four cores of a loaded machine, where it is 85 to 95% busy, a first write after that warm-up took 57 and 79 ms, and later ones 24 to 81 ms; with traps, 106 and 37 to 68 ms.
+
+**The price of having no traps** is about 5% of steady CPU time: 3.1 and 6.6% between paired instances of `hotel-reservation`, and 5% [on 45 machines](brownout.md), where it did not help against a slow host. The limit also disables
+the intrinsic that allocates a capturing lambda. In return, read p99 around the first writes fell from 56 to 8 ms, and the compilers used 17% less CPU time in the cold start. This is a close decision, made for cold starts.
+
+## 600,000 dependents on seven cores
+
+Two runs took 234 and 209 ms for the first change, and 187 and 91 ms for the second. In the later run, a throw-away build logged each frame. Times are in ms since the barrier began:
+
+| | First change | Second |
+|---|--:|--:|
+| Probes have reached `promotions`, four levels up | 11 | 4 |
+| Every gateway has an invalidation | 21 | 9 |
+| The gateways have the last of them, about 1,800 grants in all | 137 | 22 |
+| The leader has its acknowledgement | 164 | 61 |
+| Before and after the barrier | 45 | 30 |
+
+So the work does not depend on the 600,000, and the way up takes about 20 ms. The way down takes twice as long, because by then 12,000 misses a second need five of the seven cores. In the first change, one `cart_view` also
+read no acknowledgement for 90 ms, in a second with a collector pause of 38 ms, and the probes timed out. Neither run had 24 cores.
+
+**A wrong guess that found a fault.** The first run peaked at 780,000 revocations a second, so we suspected that the hot price had no guard. A result's four guards did go to the hot inputs that it read last, and a test revoked 929 results
+where 9 suffice. They now go to those with the most dependents (`a1ce2a3`). But the peak came 36 s after the write, probably from gateways that stopped saving and revoked their unused results.
