@@ -62,3 +62,4 @@ Wrong guess: groups would make shared blocks unnecessary. A round trip under the
 The promise check wrote 15 times a second per process, so it would never have opened a group; `--frequent-commits` adds 260 writes a second. On three cores
 it gave no wrong answer, but failed: cold JVMs completed only 120 writes a second, and 27 requests timed out in the pool without a fault. On the eight cores that it
 asks for, it passed with 318,366 requests, of which 63,467 were writes.
+A later run on three cores, which also crashed a writer together with the leader, failed in the same way (53 requests), again with no wrong answer in 254,518.
