@@ -77,7 +77,7 @@ With equal settings and no fault this sends no extra frame. The change alters bo
 a kept entry, which is invalid. When that link was reset, `CallResender` skipped the entry, and the end of the migration revoked the result
 with `LINK_LOST`. The first idea was to re-run its dependents on the resent response. That is unnecessary: `KEEP` has already shown that they hold for the
 probed content, so a kept entry now stores that digest and is replaced like a valid one. Spin finds a stale value if the bytes are not compared, or if the entry is still probed. If the last
-probe's write was aborted, the digest differs and the result is still revoked; a survival check could report that.
+probe's write was aborted, the digest differs and the result is still revoked; `outages` 41419 shows that, one of 100,000 seeds.
 
 ## The default lease
 
@@ -87,6 +87,8 @@ so the bound is now written as one lease, and is unchanged for the older scenari
 
 Two more seeds then failed the survival check. In `default_lease_outages` 8694 the result had survived, but its instance had been idle when the check disabled idle timeouts, and ended its
 leases later; a new timeout now ends that state. `outages` 28938 was a fault of R21: an idle link is not pinged, so one slow answer before the idle period cost the holder its grants afterwards.
+
+`default_lease_outages` 71456, 106792 and 119872 exceeded the dependency budget by up to 23 bytes at `7adaadd`. A save left room for one edge per new guard, but the guard of a guarded entry has up to five.
 
 ## Keeping the searches small
 
