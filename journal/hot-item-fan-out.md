@@ -113,3 +113,5 @@ read no acknowledgement for 90 ms, in a second with a collector pause of 38 ms, 
 
 **A wrong guess that found a fault.** The first run peaked at 780,000 revocations a second, so we suspected that the hot price had no guard. A result's four guards did go to the hot inputs that it read last, and a test revoked 929 results
 where 9 suffice. They now go to those with the most dependents (`a1ce2a3`). But the peak came 36 s after the write, probably from gateways that stopped saving and revoked their unused results.
+
+After that change, 8 of a million simulator seeds exceeded a dependency budget by a few bytes. A save reserved one edge for each new guard, but the guard of a guarded entry has up to five. It now reserves five.

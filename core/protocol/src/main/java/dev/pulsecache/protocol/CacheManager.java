@@ -202,7 +202,7 @@ public final class CacheManager extends Manager {
       return new Outcome.Unsaved(status, body, reason);
     }
     // A guard must not take the room that was checked for the result.
-    long guardBytes = Guards.MAX_PER_RESULT * Guards.RECORD_BYTES;
+    long guardBytes = Guards.MAX_PER_RESULT * Guards.MAX_RECORD_BYTES;
     CachedResponse[] guards =
         budget.hasDependencyCapacity(
                 grantor.getResultBytes(key, readSet.entries.size()) + guardBytes)

@@ -10,10 +10,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * R15: makes the invalidation of a hot entry cost per link instead of per dependent.
  *
- * <p>A guard is an ordinary result with an empty body and one edge, to the hot entry. Later
- * dependents refer to it in place of an edge of their own, and are servable only while it is. It is
- * granted once per link. At the holder it is an ordinary entry that is consumed along with each
- * response that it guards, so it becomes hot there too.
+ * <p>A guard is an ordinary result with an empty body and edges to the hot entry and its guards.
+ * Later dependents refer to it in place of an edge of their own, and are servable only while it is.
+ * It is granted once per link. At the holder it is an ordinary entry that is consumed along with
+ * each response that it guards, so it becomes hot there too.
  */
 final class Guards {
   static final CachedResponse[] NONE = {};
@@ -24,8 +24,10 @@ final class Guards {
 
   private static final String ENDPOINT = "$guard";
 
-  static final long RECORD_BYTES =
-      ResponseTable.RESULT_OVERHEAD_BYTES + Long.BYTES + EdgeTable.RECORD_BYTES;
+  static final long MAX_RECORD_BYTES =
+      ResponseTable.RESULT_OVERHEAD_BYTES
+          + Long.BYTES
+          + (1 + MAX_PER_RESULT) * EdgeTable.RECORD_BYTES;
 
   private static final int DEFAULT_THRESHOLD = 512;
 

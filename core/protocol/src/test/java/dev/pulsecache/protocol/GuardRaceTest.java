@@ -27,6 +27,41 @@ class GuardRaceTest {
   }
 
   @Test
+  void guardsOfGuardedEntriesStayWithinEveryBudget() {
+    int maxGuardCount = 0;
+    for (int budgetBytes = 5000; budgetBytes < 8000; budgetBytes += 10) {
+      var holder =
+          new CacheManager(clock, TestChain.SETTINGS, new MemoryLimits(1000, budgetBytes), 0);
+      holder.setGuardThreshold(2);
+      var grantor = new ScriptedLink(holder);
+      grantor.receiveLease(2000, 2000, 2000);
+      ReadSet readSet = holder.newReadSet();
+      for (long id = 0; id < 20; id += 5) {
+        long[] guardIds = {id + 1, id + 2, id + 3, id + 4};
+        for (long guardId : guardIds) {
+          grantor.link.receive(new Frame.Guard(guardId, 1));
+        }
+        readSet.add(grantor.installEntry("price" + id, id, 2, "value", guardIds));
+      }
+      // Only the prices become hot, so each new guard needs five edges.
+      for (String name : List.of("first", "second")) {
+        ReadSet prices = holder.newReadSet();
+        readSet.entries.forEach(prices::add);
+        prices.entries.removeIf(entry -> Guards.isGuard(entry.endpoint));
+        holder.save(createKey(name), Status.OK, new byte[1], prices);
+      }
+
+      if (holder.save(createKey("page"), Status.OK, new byte[1], readSet)
+          instanceof CachedResponse result) {
+        maxGuardCount = Math.max(maxGuardCount, result.guards.length);
+      }
+
+      assertThat(holder.getStats().dependencyBytes()).isLessThanOrEqualTo(budgetBytes);
+    }
+    assertThat(maxGuardCount).isEqualTo(Guards.MAX_PER_RESULT);
+  }
+
+  @Test
   void responseWhoseGuardWasRemovedIsNotInstalled() {
     callee.receiveLease(2000, 2000);
     callee.link.receive(new Frame.Guard(1, 1));

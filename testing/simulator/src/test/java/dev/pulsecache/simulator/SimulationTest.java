@@ -31,10 +31,17 @@ class SimulationTest {
     assertThat(SeedRange.runSeeds(scenario, 0, seedCount, 2).failuresBySeed).isEmpty();
   }
 
-  /** Each of these seeds has violated liveness or survival. */
+  /** Each of these seeds has violated liveness, survival or a memory budget. */
   @ParameterizedTest
   @CsvSource({
+    "FAULTS, 204407",
+    "FAULTS, 342019",
+    "FAULTS, 415594",
+    "FAULTS, 472563",
     "FAULTS, 497699",
+    "FAULTS, 627812",
+    "FAULTS, 759834",
+    "FAULTS, 901638",
     "OUTAGES, 28938",
     "OUTAGES, 51679",
     "OUTAGES, 417856",
