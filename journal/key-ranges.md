@@ -48,3 +48,19 @@ without the change:
 | Ring and slow start | 0.01 | 0.3 |
 
 The simulation has no JIT compiler, so it does not show that part of slow start's gain.
+
+## Small services
+
+At full size each of the 16 `auth` instances answers 21,000 calls a second on average, and a host can send about 25,000 packets. A share of 1.25 does not fit.
+Cells are the largest share against the mean, averaged over the sizes n.
+
+| An ordinal takes from | n = 16 | n = 3 to 24 | n = 25 to 202 | 50 shops, n = 4 to 8 | 50 shops, n = 13 to 20 | 500 shops, n = 131 to 202 | Links |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| 2 shares | 1.25 | 1.20 | 1.23 | 1.26 | 1.39 | 1.74 | 271 |
+| 4 | 1.14 | 1.10 | 1.12 | 1.19 | 1.51 | 1.85 | 406 |
+| 8 | 1.04 | 1.04 | 1.07 | 1.14 | 1.53 | 2.41 | 665 |
+| **128 / ordinal, at least 2** | 1.05 | 1.04 | 1.22 | 1.14 | 1.60 | 1.80 | 271 |
+| 256 / ordinal | 1.00 | 1.01 | 1.19 | 1.14 | 1.92 | 1.91 | 272 |
+
+Large services share the early splits, so their links do not change. Small ones overlap in more pairs, and fewer calls stay on one host. Simulated on 45 hosts at 130,000 requests/s,
+writes between hosts rose from 3.43 to 3.60 per request, and the read p99 fell from 455 to 395 ms.

@@ -39,7 +39,7 @@ Each row adds one change. These runs used the first, more pessimistic key mergin
 | Cells | Not built. Under a random load balancer a request reaches its cell by the same extra hop. |
 | Store partitions in ring order | Not built. It could remove about 14,000 of the 66,000 store links, those of `store_db`; `price_db` also reads by product. It needs tables that are partitioned by their first key part, and a migration. |
 
-## What remains
+## What remained
 
 A gateway behind a random load balancer makes 1.93 calls per request whatever it caches. The rest falls as the tail of (shop, product) pairs
 fills: with four times the budgets, seconds 240 to 300 take 3.34 calls and 8.25 frames (key share 0.05).
@@ -51,6 +51,27 @@ The remaining leases are those of about 105,000 links between services and to th
 A longer interval, or one renewal per pair of hosts, would reach 0.5.
 
 With a hashing load balancer, the final code takes 3.00 calls and 8.11 frames, 1.09 of them for leases.
+
+## A second round
+
+With [queues and hosts](collapse-simulation.md) in the simulation, key share 0.1. Each row adds to the one above; other work landed between them.
+
+| | Calls | Frames | Lease frames | Leased links | Busiest host, packets/s |
+|---|--:|--:|--:|--:|--:|
+| Before, with the new [placement](placement.md) | 3.91 | 9.26 | 0.63 | 119,000 | 25,000 |
+| [Routing by partition](routing-by-partition.md) | 3.91 | 9.10 | 0.47 | 91,000 | 23,800 |
+| [An even ring](key-ranges.md#small-services), dedicated hosts, audits paced by their call trees | 3.89 | 9.08 | 0.47 | 91,000 | 19,900 |
+| Gateways save at the third miss; smaller records | 3.90 | 9.01 | 0.44 | 84,000 | 19,800 |
+| A subset of 32 for saved reads | 3.90 | 8.97 | 0.39 | 74,000 | 19,800 |
+
+The last row's frames are 3.90 requests, 3.90 responses, 0.39 for leases, 0.22 invalidations, 0.16 probes and 0.38 answers to those two. Of its calls, gateways make 1.97, of which
+0.85 go to `auth`; 0.47 go to the store, and 1.46 pass between inner services.
+
+**The calls are first requests and real changes, not evictions:** eight times the budgets gave 3.91 against 3.94 (key share 0.03). Only time, or affinity, removes them. Wrong guess:
+audits were calculated to cost 0.1 calls, and pacing them saved 0.02.
+
+The run at 10,000 instances no longer fitted 29 GiB. A heap histogram showed a cost of the product: every instance held, and polled each second, 13,000 pending meters
+for the 300 store callees that it might never call. They now appear with the first call. That run still needs a key share of 0.03 and `-Xmn2g`.
 
 ## Faults
 

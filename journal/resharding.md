@@ -16,7 +16,7 @@ shard gives no evidence, and the operator declares it.
 
 | Question | Options | Choice |
 |---|---|---|
-| Partition of a key | (a) One of 16,384 positions on the routing ring, so that an instance's shops are on few shards. Estimated to save 0.15 lease frames per request, but nearly every row of a released store would move. (b) `hash mod n` for the initial `n`, subdivided by the top 14 bits | (b): a released store already has the initial map, and only the necessary rows move. **(a) is not built** |
+| Partition of a key | (a) One of 16,384 positions on the routing ring, so that an instance's shops are on few shards. Estimated to save 0.15 lease frames per request, but nearly every row of a released store would move. (b) `hash mod n` for the initial `n`, subdivided by the top 14 bits | (b): a released store already has the initial map, and only the necessary rows move. (a) is not built; [the ring follows the store](routing-by-partition.md) instead |
 | Where the initial `n` is kept | In the log: needs a migration of `identity`, a state without a map, and clients that start from a guess. In the cluster file: one more line, which `identity` already guards | The file |
 | Order of moves | One global epoch, which two commands could fork; or a version per partition | Per partition. Maps merge in any order, and there is no coordinator |
 | How a shard logs it | New commands, or rows with reserved keys | Rows: compare-and-set, deduplication, snapshots and backups needed no change |

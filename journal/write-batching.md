@@ -27,3 +27,21 @@ On 45 real machines at 80,000 requests/s, 6.6 frames per request took 4.7 writes
 that rate, and this one 20 to 30 ms on other machines, so batching probably costs some median latency. [Admission](overload.md#each-rule-alone) has its effect under faults.
 
 Only callers batch. Responses to misses, and invalidations, still leave at once.
+
+## The remaining candidates
+
+Counted on every write between hosts in the simulation (`f3902b8`), at 80,000 requests/s on 45 hosts and 400,000 on 400. A write needs a pure TCP acknowledgement if nothing
+returns within 40 ms. That is a lower bound: 45 real hosts sent about 640,000 packets/s for 500,000 writes, HTTP and Raft included.
+
+| Per 100 writes | 45 hosts | 400 hosts |
+|---|--:|--:|
+| Packets, acknowledgements included | 107 | 131 |
+| With one connection per pair of hosts, and writes 2 ms apart | 64 | 108 |
+| Writes that nobody waits for: leases, clock samples and releases | 2.2 | 5.7 |
+| Those that data follows within 50 ms | 1.5 | 1.0 |
+
+| Option | Outcome |
+|---|---|
+| Hold frames that nobody waits for | Not built: 1% of the packets, for up to 50 ms of lease at each level. |
+| One connection per pair of hosts | Not built. At 100 µs a packet it saves 43 or 23 µs per write. But processes cannot share a socket, and a relay at each end adds two local hops, which [cost](../docs/performance.md#links-and-tls) 21 to 99 µs unbatched. A relay's failure would also close every link of its host. |
+| Batch responses too, 3 ms apart | Not kept. Writes between hosts fell from 4.40 to 4.27 per request, with no less CPU time in the processes. At 130,000/s it served 1.5% more. It holds bodies outside flow control, and its delay counts as transit time in admission. |
