@@ -84,7 +84,7 @@ The read side's candidates were then switched one at a time in one process on su
 | Predicted keys, no wait for the save, and no stack walk | | 14,657 (13,983 to 15,050) | Only a bound: it loses `Cache-Status` and `@PostAuthorize`. |
 
 **Predicted keys** remembered the keys that a join had needed for the same parameters, took those grants in one batch with the driving row's, and
-compared them with the real keys inside the application's statement. That reaches the floor of four round trips to PostgreSQL. The wrong guess was that
+compared them with the real keys inside the application's statement. That reaches the floor of round trips to PostgreSQL. The wrong guess was that
 round trips are the cost: PostgreSQL took 261 µs per miss either way, since the key query still ran. Not running it at all, which is unsafe, had gained 18% on
 three cores. The price was an unsaved miss after each change of a foreign key, and a retry whenever the embedded query failed.
 
@@ -105,6 +105,29 @@ request's samples in the service; its one timed comparison was 9% *slower*, with
 A forwarded request no longer waits for the event loop to find its context.
 
 Not built: depending on all rows of a joined table that is rarely written. It would gain at most that 18% of a miss, and one write would then empty the cache.
+
+## Second result
+
+[performance.md](../docs/performance.md#spring-boot) has the table. Its machine served about half as many uncached requests as the one above, and gave lower ratios: 0.48
+against 0.57 for writes, and 0.90 against 0.95 at 85% reads, although hits had risen from 75 to 81%. So the gain over the first machine's 0.47 to 0.60 compares
+different machines; the two versions were not alternated.
+
+With a share *r* of reads and one distribution for reads and writes, a key's last access was a read with probability *r*, so no cache has a higher hit rate. In units of
+an uncached read, a hit costs 0.145 and an uncached write 1.8.
+
+| Computed ratio | 50% reads | 70% | 85% |
+|---|--:|--:|--:|
+| Misses and writes cost nothing extra | 1.18 | 1.51 | 2.23 |
+| Misses cost nothing extra; writes cost what they do | 0.65 | 0.88 | 1.41 |
+| Measured | 0.55 | 0.59 | 0.90 |
+
+So the write alone excludes the target at 50%, and at 85% it leaves a miss about 1.5 times its uncached cost. A tracked miss costs 2.4 times as much CPU time (933 against
+393 µs on the faster machine), and its profile has no hot spot. Of the service's samples on three cores, the starter has 15%, the event loop and its wake-ups 8%, the tracker 7%,
+the protocol and runtime 4%, and the timers of timed waits about 4% more than without the cache. None of this project's methods has over 3%. Of a hit, the stack walk is 7%
+and the key about 9%. An unannotated request pays 3.5% for the agent's hooks and the filters, and 3.4% for the JDBC proxies, which must see every commit.
+
+The first attempt at this table ended with a 500 for one of the first 16 writes. By its time, and since the cached service logged no error, it came from the deployment
+*without* the starter, whose log the script did not print. It did not recur in 26 cold starts; the script now prints that log.
 
 ## Overload filled the heap
 

@@ -74,6 +74,7 @@ readers used wrong keys.
 ## What is left
 
 The query for a join's keys could run inside the application's statement, and count if those grants were held beforehand.
+[That gained nothing](spring-cost.md#the-bottleneck-on-eight-cores).
 
 ## The triggers
 
