@@ -92,6 +92,7 @@ new rule.
 A record was five objects: the handle, the key, a `ConcurrentHashMap` node and two arrays. The handle is now its own key and hash node, and an origin's, which needs nothing for content or
 hits, has 56 bytes instead of 88. For a key, two entries and a result, the measured heap fell from 1,003 to 838 bytes and the counted bytes from 1,102 to 846. So a third of the gain is from
 no longer counting every record as the largest kind. The index is sized by the budget, and never stops the loop to rehash. It has a secret seed in place of the library's tree bins.
+A hit's time did not change beyond the noise of a loaded machine: 294 to 423 ns before and 345 to 445 after with 1,000 keys, and 1,722 to 1,891 and 1,581 to 1,763 with 100,000.
 
 Fully flat arrays would gain the remaining 4% of calls. They were not built: a hit would have to copy a record that may be reused meanwhile, and allocate its handle.
 Sharing one record between an entry and the result that passes it on falls under the same bound.
