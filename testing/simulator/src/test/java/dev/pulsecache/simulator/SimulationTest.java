@@ -36,6 +36,7 @@ class SimulationTest {
   @CsvSource({
     "FAULTS, 204407",
     "FAULTS, 342019",
+    "FAULTS, 385430",
     "FAULTS, 415594",
     "FAULTS, 472563",
     "FAULTS, 497699",
