@@ -35,3 +35,10 @@ All figures are single runs on shared virtual machines.
 
 One count was not reset after each interval, from `7763e3e` to `45bd27e`. After the first overload, which is every cold start, each delay therefore counted eightfold. It was found by reading, after three
 runs on 45 machines. The third row and the later ones were measured with it.
+
+## What remains
+
+- With that count reset, one 8-core machine at twice its capacity delivers about 27,000 requests/s, but at a read p99 of 1 to 1.4 s (target 100 ms). Requests probably wait before the gateway reads them, which
+  admission does not measure. The defect had hidden this by refusing too much.
+- A cold JVM needs a rule of its own. Without one, the promise check's cold starts fail; with a floor of 256 on the limit while the compiler is busy, they pass. The floor costs latency: at ten times the
+  capacity, pages take 2 to 5 s for the first 10 s of a process.

@@ -21,31 +21,61 @@ Each row adds to the one above, and ran on other machines. The first two runs we
 waited for a core 2.4 times as long as it ran, and the compiler used as much CPU time as the loop. `Placement` reserves nothing for a follower that becomes a leader. On such hosts a failover costs
 more than a slow leader, so a leader now stays while its leases do not lapse. A leader's crash at this rate was not run, and probably still costs about as much as the third row.
 
-## What remains
+## Where the extra CPU time went
 
-No election and almost no suspension occur now, and for 4 s few requests fail. But each request that needs the slow shard takes up to 3 s. At the same rate of calls:
+At `ad580aa` no election and almost no suspension occurred, yet Java's CPU use rose from 54 to 71 cores during the fault, the hosts saturated, and clients opened up to 28,000 connections a second.
+Sampling `/proc` by thread name, once a second on every host, settled it:
 
-- Java's CPU use rises from 54 to 71 cores, and the hosts saturate.
-- Clients open 3,000 to 28,000 connections a second, because each waiting request occupies one.
-- Gateways' limits rise from 110 to 500, since the slow host is ignored, and 20,000 to 60,000 requests still wait.
-
-Which threads take the extra 17 cores is **not measured**. Candidates are the new connections, the collector, and the loops over every outstanding call in each tick of `Connection` and `DeadlineList`.
-
-**Wrong guess: deoptimization.** A fault takes branches that compiled code has never seen, in 300 JVMs at once. These runs used the machines of the three runs above, and were stopped after the
-fault, unchecked. Cells are refusals from second 160 to 175.
-
-| JVM options | Before | With them |
+| Threads | Cores before the fault | During it |
 |---|--:|--:|
-| `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0` | 130,000, 82,000 | 65,000, 83,000 |
-| Also compiler threads at nice 15 | 74,000 | 139,000 |
+| Event loops | 41 | 41 |
+| Compiler | 3 | 14 |
+| Collector | 5 | 11 |
+| Handler workers | 0 | 3.4 |
 
-CPU use still rose to about 70 cores, and was 5% higher without a fault. Neither was kept then; the first returned for [cold starts](hot-item-fan-out.md#the-first-write-of-a-process).
+A fault takes branches that compiled code has never seen, in 300 JVMs at once. We had guessed that, tried `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0` (65,000 and 83,000 refusals against 130,000 and
+82,000) and compiler threads at nice 15 (139,000 against 74,000), and discarded both on those counts. They are now defaults, at about 5% of the steady CPU time. Their own gain in the brownout
+was never isolated; it is measured for [cold starts](hot-item-fan-out.md#the-first-write-of-a-process).
 
-With a 4 s loss of the majority, leases lapse just as the shard returns, and 127,000 requests wait at once. Refusing sooner would spare the hosts those connections. In the simulation, 0.5 s
-instead of 2 s refused no more requests, but it has no cost for connections; it was not tried on real machines.
+## The slow host meets its limit
 
-## Regressions
+The changes to [admission](admission-signals.md), the JVM options, and ticks that no longer visit every outstanding call landed together. The same code as in the last row above had failed
+only 1.7% on faster machines, so the machines explain part of the gain.
 
-- On one machine at twice the capacity, read p50 is 2 to 4 s where `1cdd00b` has 0.1 s, and the generator falls behind. The standing-delay threshold of 10 ms, chosen for the tunnelled
-  network, is the first suspect, and the generator's new connections the second.
-- A cold start at 9,000 requests/s on six cores refused 21,000 and 28,000 requests; `e747cd8`, which admitted 1,024 per gateway regardless, failed 390 in one run.
+| `7264f98`, three runs (the first a few commits earlier) | Failed requests |
+|---|--:|
+| Slow host | 1,256, 4,082, 1,429 |
+| No majority for 4 s | 190,019, 192,992, 153,186 |
+
+**One placement was far worse.** When `bundles`, `stock`, `store_db` and the leader shared the slow host, half of all requests failed, twice. Each hop of that chain delayed the leases again, and every
+holder above it, so nearly the whole cluster, saw its lease lapse. A late service link is now suspended early, as a late store link is, and resumed with hysteresis. In the simulation of that placement, read p50 during the fault fell
+from 379 and 618 ms to 145 and 183 ms, with no refusal and 0.2% timeouts. It was **not repeated on real machines**: `Placement` had changed, and put no chain on that host. The two bad runs also had the
+counter that was not reset.
+
+With a 4 s loss of the majority, leases lapse just as the shard returns, and 127,000 requests wait at once. In the simulation, refusing after 0.5 s instead of 2 s refused no more requests, but it has no cost
+for connections; that was not tried on real machines.
+
+## Full size
+
+`8c433d3` held 400,000 requests/s on 400 machines for 235 s, through the [faults of the run](../docs/performance.md#full-size). `e747cd8` had collapsed at 330,000. The simulation had predicted
+3.48 to 3.90 calls, 8.4 to 9.0 frames and 295,000 links; the run had 3.66, 8.64 and 296,444. It had predicted 80,000 failures for the slow leader's host, where the run had 188.
+
+Read p99 is twice its target. At second 290, summed over the server hosts:
+
+| Use | Cores |
+|---|--:|
+| Busy, of 1,600 | 957 |
+| Event loops, running | 360 |
+| Event loops, runnable without a core | 433 |
+| Tunnel processes | 219 |
+| Taken by the hypervisor | 43 |
+| Compiler, collector | 14, 10 |
+
+- No request waited for admission, and the loops' own queue delay was 0.2 ms at the 90th percentile of processes. The time is spent between processes.
+- Each hop wakes a tunnel on both hosts and one of seven event loops that share four cores. A TCP round trip from an idle host to a server took a median of 4 ms under load, against 2 ms before.
+- Read p50 was 18 ms at 116,000 requests/s and 50 ms at 400,000, while the handler runs per request halved. The generators were as busy as the servers, and their share of that rise was **not measured**.
+- From second 290 to 300, 3,195 requests were refused with no injected fault, while five links were late. The cause was not traced.
+
+Pulse Cache itself needs 410 cores, but the kernel and the tunnels need 555 more for 13 packets per request. On this network, 800 cores would therefore need fewer packets, not faster handlers.
+
+Cold JVMs refused 48% of 2,700 requests/s in the first 5 s: a cold page makes 89 calls, and 75,000 links opened meanwhile.
