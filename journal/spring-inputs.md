@@ -102,6 +102,7 @@ Three cases had only been documented. Each got a test before any change.
 Looking for siblings of the first case found two real ones. A tenant in an attribute of a span or an observation was in no key; such a read
 now prevents the save. And a Tomcat valve runs before the request's listeners, so its thread-local, if it had no encoding, was taken
 for a buffer, and one tenant's result was cached under a key without the tenant. The request's state now starts in a first valve.
+Other servers have no such valve, so there no thread-local is taken for a buffer. That is unit-tested; no such server was run.
 That test started a pool before the agent attached, whose tasks then never counted as finished. The agent now precedes ordinary beans.
 
 A timer counts if it became due before the run ended, whether or not it ran. Observing it would need a registration per timer, and

@@ -194,9 +194,12 @@ final class ThreadState {
     return usedThreadLocals.add(variable);
   }
 
-  /** Returns false if the value of {@code variable} is left over from an earlier request. */
+  /**
+   * Returns false if the value of {@code variable} is left over from an earlier request. Only a
+   * state that the {@link RequestValve} started has observed the whole request.
+   */
   boolean mayHaveUsed(ThreadLocal<?> variable) {
-    return !isRequest || usedThreadLocals.contains(variable);
+    return !isInValve || usedThreadLocals.contains(variable);
   }
 
   /** Returns whether a new thread would inherit {@code value}. */
