@@ -34,3 +34,15 @@ Commit `5fae9a3` is the first on which the main job runs. Later versions are mea
 - `off` carried 3,600 requests per second without errors, at 75 handler runs and 5,500 µs each. Near 4,000 it alternated
   between working and shedding 70% of its load. Shedding deep in the graph wastes the work already done for a request:
   those periods cost up to 340 handler runs per success.
+
+## A later commit against this baseline
+
+`bin/pulse bench benchmarks/workloads/pullwick-peak.yaml --rate-factor 4 --duration 200 --warmup 160`: 16,032 requests/s without errors or
+violations. Ranges of three alternating runs. The baseline fails goodput's write limit at this rate.
+
+| Commit | CPU per request | Read p50 | Read p99 | Write p50 | Write p99 | Calls saved |
+|---|--:|--:|--:|--:|--:|--:|
+| `5fae9a3` (baseline) | 700 to 786 µs | 0.80 to 0.88 ms | 9.8 to 12.2 ms | 2.5 to 2.9 ms | 53 to 72 ms | 96.8% |
+| `bf8f55f` | 599 to 627 µs | 0.58 to 0.61 ms | 6.7 to 11.8 ms | 3.5 to 3.6 ms | 14 to 24 ms | 97.3% |
+
+A goodput search on `eae16b6` passed 8 s probes at up to 35,900 requests/s. It was stopped before its 30 s confirmation and its check.
