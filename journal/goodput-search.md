@@ -56,6 +56,16 @@ and failed at 61,000 by second 420; capacity was still rising after the staircas
 takes more than 4 s to become timeouts, and its first 30 s probe, at 146,000, had a read p50 of 5 s. **So six searches do not fit in an hour yet.** A short probe of that
 phase should fail on a growing queue too.
 
+## Three more changes: still not within 10%
+
+A short probe now fails if its median is 250 ms above an earlier pass, and a 30 s probe that misses a latency limit by under 30% is repeated (`d05878d`). One search of `social-feed`
+then reported 15,135 requests/s, after two failures at 15,900. A minute later, a probe for the error limit met every limit at 19,678. So the error limit now comes first, and the
+goodput is the highest of all 30 s probes within the limits (`0aee8fc`).
+
+Two searches in that order, in a row on one 8-core virtual machine, took 476 and 440 s and gave 17,483 and 23,589. Their error limits were 18,430 and 27,039. Each goodput had a clear failure
+5% above it, and they used 4.5 and 4.7 cores. So the searches stopped at the same utilization, but a request cost 257 µs in one and 199 µs in the other. On two other such machines, the cost of
+one fixed step varied by up to 30% between runs of one build. Whether the host or the JIT causes that is unknown. The search was not repeated on a dedicated host.
+
 ## Naming the limit
 
 A process's CPU time cannot show saturation once it has several threads, nor while it waits for a core. The search reads each thread's running and
