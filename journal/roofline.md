@@ -66,3 +66,12 @@ the gateways, 22 ms at the store) were the next cause of the tail.
 44,900 requests/s, 14.7 times `off`'s figure, though with 2.3% refused. The gap is that `off` is held only to the error limit, while
 `strict` stops at the 25 ms read p99 with a third of the cores idle. Young collections of 10 to 40 ms on a chain of seven processes
 are the likeliest cause. Moving response bodies off the heap is the next experiment; it was not tried.
+
+## Where it stands
+
+With [core sharing](core-sharing.md), a request costs 311 µs at 52,000 requests/s and 260 to 266 µs at 72,000: 1.5 and 1.3 times the floor. Before it, at 50,000 and 375 µs, inner loops took 192 µs, gateways' main loops 54,
+HTTP loops 45, the store 44, collectors 15 and compilers 9. In a profile of a smaller cluster, the kernel had 32%, this project's classes 14%, Netty 11% and the JDK's library 10%, with no Java method above 1.2%.
+
+We suspected particular writes of setting the p99 at the failing step. The timeline does not support that. In three runs at 52,000 and 60,000, the five worst seconds of each had 1.79 to 1.88 handler runs per request, and
+the three best 1.83 to 1.86. Their longest pauses did differ: 15 to 42 ms against 9 to 16. The worst were all at the higher rate. Removing pauses alone did not shorten the tail near saturation, and scheduling did, so both count.
+Shenandoah with its later fixes has not been run together with core sharing on 24 cores; that is the next experiment.
