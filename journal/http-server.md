@@ -94,3 +94,9 @@ One run each; the gateway and the clients shared two cores. The other client sen
 | 8,000 × 8 at once | 3 s of overload | 635 MiB, 5 in 4 s of overload |
 
 Socket buffers on loopback can hold all 64 responses. The gateway then cannot know that nobody reads, and computes them all: 3 s of overload.
+
+## A gateway that stayed on one core
+
+On eight cores, a gateway served 332,000 hits/s after a long warm-up, but only 66,000 when the load returned after a pause. The policy moved the connections to a second loop. At its next decision the main loop was idle,
+and the second loop's latest measurement still predated the move, so it moved them back, indefinitely. It now skips one decision after each change. On three cores of a shared machine, three such rounds of 3 s
+gave 47,000 to 53,000 hits/s on 1.06 cores before, and 88,000 to 105,000 on 2.2 to 2.4 cores after, the ramp included.

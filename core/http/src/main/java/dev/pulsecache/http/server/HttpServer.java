@@ -57,8 +57,9 @@ public final class HttpServer implements AutoCloseable {
   /** How many of {@link #additionalGroups} are in use. Written on the main loop. */
   private volatile int additionalLoopCount;
 
-  /** Confined to the main loop. */
+  // Confined to the main loop.
   private int nextConnectionNumber;
+  private boolean hasLoopCountChanged;
 
   /**
    * Binds {@code address}. Blocks, so it must not be called on {@code loop}.
@@ -238,6 +239,11 @@ public final class HttpServer implements AutoCloseable {
 
   private void handleTimer() {
     dateHeader = formatDateHeader();
+    if (hasLoopCountChanged) {
+      // The other loops' latest measurements began before the change, and could reverse it.
+      hasLoopCountChanged = false;
+      return;
+    }
     double totalUtilization = 0;
     for (int index = 0; index < additionalLoopCount; index++) {
       totalUtilization += additionalGroups.get(index).getUtilization();
@@ -251,6 +257,7 @@ public final class HttpServer implements AutoCloseable {
             new ConnectionGroup(
                 EpollLoop.createCoordinated("pulse-http-" + additionalGroups.size()), () -> {}));
       }
+      hasLoopCountChanged = loopCount != additionalLoopCount;
       additionalLoopCount = loopCount;
     }
   }

@@ -54,6 +54,20 @@ class HttpServerTest {
   }
 
   @Test
+  void measuresWholeIntervalOnNewLoopsBeforeNextDecision() throws Exception {
+    var decisionTimesNs = new LinkedBlockingQueue<Long>();
+    server.setLoopPolicy(
+        (_, _, _) -> {
+          decisionTimesNs.add(System.nanoTime());
+          return 1;
+        });
+
+    long changeNs = decisionTimesNs.take();
+    assertThat(decisionTimesNs.take() - changeNs)
+        .isGreaterThanOrEqualTo(2 * ConnectionGroup.TIMER_INTERVAL_MS * 1_000_000);
+  }
+
+  @Test
   void keepsConnectionsWorkingWhileTheyMoveBetweenLoops() throws Exception {
     var intervalCount = new AtomicInteger();
     server.setLoopPolicy((_, _, _) -> intervalCount.incrementAndGet() % 3);
