@@ -151,3 +151,44 @@ The last two had the lease change of `67d5322` applied. All ran on 6 cores. None
 - A pause of 5.5 s timed out a write that had started just before it, in a phase that allows no error. The fault after such a phase now begins 1 s later.
 - Wrong guess: that a leader's long pause delayed reads for 3.5 s. Those were all at a gateway that was recovering from the previous fault; the other
   took 0.6 s.
+
+## Fourth round: migration in two rounds, groups and initial values
+
+The check gained crashes of a drain's source and destination, frequent pauses, a shard without its disks, routing by partition, large scans,
+rows that are created while their initial value is computed, and a PostgreSQL writer that crashes together with the leader. The review was model-made.
+
+| Commit | Check | Requests | Result |
+|---|---|--:|---|
+| `e747cd8` upgraded to `24496a2` | Java API | 5,386,394 | **Failed**: finding 9 |
+| `7adaadd` | Java API | 3,886,723 | Passed |
+| `e747cd8` upgraded to `7adaadd` | Java API | 6,414,200 | Passed |
+| `ed0260c` | Java API | 4,962,296 | Passed, with finding 11 |
+| `0ba1696` | `PostgresTracker`, frequent commits | 220,144 | Passed |
+| `26572b3` | Sidecar | 135,766 | Passed |
+| `8c433d3` | Spring, `PostgresTracker`, sidecar | 452,614 | Passed |
+| `8c433d3` | `PostgresTracker`, frequent commits | 219,374 | **Failed**: finding 10 |
+| `0b6aae3` | Spring | 156,037 | Passed |
+
+The Java API ran on a virtual machine with 8 cores, and the others at 0.4 of the load on 3 shared cores. No run showed a stale read, a lost or
+doubled write, an applied refusal or an audit alarm.
+
+| # | Finding | Outcome |
+|--:|---|---|
+| 9 | A replica that resumed after more than 5 s logged a stalled event loop, and once abandoned a function. Both timeouts counted the pause. | Fixed by `a407b0a` |
+| 10 | 22 requests failed in the 8 s after the warm-up, by pool timeouts and refused commits. The cores were still saturated: hits took 20 to 30 ms, and writes had only reached 150 of 270 a second. `--load-factor` does not scale those writes. | **Open**; not repeated |
+| 11 | After a gateway's pause of 12 s, 7,627 requests got no response. The three other runs lost none. Steps that start a JVM took 1.3 to 2.3 times as long in this run, and the client's 20 s timeout fired up to 5.7 s late, so TLS handshakes on saturated cores are the suspect. | **Open**; a run that passes keeps no logs |
+| 12 | A cold cluster now refuses 0 and 107 requests in its warm-up, but serves 55,000 and 38,000 where `e747cd8` serves 95,000. Reads then take up to 0.8 and 1.3 s instead of 0.04 s. | **Open**; not alternated |
+
+Reading found four faults, none of safety. Ejected instances did not count towards R21's limit of one eighth (`1a974f6`). A limited endpoint's earlier
+requests blocked the admission queue, and the cost of an endpoint without successes grew without bound (`eac4428`). A core table that could not be mapped prevented the start (`3b1ec6a`).
+
+| Changed test | Verdict |
+|---|---|
+| The congested endpoint of `AdmissionControllerTest` | The old model completed under 25% of the offered rate, and the test demanded over 33%, so only an unbounded queue passed. The new one also passes with the old mix of congestion sources. |
+| `SurvivalCheck` sends no write in two kinds of outage | Looser, for losses that R17 and R21 permit. With the writes, 36,000 seeds pass too. |
+| `MemoryCapTest` lost its bursts of 100 and 1,000 clients | Restored; both pass. |
+| `DifferentialTest` analyzes its tables | It changes query plans, and no assertion. |
+| The check's pauses grew by 2 s | Necessary for them to outlast the longer lease. |
+
+A write whose first attempt is unanswered still gets 504 if its retry returns a recorded failure. A recorded timeout of a function and the unrecorded
+refusal of a disabled one have the same status, so 503 would be unsafe without a new field in the reply.
