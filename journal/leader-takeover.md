@@ -53,13 +53,14 @@ scheduling group, so it does nothing for other containers.
 
 ## At 16,000 requests/s
 
-On 32 cores, `bbd5570` halved the slowest write after the crash, and left read p99 unchanged. After the pause, read p99 was 573 to 967 ms, where `b34532f` had 84 to 206. Within one second, p99 and the maximum
+On 32 cores, `bbd5570` met 14 of 16 objectives in each of three runs. It halved the slowest write after the crash, and left read p99 at 69 to 138 ms. After the pause, read p99 was 573 to 967 ms, where `b34532f` had 84 to 206. Within one second, p99 and the maximum
 were nearly equal, as if all reads had passed one queue. The suspect is the gateways' admission queue, because stalls still lowered the limit in that commit. This is not confirmed: the simulation gave 116 ms for it.
 After `8d42e6f`, the two runs with one gateway had 103 and 107 ms, and the limit stayed above the slots in use throughout the pause.
+On 32 cores, `0b6aae3` then met [every objective](../docs/performance.md#failures-at-peak). It also has the trap limits and core sharing, and these were not measured apart.
 
 **Wrong guess: blocked requests take the last slot before a timely answer can raise the limit.** Raising it from 80% of the slots on changed nothing in those two runs.
 
-With the default lease, the one run failed 90,000 requests during the rolling restart, and was slow from 3 s before it. The generator was up to 3.7 s behind, and the virtual machine waited 650 s for its host's cores, against 3 to 6 s in undisturbed runs.
+With the default lease, the one run of `bbd5570` failed 90,000 requests during the rolling restart, and was slow from 3 s before it. The generator was up to 3.7 s behind, and the virtual machine waited 650 s for its host's cores, against 3 to 6 s in undisturbed runs.
 
 `pulse compare-faults` did not finish: its goodput search exhausted 32 GiB with 102 processes. A partial run of mode `off` at 500 requests/s failed 1.9% of the requests in the 10 s of a gateway's pause, and `strict`
 at 4,000 requests/s 2.2%. Both are the requests sent before the health check failed, so they depend on its phase.
