@@ -5,9 +5,14 @@ import static dev.pulsecache.store.StoreCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.pulsecache.store.StoreCluster;
+import dev.pulsecache.store.client.BlockValue;
+import dev.pulsecache.store.client.ExternalKeys;
+import dev.pulsecache.store.client.StoreClient;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Executors;
@@ -160,8 +165,7 @@ final class PostgresFaultTest extends TrackerTestBase {
             executeSql(connection, UPDATE);
             CommitBarrier barrier =
                 tracker.prepareCommit(cluster.getInstance(WRITER), connection).orElseThrow();
-            if (count >= 32
-                && listBlocks().stream().allMatch(block -> block.transactionId() == Block.SHARED)) {
+            if (count >= 20 && hasOnlySharedKeyBlocks()) {
               return true;
             }
             connection.rollback();
@@ -173,6 +177,23 @@ final class PostgresFaultTest extends TrackerTestBase {
     connection.commit();
     assertThat(readPrice(1)).isEqualTo("5");
     assertThat(cacheQuery(createPriceQuery(1))).isEqualTo("5");
+  }
+
+  /** An open group also has the id {@link Block#SHARED}, but its row lists no keys. */
+  private boolean hasOnlySharedKeyBlocks() throws SQLException {
+    var store =
+        StoreClient.fromNode(cluster.getInstance(WRITER))
+            .createDetachedStore(StoreCluster.TIMEOUT.toNanos());
+    var blocks = listBlocks();
+    for (Block block : blocks) {
+      var row = store.get(ExternalKeys.BLOCKS.getKey(block.sourceId(), block.blockId()));
+      if (block.transactionId() != Block.SHARED
+          || row.isEmpty()
+          || Arrays.equals(row.get(), BlockValue.OPEN_GROUP.encode())) {
+        return false;
+      }
+    }
+    return !blocks.isEmpty();
   }
 
   @Test
