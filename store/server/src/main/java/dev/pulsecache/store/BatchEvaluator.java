@@ -62,10 +62,14 @@ final class BatchEvaluator {
     if (reply != null) {
       return reply;
     }
+    Map<RowKey, KeyValue> writeRows = new HashMap<>();
     try {
-      reply = applyOperations(request.operations());
-    } catch (Exception | AssertionError | LinkageError | StackOverflowError e) {
-      reply = FunctionFailures.describeFailure(e);
+      reply = applyOperations(request.operations(), writeRows);
+    } catch (Throwable e) {
+      return recordReply(request.id(), FunctionFailures.describeFailure(e));
+    }
+    if (reply.status() == Status.OK) {
+      batchRows.putAll(writeRows);
     }
     return recordReply(request.id(), reply);
   }
@@ -81,8 +85,8 @@ final class BatchEvaluator {
     batchRows.put(new RowKey(row.key()), row);
   }
 
-  private WriteReply applyOperations(List<WriteOperation> operations) {
-    Map<RowKey, KeyValue> writeRows = new HashMap<>();
+  private WriteReply applyOperations(
+      List<WriteOperation> operations, Map<RowKey, KeyValue> writeRows) {
     long writeBytes = 0;
     byte[] result = NO_BYTES;
     for (WriteOperation operation : operations) {
@@ -130,7 +134,6 @@ final class BatchEvaluator {
       writeBytes += row.getEncodedBytes();
       StoreLimits.checkSize("written length in bytes", writeBytes, StoreLimits.MAX_WRITE_BYTES);
     }
-    batchRows.putAll(writeRows);
     evaluatedBytes += writeBytes;
     return new WriteReply(Status.OK, result);
   }

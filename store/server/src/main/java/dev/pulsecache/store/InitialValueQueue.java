@@ -150,7 +150,7 @@ final class InitialValueQueue {
         byte[] value = function.computeValue(key);
         StoreLimits.checkSize("value length in bytes", value.length, StoreLimits.MAX_VALUE_BYTES);
         return new WriteReply(Status.OK, value);
-      } catch (Exception | AssertionError | LinkageError | StackOverflowError e) {
+      } catch (Throwable e) {
         return FunctionFailures.describeFailure(e);
       }
     }

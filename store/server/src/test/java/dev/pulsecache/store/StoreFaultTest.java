@@ -163,16 +163,19 @@ final class StoreFaultTest {
   @Test
   void errorInTheWritePathStopsTheReplica() {
     cluster = TestApplication.startCluster(directory, 1, Map.of());
-    StoreNode leader = cluster.getReplica(cluster.awaitLeaderId(0));
+    String leaderId = cluster.awaitLeaderId(0);
+    StoreNode leader = cluster.getReplica(leaderId);
+    cluster
+        .getLoop(leaderId)
+        .runUnlessStopped(
+            () ->
+                requireNonNull(leader.getLeaderTerm())
+                    .setRowListener(
+                        _ -> {
+                          throw new OutOfMemoryError("injected");
+                        }));
 
-    var _ =
-        cluster.evaluateAsync(
-            WRITER,
-            TIMEOUT,
-            context ->
-                context
-                    .getStore()
-                    .update(COUNTERS.getKey("key"), TestApplication.EXHAUST_HEAP, 0L));
+    var _ = cluster.invoke(WRITER, INCREMENT, "key", TIMEOUT);
 
     assertThat(leader.getTermination())
         .failsWithin(TIMEOUT)
