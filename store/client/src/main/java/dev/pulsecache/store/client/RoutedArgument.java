@@ -13,7 +13,7 @@ public record RoutedArgument(CallExtent extent, int rangeVersion, byte[] argumen
   /** No key or message starts with this byte. */
   private static final byte MARKER = 2;
 
-  private static final int HEADER_BYTES = 1 + Long.BYTES + Integer.BYTES;
+  static final int HEADER_BYTES = 1 + Long.BYTES + Integer.BYTES;
 
   /** An argument of wire version 2 has no header, and gets {@code defaultExtent}. */
   public static RoutedArgument decode(byte[] bytes, CallExtent defaultExtent) {

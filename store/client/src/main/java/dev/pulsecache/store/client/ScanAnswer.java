@@ -10,6 +10,9 @@ import java.util.List;
  *     range
  */
 public record ScanAnswer(List<KeyValue> rows, boolean isTruncated) {
+  /** The encoded length apart from the rows. */
+  public static final int OVERHEAD_BYTES = new ScanAnswer(List.of(), false).encode().length;
+
   public static ScanAnswer decode(byte[] message) {
     return FieldCodec.decodeMessage(
         message,

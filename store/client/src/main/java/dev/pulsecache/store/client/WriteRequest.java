@@ -58,7 +58,7 @@ public record WriteRequest(
             });
     StoreLimits.checkSize(
         "write length in bytes",
-        (long) message.length + WriteId.ENCODED_BYTES,
+        (long) RoutedArgument.HEADER_BYTES + message.length + WriteId.ENCODED_BYTES,
         StoreLimits.MAX_WRITE_BYTES);
     return message;
   }
