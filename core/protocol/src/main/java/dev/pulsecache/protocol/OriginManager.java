@@ -4,6 +4,7 @@ import static dev.pulsecache.protocol.CallRecord.NO_BYTES;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
@@ -133,22 +134,27 @@ public final class OriginManager extends Manager {
     runStep(
         () -> {
           if (canServeReads()) {
-            registry.runWhenRegistered(link, () -> runAfterProposals(barriers.get(), answer));
+            registry.runWhenRegistered(
+                link, () -> runAfterProposals(barriers.get(), source, answer));
           } else {
             link.respond(request, NOT_LEADER);
           }
         });
   }
 
-  private static void runAfterProposals(List<WriteBarrier> barriers, Runnable action) {
-    Runnable answer = action;
+  private void runAfterProposals(List<WriteBarrier> barriers, OriginRead source, Runnable answer) {
+    List<WriteBarrier> proposed = new ArrayList<>(0);
     for (WriteBarrier barrier : barriers) {
       if (barrier.state == WriteBarrier.State.PROPOSED) {
-        Runnable next = answer;
-        answer = () -> barrier.runWhenReleased(next);
+        proposed.add(barrier);
       }
     }
-    answer.run();
+    if (proposed.isEmpty()) {
+      answer.run();
+    } else {
+      WriteBarrier.runWhenReleased(
+          proposed.iterator(), () -> source.scheduleAnswer(() -> runStep(answer)));
+    }
   }
 
   private Outcome evaluate(RequestKind kind, OriginRead source, Supplier<CallKey> resultKey) {
@@ -305,11 +311,11 @@ public final class OriginManager extends Manager {
       byte[] key = keys.get(index);
       reclaimedGrants.attachGrants(key);
       resolveFor(barrier, key, new CallKey(KEY, key), nextValues.apply(index));
-      for (KeyRange range : scannedRanges.findRanges(key)) {
-        resolveFor(barrier, key, range.toResultKey(), null);
-      }
       hotKeys.recordBarrier(key, grantor.lastTickNs);
     }
+    scannedRanges
+        .findRanges(keys)
+        .forEach(match -> resolveFor(barrier, match.key(), match.range().toResultKey(), null));
     registry.runWhenPredecessorLapsed(barrier::satisfyPrecondition);
   }
 

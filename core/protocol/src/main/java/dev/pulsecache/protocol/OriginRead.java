@@ -17,4 +17,12 @@ public interface OriginRead {
   default boolean tryDeferAnswer() {
     return false;
   }
+
+  /**
+   * Runs {@code answer}, on the manager's thread, for a read that has waited for a proposal. One
+   * write can release any number of reads, so a source that paces its reads queues it.
+   */
+  default void scheduleAnswer(Runnable answer) {
+    answer.run();
+  }
 }

@@ -1,6 +1,7 @@
 package dev.pulsecache.protocol;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,10 @@ final class RangeIndex {
   private final SplittableRandom random = new SplittableRandom(0);
 
   private @Nullable Node root;
+
+  /** A range, and the lowest of the searched keys that it contains. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  record Match(KeyRange range, byte[] key) {}
 
   private static final class Node {
     final KeyRange range;
@@ -49,25 +54,34 @@ final class RangeIndex {
     root = removeNode(root, range);
   }
 
-  List<KeyRange> findRanges(byte[] key) {
+  /** Returns each range that contains one of the {@code keys} once. */
+  List<Match> findRanges(List<byte[]> keys) {
     if (root == null) {
       return List.of();
     }
-    List<KeyRange> ranges = new ArrayList<>();
-    collectRanges(root, key, ranges);
-    return ranges;
+    List<Match> matches = new ArrayList<>();
+    byte[] previousKey = null;
+    for (byte[] key : keys.stream().sorted(Arrays::compareUnsigned).toList()) {
+      collectRanges(root, previousKey, key, matches);
+      previousKey = key;
+    }
+    return matches;
   }
 
-  private static void collectRanges(@Nullable Node node, byte[] key, List<KeyRange> ranges) {
+  /** Collects the ranges that contain {@code key} and start after {@code previousKey}. */
+  private static void collectRanges(
+      @Nullable Node node, byte @Nullable [] previousKey, byte[] key, List<Match> matches) {
     if (node == null || !node.latestEnding.endsAfter(key)) {
       return;
     }
-    collectRanges(node.left, key, ranges);
-    if (!node.range.startsAfter(key)) {
-      if (node.range.endsAfter(key)) {
-        ranges.add(node.range);
+    if (previousKey == null || node.range.startsAfter(previousKey)) {
+      collectRanges(node.left, previousKey, key, matches);
+      if (node.range.contains(key)) {
+        matches.add(new Match(node.range, key));
       }
-      collectRanges(node.right, key, ranges);
+    }
+    if (!node.range.startsAfter(key)) {
+      collectRanges(node.right, previousKey, key, matches);
     }
   }
 

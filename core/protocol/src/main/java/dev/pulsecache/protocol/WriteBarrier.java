@@ -1,6 +1,7 @@
 package dev.pulsecache.protocol;
 
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 
 /**
@@ -54,12 +55,16 @@ public final class WriteBarrier {
     }
   }
 
-  void runWhenReleased(Runnable read) {
-    if (state == State.RELEASED) {
-      read.run();
-    } else {
-      waitingReads.add(read);
+  /** Waits for one of the {@code barriers} at a time, so the stack does not grow with them. */
+  static void runWhenReleased(Iterator<WriteBarrier> barriers, Runnable read) {
+    while (barriers.hasNext()) {
+      WriteBarrier barrier = barriers.next();
+      if (barrier.state != State.RELEASED) {
+        barrier.waitingReads.add(() -> runWhenReleased(barriers, read));
+        return;
+      }
     }
+    read.run();
   }
 
   void addPrecondition() {

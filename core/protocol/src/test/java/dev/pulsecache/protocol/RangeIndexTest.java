@@ -3,8 +3,10 @@ package dev.pulsecache.protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 final class RangeIndexTest {
@@ -22,12 +24,15 @@ final class RangeIndexTest {
       } else {
         index.removeRange(range);
       }
-      byte[] key = generateKey();
-
-      assertThat(index.findRanges(key).stream().map(KeyRange::toResultKey).sorted().toList())
+      List<byte[]> keys = Stream.generate(this::generateKey).limit(1 + step % 4).toList();
+      assertThat(
+              index.findRanges(keys).stream()
+                  .map(match -> match.range().toResultKey())
+                  .sorted()
+                  .toList())
           .isEqualTo(
               ranges.values().stream()
-                  .filter(candidate -> candidate.contains(key))
+                  .filter(candidate -> keys.stream().anyMatch(candidate::contains))
                   .map(KeyRange::toResultKey)
                   .sorted()
                   .toList());

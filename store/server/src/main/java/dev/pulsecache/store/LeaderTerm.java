@@ -9,6 +9,7 @@ import dev.pulsecache.store.client.KeyValue;
 import dev.pulsecache.store.client.PartitionRange;
 import dev.pulsecache.store.client.RoutedArgument;
 import dev.pulsecache.store.client.SessionId;
+import dev.pulsecache.store.client.Shard;
 import dev.pulsecache.store.client.WriteId;
 import dev.pulsecache.store.client.WriteOperation;
 import dev.pulsecache.store.client.WriteRequest;
@@ -95,9 +96,8 @@ final class LeaderTerm {
   }
 
   void handleReclaim(GrantorLink link, Frame.Reclaim frame) {
-    String valueEndpoint = context.shard().getValueEndpoint();
-    groups.scheduleReclaim(
-        () -> manager.reclaim(link, frame, call -> call.getEndpoint().equals(valueEndpoint)));
+
+    groups.scheduleReclaim(() -> manager.reclaim(link, frame, call -> !Shard.isScan(call)));
   }
 
   /** Returns whether reads and writes are accepted: the term has a quorum and is not ending. */

@@ -13,6 +13,7 @@ import dev.pulsecache.store.client.StoreLimits;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** Evaluates one scan, and records which part of its range the answer depends on. */
@@ -25,10 +26,16 @@ final class RangeScan implements RangeRead {
   private final Predicate<byte[]> isHidden;
   private final RoutedArgument call;
   private final OwnershipCheck ownership;
+  private final Consumer<Runnable> answerScheduler;
   private Status status = Status.OK;
   private KeyRange readRange;
 
-  RangeScan(RoutedArgument call, OwnershipCheck ownership, RowTable table) {
+  RangeScan(
+      RoutedArgument call,
+      OwnershipCheck ownership,
+      RowTable table,
+      Consumer<Runnable> answerScheduler) {
+    this.answerScheduler = answerScheduler;
     this.request = ScanRequest.decode(call.argument());
     this.isHidden =
         call.extent() instanceof CallExtent.WholeShard ? ownership.layout::isHidden : _ -> false;
@@ -74,6 +81,11 @@ final class RangeScan implements RangeRead {
     return request.range();
   }
 
+  @Override
+  public void scheduleAnswer(Runnable answer) {
+    answerScheduler.accept(answer);
+  }
+
   private byte[] readAnswer() {
     List<KeyValue> rows = new ArrayList<>();
     long scanBytes = 0;
@@ -86,7 +98,10 @@ final class RangeScan implements RangeRead {
     while (!isTruncated && scan.hasNext()) {
       rows.add(scan.next());
       scanBytes += rows.getLast().getEncodedBytes();
-      StoreLimits.checkSize("scan length in bytes", scanBytes, StoreLimits.MAX_SCAN_BYTES);
+      StoreLimits.checkSize(
+          "scan length in bytes",
+          ScanAnswer.OVERHEAD_BYTES + scanBytes,
+          StoreLimits.MAX_SCAN_BYTES);
       isTruncated =
           request.limit() != ScanRequest.NO_LIMIT
               && (rows.size() == request.limit() || scanBytes >= TARGET_PAGE_BYTES);

@@ -104,6 +104,9 @@ final class ReadPipeline {
     final RoutedArgument call;
     private final boolean isSheddable;
 
+    /** Set while a read that has waited for a proposal passes the queues again. */
+    @Nullable Runnable releasedAnswer;
+
     PendingRead(GrantorLink link, ResponsePacer pacer, Frame.Request request, boolean isSheddable) {
       this.link = link;
       this.pacer = pacer;
@@ -112,7 +115,22 @@ final class ReadPipeline {
       this.isSheddable = isSheddable;
     }
 
-    abstract void startRead();
+    abstract void passToManager();
+
+    void startRead() {
+      Runnable answer = releasedAnswer;
+      releasedAnswer = null;
+      if (answer == null) {
+        passToManager();
+      } else {
+        answer.run();
+      }
+    }
+
+    void enqueueAnswer(Runnable answer) {
+      releasedAnswer = answer;
+      arrivedReads.addRead(this);
+    }
 
     /** The read is held and not its answer, which a write could make stale before it is granted. */
     void holdRead(int retainedBytes) {
@@ -154,7 +172,7 @@ final class ReadPipeline {
 
     @Override
     public void evaluateRead() {
-      if (initialValue == null) {
+      if (initialValue == null && releasedAnswer == null) {
         context.metrics().recordRead();
       }
       if (!pacer.isBacklogged() || !ResponsePacer.isLarge(readBody().length)) {
@@ -169,7 +187,7 @@ final class ReadPipeline {
     }
 
     @Override
-    void startRead() {
+    void passToManager() {
       manager.read(link, request, call.argument(), this);
     }
 
@@ -220,6 +238,11 @@ final class ReadPipeline {
     }
 
     @Override
+    public void scheduleAnswer(Runnable answer) {
+      enqueueAnswer(answer);
+    }
+
+    @Override
     public void setInitialValue(WriteReply value) {
       initialValue = value;
     }
@@ -227,6 +250,7 @@ final class ReadPipeline {
 
   private final class PendingScan extends PendingRead {
     private @Nullable RangeScan scan;
+    private boolean isClassified;
 
     PendingScan(GrantorLink link, ResponsePacer pacer, Frame.Request request, boolean isSheddable) {
       super(link, pacer, request, isSheddable);
@@ -242,7 +266,7 @@ final class ReadPipeline {
 
     @Override
     public void evaluateRead() {
-      if (scan == null) {
+      if (!isClassified) {
         classifyScan();
       } else if (pacer.isBacklogged() && !isFromTool()) {
         holdRead(0);
@@ -251,14 +275,22 @@ final class ReadPipeline {
       }
     }
 
+    private void scheduleAnswer(Runnable answer) {
+      isClassified = false; // The write may have changed its size.
+      enqueueAnswer(answer);
+    }
+
     private void classifyScan() {
       try {
-        scan = new RangeScan(call, ownership, rows);
+        if (scan == null) {
+          scan = new RangeScan(call, ownership, rows, this::scheduleAnswer);
+        }
       } catch (IllegalArgumentException e) {
         link.respond(
             request, Failures.create(Status.INVALID_REQUEST, String.valueOf(e.getMessage())));
         return;
       }
+      isClassified = true;
       if (scan.isLarge()) {
         largeScans.addRead(this);
       } else {
@@ -267,7 +299,7 @@ final class ReadPipeline {
     }
 
     @Override
-    void startRead() {
+    void passToManager() {
       RangeScan source = requireNonNull(scan);
       context.metrics().recordRead();
       if (isFromTool()) {

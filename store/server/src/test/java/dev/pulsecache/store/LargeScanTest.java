@@ -1,6 +1,7 @@
 package dev.pulsecache.store;
 
 import static dev.pulsecache.store.TestApplication.BLOBS;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,11 +15,15 @@ import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Frame;
 import dev.pulsecache.protocol.KeyRange;
 import dev.pulsecache.protocol.ManualClock;
+import dev.pulsecache.protocol.OriginManager;
 import dev.pulsecache.protocol.RequestKind;
 import dev.pulsecache.protocol.Status;
+import dev.pulsecache.protocol.StorePosition;
+import dev.pulsecache.protocol.WriteBarrier;
 import dev.pulsecache.runtime.ApplicationRegistry;
 import dev.pulsecache.runtime.NodeOptions;
 import dev.pulsecache.runtime.admission.CongestionSource;
+import dev.pulsecache.store.client.ExternalKeys;
 import dev.pulsecache.store.client.KeyValue;
 import dev.pulsecache.store.client.ScanRequest;
 import dev.pulsecache.store.client.Shard;
@@ -29,6 +34,7 @@ import dev.pulsecache.transport.LinkListener;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -124,6 +130,41 @@ final class LargeScanTest implements Link {
     advanceClock(TIMEOUT_NS);
 
     assertThat(waitForResponses(1).getFirst().status()).isEqualTo(Status.OUTCOME_UNKNOWN);
+  }
+
+  @Test
+  void scanThatWaitedForAWriteIsPacedAgain() {
+    OriginManager manager = requireNonNull(replica.getLeaderTerm()).manager;
+    var ready = new CompletableFuture<Boolean>();
+    WriteBarrier barrier =
+        loop.submit(
+                () -> manager.beginWrite(List.of(LARGE_ROW.toBytes()), () -> ready.complete(true)))
+            .join();
+    ready.join();
+    loop.runUnlessStopped(barrier::markProposed);
+    sendScans(LARGE_ROW, LARGE_ROW);
+
+    queuedBytes = BACKLOG_BYTES;
+    loop.runUnlessStopped(barrier::release);
+    sendScans(SMALL_ROW);
+
+    assertThat(waitForResponses(1)).map(Frame.Response::requestId).containsExactly(3L);
+    queuedBytes = 0;
+    assertThat(waitForResponses(3)).allMatch(response -> response.status() == Status.OK);
+  }
+
+  @Test
+  void getThatWasRedirectedFromAnotherShardIsNeverComparedByContent() {
+    CallKey get = new Shard(1, 1).createGetCall(ExternalKeys.KEYS.getKey(1, "schema").toBytes());
+
+    loop.runUnlessStopped(
+        () -> listener.onFrame(new Frame.Reclaim(new StorePosition(-1, 0), List.of(get))));
+
+    StoreCluster.waitUntil(() -> sentFrames.stream().anyMatch(Frame.Reclaimed.class::isInstance));
+    assertThat(sentFrames)
+        .filteredOn(Frame.Reclaimed.class::isInstance)
+        .map(frame -> ((Frame.Reclaimed) frame).grantIds()[0])
+        .containsExactly(Frame.Reclaimed.REFUSED);
   }
 
   private void putRow(Key<byte[]> key, int valueBytes) {

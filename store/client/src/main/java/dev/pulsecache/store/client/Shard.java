@@ -99,9 +99,14 @@ public final class Shard {
         + initialShardCount;
   }
 
+  /** A redirected call keeps the endpoint name of the shard to which it was first sent. */
+  public static boolean isScan(CallKey call) {
+    return call.getEndpoint().endsWith(".scan");
+  }
+
   /** Returns the key or the range of a get or a scan, for diagnostics. */
   public static String formatRead(CallKey call) {
-    return call.getEndpoint().endsWith(".scan")
+    return isScan(call)
         ? formatRange(ScanRequest.decode(call.getArgument()).range())
         : Key.formatEncoded(call.getArgument());
   }
