@@ -83,6 +83,7 @@ final class Agent implements ClassFileTransformer {
     try {
       Instrumentation instrumentation = ByteBuddyAgent.install();
       defineListeners(instrumentation);
+      var _ = ThreadLocals.isUninitialized(ThreadLocal.withInitial(Object::new)); // Checks the JDK.
       failure = null;
       new Agent().transformClasses(instrumentation);
     } catch (ReflectiveOperationException
@@ -103,11 +104,12 @@ final class Agent implements ClassFileTransformer {
 
   private static void defineListeners(Instrumentation instrumentation)
       throws ReflectiveOperationException {
+    Set<Module> starterModule = Set.of(Agent.class.getModule());
     instrumentation.redefineModule(
         Object.class.getModule(),
         Set.of(),
         Map.of(),
-        Map.of("java.lang", Set.of(Agent.class.getModule())),
+        Map.of("java.lang", starterModule, "java.util", starterModule),
         Set.of(),
         Map.of());
     byte[] bytes =

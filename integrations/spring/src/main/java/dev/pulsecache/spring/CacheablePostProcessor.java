@@ -4,10 +4,15 @@ import static java.util.Objects.requireNonNull;
 
 import java.lang.reflect.Method;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
+import org.aopalliance.aop.Advice;
 import org.aopalliance.intercept.MethodInterceptor;
+import org.aopalliance.intercept.MethodInvocation;
+import org.jspecify.annotations.Nullable;
 import org.springframework.aop.Advisor;
 import org.springframework.aop.framework.Advised;
 import org.springframework.aop.framework.AopProxyUtils;
@@ -16,14 +21,18 @@ import org.springframework.aop.support.AopUtils;
 import org.springframework.aop.support.DefaultPointcutAdvisor;
 import org.springframework.aop.support.annotation.AnnotationMatchingPointcut;
 import org.springframework.beans.factory.config.BeanPostProcessor;
-import org.springframework.context.ApplicationContext;
+import org.springframework.context.ConfigurableApplicationContext;
+import org.springframework.context.annotation.Configuration;
 import org.springframework.core.MethodIntrospector;
 import org.springframework.core.annotation.AnnotatedElementUtils;
 import org.springframework.core.annotation.MergedAnnotations;
 import org.springframework.http.ResponseEntity;
+import org.springframework.util.ClassUtils;
 import org.springframework.util.function.SingletonSupplier;
 import org.springframework.web.bind.annotation.ResponseBody;
+import org.springframework.web.bind.annotation.ResponseStatus;
 import org.springframework.web.method.ControllerAdviceBean;
+import org.springframework.web.method.HandlerMethod;
 import org.springframework.web.servlet.mvc.method.annotation.RequestMappingHandlerAdapter;
 import org.springframework.web.servlet.mvc.method.annotation.ResponseBodyAdvice;
 import tools.jackson.databind.json.JsonMapper;
@@ -34,54 +43,70 @@ import tools.jackson.databind.json.JsonMapper;
  * <p>This post-processor is unordered, so it runs after all of Spring's and can put its advice
  * last. Method security and the application's aspects therefore run on every call.
  */
-record CacheablePostProcessor(ApplicationContext context) implements BeanPostProcessor {
+final class CacheablePostProcessor implements BeanPostProcessor {
   private static final AnnotationMatchingPointcut POINTCUT =
       new AnnotationMatchingPointcut(null, PulseCacheable.class, true);
-  private static final String TRANSACTION_ADVICE = "TransactionInterceptor";
-  private static final Set<String> SKIPPABLE_ADVICE =
-      Set.of(TRANSACTION_ADVICE, "MethodValidationInterceptor");
+  private static final String TRANSACTION_ADVICE =
+      "org.springframework.transaction.interceptor.TransactionInterceptor";
+  private static final String VALIDATION_ADVICE =
+      "org.springframework.validation.beanvalidation.MethodValidationInterceptor";
+
+  /** The scopes in which all requests share one instance. The default scope has an empty name. */
+  private static final Set<String> SHARED_SCOPES =
+      Set.of("", "singleton", "application", "refresh");
+
+  private final ConfigurableApplicationContext context;
+  private final List<ResultHandler> resultHandlers = new CopyOnWriteArrayList<>();
+
+  CacheablePostProcessor(ConfigurableApplicationContext context) {
+    this.context = context;
+  }
 
   @Override
   public Object postProcessAfterInitialization(Object bean, String beanName) {
     if (bean instanceof RequestMappingHandlerAdapter adapter) {
-      ResultHandler.addTo(adapter);
+      resultHandlers.add(ResultHandler.addTo(adapter));
     }
-    Class<?> type =
-        Objects.requireNonNullElse(AopProxyUtils.getSingletonTarget(bean), bean).getClass();
-    if (!AopUtils.canApply(POINTCUT, type)) {
+    // Only in the innermost proxy does the advice follow all other advice.
+    Advised proxy = null;
+    Object target = bean;
+    while (target instanceof Advised advised) {
+      proxy = advised;
+      target = AopProxyUtils.getSingletonTarget(advised);
+    }
+    // A scoped proxy has no fixed target. Each of its targets is a bean with its own advice.
+    if (target == null || !AopUtils.canApply(POINTCUT, target.getClass())) {
       return bean;
-    }
-    Map<Method, CachedMethod> methods = createMethods(type);
-    MethodInterceptor interceptor =
-        invocation ->
-            requireNonNull(
-                    methods.get(AopUtils.getMostSpecificMethod(invocation.getMethod(), type)))
-                .invoke(invocation);
-    var advisor = new DefaultPointcutAdvisor(POINTCUT, interceptor);
-    if (bean instanceof Advised proxy) {
-      proxy.addAdvisor(findAdvisorIndex(proxy.getAdvisors()), advisor);
+    } else if (proxy != null) {
+      addAdvisor(proxy, target.getClass(), beanName);
       return bean;
     }
     var factory = new ProxyFactory(bean);
     factory.setProxyTargetClass(true);
-    factory.addAdvisor(advisor);
+    addAdvisor(factory, bean.getClass(), beanName);
     return factory.getProxy(bean.getClass().getClassLoader());
   }
 
-  /** A method's own transaction belongs inside its run, if no other advice would be skipped. */
-  private static int findAdvisorIndex(Advisor[] advisors) {
-    for (int index = advisors.length - 1; index >= 0; index--) {
-      String name = advisors[index].getAdvice().getClass().getSimpleName();
-      if (name.equals(TRANSACTION_ADVICE)) {
-        return index;
-      } else if (!SKIPPABLE_ADVICE.contains(name)) {
-        break;
-      }
+  private record CacheInterceptor(Class<?> type, Map<Method, CachedMethod> methods)
+      implements MethodInterceptor {
+    @Override
+    public @Nullable Object invoke(MethodInvocation invocation) throws Throwable {
+      CachedMethod method =
+          methods.get(AopUtils.getMostSpecificMethod(invocation.getMethod(), type));
+      return method == null ? invocation.proceed() : method.invoke(invocation);
     }
-    return advisors.length;
   }
 
-  private Map<Method, CachedMethod> createMethods(Class<?> type) {
+  private void addAdvisor(Advised proxy, Class<?> type, String beanName) {
+    List<Advice> chain = Stream.of(proxy.getAdvisors()).map(Advisor::getAdvice).toList();
+    if (chain.stream().anyMatch(CacheInterceptor.class::isInstance)) {
+      return;
+    }
+    CallerClassifier.addApplicationClass(type);
+    int index = findAdvisorIndex(chain);
+    List<MethodInterceptor> validators =
+        chain.stream().skip(index + 1L).map(MethodInterceptor.class::cast).toList();
+    MissCause bypassCause = findBypassCause(type, beanName);
     MethodIntrospector.MetadataLookup<PulseCacheable> lookup =
         method -> AnnotatedElementUtils.findMergedAnnotation(method, PulseCacheable.class);
     Map<Method, CachedMethod> methods = new HashMap<>();
@@ -97,9 +122,59 @@ record CacheablePostProcessor(ApplicationContext context) implements BeanPostPro
                       context.getBeanProvider(JsonMapper.class).getIfUnique(JsonMapper::shared),
                       method,
                       annotation,
-                      isOnlyRendered::obtain));
+                      new CachedMethod.BeanTraits(
+                          bypassCause,
+                          validators,
+                          createPlaceholder(type, method),
+                          handler -> isOnlyRendered.obtain() && hasStandardHandlers(handler))));
             });
-    return methods;
+    proxy.addAdvisor(
+        index, new DefaultPointcutAdvisor(POINTCUT, new CacheInterceptor(type, methods)));
+  }
+
+  /** A method's own transaction belongs inside its run, if only validation follows it. */
+  private static int findAdvisorIndex(List<Advice> chain) {
+    for (int index = chain.size() - 1; index >= 0; index--) {
+      String name = chain.get(index).getClass().getName();
+      if (name.equals(TRANSACTION_ADVICE)) {
+        return index;
+      } else if (!name.equals(VALIDATION_ADVICE)) {
+        break;
+      }
+    }
+    return chain.size();
+  }
+
+  private @Nullable MissCause findBypassCause(Class<?> type, String beanName) {
+    String scope =
+        context.containsBeanDefinition(beanName)
+            ? context.getBeanFactory().getMergedBeanDefinition(beanName).getScope()
+            : "unknown";
+    if (scope != null && !SHARED_SCOPES.contains(scope)) {
+      return MissCause.create("bean_scope", "its bean has the scope " + scope);
+    }
+    boolean isGenerated = type.getResource(ClassUtils.getClassFileName(type)) == null;
+    return isGenerated && !AnnotatedElementUtils.hasAnnotation(type, Configuration.class)
+        ? MissCause.UNKNOWN_PROXY
+        : null;
+  }
+
+  private boolean hasStandardHandlers(HandlerMethod method) {
+    return !resultHandlers.isEmpty()
+        && resultHandlers.stream().allMatch(handler -> handler.canRender(method.getReturnType()));
+  }
+
+  /** With {@code @ResponseStatus}, Spring MVC passes a null result to no return value handler. */
+  private static boolean needsPlaceholder(Class<?> type, Method method) {
+    return method.getReturnType().isPrimitive()
+        || AnnotatedElementUtils.hasAnnotation(method, ResponseStatus.class)
+        || AnnotatedElementUtils.hasAnnotation(type, ResponseStatus.class);
+  }
+
+  private static @Nullable Object createPlaceholder(Class<?> type, Method method) {
+    return needsPlaceholder(type, method)
+        ? ResultHandler.createPlaceholder(method.getReturnType())
+        : null;
   }
 
   private boolean isOnlyRendered(Class<?> type, Method method) {
@@ -108,6 +183,7 @@ record CacheablePostProcessor(ApplicationContext context) implements BeanPostPro
     return (method.getReturnType() == ResponseEntity.class
             || annotations.isPresent(ResponseBody.class)
             || AnnotatedElementUtils.hasAnnotation(type, ResponseBody.class))
+        && (!needsPlaceholder(type, method) || createPlaceholder(type, method) != null)
         && !annotations.isPresent("jakarta.validation.Constraint")
         && !annotations.isPresent("jakarta.validation.Valid")
         && ControllerAdviceBean.findAnnotatedBeans(context).stream()

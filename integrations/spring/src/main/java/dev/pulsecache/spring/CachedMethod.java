@@ -1,16 +1,28 @@
 package dev.pulsecache.spring;
 
+import dev.pulsecache.bridge.CachePolicy;
 import dev.pulsecache.config.CacheMode;
 import java.lang.reflect.Method;
 import java.lang.reflect.Parameter;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.aopalliance.intercept.MethodInterceptor;
 import org.aopalliance.intercept.MethodInvocation;
 import org.jspecify.annotations.Nullable;
 import org.springframework.cache.annotation.Cacheable;
+import org.springframework.core.MethodParameter;
 import org.springframework.core.annotation.AnnotatedElementUtils;
+import org.springframework.core.annotation.AnnotatedMethod;
+import org.springframework.http.HttpHeaders;
+import org.springframework.http.ResponseEntity;
+import org.springframework.web.bind.annotation.RequestHeader;
+import org.springframework.web.method.HandlerMethod;
 import tools.jackson.databind.json.JsonMapper;
 
 /** The innermost advice of one {@link PulseCacheable} method of one bean. Thread-safe. */
@@ -28,17 +40,36 @@ final class CachedMethod {
   final RecordedInputs.InputList inputList = new RecordedInputs.InputList();
   final SideEffects sideEffects = new SideEffects();
 
-  private final BooleanSupplier isOnlyRendered;
+  final BeanTraits traits;
+
+  /** The lower-case header name of each {@code @RequestHeader} parameter, or * for all headers. */
+  final List<String> boundHeaderNames;
+
   private final boolean hasSpringCache;
+
+  /**
+   * What follows from the method's bean and its proxy.
+   *
+   * @param bypassCause why the bean's results are never cached, or null
+   * @param validators the advice inside the method's transaction, which a hit must run too
+   * @param placeholder what the method returns to Spring MVC in place of a rendered hit
+   * @param isOnlyRendered whether Spring MVC passes the result straight to a message converter
+   */
+  record BeanTraits(
+      @Nullable MissCause bypassCause,
+      List<MethodInterceptor> validators,
+      @Nullable Object placeholder,
+      Predicate<HandlerMethod> isOnlyRendered) {}
 
   CachedMethod(
       EmbeddedNode node,
       JsonMapper mapper,
       Method method,
       PulseCacheable annotation,
-      BooleanSupplier isOnlyRendered) {
+      BeanTraits traits) {
     this.node = node;
-    this.isOnlyRendered = isOnlyRendered;
+    this.traits = traits;
+    boundHeaderNames = listBoundHeaders(method);
     parameterNames = Stream.of(method.getParameters()).map(Parameter::getName).toList();
     cacheAtCallers = annotation.cacheAtCallers();
     hasSpringCache = AnnotatedElementUtils.hasAnnotation(method, Cacheable.class);
@@ -53,13 +84,40 @@ final class CachedMethod {
         thread ->
             // An enclosing result must depend on this method's inputs.
             thread.scope.isCacheable && thread.scope.findCallContext() != null
-                ? invocation.proceed()
+                ? runNested(invocation, thread.scope)
                 : new MethodCall(this, invocation, thread).answerCall());
   }
 
-  /** Returns whether Spring MVC passes the result straight to a message converter. */
-  boolean isOnlyRendered() {
-    return isOnlyRendered.getAsBoolean();
+  /** Restricts the enclosing result as the caching headers of this method's result require. */
+  private static @Nullable Object runNested(MethodInvocation invocation, TrackingScope scope)
+      throws Throwable {
+    Instant startTime = Instant.now();
+    Object result = invocation.proceed();
+    if (result instanceof ResponseEntity<?> entity) {
+      CachePolicy policy = SpringHeaders.createPolicy(entity.getHeaders(), startTime);
+      if (policy.getUnsavedReason() != null) {
+        scope.markUncacheable(MissCause.createProhibition(policy.getUnsavedReason()));
+      } else if (policy.getExpiryTime() != null) {
+        scope.expireAt(policy.getExpiryTime());
+      }
+    }
+    return result;
+  }
+
+  private static List<String> listBoundHeaders(Method method) {
+    List<String> names = new ArrayList<>();
+    for (MethodParameter parameter : new AnnotatedMethod(method).getMethodParameters()) {
+      RequestHeader header = parameter.getParameterAnnotation(RequestHeader.class);
+      if (header != null) {
+        Class<?> type = parameter.getParameterType();
+        String name = header.name().isEmpty() ? parameter.getParameter().getName() : header.name();
+        // A placeholder or an expression may resolve to any name.
+        boolean mayBindAny =
+            Map.class.isAssignableFrom(type) || type == HttpHeaders.class || name.contains("{");
+        names.add(mayBindAny ? "*" : name.toLowerCase(Locale.ROOT));
+      }
+    }
+    return names;
   }
 
   /** Returns why no call of this method may use the cache now, or null. */
@@ -70,6 +128,8 @@ final class CachedMethod {
       return MissCause.createError("node_failed", "the node has failed: " + node.findFailure());
     } else if (endpoint.results.getMode() == CacheMode.OFF) {
       return MissCause.DISABLED;
+    } else if (traits.bypassCause != null) {
+      return traits.bypassCause;
     } else if (hasSpringCache) {
       return MissCause.create("other_cache", "it is also @Cacheable; remove that annotation");
     }

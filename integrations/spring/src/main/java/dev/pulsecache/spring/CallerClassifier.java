@@ -4,8 +4,14 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArraySet;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.springframework.scheduling.concurrent.ThreadPoolTaskExecutor;
 
 /**
  * Decides from the stack whether the application or its infrastructure caused an event. Every
@@ -38,10 +44,35 @@ final class CallerClassifier {
           "org.springframework.aop.framework.",
           "org.springframework.aop.interceptor.",
           "org.springframework.beans.",
+          "org.springframework.boot.micrometer.",
           "org.springframework.transaction.",
           "org.springframework.util.ConcurrentLruCache",
           "org.springframework.web.context.request.RequestContextHolder",
-          "tools.jackson.");
+          "tools.jackson.",
+          "zipkin2.");
+
+  /**
+   * Like the infrastructure, these pass each task on by itself, and never queue it behind another.
+   */
+  private static final List<String> TASK_FORWARDER_PREFIXES =
+      List.of(
+          "com.github.benmanes.caffeine.",
+          "feign.",
+          "io.github.resilience4j.",
+          "io.micrometer.context.",
+          "jakarta.",
+          "org.springframework.",
+          "reactor.core.publisher.",
+          "reactor.core.scheduler.BoundedElasticScheduler",
+          "reactor.core.scheduler.ExecutorServiceWorker",
+          "reactor.core.scheduler.ParallelScheduler",
+          "reactor.core.scheduler.Schedulers",
+          "reactor.core.scheduler.SingleScheduler");
+
+  private static final Pattern ORGANIZATION_PREFIX = Pattern.compile("([^.]+\\.){1,2}");
+
+  /** The first two package components of each class that has a cacheable method. */
+  private static final Set<String> applicationPrefixes = new CopyOnWriteArraySet<>();
 
   /** Expression languages and Groovy call through these. */
   private static final List<String> REFLECTION_PREFIXES =
@@ -58,6 +89,17 @@ final class CallerClassifier {
   /** The driver loads a result's column types on demand, under the query's grant of the schema. */
   private static final Set<String> CATALOG_READERS =
       Set.of("org.postgresql.jdbc.PgResultSetMetaData", "org.postgresql.jdbc.TypeInfoCache");
+
+  private static final ClassValue<Boolean> FORWARDS_TASKS =
+      new ClassValue<>() {
+        @Override
+        protected Boolean computeValue(Class<?> type) {
+          return isInfrastructure(type.getName())
+              || TASK_FORWARDER_PREFIXES.stream().anyMatch(type.getName()::startsWith)
+              || ThreadPoolExecutor.class.isAssignableFrom(type)
+              || ThreadPoolTaskExecutor.class.isAssignableFrom(type);
+        }
+      };
 
   private static final String INFRASTRUCTURE = "";
 
@@ -114,6 +156,39 @@ final class CallerClassifier {
   static boolean isCalledDirectlyByApplication() {
     return WALKER.walk(
         frames -> listCallers(frames).limit(1).noneMatch(type -> isInfrastructure(type.getName())));
+  }
+
+  static void addApplicationClass(Class<?> type) {
+    Matcher prefix = ORGANIZATION_PREFIX.matcher(type.getName());
+    applicationPrefixes.add(prefix.lookingAt() ? prefix.group() : type.getName());
+  }
+
+  /**
+   * Returns whether the submitter of a task is an unknown library or an executor of the
+   * application. The task may then be a worker that drains a queue, which other requests fill too.
+   */
+  static boolean isCalledByUnknownExecutor() {
+    boolean isUnknown =
+        WALKER.walk(
+            frames ->
+                listCallers(frames)
+                    .filter(type -> !FORWARDS_TASKS.get(type))
+                    .findFirst()
+                    .filter(type -> !isApplicationCode(type))
+                    .isPresent());
+    return isUnknown && !isInWrappedExecutor();
+  }
+
+  private static boolean isApplicationCode(Class<?> type) {
+    return !Executor.class.isAssignableFrom(type)
+        && !Executor.class.isAssignableFrom(type.getNestHost())
+        && (type.getPackageName().equals(Hook.class.getPackageName())
+            || applicationPrefixes.stream().anyMatch(type.getName()::startsWith));
+  }
+
+  private static boolean isInWrappedExecutor() {
+    return WALKER.walk(
+        frames -> listCallers(frames).anyMatch(type -> type.getNestHost() == PulseCache.class));
   }
 
   static boolean isCatalogLookup() {

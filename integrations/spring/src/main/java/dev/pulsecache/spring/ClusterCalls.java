@@ -28,9 +28,13 @@ final class ClusterCalls {
           List.of(BAGGAGE));
 
   private final EmbeddedNode node;
+  private final Credentials credentials;
+  private final Input tracerBaggage;
   private final Map<String, HttpService> servicesByName = new ConcurrentHashMap<>();
 
-  ClusterCalls(EmbeddedNode node) {
+  ClusterCalls(EmbeddedNode node, Credentials credentials, TracingBaggage baggage) {
+    this.credentials = credentials;
+    this.tracerBaggage = new Input.Baggage(baggage);
     this.node = node;
   }
 
@@ -48,7 +52,7 @@ final class ClusterCalls {
     HttpHeaders headers = HttpHeaders.copyOf(originalHeaders);
     String traceContext = ApplicationBridge.encodeTraceContext(SpringHeaders.listEntries(headers));
     headers.set(HttpHeaders.HOST, uri.getAuthority());
-    Credentials.markServiceCredentials(headers, scope);
+    credentials.markServiceHeaders(headers, scope);
     recordBaggage(headers.getFirst(BAGGAGE), scope);
     HttpMessage request =
         ApplicationBridge.createRequest(
@@ -69,10 +73,13 @@ final class ClusterCalls {
   }
 
   /** Tracers add baggage from their own context, and the callee may read it. */
-  private static void recordBaggage(@Nullable String baggage, TrackingScope scope) {
+  private void recordBaggage(@Nullable String baggage, TrackingScope scope) {
     RecordedInputs inputs = scope.inputs;
     if (inputs != null) {
       inputs.recordInput(BAGGAGE_INPUT);
+      if (TracingBaggage.HAS_TRACER) {
+        inputs.deferInput(tracerBaggage);
+      }
       if (baggage != null && !baggage.equals(BAGGAGE_INPUT.readValue(inputs.source))) {
         scope.markUncacheable(MissCause.BAGGAGE);
       }

@@ -1,62 +1,156 @@
 package dev.pulsecache.spring;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import jakarta.servlet.http.HttpServletRequest;
 import java.time.Instant;
 import java.util.Base64;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.springframework.core.env.ConfigurableEnvironment;
+import org.springframework.core.env.EnumerablePropertySource;
+import org.springframework.core.env.PropertySource;
 import org.springframework.http.HttpHeaders;
+import org.springframework.util.StringUtils;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
  * Separates a service's own credentials from those of a user, which can be revoked and must
- * therefore reach the callee's filters on every request.
+ * therefore reach the callee's filters on every request. A header counts as a user's credentials
+ * unless it is known not to. Thread-safe.
  */
 final class Credentials {
-  /** The caller's statement that a request's credentials do not derive from its own client's. */
-  private static final String SERVICE_HEADER = "Pulse-Service-Credentials";
+  /** Lists the headers that the caller knows not to hold credentials of its own client. */
+  private static final String SERVICE_HEADER = "Pulse-Service-Headers";
 
+  private static final String AUTHORIZATION = "authorization";
   private static final Pattern ORDINARY_HEADER_NAME =
-      Pattern.compile("(?i)Accept.*|Content-.*|Host|User-Agent|Cache-Control|If-.*");
+      Pattern.compile(
+          "accept(-(charset|encoding|language))?|content-(length|type)|host|user-agent|cache-control"
+              + "|if-.*|range|baggage|pulse-.*");
   private static final Pattern JWT = Pattern.compile("(?i)Bearer +[\\w-]+\\.([\\w-]+)\\.[\\w-]*");
 
-  private Credentials() {}
+  private final ConfigurableEnvironment environment;
+  private final Set<String> declaredNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+  private volatile Set<String> configuredValues = Set.of();
 
-  /**
-   * Marks the {@code headers} of a call that is made in {@code scope}, if they are the service's.
-   */
-  static void markServiceCredentials(HttpHeaders headers, TrackingScope scope) {
-    headers.remove(SERVICE_HEADER);
-    List<String> candidates =
-        headers.containsHeader(HttpHeaders.AUTHORIZATION)
-            ? headers.getOrEmpty(HttpHeaders.AUTHORIZATION)
-            : headers.headerSet().stream()
-                .filter(header -> !ORDINARY_HEADER_NAME.matcher(header.getKey()).matches())
-                .flatMap(header -> header.getValue().stream())
-                .toList();
-    RecordedInputs inputs = scope.inputs;
-    // A cacheable scope without inputs serves a forwarded request that has no user.
-    if (scope.isCacheable
-        && !candidates.isEmpty()
-        && (inputs == null
-            || (!inputs.hasReadUser()
-                && candidates.stream()
-                    .map(value -> value.substring(value.lastIndexOf(' ') + 1))
-                    .noneMatch(inputs::containsText)))) {
-      headers.set(SERVICE_HEADER, "?1");
+  /** {@code declaredNames} is {@code pulse.cacheable-headers}. */
+  Credentials(ConfigurableEnvironment environment, Set<String> declaredNames) {
+    this.environment = environment;
+    this.declaredNames.addAll(declaredNames);
+    reloadConfiguration();
+  }
+
+  void reloadConfiguration() {
+    Set<String> values = new HashSet<>();
+    for (PropertySource<?> source : environment.getPropertySources()) {
+      if (source instanceof EnumerablePropertySource<?> properties) {
+        for (String name : properties.getPropertyNames()) {
+          values.add(extractSecret(resolveValue(String.valueOf(source.getProperty(name)))));
+        }
+      }
+    }
+    configuredValues = values;
+  }
+
+  private String resolveValue(String value) {
+    try {
+      return environment.resolvePlaceholders(value);
+    } catch (IllegalArgumentException _) {
+      return value; // A property that nothing reads may have a circular placeholder.
     }
   }
 
-  /** Returns whether {@code request} has no user. Expires the result with a service's token. */
-  static boolean permitCachingAtCaller(HttpServletRequest request, TrackingScope scope) {
-    String authorization = request.getHeader(HttpHeaders.AUTHORIZATION);
-    if (request.getHeader(HttpHeaders.COOKIE) != null) {
+  /** Returns a header's value without its scheme, or the password of Basic credentials. */
+  private static String extractSecret(String value) {
+    String token = removeScheme(value);
+    if (!StringUtils.startsWithIgnoreCase(value, "Basic ")) {
+      return token;
+    }
+    try {
+      String pair = new String(Base64.getDecoder().decode(token), ISO_8859_1);
+      return pair.substring(pair.indexOf(':') + 1);
+    } catch (IllegalArgumentException _) {
+      return token;
+    }
+  }
+
+  private static String removeScheme(String value) {
+    return value.substring(value.lastIndexOf(' ') + 1);
+  }
+
+  private static boolean isOrdinaryHeader(String name) {
+    return ORDINARY_HEADER_NAME.matcher(name).matches() || TracingIds.isTracingHeader(name);
+  }
+
+  /** Marks those {@code headers} of a call in {@code scope} that are the service's own. */
+  void markServiceHeaders(HttpHeaders headers, TrackingScope scope) {
+    headers.remove(SERVICE_HEADER);
+    List<String> names =
+        headers.headerNames().stream()
+            .map(name -> name.toLowerCase(Locale.ROOT))
+            .filter(name -> !isOrdinaryHeader(name))
+            .filter(
+                name ->
+                    headers.getOrEmpty(name).stream()
+                        .allMatch(value -> isServiceHeader(name, value, scope)))
+            .toList();
+    if (!names.isEmpty()) {
+      headers.set(SERVICE_HEADER, String.join(",", names));
+    }
+  }
+
+  private boolean isServiceHeader(String name, String value, TrackingScope scope) {
+    boolean isDeclared = declaredNames.contains(name);
+    if (isDeclared && !name.equals(AUTHORIZATION)) {
+      return true;
+    }
+    String secret = extractSecret(value);
+    // A run without a context no longer records its inputs, one of which may be a user's token.
+    if (!scope.isCacheable
+        || !(configuredValues.contains(secret) || (isDeclared && scope.findContext() != null))) {
       return false;
-    } else if (request.getHeader(SERVICE_HEADER) == null) {
-      return authorization == null && request.getUserPrincipal() == null;
+    }
+    RecordedInputs inputs = scope.inputs;
+    String arguments = scope.encodedArguments;
+    Stream<String> texts = Stream.of(secret, removeScheme(value));
+    return inputs == null
+        ? arguments != null && texts.noneMatch(arguments::contains)
+        : !inputs.hasReadUser() && texts.noneMatch(inputs::mayContainText);
+  }
+
+  /**
+   * Returns whether {@code request} has no user. Expires the result with a service's token.
+   *
+   * @param checkedNames the lower-case names of the headers that code before the method has read
+   */
+  boolean permitCachingAtCaller(
+      HttpServletRequest request,
+      List<String> checkedNames,
+      boolean hasPrincipal,
+      TrackingScope scope) {
+    Set<String> serviceNames =
+        StringUtils.commaDelimitedListToSet(request.getHeader(SERVICE_HEADER));
+    String authorization = request.getHeader(AUTHORIZATION);
+    if (request.getHeader(HttpHeaders.COOKIE) != null
+        || (authorization != null && !serviceNames.contains(AUTHORIZATION))
+        || (hasPrincipal && Collections.disjoint(serviceNames, checkedNames))
+        || !checkedNames.stream()
+            .allMatch(
+                name ->
+                    isOrdinaryHeader(name)
+                        || serviceNames.contains(name)
+                        || declaredNames.contains(name))) {
+      return false;
     }
     Matcher token = JWT.matcher(authorization == null ? "" : authorization);
     try {

@@ -12,13 +12,19 @@ final class HandlerFrames {
           Set.of(StackWalker.Option.DROP_METHOD_INFO, StackWalker.Option.RETAIN_CLASS_REFERENCE),
           14);
 
-  /** Proxy machinery, and advice that never reads a return value. */
+  /** Proxy machinery, and advice that runs none of the application's code after the method. */
   private static final List<String> TRANSPARENT_PREFIXES =
       List.of(
           "io.micrometer.core.aop.",
           "io.micrometer.observation.",
           "io.micrometer.tracing.annotation.",
-          "org.springframework.aop.",
+          "org.springframework.aop.aspectj.AbstractAspectJAdvice",
+          "org.springframework.aop.aspectj.AspectJAfterThrowingAdvice",
+          "org.springframework.aop.aspectj.AspectJAroundAdvice",
+          "org.springframework.aop.aspectj.MethodInvocationProceedingJoinPoint",
+          "org.springframework.aop.framework.",
+          "org.springframework.aop.interceptor.Expose",
+          "org.springframework.aop.support.",
           "org.springframework.security.authorization.method.AuthorizationManagerBeforeMethodInterceptor",
           "org.springframework.security.authorization.method.PreFilterAuthorizationMethodInterceptor",
           "org.springframework.security.config.annotation.method.configuration.DeferringMethodInterceptor",

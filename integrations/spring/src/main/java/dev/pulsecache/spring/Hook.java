@@ -21,7 +21,7 @@ enum Hook {
       "java/lang/VirtualThread start",
       "java/util/concurrent/ThreadPoolExecutor execute",
       "java/util/concurrent/ScheduledThreadPoolExecutor delayedExecute",
-      "java/util/concurrent/ForkJoinPool poolSubmit externalSubmit",
+      "java/util/concurrent/ForkJoinPool poolSubmit externalSubmit scheduleDelayedTask",
       "java/util/concurrent/ForkJoinTask fork"),
 
   /** Precedes the call of the task in these methods, and has that task as its argument. */
@@ -43,6 +43,7 @@ enum Hook {
       "java/util/concurrent/SynchronousQueue offer put",
       "java/util/concurrent/CompletableFuture completeOnTimeout",
       "java/util/concurrent/CompletableFuture$DelayedExecutor execute",
+      "java/util/Timer sched",
       "*/util/concurrent/SingleThreadEventExecutor execute"),
 
   /** Receives the result of a task. */
@@ -50,6 +51,28 @@ enum Hook {
       "java/util/concurrent/CompletableFuture get getNow join resultNow",
       "java/util/concurrent/FutureTask get resultNow",
       "java/util/concurrent/CountDownLatch await"),
+
+  /** Makes the receiver, or each element of the argument, the source of another future. */
+  FUTURE_CHAINING(
+      "java/util/concurrent/CompletableFuture newIncompleteFuture toCompletableFuture allOf anyOf"),
+
+  FUTURE_CREATION(
+      "java/util/concurrent/CompletableFuture <init>",
+      "java/util/concurrent/FutureTask <init>",
+      "java/util/concurrent/CountDownLatch <init>"),
+
+  /** Precedes the assignment of the result, and so the return of every waiter. */
+  FUTURE_COMPLETION(
+      "java/util/concurrent/CompletableFuture internalComplete completeNull completeValue"
+          + " completeThrowable completeRelay obtrudeValue obtrudeException",
+      "java/util/concurrent/FutureTask set setException cancel",
+      "java/util/concurrent/CountDownLatch countDown"),
+
+  /** Every wait with a timeout blocks in these. The argument is that timeout. */
+  TIMED_WAIT_START("java/util/concurrent/locks/LockSupport parkNanos", "java/lang/Object wait"),
+
+  /** Precedes each return of those methods. */
+  TIMED_WAIT_END,
 
   /** May receive data from another thread. */
   THREAD_EXCHANGE(
@@ -97,6 +120,20 @@ enum Hook {
           + " computeIfAbsent getAllKeyValues getLowCardinalityKeyValue getLowCardinalityKeyValues"
           + " getHighCardinalityKeyValue getHighCardinalityKeyValues"),
 
+  /** Reads a trace id or logging context that is in no key. The caller decides, as above. */
+  DIAGNOSTIC_CONTEXT_READ(
+      "org/slf4j/MDC popByKey getCopyOfDequeByKey",
+      "+org/slf4j/spi/MDCAdapter get getCopyOfContextMap getPropertyMap popByKey getCopyOfDequeByKey",
+      "org/apache/logging/log4j/ThreadContext peek pop getDepth cloneStack getImmutableStack isEmpty getThreadContextMap",
+      "+io/micrometer/tracing/TraceContext traceId spanId parentId",
+      "brave/propagation/TraceContext traceId traceIdString spanId spanIdString",
+      "io/opentelemetry/api/internal/AutoValue_ImmutableSpanContext getTraceId getSpanId"),
+
+  /** Reads the one field that {@link KeyEncoder} omits. */
+  LOGIN_TIME_READ("org/springframework/security/core/authority/FactorGrantedAuthority getIssuedAt"),
+
+  REQUEST_ACCESS("org/springframework/web/context/request/ServletRequestAttributes getRequest"),
+
   /** A hit in these caches replaces a query or call, and so hides its dependencies. */
   CACHE_READ(
       "org/springframework/cache/interceptor/CacheAspectSupport findInCaches executeSynchronized",
@@ -106,6 +143,12 @@ enum Hook {
       "+com/github/benmanes/caffeine/cache/Cache get getAll getIfPresent getAllPresent asMap",
       "+com/github/benmanes/caffeine/cache/LoadingCache get getAll",
       "+com/github/benmanes/caffeine/cache/AsyncCache get getAll getIfPresent asMap",
+      "+com/github/benmanes/caffeine/cache/LocalCache " + Hook.MAP_READERS,
+      "*LocalCache$KeySetView " + Hook.VIEW_READERS,
+      "*LocalCache$ValuesView " + Hook.VIEW_READERS,
+      "*LocalCache$EntrySetView " + Hook.VIEW_READERS,
+      "com/google/common/cache/LocalCache " + Hook.MAP_READERS,
+      "com/google/common/cache/LocalCache$HashIterator hasNext",
       "+com/google/common/cache/Cache get getIfPresent getAllPresent asMap",
       "+com/google/common/cache/LoadingCache get getAll",
       "org/apache/ibatis/cache/TransactionalCacheManager getObject",
@@ -116,6 +159,10 @@ enum Hook {
   /** Has the method's result as its argument. False or null is a refusal without an exception. */
   STATUS_CHECK(
       "java/lang/Thread join",
+      "java/util/concurrent/ThreadPoolExecutor awaitTermination isTerminated",
+      "java/util/concurrent/ThreadPerTaskExecutor awaitTermination isTerminated",
+      "java/util/concurrent/Executors$DelegatedExecutorService awaitTermination isTerminated",
+      "java/util/concurrent/ForkJoinPool awaitTermination awaitQuiescence isTerminated",
       "java/util/concurrent/CompletableFuture isDone state",
       "java/util/concurrent/FutureTask isDone state",
       "java/util/concurrent/ForkJoinTask isDone state",
@@ -140,6 +187,11 @@ enum Hook {
 
   /** A fallback after a refusal or a timeout has no I/O that would reveal it. */
   EXCEPTION_CREATION("java/lang/Throwable <init>");
+
+  private static final String MAP_READERS =
+      "get getOrDefault getIfPresent containsKey containsValue compute computeIfAbsent"
+          + " computeIfPresent merge putIfAbsent keySet values entrySet forEach size isEmpty";
+  private static final String VIEW_READERS = "contains forEach iterator spliterator toArray";
 
   /**
    * Each is an internal class name and method names. In the former, a leading * matches any prefix,

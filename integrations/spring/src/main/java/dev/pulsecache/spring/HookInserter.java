@@ -1,8 +1,10 @@
 package dev.pulsecache.spring;
 
 import static java.lang.constant.ConstantDescs.CD_Boolean;
+import static java.lang.constant.ConstantDescs.CD_Long;
 import static java.lang.constant.ConstantDescs.CD_Object;
 import static java.lang.constant.ConstantDescs.CD_boolean;
+import static java.lang.constant.ConstantDescs.CD_long;
 import static java.lang.constant.ConstantDescs.CD_void;
 
 import java.lang.classfile.Attributes;
@@ -29,7 +31,14 @@ record HookInserter(ClassDesc listeners, Hook hook, MethodModel method) implemen
 
   @Override
   public void atStart(CodeBuilder code) {
-    if (hook != Hook.EXCEPTION_CREATION && hook != Hook.TASK_START && hook != Hook.STATUS_CHECK) {
+    if (hook == Hook.TIMED_WAIT_START) {
+      int index = method.methodTypeSymbol().parameterList().indexOf(CD_long);
+      if (index >= 0) {
+        code.lload(code.parameterSlot(index))
+            .invokestatic(CD_Long, "valueOf", MethodTypeDesc.of(CD_Long, CD_long));
+        callListener(code, hook);
+      }
+    } else if (!isConstructor() && hook != Hook.TASK_START && hook != Hook.STATUS_CHECK) {
       loadArgument(code);
       callListener(code, hook);
     }
@@ -37,7 +46,10 @@ record HookInserter(ClassDesc listeners, Hook hook, MethodModel method) implemen
 
   @Override
   public void accept(CodeBuilder code, CodeElement element) {
-    if (hook == Hook.EXCEPTION_CREATION && element instanceof ReturnInstruction) {
+    if (hook == Hook.TIMED_WAIT_START && element instanceof ReturnInstruction) {
+      callListener(code.aconst_null(), Hook.TIMED_WAIT_END);
+      code.with(element);
+    } else if (isConstructor() && element instanceof ReturnInstruction) {
       callListener(code.aconst_null(), hook); // The receiver is initialized only now.
       code.with(element);
     } else if (hook == Hook.STATUS_CHECK
@@ -61,6 +73,10 @@ record HookInserter(ClassDesc listeners, Hook hook, MethodModel method) implemen
     } else {
       code.with(element);
     }
+  }
+
+  private boolean isConstructor() {
+    return method.methodName().equalsString("<init>");
   }
 
   private void loadArgument(CodeBuilder code) {

@@ -1,7 +1,10 @@
 package dev.pulsecache.spring;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Set;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +17,8 @@ final class HookListeners {
   private static final Set<String> AVAILABLE_STATE_NAMES =
       Set.of("SUCCESS", "CLOSED", "DISABLED", "METRICS_ONLY");
 
+  private static final long TIMEOUT_TOLERANCE_NS = 1_000_000;
+
   private HookListeners() {}
 
   static BiConsumer<@Nullable Object, @Nullable Object> createListener(Hook hook) {
@@ -21,6 +26,7 @@ final class HookListeners {
       case TASK_SUBMISSION -> ScopedTask::handleSubmission;
       case TASK_START -> ScopedTask::handleStart;
       case TASK_END -> ScopedTask::handleEnd;
+      case FUTURE_COMPLETION -> (future, _) -> FutureOwners.handleCompletion(future);
       case THREAD_LOCAL_READ -> (variable, _) -> handleVariable(variable, /* isRead= */ true);
       case THREAD_LOCAL_WRITE -> (variable, _) -> handleVariable(variable, /* isRead= */ false);
       case STATUS_CHECK ->
@@ -57,6 +63,7 @@ final class HookListeners {
       } else if (state.scope.findContext() != null) {
         recordContextRead(state.scope, hook, receiver, argument);
         if (!state.isIoTracked) {
+          recordTimedWait(state, hook, receiver, argument);
           recordOperation(state.scope, hook, receiver, argument);
         }
       }
@@ -98,7 +105,7 @@ final class HookListeners {
       state.observations.forEach(observation -> observation.recordRead(variable));
     }
     if (state.inputs != null) {
-      state.inputs.recordVariable(variable);
+      state.inputs.recordVariable(variable, isRead);
     } else if (state.recordUse(variable) && isRead && state.task != null) {
       RecordedInputs inputs = state.scope.inputs;
       if (inputs != null && state.scope.findContext() != null) {
@@ -110,10 +117,14 @@ final class HookListeners {
   /** A null {@code name} stands for all entries, which loggers read too. */
   private static void recordMdcRead(ThreadState state, @Nullable String name) {
     RecordedInputs inputs = state.scope.findContext() == null ? null : state.scope.inputs;
+    if (name != null && Input.MdcMap.TRACING_NAMES.contains(name)) {
+      if (state.scope.isInMethod && CallerClassifier.isCalledByApplication()) {
+        state.scope.markUncacheable(MissCause.TRACING_ID);
+      }
+      return;
+    }
     if ((inputs == null && state.observations.isEmpty())
-        || (name == null
-            ? !CallerClassifier.isCalledByApplication()
-            : Input.MdcMap.TRACING_NAMES.contains(name))) {
+        || (name == null && !CallerClassifier.isCalledByApplication())) {
       return;
     }
     Input input = name == null ? new Input.MdcMap() : new Input.MdcEntry(name);
@@ -141,10 +152,38 @@ final class HookListeners {
           case TRACE_CONTEXT_READ ->
               argument != null && CallerClassifier.isApplicationKey(argument);
           case TRACE_ATTRIBUTE_READ -> CallerClassifier.isCalledDirectlyByApplication();
+          case DIAGNOSTIC_CONTEXT_READ ->
+              scope.isInMethod && CallerClassifier.isCalledDirectlyByApplication();
           default -> false;
         };
     if (isBaggage) {
       scope.markUncacheable(MissCause.BAGGAGE);
+    } else if (hook == Hook.LOGIN_TIME_READ && scope.isInMethod) {
+      scope.markUncacheable(
+          MissCause.create("thread_state", "it read the time of the authentication"));
+    } else if (receiver instanceof RecordingAttributes attributes) {
+      attributes.recordRequestAccess();
+    }
+  }
+
+  /** A wait that lasts for its whole timeout has failed, whichever class reports that. */
+  private static void recordTimedWait(
+      ThreadState state, Hook hook, @Nullable Object monitor, @Nullable Object argument) {
+    if (hook == Hook.TIMED_WAIT_START && argument instanceof Long timeout) {
+      state.waitStartNs = System.nanoTime();
+      state.waitTimeoutNs = monitor == null ? timeout : TimeUnit.MILLISECONDS.toNanos(timeout);
+    } else if (hook == Hook.TIMED_WAIT_END && state.waitTimeoutNs > 0) {
+      // The caller computed its deadline slightly before the wait started.
+      if (System.nanoTime() - state.waitStartNs >= state.waitTimeoutNs - TIMEOUT_TOLERANCE_NS) {
+        state.scope.markUncacheable(MissCause.createFallback("waited until a timeout"));
+      }
+      state.waitTimeoutNs = 0;
+    }
+  }
+
+  private static void checkOwnership(TrackingScope scope, @Nullable Object future) {
+    if (!FutureOwners.isOwner(scope, future)) {
+      scope.markUncacheable(MissCause.UNTRACKED_THREAD);
     }
   }
 
@@ -161,7 +200,17 @@ final class HookListeners {
           scope.markUncacheable(MissCause.UNTRACKED_THREAD);
         }
       }
-      case RESULT_WAIT -> scope.recordResultWait();
+      case RESULT_WAIT -> {
+        checkOwnership(scope, receiver);
+        scope.recordResultWait();
+      }
+      case FUTURE_CREATION -> scope.addFuture(requireNonNull(receiver));
+      case FUTURE_CHAINING -> {
+        for (Object source :
+            argument instanceof Object[] sources ? sources : new Object[] {receiver}) {
+          checkOwnership(scope, source);
+        }
+      }
       case THREAD_EXCHANGE -> scope.recordThreadExchange();
       case STATUS_CHECK, FUTURE_POLL -> {
         if (receiver != null

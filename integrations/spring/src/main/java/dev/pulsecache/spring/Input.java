@@ -2,9 +2,17 @@ package dev.pulsecache.spring;
 
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
+import java.io.ByteArrayOutputStream;
+import java.lang.ref.SoftReference;
 import java.lang.reflect.Method;
+import java.nio.Buffer;
+import java.nio.charset.CharsetDecoder;
+import java.nio.charset.CharsetEncoder;
+import java.security.MessageDigest;
+import java.text.Format;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Calendar;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Enumeration;
@@ -14,6 +22,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.MDC;
 import org.springframework.context.i18n.LocaleContextHolder;
@@ -44,21 +53,49 @@ sealed interface Input {
 
   /** A thread-local that the class {@code accessorName} reads. */
   record Variable(ThreadLocal<?> variable, String accessorName) implements Input {
+    /** The value of a variable that holds no state of the request. */
+    private enum State {
+      UNSET
+    }
+
+    /** An initializer runs only inside a run, which records what it reads. */
     @Override
     public @Nullable Object readValue(Source source) {
-      return holdsBuffer(source) ? null : variable.get();
+      if (ThreadLocals.isUninitialized(variable) || holdsBuffer(source)) {
+        return ThreadLocals.hasInitializer(variable) ? State.UNSET : null;
+      }
+      return variable.get();
     }
 
-    /** A buffer or a formatter has no encoding, and the request has not used it before the run. */
+    /**
+     * Returns whether it holds a buffer or a formatter that the request has not used before the
+     * run.
+     */
     boolean holdsBuffer(Source source) {
-      Object value = source.thread.mayHaveUsed(variable) ? null : variable.get();
-      return value != null && isBuffer(value);
+      return !source.thread.mayHaveUsed(variable)
+          && !ThreadLocals.isUninitialized(variable)
+          && isBuffer(variable.get());
     }
 
-    static boolean isBuffer(Object value) {
-      return value.getClass().isArray()
-          || (value instanceof Collection<?> elements && elements.isEmpty())
-          || KeyEncoder.encodeValue(value) == null;
+    static boolean isBuffer(@Nullable Object value) {
+      return switch (value) {
+        case byte[] _,
+            char[] _,
+            StringBuilder _,
+            StringBuffer _,
+            Buffer _,
+            ByteArrayOutputStream _,
+            Format _,
+            Calendar _,
+            MessageDigest _,
+            CharsetEncoder _,
+            CharsetDecoder _,
+            Matcher _ ->
+            true;
+        case Collection<?> elements -> elements.isEmpty();
+        case SoftReference<?> reference -> isBuffer(reference.get());
+        case null, default -> false;
+      };
     }
 
     @Override
@@ -95,12 +132,31 @@ sealed interface Input {
   record LocaleContext() implements Input {
     @Override
     public Object readValue(Source source) {
-      return List.of(LocaleContextHolder.getLocale(), LocaleContextHolder.getTimeZone());
+      Object context = LocaleContextHolder.getLocaleContext();
+      // Spring's own contexts refer to the request, but expose nothing else.
+      boolean isStandard =
+          context == null || context.getClass().getName().startsWith("org.springframework.");
+      return Arrays.asList(
+          LocaleContextHolder.getLocale(),
+          LocaleContextHolder.getTimeZone(),
+          isStandard ? null : context);
     }
 
     @Override
     public String getDescription() {
       return "the locale";
+    }
+  }
+
+  record Baggage(TracingBaggage baggage) implements Input {
+    @Override
+    public Object readValue(Source source) {
+      return baggage.readValues();
+    }
+
+    @Override
+    public String getDescription() {
+      return "the tracing baggage";
     }
   }
 

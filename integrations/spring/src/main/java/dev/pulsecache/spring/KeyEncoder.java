@@ -16,6 +16,7 @@ import java.time.temporal.TemporalAmount;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.Currency;
 import java.util.Date;
 import java.util.IdentityHashMap;
@@ -26,6 +27,7 @@ import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TimeZone;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -45,7 +47,7 @@ final class KeyEncoder {
       "org.springframework.security.core.authority.FactorGrantedAuthority.issuedAt";
 
   /** The instance fields that classes outside the JDK declare, inherited ones included. */
-  private static final ClassValue<List<Field>> FIELDS =
+  static final ClassValue<List<Field>> FIELDS =
       new ClassValue<>() {
         @Override
         protected List<Field> computeValue(Class<?> type) {
@@ -78,8 +80,8 @@ final class KeyEncoder {
   }
 
   /**
-   * Like {@link #encodeValue}, but ignores the classes of JDK collections. Unlike {@code equals},
-   * it sees the order of a set and every field of an entity.
+   * Like {@link #encodeValue}, but only tells lists, sets and maps of the JDK apart. Unlike {@code
+   * equals}, it sees the order of a set and every field of an entity.
    */
   static @Nullable String encodeContent(@Nullable Object value) {
     return new KeyEncoder(false).encodeRoot(value);
@@ -102,6 +104,8 @@ final class KeyEncoder {
         (value instanceof Collection || value instanceof Map) && isJdkClass(value.getClass());
     if (encodesCollectionClass || !isJdkCollection) {
       output.append(value.getClass().getName()).append(' ');
+    } else {
+      output.append(value instanceof Map ? 'M' : value instanceof Set ? 'S' : 'L');
     }
     String text = formatScalar(value);
     if (text != null) {
@@ -161,6 +165,10 @@ final class KeyEncoder {
       case Timestamp timestamp -> timestamp.toInstant().toString();
       case Date date -> Long.toString(date.getTime());
       case TimeZone zone -> zone.getID() + " " + zone.getRawOffset();
+      case Comparator<?> order
+          when order.equals(String.CASE_INSENSITIVE_ORDER)
+              || order.equals(Comparator.reverseOrder()) ->
+          "";
       case byte[] bytes -> Base64.getEncoder().encodeToString(bytes);
       default -> null;
     };
@@ -197,25 +205,36 @@ final class KeyEncoder {
     return superclass != Object.class && superclass != Record.class && hasJdkState(superclass);
   }
 
-  private static boolean addJdkContent(Object value, List<@Nullable Object> parts) {
-    switch (value) {
-      case Optional<?> optional -> parts.add(optional.orElse(null));
-      case Collection<?> elements -> parts.addAll(elements);
-      case Map<?, ?> map -> {
-        for (Map.Entry<?, ?> entry : map.entrySet()) {
-          parts.add(entry.getKey());
-          parts.add(entry.getValue());
-        }
+  private static boolean addJdkContent(Object value, List<@Nullable Object> parts)
+      throws IllegalAccessException {
+    if (value instanceof Optional<?> optional) {
+      return parts.add(optional.orElse(null));
+    }
+    List<@Nullable Object> hiddenState =
+        value instanceof Collection || value instanceof Map
+            ? JdkCollections.listHiddenState(value)
+            : null;
+    if (hiddenState == null) {
+      return false;
+    } else if (!hiddenState.isEmpty()) {
+      parts.add(new HiddenState(hiddenState));
+    }
+    if (value instanceof Map<?, ?> map) {
+      for (Map.Entry<?, ?> entry : map.entrySet()) {
+        parts.add(entry.getKey());
+        parts.add(entry.getValue());
       }
-      default -> {
-        return false;
-      }
+    } else {
+      parts.addAll((Collection<?>) value);
     }
     return true;
   }
 
+  /** Separates a collection's comparator or defaults from its elements. */
+  private record HiddenState(List<@Nullable Object> values) {}
+
   @SuppressWarnings("ReferenceEquality") // Class loaders are compared by identity.
-  private static boolean isJdkClass(Class<?> type) {
+  static boolean isJdkClass(Class<?> type) {
     ClassLoader loader = type.getClassLoader();
     return loader == null || loader == ClassLoader.getPlatformClassLoader();
   }

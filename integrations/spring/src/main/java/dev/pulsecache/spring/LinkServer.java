@@ -2,6 +2,7 @@ package dev.pulsecache.spring;
 
 import dev.pulsecache.bridge.ApplicationBridge;
 import dev.pulsecache.config.Address;
+import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.runtime.integration.IntegrationContext;
 import dev.pulsecache.sidecar.api.HttpMessage;
 import dev.pulsecache.sidecar.api.HttpService;
@@ -20,12 +21,14 @@ import org.springframework.core.env.Environment;
  * every servlet filter. It starts after that server and drains before it.
  */
 final class LinkServer implements SmartLifecycle {
+  final Credentials credentials;
   private final EmbeddedNode node;
   private final Environment environment;
   private final Map<IntegrationContext, TrackingScope> readScopes = new ConcurrentHashMap<>();
   private volatile @Nullable ApplicationBridge bridge;
 
-  LinkServer(EmbeddedNode node, Environment environment) {
+  LinkServer(EmbeddedNode node, Environment environment, Credentials credentials) {
+    this.credentials = credentials;
     this.node = node;
     this.environment = environment;
   }
@@ -61,7 +64,13 @@ final class LinkServer implements SmartLifecycle {
     var scope = new TrackingScope(context, false);
     readScopes.put(context, scope);
     try {
-      return forwarding.get();
+      HttpMessage response = forwarding.get();
+      if (scope.isCacheable
+          && TracingIds.containsAny(
+              HttpMessage.CODEC.encode(response), TracingIds.parseIds(context.getTraceContext()))) {
+        scope.markUncacheable(MissCause.TRACING_ID);
+      }
+      return response;
     } finally {
       readScopes.remove(context);
       if (!scope.isCacheable) {
@@ -70,6 +79,10 @@ final class LinkServer implements SmartLifecycle {
       MissCause cause = scope.close();
       if (cause != null) {
         context.markUnsaved(cause.reason());
+        if (cause.reason().isShareable()) {
+          // Observation ends at the first cause, so any input may have followed it.
+          context.markUnsaved(UnsavedReason.UNTRACKED_INPUT);
+        }
       }
       scope.causeListener.accept(cause);
     }

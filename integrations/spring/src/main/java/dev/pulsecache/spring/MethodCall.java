@@ -3,13 +3,13 @@ package dev.pulsecache.spring;
 import static java.util.Objects.requireNonNull;
 
 import dev.pulsecache.bridge.ApplicationBridge;
+import dev.pulsecache.bridge.CachePolicy;
 import dev.pulsecache.config.CacheMode;
 import dev.pulsecache.http.Outcomes;
+import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.sidecar.api.HttpMessage;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
-import java.io.IOException;
-import java.lang.reflect.Array;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.Map;
@@ -30,7 +30,8 @@ import org.springframework.web.servlet.HandlerMapping;
  * original arguments. What is saved depends on who receives the return value:
  *
  * <ul>
- *   <li>If only a message converter does, the rendered response. A hit writes it and returns null.
+ *   <li>If only a message converter does, the rendered response. {@link ResultHandler} writes a
+ *       hit.
  *   <li>If advice or a Java caller does, the value itself, provided that it can be copied exactly.
  *   <li>If another service may cache it, the response to the enclosing forwarded request.
  * </ul>
@@ -46,7 +47,9 @@ final class MethodCall {
   /** Whether the thread has request attributes that the run could not record. */
   private final boolean hasForeignAttributes;
 
-  private final boolean isHandler;
+  /** Null unless the method is the handler of the current request. */
+  private final @Nullable HandlerMethod handler;
+
   private final CountDownLatch completion = new CountDownLatch(1);
 
   /** {@code cause} says why the call bypasses the cache; {@code output} is that of a hit. */
@@ -66,21 +69,28 @@ final class MethodCall {
     request = servlet == null ? null : servlet.getRequest();
     response = servlet == null ? null : servlet.getResponse();
     hasForeignAttributes = attributes != null && servlet == null;
-    isHandler =
+    handler =
         request != null
-            && response != null
-            && request.getAttribute(HandlerMapping.BEST_MATCHING_HANDLER_ATTRIBUTE)
-                instanceof HandlerMethod handler
-            && handler.getMethod().equals(invocation.getMethod());
+                && response != null
+                && request.getAttribute(HandlerMapping.BEST_MATCHING_HANDLER_ATTRIBUTE)
+                    instanceof HandlerMethod match
+                && match.getMethod().equals(invocation.getMethod())
+            ? match
+            : null;
   }
 
   @Nullable Object answerCall() throws Throwable {
+    if (handler != null) {
+      thread.discardPendingResult();
+    }
     if (isCacheableAtCallers()) {
       return runForCaller();
     }
     thread.scope.markUncacheable(MissCause.NOT_CACHEABLE_AT_CALLERS);
     boolean isRendered =
-        isHandler && method.isOnlyRendered() && HandlerFrames.isCalledBySpringMvc();
+        handler != null
+            && method.traits.isOnlyRendered().test(handler)
+            && HandlerFrames.isCalledBySpringMvc();
     Lookup lookup = thread.callUnobserved(() -> lookUpResult(isRendered));
     if (lookup.output != null && endpoint.results.admitHit(lookup.inputs.getInitialKey())) {
       byte[] key = lookup.inputs.getInitialKey();
@@ -89,7 +99,10 @@ final class MethodCall {
         endpoint.recentCalls.addCall(
             key, formatArguments(), method.inputList.getInputs(), MethodRun.SAVED_STATE);
       }
-      return answerFromCache(HttpMessage.CODEC.decode(lookup.output), isRendered);
+      HttpMessage message = HttpMessage.CODEC.decode(lookup.output);
+      return new HitInvocation(
+              invocation, method.traits.validators(), () -> answerFromCache(message, isRendered))
+          .proceed();
     }
     var run =
         new MethodRun(
@@ -100,6 +113,8 @@ final class MethodCall {
             /* isAudit= */ lookup.output != null);
     if (lookup.cause != null) {
       run.skipTracking(lookup.cause);
+    } else if (handler != null) {
+      applyPresetExpiry(run.scope);
     }
     Object result = run.callRecorded(invocation::proceed);
     if (lookup.cause != null) {
@@ -116,20 +131,36 @@ final class MethodCall {
     return prohibitDownstreamCaching(result);
   }
 
+  /** Applies the lifetime that a filter or an interceptor has set on the response. */
+  private void applyPresetExpiry(TrackingScope scope) {
+    Instant now = Instant.now();
+    CachePolicy policy =
+        SpringHeaders.createPolicy(SpringHeaders.copyCachingHeaders(requireNonNull(response)), now);
+    if (policy.getUnsavedReason() == UnsavedReason.STALE_ON_ARRIVAL) {
+      scope.markUncacheable(MissCause.createProhibition(UnsavedReason.STALE_ON_ARRIVAL));
+    } else if (policy.getExpiryTime() != null && policy.getExpiryTime().isAfter(now)) {
+      scope.expireAt(policy.getExpiryTime()); // A blanket "no-store, max-age=0" addresses browsers.
+    }
+  }
+
   private boolean isCacheableAtCallers() {
-    return isHandler
+    return handler != null
         && method.cacheAtCallers
         && thread.scope.findContext() != null
         && method.findBypassCause() == null
         && endpoint.results.getMode() == CacheMode.ON
-        && Credentials.permitCachingAtCaller(requireNonNull(request), thread.scope);
+        && thread.forwardedRequest != null
+        && thread.forwardedRequest.permitCachingAtCaller(
+            method.boundHeaderNames, requireNonNull(request));
   }
 
   private @Nullable Object runForCaller() throws Throwable {
     TrackingScope scope = thread.scope;
     Map<String, String> arguments = formatArguments();
     scope.causeListener = cause -> endpoint.reportForwardedCall(arguments, cause);
+    scope.encodedArguments = KeyEncoder.encodeValue(invocation.getArguments());
     scope.isCacheable = true;
+    scope.isInMethod = true;
     if (!requireNonNull(response).containsHeader(HttpHeaders.CACHE_CONTROL)) {
       // Spring Security would add no-store. The bridge replaces this value.
       response.setHeader(HttpHeaders.CACHE_CONTROL, "public");
@@ -143,6 +174,8 @@ final class MethodCall {
     } catch (Throwable e) {
       scope.markUncacheable(MissCause.EXCEPTION);
       throw e;
+    } finally {
+      scope.isInMethod = false;
     }
   }
 
@@ -159,6 +192,9 @@ final class MethodCall {
                   method.id,
                   isRendered,
                   statusCode,
+                  handler == null
+                      ? null
+                      : requireNonNull(response).getHeader(HttpHeaders.CACHE_CONTROL),
                   persistence.settings(),
                   invocation.getArguments()));
       cause = arguments == null ? MissCause.ARGUMENT : persistence.cause();
@@ -181,30 +217,29 @@ final class MethodCall {
       inputs = new RecordedInputs(method.inputList, source, arguments);
       output = endpoint.results.findResult(inputs.getInitialKey());
     }
-    return new Lookup(inputs, null, output);
+    // Reading an input can run the application's code, such as a locale resolver with a query.
+    return new Lookup(
+        inputs, output == null ? PersistenceState.readState(thread).cause() : null, output);
   }
 
   private Map<String, String> formatArguments() {
     return RecentCalls.formatArguments(method.parameterNames, invocation.getArguments());
   }
 
-  private @Nullable Object answerFromCache(HttpMessage message, boolean isRendered)
-      throws IOException {
+  private @Nullable Object answerFromCache(HttpMessage message, boolean isRendered) {
     if (response != null) {
       response.setHeader(Outcomes.CACHE_STATUS, "pulse; hit");
     }
     if (!isRendered) {
       return prohibitDownstreamCaching(method.resultCodec.decodeResult(message));
     }
-    RenderedResponse.writeMessage(message, requireNonNull(response));
-    thread.hasWrittenHit = true;
-    Class<?> type = invocation.getMethod().getReturnType();
-    return type.isPrimitive() ? Array.get(Array.newInstance(type, 1), 0) : null;
+    thread.unwrittenHit = message;
+    return method.traits.placeholder();
   }
 
   /** Applies even while caching is off, since a browser's copy would outlast that. */
   private @Nullable Object prohibitDownstreamCaching(@Nullable Object result) {
-    if (!isHandler) {
+    if (handler == null) {
       return result;
     }
     if (result instanceof ResponseEntity<?> entity

@@ -10,6 +10,7 @@ import dev.pulsecache.http.Outcomes;
 import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.runtime.integration.EmbeddedEndpoint;
 import dev.pulsecache.sidecar.api.HttpMessage;
+import io.micrometer.observation.Observation;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
 import java.time.Instant;
@@ -132,7 +133,12 @@ final class MethodRun {
   /** Ends the run, and saves a copy of its return value. */
   @SuppressWarnings("NullAway") // It does not infer nullable type arguments.
   void saveValue(@Nullable Object result) {
-    saveMessage(callRecorded(() -> resultCodec.encodeResult(result)), MissCause.LOSSY_ENCODING);
+    if (scope.findContext() != null
+        && callRecorded(() -> PersistenceState.containsManagedObject(result))) {
+      abort(MissCause.MANAGED_ENTITY);
+    } else {
+      saveMessage(callRecorded(() -> resultCodec.encodeResult(result)), MissCause.LOSSY_ENCODING);
+    }
   }
 
   /** Ends the run. Returns whether the status and headers of {@code message} permit caching. */
@@ -146,8 +152,7 @@ final class MethodRun {
         ApplicationBridge.createPolicy(message.getStatusCode(), message.getHeaders(), startTime);
     UnsavedReason reason = policy.getUnsavedReason();
     if (reason != null) {
-      String tag = MissCause.toTag(reason);
-      abort(new MissCause(tag, "its status or headers prohibit it (" + tag + ")", reason));
+      abort(MissCause.createProhibition(reason));
       return false;
     }
     if (policy.getExpiryTime() != null) {
@@ -181,6 +186,10 @@ final class MethodRun {
   private void saveAndReport(byte[] output) {
     if (scope.findContext() != null) {
       observation.checkRun(scope);
+      if (inputs.hasRead(new Input.MdcMap())
+          && TracingIds.containsAny(output, TracingIds.listMdcIds())) {
+        scope.markUncacheable(MissCause.TRACING_ID);
+      }
     }
     byte[] key = inputs.computeFinalKey(scope);
     MissCause cause = scope.close();

@@ -26,7 +26,8 @@ record MissCause(String tag, String description, UnsavedReason reason) {
       create("other_cache", "it read another cache, which hides the dependencies of its values");
   static final MissCause BAGGAGE =
       create(
-          "thread_state", "it read tracing data, or sent baggage that its request did not carry");
+          "thread_state",
+          "it read tracing or logging context, or sent baggage that its request did not carry");
   static final MissCause UNTRACKED_DATA_SOURCE =
       create("untracked_data_source", "it used a data source other than pulse.data-source");
   static final MissCause EARLY_QUERY =
@@ -49,6 +50,18 @@ record MissCause(String tag, String description, UnsavedReason reason) {
               + " settings");
   static final MissCause JPA_SESSION =
       create("jpa_session", "the JPA session held entities before it started");
+  static final MissCause MANAGED_ENTITY =
+      create(
+          "managed_entity",
+          "advice or a Java caller needs its return value, which the open JPA session manages");
+  static final MissCause UNKNOWN_PROXY =
+      create("unknown_proxy", "its bean is a proxy whose advice a hit would skip");
+  static final MissCause TRACING_ID =
+      create("request_state", "it depends on a trace id or a request id, which is in no key");
+  static final MissCause SHARED_EXECUTOR =
+      create(
+          "other_thread",
+          "it used another thread while another request used an unknown executor; use PulseCache.wrapExecutor");
   static final MissCause WRITE = create("write", "it sent a request other than GET or HEAD");
   static final MissCause LOSSY_ENCODING =
       create(
@@ -69,7 +82,9 @@ record MissCause(String tag, String description, UnsavedReason reason) {
       createError("timeout", "it made a call after running for request_timeout");
   static final MissCause NEW_INPUT =
       new MissCause(
-          "new_input", "a concurrent run added an input to its key", UnsavedReason.NOT_REQUESTED);
+          "new_input",
+          "this or a concurrent run added an input to its key",
+          UnsavedReason.NOT_REQUESTED);
 
   static final MissCause RARELY_REUSED =
       new MissCause(
@@ -84,6 +99,11 @@ record MissCause(String tag, String description, UnsavedReason reason) {
 
   static MissCause createFallback(String event) {
     return createError("error", "it " + event + ", so its result may be a fallback");
+  }
+
+  static MissCause createProhibition(UnsavedReason reason) {
+    String tag = toTag(reason);
+    return new MissCause(tag, "its status or headers prohibit it (" + tag + ")", reason);
   }
 
   static MissCause createSideEffect(String state) {

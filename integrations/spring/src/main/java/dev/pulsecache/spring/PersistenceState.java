@@ -1,8 +1,12 @@
 package dev.pulsecache.spring;
 
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
+import org.hibernate.collection.spi.PersistentCollection;
 import org.hibernate.engine.spi.SharedSessionContractImplementor;
 import org.jspecify.annotations.Nullable;
 import org.springframework.orm.jpa.EntityManagerHolder;
@@ -31,6 +35,19 @@ record PersistenceState(List<@Nullable Object> settings, @Nullable MissCause cau
     return HAS_JPA ? Sessions.readState() : EMPTY;
   }
 
+  /** Returns the encoded settings of the thread's sessions, whatever else they hold. */
+  static @Nullable String encodeSettings() {
+    return KeyEncoder.encodeValue((HAS_JPA ? Sessions.readState() : EMPTY).settings);
+  }
+
+  /** Returns whether a session would flush a modification of {@code value}, unlike of its copy. */
+  static boolean containsManagedObject(@Nullable Object value) {
+    return value != null
+        && HAS_JPA
+        && HAS_HIBERNATE
+        && HibernateSessions.containsManagedObject(value);
+  }
+
   private static boolean isPresent(String className) {
     return ClassUtils.isPresent(className, PersistenceState.class.getClassLoader());
   }
@@ -52,17 +69,45 @@ record PersistenceState(List<@Nullable Object> settings, @Nullable MissCause cau
 
     static PersistenceState readState() {
       List<@Nullable Object> settings = new ArrayList<>();
+      MissCause cause = null;
       for (Object resource : TransactionSynchronizationManager.getResourceMap().values()) {
         if (resource instanceof EntityManagerHolder holder
             && !(HAS_HIBERNATE && HibernateSessions.addSettings(holder, settings))) {
-          return new PersistenceState(List.of(), MissCause.JPA_SESSION);
+          cause = MissCause.JPA_SESSION;
         }
       }
-      return new PersistenceState(settings, null);
+      return new PersistenceState(settings, cause);
     }
   }
 
   private static final class HibernateSessions {
+    private static final Pattern PROVIDER_PROPERTY =
+        Pattern.compile("(jakarta|javax|(org\\.)?hibernate)\\.");
+
+    static boolean containsManagedObject(Object value) {
+      List<Object> entities = new ArrayList<>();
+      for (Object resource : TransactionSynchronizationManager.getResourceMap().values()) {
+        if (resource instanceof EntityManagerHolder holder
+            && holder.getEntityManager().getDelegate()
+                instanceof SharedSessionContractImplementor session) {
+          for (var entry : session.getPersistenceContext().reentrantSafeEntityEntries()) {
+            entities.add(entry.getKey());
+          }
+        }
+      }
+      return !entities.isEmpty()
+          && !Collections.disjoint(
+              ObjectGraph.findMutableObjects(entities, HibernateSessions::isLoadedState),
+              ObjectGraph.findMutableObjects(value, HibernateSessions::isLoadedState));
+    }
+
+    /** Excludes lazy associations, and the references of proxies to their session. */
+    private static boolean isLoadedState(Object value) {
+      return value instanceof PersistentCollection<?> collection
+          ? collection.wasInitialized()
+          : !value.getClass().getName().startsWith("org.hibernate.");
+    }
+
     /** Returns false if the session could answer a read without a query. */
     static boolean addSettings(EntityManagerHolder holder, List<@Nullable Object> settings) {
       if (!(holder.getEntityManager().getDelegate()
@@ -70,6 +115,16 @@ record PersistenceState(List<@Nullable Object> settings, @Nullable MissCause cau
         return false;
       }
       settings.add(session.getTenantIdentifierValue());
+      settings.add(List.copyOf(session.getLoadQueryInfluencers().getEnabledFetchProfileNames()));
+      holder
+          .getEntityManager()
+          .getProperties()
+          .forEach(
+              (name, value) -> {
+                if (!PROVIDER_PROPERTY.matcher(name).lookingAt()) {
+                  settings.add(Arrays.asList(name, value));
+                }
+              });
       new TreeMap<>(session.getLoadQueryInfluencers().getEnabledFilters())
           .forEach(
               (name, filter) -> {

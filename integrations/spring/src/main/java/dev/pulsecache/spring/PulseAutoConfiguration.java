@@ -29,13 +29,17 @@ import org.springframework.boot.web.servlet.FilterRegistrationBean;
 import org.springframework.boot.web.servlet.ServletListenerRegistrationBean;
 import org.springframework.boot.webclient.WebClientCustomizer;
 import org.springframework.context.ApplicationContext;
+import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Configuration;
 import org.springframework.core.Ordered;
+import org.springframework.core.PriorityOrdered;
 import org.springframework.core.annotation.Order;
+import org.springframework.core.env.ConfigurableEnvironment;
 import org.springframework.core.env.Environment;
 import org.springframework.core.task.TaskDecorator;
 import org.springframework.http.client.reactive.ClientHttpConnector;
+import org.springframework.util.function.SingletonSupplier;
 
 /** Makes the application an instance of a Pulse Cache cluster. */
 // The RefreshListener must follow the listener that rebinds properties, which has no order.
@@ -64,23 +68,26 @@ public final class PulseAutoConfiguration {
   }
 
   @Bean
-  LinkServer pulseLinkServer(EmbeddedNode node, Environment environment) {
-    return new LinkServer(node, environment);
+  Credentials pulseCredentials(ConfigurableEnvironment environment, PulseProperties properties) {
+    return new Credentials(environment, properties.cacheableHeaders());
   }
 
   @Bean
-  ClusterCalls pulseClusterCalls(EmbeddedNode node) {
-    return new ClusterCalls(node);
+  LinkServer pulseLinkServer(EmbeddedNode node, Environment environment, Credentials credentials) {
+    return new LinkServer(node, environment, credentials);
+  }
+
+  @Bean
+  ClusterCalls pulseClusterCalls(
+      EmbeddedNode node, Credentials credentials, ApplicationContext context) {
+    return new ClusterCalls(node, credentials, new TracingBaggage(context));
   }
 
   /** Declared first, so that it also counts the refusals of the next filter. */
   @Bean
   FilterRegistrationBean<Filter> pulseServerErrorFilter(EmbeddedNode node) {
-    var registration =
-        new FilterRegistrationBean<Filter>(
-            new ServerErrorFilter(node.serviceNode, HttpService.of(node.instance.service())));
-    registration.setOrder(Ordered.HIGHEST_PRECEDENCE);
-    return registration;
+    return new FirstFilterRegistration(
+        new ServerErrorFilter(node.serviceNode, HttpService.of(node.instance.service())));
   }
 
   @Bean
@@ -88,16 +95,21 @@ public final class PulseAutoConfiguration {
     int limit =
         Objects.requireNonNullElse(
             properties.maxConcurrentRequests(), ConcurrencyLimitFilter.DEFAULT_LIMIT);
-    var registration = new FilterRegistrationBean<Filter>(new ConcurrencyLimitFilter(limit));
-    registration.setOrder(Ordered.HIGHEST_PRECEDENCE);
-    return registration;
+    return new FirstFilterRegistration(new ConcurrencyLimitFilter(limit));
   }
 
   @Bean
   FilterRegistrationBean<Filter> pulseScopeFilter(LinkServer server) {
-    var registration = new FilterRegistrationBean<Filter>(new ScopeFilter(server));
-    registration.setOrder(Ordered.HIGHEST_PRECEDENCE);
-    return registration;
+    return new FirstFilterRegistration(new ScopeFilter(server));
+  }
+
+  /** Precedes even an application's filter with {@link Ordered#HIGHEST_PRECEDENCE}. */
+  private static final class FirstFilterRegistration extends FilterRegistrationBean<Filter>
+      implements PriorityOrdered {
+    FirstFilterRegistration(Filter filter) {
+      super(filter);
+      setOrder(Ordered.HIGHEST_PRECEDENCE);
+    }
   }
 
   @Bean
@@ -124,8 +136,8 @@ public final class PulseAutoConfiguration {
   }
 
   @Bean
-  RefreshListener pulseRefreshListener(EmbeddedNode node) {
-    return new RefreshListener(node);
+  RefreshListener pulseRefreshListener(EmbeddedNode node, Credentials credentials) {
+    return new RefreshListener(node, credentials);
   }
 
   @Bean
@@ -147,7 +159,8 @@ public final class PulseAutoConfiguration {
   }
 
   @Bean
-  static CacheablePostProcessor pulseCacheablePostProcessor(ApplicationContext context) {
+  static CacheablePostProcessor pulseCacheablePostProcessor(
+      ConfigurableApplicationContext context) {
     // Precedes the application's beans: a pool's running worker would keep its original code.
     Agent.install();
     return new CacheablePostProcessor(context);
@@ -163,8 +176,8 @@ public final class PulseAutoConfiguration {
   @ConditionalOnClass(ConfigurableTomcatWebServerFactory.class)
   static class TomcatConfiguration {
     @Bean
-    RequestValve.Installer pulseValveInstaller() {
-      return new RequestValve.Installer();
+    RequestValve.Installer pulseValveInstaller(ObjectProvider<LinkServer> server) {
+      return new RequestValve.Installer(SingletonSupplier.of(server::getObject));
     }
   }
 

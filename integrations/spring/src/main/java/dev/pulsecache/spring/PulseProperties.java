@@ -14,6 +14,8 @@ import org.springframework.boot.context.properties.bind.DefaultValue;
  * @param instanceId this instance's id in that file
  * @param dataSource the bean name of the PostgreSQL primary's data source, or null to track none
  * @param poolSettings the session settings that its pool changes, such as {@code search_path}
+ * @param cacheableHeaders the headers of calls between services that never hold a user's
+ *     credentials
  * @param maxConcurrentRequests the HTTP requests in progress beyond which further ones get 503, or
  *     null for as many as fill a quarter of the heap
  */
@@ -23,6 +25,7 @@ record PulseProperties(
     String instanceId,
     @Nullable String dataSource,
     @DefaultValue Set<String> poolSettings,
+    @DefaultValue Set<String> cacheableHeaders,
     @Nullable Integer maxConcurrentRequests) {
   PulseProperties {
     requireNonNull(clusterFile, "pulse.cluster-file is required unless pulse.enabled is false");

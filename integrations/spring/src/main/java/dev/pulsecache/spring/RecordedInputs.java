@@ -63,6 +63,9 @@ final class RecordedInputs {
   /** The values that tasks found in thread-locals, which must equal those of the method. */
   private final Set<Map.Entry<Input, String>> taskValues = new HashSet<>();
 
+  /** What the initializers of thread-locals returned. Confined to the method's thread. */
+  private final Map<Input, String> initializedValues = new HashMap<>();
+
   private boolean hasNewInput;
 
   RecordedInputs(InputList inputList, Input.Source source, String encodedArguments) {
@@ -79,9 +82,15 @@ final class RecordedInputs {
   }
 
   /** Runs on the method's thread, before each read or write of {@code variable}. */
-  void recordVariable(ThreadLocal<?> variable) {
-    if (usedVariables.add(variable)) {
-      recordInput(CallerClassifier.findInput(variable));
+  void recordVariable(ThreadLocal<?> variable, boolean isRead) {
+    if (!usedVariables.add(variable)) {
+      return;
+    }
+    Input input = CallerClassifier.findInput(variable);
+    recordInput(input);
+    if (isRead && input instanceof Input.Variable && ThreadLocals.isUninitialized(variable)) {
+      source.thread().runObserved(variable::get);
+      initializedValues.put(input, encodeInput(input));
     }
   }
 
@@ -95,7 +104,7 @@ final class RecordedInputs {
     if (isInheritable) {
       readInputs.add(input);
     }
-    Object value = variable.get();
+    Object value = ThreadLocals.isUninitialized(variable) ? null : variable.get();
     if (value != null
         && (isInheritable
             || !(input instanceof Input.Variable && Input.Variable.isBuffer(value)))) {
@@ -104,7 +113,7 @@ final class RecordedInputs {
     }
   }
 
-  /** Records an input whose value is read on the method's thread after the run. */
+  /** Records an input whose value can be read only on the method's thread, before a run. */
   synchronized void deferInput(Input input) {
     readInputs.add(input);
   }
@@ -120,11 +129,16 @@ final class RecordedInputs {
     }
   }
 
-  /** Returns whether {@code text} occurs in an argument, or in an input that the run has read. */
-  synchronized boolean containsText(String text) {
+  /** Returns false if {@code text} is in no argument and in no input that the run has read. */
+  synchronized boolean mayContainText(String text) {
     return encodedArguments.contains(text)
         || readInputs.stream()
-            .anyMatch(input -> encodedValues.getOrDefault(input, "").contains(text));
+            .map(input -> encodedValues.getOrDefault(input, OPAQUE))
+            .anyMatch(value -> value.equals(OPAQUE) || value.contains(text));
+  }
+
+  synchronized boolean hasRead(Input input) {
+    return readInputs.contains(input);
   }
 
   synchronized boolean hasReadUser() {
@@ -149,8 +163,11 @@ final class RecordedInputs {
   synchronized @Nullable Input findChangedInput() {
     for (Input input : readInputs) {
       String initialValue = input.isMutable() ? encodedValues.get(input) : null;
-      if (initialValue != null && !initialValue.equals(encodeInput(input))) {
-        return input;
+      if (initialValue != null) {
+        String value = encodeInput(input);
+        if (!value.equals(initialValue) && !value.equals(initializedValues.get(input))) {
+          return input;
+        }
       }
     }
     return null;
@@ -169,9 +186,9 @@ final class RecordedInputs {
 
   /** Returns the key to save the run under, or else marks {@code scope} as uncacheable. */
   synchronized byte[] computeFinalKey(TrackingScope scope) {
-    for (Input input : List.copyOf(readInputs)) {
-      recordInput(input);
-      if (OPAQUE.equals(encodedValues.get(input))) {
+    for (Input input : readInputs) {
+      hasNewInput |= !encodedValues.containsKey(input);
+      if (OPAQUE.equals(encodedValues.get(input)) || OPAQUE.equals(initializedValues.get(input))) {
         scope.markUncacheable(
             MissCause.create(
                 input instanceof Input.RequestProperty ? "request_state" : "thread_state",
@@ -179,7 +196,7 @@ final class RecordedInputs {
       }
     }
     for (Map.Entry<Input, String> entry : taskValues) {
-      if (!entry.getValue().equals(encodedValues.get(entry.getKey()))) {
+      if (!entry.getValue().equals(encodedValues.getOrDefault(entry.getKey(), entry.getValue()))) {
         scope.markUncacheable(
             MissCause.create(
                 "thread_state",

@@ -9,7 +9,8 @@ import org.springframework.context.event.SmartApplicationListener;
  * Drops every result, including those being computed, after Spring Cloud has changed the
  * application's configuration.
  */
-record RefreshListener(EmbeddedNode node) implements SmartApplicationListener {
+record RefreshListener(EmbeddedNode node, Credentials credentials)
+    implements SmartApplicationListener {
   private static final Set<String> EVENT_NAMES =
       Set.of(
           "org.springframework.cloud.context.environment.EnvironmentChangeEvent",
@@ -22,6 +23,7 @@ record RefreshListener(EmbeddedNode node) implements SmartApplicationListener {
 
   @Override
   public void onApplicationEvent(ApplicationEvent event) {
+    credentials.reloadConfiguration();
     if (node.findFailure() == null) {
       node.serviceNode
           .clearCache(_ -> true)

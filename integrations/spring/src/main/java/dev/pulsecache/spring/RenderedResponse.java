@@ -54,7 +54,7 @@ final class RenderedResponse extends HttpServletResponseWrapper {
     byte[] bytes = HttpMessage.CODEC.encode(message);
     int length = bytes.length - message.getBodyOffset();
     if (length > 0) {
-      response.setContentLength(length);
+      declareLargeBody(response, length);
       response.getOutputStream().write(bytes, message.getBodyOffset(), length);
     }
   }
@@ -82,8 +82,17 @@ final class RenderedResponse extends HttpServletResponseWrapper {
   /** Sends the buffered body. */
   void writeBody() throws IOException {
     if (body.size() > 0) {
-      response.setContentLength(body.size());
+      declareLargeBody(response, body.size());
       body.writeTo(response.getOutputStream());
+    }
+  }
+
+  /**
+   * A length would commit a body that fits in the buffer, and so drop the headers of later code.
+   */
+  private static void declareLargeBody(HttpServletResponse response, int length) {
+    if (length > response.getBufferSize()) {
+      response.setContentLength(length);
     }
   }
 
@@ -142,6 +151,12 @@ final class RenderedResponse extends HttpServletResponseWrapper {
   public void setContentType(@Nullable String type) {
     recordWrite(HttpHeaders.CONTENT_TYPE);
     super.setContentType(type);
+  }
+
+  @Override
+  public void setContentLengthLong(long length) {
+    recordWrite(HttpHeaders.CONTENT_LENGTH);
+    super.setContentLengthLong(length);
   }
 
   @Override

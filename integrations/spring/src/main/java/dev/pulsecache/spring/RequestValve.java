@@ -1,5 +1,8 @@
 package dev.pulsecache.spring;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.pulsecache.bridge.ApplicationBridge;
 import jakarta.servlet.ServletException;
 import java.io.IOException;
 import org.apache.catalina.connector.Request;
@@ -9,26 +12,35 @@ import org.springframework.boot.tomcat.ConfigurableTomcatWebServerFactory;
 import org.springframework.boot.web.server.WebServerFactoryCustomizer;
 import org.springframework.core.Ordered;
 import org.springframework.core.annotation.Order;
+import org.springframework.util.function.SingletonSupplier;
 
-/** Attributes the thread-locals that Tomcat's other valves set to the request. */
+/** Attributes the thread-locals and the I/O of Tomcat's other valves to the request. */
 final class RequestValve extends ValveBase {
   @Order(Ordered.HIGHEST_PRECEDENCE)
-  static final class Installer
+  record Installer(SingletonSupplier<LinkServer> server)
       implements WebServerFactoryCustomizer<ConfigurableTomcatWebServerFactory> {
     @Override
     public void customize(ConfigurableTomcatWebServerFactory factory) {
-      factory.addEngineValves(new RequestValve());
+      factory.addEngineValves(new RequestValve(server));
     }
   }
 
-  private RequestValve() {
+  private final SingletonSupplier<LinkServer> server;
+
+  private RequestValve(SingletonSupplier<LinkServer> server) {
     super(/* asyncSupported= */ true);
+    this.server = server;
   }
 
   @Override
   public void invoke(Request request, Response response) throws IOException, ServletException {
     ThreadState.startRequest(/* isInValve= */ true);
     try {
+      String token = request.getHeader(ApplicationBridge.CONTEXT_HEADER);
+      TrackingScope scope = token == null ? null : server.obtain().findScope(token);
+      if (scope != null) {
+        requireNonNull(ThreadState.find()).scope = scope;
+      }
       getNext().invoke(request, response);
     } finally {
       ThreadState.finishRequest();

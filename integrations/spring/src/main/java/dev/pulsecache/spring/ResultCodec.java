@@ -46,6 +46,9 @@ final class ResultCodec {
 
   /** Returns null if the message would not decode to a value equal to {@code result}. */
   @Nullable HttpMessage encodeResult(@Nullable Object result) {
+    if (returnsEntity && (result == null || result.getClass() != ResponseEntity.class)) {
+      return null;
+    }
     ResponseEntity<?> entity =
         returnsEntity && result != null ? (ResponseEntity<?>) result : ResponseEntity.ok(result);
     List<Map.Entry<String, String>> headers = SpringHeaders.listEntries(entity.getHeaders());
@@ -66,7 +69,7 @@ final class ResultCodec {
       return (byte[]) body;
     }
     if (bodyClass == String.class) {
-      return ((String) body).getBytes(UTF_8);
+      return UTF_8.newEncoder().canEncode((String) body) ? ((String) body).getBytes(UTF_8) : null;
     }
     // This comes first, since it rejects an entity without loading its lazy associations.
     String content = KeyEncoder.encodeContent(body);

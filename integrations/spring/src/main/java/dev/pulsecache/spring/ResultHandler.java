@@ -2,30 +2,79 @@ package dev.pulsecache.spring;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.pulsecache.sidecar.api.HttpMessage;
+import jakarta.servlet.http.HttpServletResponse;
+import java.lang.reflect.Array;
+import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.springframework.aop.framework.ProxyFactory;
 import org.springframework.core.MethodParameter;
+import org.springframework.objenesis.SpringObjenesis;
 import org.springframework.web.context.request.NativeWebRequest;
 import org.springframework.web.method.support.HandlerMethodReturnValueHandler;
 import org.springframework.web.method.support.HandlerMethodReturnValueHandlerComposite;
 import org.springframework.web.method.support.ModelAndViewContainer;
+import org.springframework.web.servlet.mvc.method.annotation.HttpEntityMethodProcessor;
 import org.springframework.web.servlet.mvc.method.annotation.RequestMappingHandlerAdapter;
+import org.springframework.web.servlet.mvc.method.annotation.RequestResponseBodyMethodProcessor;
 
-/** Renders the return value of a cacheable method with Spring's handlers, as a part of its run. */
-record ResultHandler(HandlerMethodReturnValueHandler delegate)
+/**
+ * Writes a rendered hit, or renders the return value of a miss as a part of its run. It takes no
+ * part in any other call, and reads the handlers of {@code adapter} on each use, since applications
+ * and libraries replace them at any time.
+ */
+record ResultHandler(RequestMappingHandlerAdapter adapter)
     implements HandlerMethodReturnValueHandler {
-  static void addTo(RequestMappingHandlerAdapter adapter) {
-    List<HandlerMethodReturnValueHandler> handlers =
-        new ArrayList<>(requireNonNull(adapter.getReturnValueHandlers()));
-    handlers.addFirst(
-        new ResultHandler(new HandlerMethodReturnValueHandlerComposite().addHandlers(handlers)));
+  private static final Set<Class<?>> STANDARD_HANDLER_TYPES =
+      Set.of(RequestResponseBodyMethodProcessor.class, HttpEntityMethodProcessor.class);
+
+  static ResultHandler addTo(RequestMappingHandlerAdapter adapter) {
+    var handler = new ResultHandler(adapter);
+    List<HandlerMethodReturnValueHandler> handlers = new ArrayList<>(handler.listHandlers());
+    handlers.addFirst(handler);
     adapter.setReturnValueHandlers(handlers);
+    return handler;
+  }
+
+  /** Returns an instance of {@code type} that must not be used, or null if none can be created. */
+  static @Nullable Object createPlaceholder(Class<?> type) {
+    if (type.isPrimitive()) {
+      return Array.get(Array.newInstance(type, 1), 0);
+    } else if (type.isArray()) {
+      return Array.newInstance(type.getComponentType(), 0);
+    } else if (type.isInterface() && !type.isSealed()) {
+      return new ProxyFactory(new Class<?>[] {type}).getProxy();
+    }
+    return Modifier.isAbstract(type.getModifiers())
+        ? null
+        : new SpringObjenesis().newInstance(type);
+  }
+
+  private List<HandlerMethodReturnValueHandler> listHandlers() {
+    return requireNonNull(adapter.getReturnValueHandlers());
+  }
+
+  /** Returns whether only this handler and one of Spring's own see a value of {@code type}. */
+  boolean canRender(MethodParameter type) {
+    List<HandlerMethodReturnValueHandler> handlers = listHandlers();
+    int ownIndex = handlers.indexOf(this);
+    for (int index = 0; ownIndex >= 0 && index < handlers.size(); index++) {
+      if (index != ownIndex && handlers.get(index).supportsReturnType(type)) {
+        return index > ownIndex && STANDARD_HANDLER_TYPES.contains(handlers.get(index).getClass());
+      }
+    }
+    return false;
   }
 
   @Override
   public boolean supportsReturnType(MethodParameter type) {
-    return type.hasMethodAnnotation(PulseCacheable.class);
+    ThreadState thread = ThreadState.find();
+    return thread != null
+        && (thread.unwrittenHit != null || thread.unrenderedRun != null)
+        && type.hasMethodAnnotation(PulseCacheable.class);
   }
 
   @Override
@@ -35,22 +84,23 @@ record ResultHandler(HandlerMethodReturnValueHandler delegate)
       ModelAndViewContainer container,
       NativeWebRequest request)
       throws Exception {
-    ThreadState thread = ThreadState.find();
-    if (thread != null && thread.hasWrittenHit) {
-      thread.hasWrittenHit = false;
+    ThreadState thread = requireNonNull(ThreadState.find());
+    HttpMessage hit = thread.unwrittenHit;
+    if (hit != null) {
+      thread.unwrittenHit = null;
       container.setRequestHandled(true);
-    } else if (thread != null && thread.unrenderedRun != null) {
-      MethodRun run = thread.unrenderedRun;
-      thread.unrenderedRun = null;
-      run.renderResult(
-          recording -> {
-            delegate.handleReturnValue(value, type, container, recording);
-            if (!container.isRequestHandled()) {
-              run.scope.markUncacheable(MissCause.NOT_RENDERED); // A view renders it later.
-            }
-          });
-    } else {
-      delegate.handleReturnValue(value, type, container, request);
+      RenderedResponse.writeMessage(
+          hit, requireNonNull(request.getNativeResponse(HttpServletResponse.class)));
+      return;
     }
+    MethodRun run = requireNonNull(thread.unrenderedRun);
+    thread.unrenderedRun = null;
+    var delegate = new HandlerMethodReturnValueHandlerComposite().addHandlers(listHandlers());
+    if (!canRender(type)) { // The value's class selects another handler than its declared type.
+      run.abort(MissCause.NOT_RENDERED);
+      delegate.handleReturnValue(value, type, container, request);
+      return;
+    }
+    run.renderResult(recording -> delegate.handleReturnValue(value, type, container, recording));
   }
 }

@@ -11,7 +11,6 @@ import jakarta.servlet.ServletRequestEvent;
 import jakarta.servlet.ServletRequestListener;
 import jakarta.servlet.ServletResponse;
 import jakarta.servlet.http.HttpServletRequest;
-import jakarta.servlet.http.HttpServletRequestWrapper;
 import java.io.IOException;
 
 /** Sets the {@link ThreadState} of each request thread. It never answers a request itself. */
@@ -40,7 +39,12 @@ record ScopeFilter(LinkServer server) implements Filter {
       ThreadState.callInScope(
           scope,
           () -> {
-            runChain(chain, token == null ? request : new ForwardedRequest(httpRequest), response);
+            runChain(
+                chain,
+                token == null
+                    ? request
+                    : new ForwardedRequest(httpRequest, scope, server.credentials),
+                response);
             return null;
           });
     } catch (IOException | ServletException | RuntimeException e) {
@@ -58,32 +62,13 @@ record ScopeFilter(LinkServer server) implements Filter {
       throws IOException, ServletException {
     ThreadState thread = requireNonNull(ThreadState.find());
     thread.isInFilterChain = true;
+    thread.forwardedRequest = request instanceof ForwardedRequest forwarded ? forwarded : null;
     try {
       chain.doFilter(request, response);
     } finally {
       thread.isInFilterChain = false;
-      thread.hasWrittenHit = false;
-      if (thread.unrenderedRun != null) {
-        thread.unrenderedRun.abort(MissCause.NOT_RENDERED);
-        thread.unrenderedRun = null;
-      }
-    }
-  }
-
-  /** Keeps a request from another host from matching an access rule for loopback clients. */
-  private static final class ForwardedRequest extends HttpServletRequestWrapper {
-    ForwardedRequest(HttpServletRequest request) {
-      super(request);
-    }
-
-    @Override
-    public String getRemoteAddr() {
-      return "0.0.0.0";
-    }
-
-    @Override
-    public String getRemoteHost() {
-      return getRemoteAddr();
+      thread.forwardedRequest = null;
+      thread.discardPendingResult();
     }
   }
 }

@@ -19,24 +19,6 @@ import org.jspecify.annotations.Nullable;
 final class ScopedTask {
   private static final Map<Identity, ScopedTask> queuedTasks = new ConcurrentHashMap<>();
 
-  private record Identity(@Nullable Object task) {
-    /** Takes the arguments of a {@link Hook}. */
-    static Identity of(@Nullable Object receiver, @Nullable Object argument) {
-      return new Identity(receiver instanceof Executor ? argument : receiver);
-    }
-
-    @Override
-    @SuppressWarnings("ReferenceEquality")
-    public boolean equals(@Nullable Object other) {
-      return other instanceof Identity identity && identity.task == task;
-    }
-
-    @Override
-    public int hashCode() {
-      return System.identityHashCode(task);
-    }
-  }
-
   final TrackingScope scope;
 
   /**
@@ -73,6 +55,11 @@ final class ScopedTask {
     };
   }
 
+  /** Takes the arguments of a {@link Hook}. */
+  private static Identity identifyTask(@Nullable Object receiver, @Nullable Object argument) {
+    return new Identity(receiver instanceof Executor ? argument : receiver);
+  }
+
   static void handleSubmission(@Nullable Object receiver, @Nullable Object argument) {
     ThreadState state = isExcluded(receiver, argument) ? null : ThreadState.find();
     if (state == null || !state.propagatesScope()) {
@@ -86,7 +73,10 @@ final class ScopedTask {
       }
       return;
     }
-    var task = new ScopedTask(state.scope, Identity.of(receiver, argument), false);
+    if (state.callUnobserved(CallerClassifier::isCalledByUnknownExecutor)) {
+      state.scope.recordUnknownExecutor();
+    }
+    var task = new ScopedTask(state.scope, identifyTask(receiver, argument), false);
     ScopedTask other = queuedTasks.putIfAbsent(task.identity, task);
     if (!task.scope.addTask(task)) {
       task.unregister();
@@ -113,7 +103,7 @@ final class ScopedTask {
   }
 
   static void handleStart(@Nullable Object receiver, @Nullable Object argument) {
-    Identity identity = Identity.of(receiver, argument);
+    Identity identity = identifyTask(receiver, argument);
     // Only get() never blocks, as the carriers of virtual threads require.
     ScopedTask task = queuedTasks.isEmpty() ? null : queuedTasks.get(identity);
     if (task != null && queuedTasks.remove(identity, task)) {
@@ -132,13 +122,13 @@ final class ScopedTask {
   }
 
   static void handleEnd(@Nullable Object receiver, @Nullable Object argument) {
-    finishTask(Identity.of(receiver, argument));
+    finishTask(identifyTask(receiver, argument));
   }
 
   private static void finishTask(Identity identity) {
     ThreadState state = ThreadState.find();
     if (state != null && state.task != null && state.task.identity.equals(identity)) {
-      if (identity.task instanceof Future<?> future && future.isCancelled()) {
+      if (identity.value() instanceof Future<?> future && future.isCancelled()) {
         state.task.scope.markUncacheable(MissCause.createFallback("cancelled a task"));
       }
       state.task.scope.removeTask(state.task);
@@ -149,7 +139,7 @@ final class ScopedTask {
   /** A future counts as finished once it has its result. */
   boolean isUnfinished() {
     return !(hasStarted
-        && identity.task instanceof Future<?> future
+        && identity.value() instanceof Future<?> future
         && future.isDone()
         && !future.isCancelled());
   }

@@ -32,6 +32,7 @@ final class SideEffects {
     private final RecordedInputs inputs;
     private final @Nullable Object[] arguments;
     private final @Nullable String initialArguments;
+    private final @Nullable String initialSessionSettings;
     private final Map<String, @Nullable String> initialMdc;
 
     /** The keys are thread-locals and the inputs of the MDC. */
@@ -41,6 +42,7 @@ final class SideEffects {
       this.inputs = inputs;
       this.arguments = arguments;
       initialArguments = KeyEncoder.encodeValue(arguments);
+      initialSessionSettings = PersistenceState.encodeSettings();
       initialMdc = inputs.source.thread().callUnobserved(Input.MdcMap::copyEntries);
     }
 
@@ -53,6 +55,9 @@ final class SideEffects {
         scope.markUncacheable(MissCause.createSideEffect(changedInput.getDescription()));
       } else if (!Objects.equals(initialArguments, KeyEncoder.encodeValue(arguments))) {
         scope.markUncacheable(MissCause.createSideEffect("an argument"));
+      } else if (!Objects.equals(initialSessionSettings, PersistenceState.encodeSettings())) {
+        scope.markUncacheable(
+            MissCause.createSideEffect("a filter or a setting of the JPA session"));
       }
       for (Input.Variable buffer : inputs.listBuffers()) {
         descriptionsByState.put(buffer.variable(), buffer.getDescription());

@@ -2,10 +2,12 @@ package dev.pulsecache.spring;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import dev.pulsecache.bridge.ApplicationBridge;
 import dev.pulsecache.bridge.CachePolicy;
 import dev.pulsecache.sidecar.api.HttpMessage;
 import jakarta.servlet.http.HttpServletResponse;
 import java.nio.ByteBuffer;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +29,22 @@ final class SpringHeaders {
     var headers = new HttpHeaders();
     message.getHeaders().forEach(header -> headers.add(header.getKey(), header.getValue()));
     return headers;
+  }
+
+  static HttpHeaders copyCachingHeaders(HttpServletResponse response) {
+    var headers = new HttpHeaders();
+    for (String name : response.getHeaderNames()) {
+      if (CachePolicy.isCachingHeader(name)) {
+        headers.put(name, List.copyOf(response.getHeaders(name)));
+      }
+    }
+    return headers;
+  }
+
+  /** Returns what {@code headers} permit, whatever the status code. */
+  static CachePolicy createPolicy(HttpHeaders headers, Instant requestTime) {
+    return ApplicationBridge.createPolicy(
+        HttpServletResponse.SC_OK, listEntries(headers), requestTime);
   }
 
   /** Tells browsers and CDNs not to cache a response, since no invalidation reaches them. */

@@ -1,6 +1,7 @@
 package dev.pulsecache.spring;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.pulsecache.sidecar.api.HttpMessage;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -28,8 +29,11 @@ final class ThreadState {
   /** Whether the {@link ScopeFilter} will end a run that is never rendered. */
   boolean isInFilterChain;
 
-  /** Whether the handler method has already written a cached response. */
-  boolean hasWrittenHit;
+  /** The cached response that Spring MVC is about to write. */
+  @Nullable HttpMessage unwrittenHit;
+
+  /** The request, if another service has sent it. */
+  @Nullable ForwardedRequest forwardedRequest;
 
   /** Reveals whether a data source passed a statement on to the tracked one. */
   int trackedStatementCount;
@@ -42,6 +46,11 @@ final class ThreadState {
 
   /** Set during an operation whose I/O, waits and exceptions its caller accounts for. */
   boolean isIoTracked;
+
+  /** The timeout of the wait in progress, or 0, and the time at which it started. */
+  long waitTimeoutNs;
+
+  long waitStartNs;
 
   boolean ignoresEvents;
 
@@ -157,6 +166,25 @@ final class ThreadState {
       return task.call();
     } finally {
       ignoresEvents = previous;
+    }
+  }
+
+  /** Discards a result that an exception or another return value handler has intercepted. */
+  void discardPendingResult() {
+    unwrittenHit = null;
+    if (unrenderedRun != null) {
+      unrenderedRun.abort(MissCause.NOT_RENDERED);
+      unrenderedRun = null;
+    }
+  }
+
+  /** Runs the application's {@code task} from inside a listener. */
+  void runObserved(Runnable task) {
+    ignoresEvents = false;
+    try {
+      task.run();
+    } finally {
+      ignoresEvents = true;
     }
   }
 

@@ -4,7 +4,9 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.pulsecache.runtime.integration.IntegrationContext;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -25,6 +27,11 @@ final class TrackingScope {
 
   private static final AtomicLong unattributedOperationCount = new AtomicLong();
 
+  /** The number of scopes that have used an unknown executor, and of those that have closed. */
+  private static final AtomicLong sharingScopeCount = new AtomicLong();
+
+  private static final AtomicLong closedSharingScopeCount = new AtomicLong();
+
   /** The scope of work that is known to belong to no cached result. */
   static final TrackingScope DETACHED = new TrackingScope(null, false);
 
@@ -37,6 +44,12 @@ final class TrackingScope {
   /** Whether the result may be saved. For a forwarded request, its controller method decides. */
   volatile boolean isCacheable;
 
+  /** Whether the cacheable method is running, rather than the filters of a forwarded request. */
+  volatile boolean isInMethod;
+
+  /** The arguments of a forwarded request's method, if they have an encoding. */
+  volatile @Nullable String encodedArguments;
+
   /** Null unless the scope is that of a method with its own key. */
   volatile @Nullable RecordedInputs inputs;
 
@@ -46,11 +59,18 @@ final class TrackingScope {
   volatile Consumer<@Nullable MissCause> causeListener = _ -> {};
 
   private final long initialOperationCount = unattributedOperationCount.get();
+  private final long initialClosedSharingCount = closedSharingScopeCount.get();
   private final AtomicReference<@Nullable MissCause> cause = new AtomicReference<>();
   private volatile @Nullable IntegrationContext context;
   private volatile boolean usesOtherThread;
   private volatile boolean hasAwaitedResult;
   private volatile boolean isClosed;
+
+  @GuardedBy("this")
+  private boolean usesUnknownExecutor;
+
+  @GuardedBy("this")
+  private final List<Object> futures = new ArrayList<>();
 
   /** Null until a task is submitted. */
   @GuardedBy("this")
@@ -63,6 +83,7 @@ final class TrackingScope {
   TrackingScope(@Nullable IntegrationContext context, boolean isCacheable) {
     this.context = context;
     this.isCacheable = isCacheable;
+    this.isInMethod = isCacheable;
   }
 
   static void countUnattributedOperation() {
@@ -94,6 +115,35 @@ final class TrackingScope {
   synchronized void removeTask(ScopedTask task) {
     if (unfinishedTasks != null && unfinishedTasks.remove(task)) {
       notifyAll();
+    }
+  }
+
+  /** Such an executor may run the queued tasks of other scopes inside a task of this one. */
+  synchronized void recordUnknownExecutor() {
+    if (!isClosed && !usesUnknownExecutor) {
+      usesUnknownExecutor = true;
+      sharingScopeCount.incrementAndGet();
+    }
+  }
+
+  /** Makes this scope the owner of a new future or latch. */
+  synchronized void addFuture(Object future) {
+    if (!isClosed) {
+      futures.add(future);
+      FutureOwners.addFuture(future, this);
+    }
+  }
+
+  /** Records that a thread outside this scope has completed one of its futures. */
+  synchronized void recordForeignCompletion() {
+    checkTimers();
+    markUncacheable(MissCause.UNTRACKED_THREAD);
+  }
+
+  @GuardedBy("this")
+  private void checkTimers() {
+    if (System.nanoTime() - startNs >= timerOffsetNs) {
+      markUncacheable(MissCause.createFallback("outlasted one of its timers"));
     }
   }
 
@@ -163,9 +213,7 @@ final class TrackingScope {
   /** Returns why the result must not be saved, or null. */
   @CanIgnoreReturnValue
   synchronized @Nullable MissCause close() {
-    if (System.nanoTime() - startNs >= timerOffsetNs) {
-      markUncacheable(MissCause.createFallback("outlasted one of its timers"));
-    }
+    checkTimers();
     if (unfinishedTasks != null) {
       if (findContext() != null && !awaitTasks(unfinishedTasks)) {
         markUncacheable(MissCause.UNFINISHED_TASK);
@@ -175,6 +223,14 @@ final class TrackingScope {
     if (usesOtherThread && unattributedOperationCount.get() != initialOperationCount) {
       markUncacheable(MissCause.OTHER_THREAD);
     }
+    int ownCount = usesUnknownExecutor ? 1 : 0;
+    if (usesOtherThread && sharingScopeCount.get() - initialClosedSharingCount > ownCount) {
+      markUncacheable(MissCause.SHARED_EXECUTOR);
+    }
+    if (usesUnknownExecutor && !isClosed) {
+      closedSharingScopeCount.incrementAndGet();
+    }
+    futures.forEach(FutureOwners::removeFuture);
     isClosed = true;
     context = null;
     return cause.get();

@@ -23,6 +23,18 @@ import org.springframework.data.jpa.repository.config.EnableJpaRepositories;
   StateController.TotalAdvice.class,
   ResultController.class,
   ResultController.Enveloped.class,
-  ResultController.Envelope.class
+  ResultController.Envelope.class,
+  ProxyTest.ScopedController.class,
+  ProxyTest.AdvisedController.class,
+  ProxyTest.MeteringAspect.class,
+  ProxyTest.ValidatedController.class,
+  SessionTest.SessionController.class,
+  SessionTest.CallerController.class,
+  RenderingTest.RenderingController.class,
+  BindingTest.BindingFilter.class,
+  BindingTest.BindingController.class,
+  CallerCacheTest.TokenFilter.class,
+  CallerCacheTest.CalleeController.class,
+  TaskTest.TaskController.class
 })
 class BackApplication {}

@@ -18,7 +18,8 @@ import org.springframework.web.service.registry.ImportHttpServices;
   TestSecurityConfiguration.class,
   FallbackController.class,
   CallController.class,
-  CallController.CachingClient.class
+  CallController.CachingClient.class,
+  CallerCacheTest.RelayController.class
 })
 class FrontApplication {
   @Bean

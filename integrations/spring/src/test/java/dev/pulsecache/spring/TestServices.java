@@ -92,6 +92,7 @@ final class TestServices implements AutoCloseable {
             BackApplication.class,
             extraSettings,
             "--pulse.instance-id=back-0",
+            "--pulse.cacheable-headers=Market",
             "--pulse.data-source=dataSource",
             "--spring.datasource.url=" + url,
             "--spring.datasource.username=application",
@@ -118,6 +119,9 @@ final class TestServices implements AutoCloseable {
             FrontApplication.class,
             new String[0],
             "--pulse.instance-id=front-0",
+            "--management.tracing.baggage.remote-fields=sales-region",
+            "--test.api-key=configured-key",
+            "--pulse.cacheable-headers=Authorization",
             "--spring.threads.virtual.enabled=true",
             "--spring.http.serviceclient.back.base-url=http://back",
             "--spring.autoconfigure.exclude="

@@ -1,0 +1,111 @@
+package dev.pulsecache.spring;
+
+import jakarta.servlet.http.HttpServletRequest;
+import jakarta.servlet.http.HttpServletRequestWrapper;
+import java.util.Collections;
+import java.util.Enumeration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import org.springframework.web.servlet.DispatcherServlet;
+
+/**
+ * A request of another service. It records what filters and interceptors read of it, since a hit at
+ * the caller skips them. Thread-safe.
+ */
+final class ForwardedRequest extends HttpServletRequestWrapper {
+  private final TrackingScope scope;
+  private final Credentials credentials;
+
+  /** The number of reads of each header that is present, by its lower-case name. */
+  private final Map<String, Integer> readCounts = new ConcurrentHashMap<>();
+
+  private volatile boolean hasFilterReadParameter;
+
+  ForwardedRequest(HttpServletRequest request, TrackingScope scope, Credentials credentials) {
+    super(request);
+    this.scope = scope;
+    this.credentials = credentials;
+  }
+
+  /**
+   * Returns whether the caller may cache the response.
+   *
+   * @param boundHeaderNames the headers that argument resolution has read, once for each entry
+   * @param filteredRequest this request as the last filter has wrapped it
+   */
+  boolean permitCachingAtCaller(List<String> boundHeaderNames, HttpServletRequest filteredRequest) {
+    if (hasFilterReadParameter
+        || boundHeaderNames.stream()
+            .anyMatch(name -> name.equals("*") || TracingIds.isTracingHeader(name))) {
+      return false;
+    }
+    // This comes first, since authentication may be lazy and read further headers.
+    boolean hasPrincipal = filteredRequest.getUserPrincipal() != null;
+    List<String> checkedNames =
+        readCounts.entrySet().stream()
+            .filter(
+                reads -> reads.getValue() > Collections.frequency(boundHeaderNames, reads.getKey()))
+            .map(Map.Entry::getKey)
+            .toList();
+    return credentials.permitCachingAtCaller(filteredRequest, checkedNames, hasPrincipal, scope);
+  }
+
+  private void recordHeaderRead(String name) {
+    if (scope.isInMethod && TracingIds.isTracingHeader(name)) {
+      scope.markUncacheable(MissCause.TRACING_ID);
+    } else if (!scope.isCacheable && super.getHeader(name) != null) {
+      readCounts.merge(name.toLowerCase(Locale.ROOT), 1, Integer::sum);
+    }
+  }
+
+  private void recordParameterRead(String name) {
+    if (super.getParameter(name) != null
+        && getAttribute(DispatcherServlet.WEB_APPLICATION_CONTEXT_ATTRIBUTE) == null) {
+      hasFilterReadParameter = true; // It may be an access token.
+    }
+  }
+
+  @Override
+  public @Nullable String getHeader(String name) {
+    recordHeaderRead(name);
+    return super.getHeader(name);
+  }
+
+  @Override
+  public Enumeration<String> getHeaders(String name) {
+    recordHeaderRead(name);
+    return super.getHeaders(name);
+  }
+
+  @Override
+  public int getIntHeader(String name) {
+    recordHeaderRead(name);
+    return super.getIntHeader(name);
+  }
+
+  @Override
+  public @Nullable String getParameter(String name) {
+    recordParameterRead(name);
+    return super.getParameter(name);
+  }
+
+  @Override
+  public String @Nullable [] getParameterValues(String name) {
+    recordParameterRead(name);
+    return super.getParameterValues(name);
+  }
+
+  /** Keeps a request from another host from matching an access rule for loopback clients. */
+  @Override
+  public String getRemoteAddr() {
+    return "0.0.0.0";
+  }
+
+  @Override
+  public String getRemoteHost() {
+    return getRemoteAddr();
+  }
+}
