@@ -54,6 +54,9 @@ public interface ReplicatedLog extends AutoCloseable {
     return CompletableFuture.completedFuture(false);
   }
 
+  /** Like {@link #createGroup}, but has an effect only if every member calls it. Thread-safe. */
+  default void permitCreation() {}
+
   /**
    * Appends {@code data}, which must not be empty, nor be modified afterwards. An entry has a fixed
    * cost far above that of its bytes, so batch writes into entries. Proposals are logged in call

@@ -74,6 +74,24 @@ public final class TestGroup implements AutoCloseable {
     }
   }
 
+  /** Gives the host name of {@code id} another IP address, as a change in DNS does. */
+  void moveHostName(String id) throws IOException {
+    InetSocketAddress previous = members.get(id).address();
+    byte[] host = previous.getAddress().getAddress();
+    host[2]++;
+    members.put(
+        id,
+        new Member(
+            id,
+            new InetSocketAddress(
+                InetAddress.getByAddress(previous.getHostString(), host), previous.getPort())));
+  }
+
+  /** Leaves a replica running. The caller closes it. */
+  TestReplica detachReplica(String id) {
+    return replicas.remove(id);
+  }
+
   List<Member> getMembers() {
     return List.copyOf(members.values());
   }

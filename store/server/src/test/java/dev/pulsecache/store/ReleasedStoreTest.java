@@ -47,7 +47,7 @@ final class ReleasedStoreTest {
                         .update(TestApplication.ACCOUNTS.getKey("new"), TestApplication.ADD, 1L));
         assertThat(sum).isEqualTo(run);
       }
-      assertThat(directory.resolve("store-0-0/identity")).content().startsWith("format=3\n");
+      assertThat(directory.resolve("store-0-0/identity")).content().startsWith("format=4\n");
     }
   }
 

@@ -7,14 +7,19 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The file names, lock and identity of one replica's directory.
@@ -30,15 +35,20 @@ public final class DataDirectory implements Closeable {
   /**
    * Each version adds to what entries may contain, so an older one needs only a new identity file.
    */
-  private static final int FORMAT_VERSION = 3;
+  private static final int FORMAT_VERSION = 4;
 
-  private static final String QUARANTINE_PREFIX = "corrupt-";
+  private static final String CORRUPT_PREFIX = "corrupt-";
+  private static final String SUPERSEDED_PREFIX = "superseded-";
+  private static final String ID_FILE_NAME = "directory-id";
+  private static final String INCOMPLETE_FILE_NAME = "incomplete";
   private static final String CHECKSUM_KEY = "crc32c=";
   private static final String DATA_FILE_PATTERN = "(log|snapshot)-\\d{10}";
 
   private final Path path;
   private final FileChannel lockChannel;
+  private final Object lockFileKey;
   private final String identity;
+  private StartIds startIds = StartIds.EMPTY;
 
   /** Creates {@code path} if necessary and locks it against other processes. */
   public DataDirectory(Path path, String groupId, String localId, List<String> memberIds)
@@ -53,6 +63,7 @@ public final class DataDirectory implements Closeable {
       if (lockChannel.tryLock() == null) {
         throw new OverlappingFileLockException();
       }
+      lockFileKey = readLockFileKey();
     } catch (OverlappingFileLockException e) {
       lockChannel.close();
       throw new IOException("Data directory " + path + " is in use by another replica", e);
@@ -64,9 +75,21 @@ public final class DataDirectory implements Closeable {
     return Files.exists(path.resolve("identity"));
   }
 
+  /** Returns the random id of the directory at {@code path}, or null if it has none yet. */
+  public static @Nullable String readDirectoryId(Path path) throws IOException {
+    Path file = path.resolve(ID_FILE_NAME);
+    return Files.exists(file) ? new String(Files.readAllBytes(file), UTF_8) : null;
+  }
+
+  /** Makes the data in {@code path} count as lost until its replica has caught up. */
+  public static void markIncomplete(Path path) throws IOException {
+    syncPath(Files.write(path.resolve(INCOMPLETE_FILE_NAME), new byte[0]));
+    syncPath(path);
+  }
+
   /** Returns the file whose presence says that this replica has lost its data or never had any. */
   public Path getIncompleteMarker() {
-    return path.resolve("incomplete");
+    return resolveFile(INCOMPLETE_FILE_NAME);
   }
 
   public boolean isComplete() {
@@ -80,14 +103,29 @@ public final class DataDirectory implements Closeable {
     }
   }
 
-  /** Returns whether corrupt files were ever moved aside, which shows that the group had data. */
+  /** Returns whether files were ever moved aside, which shows that the group had data. */
   public boolean hasQuarantinedFiles() throws IOException {
-    return !listFiles(QUARANTINE_PREFIX + ".*").isEmpty();
+    return !listFiles("(" + CORRUPT_PREFIX + "|" + SUPERSEDED_PREFIX + ").*").isEmpty();
+  }
+
+  public StartIds getStartIds() {
+    return startIds;
+  }
+
+  /** Replaces the start ids durably. */
+  public void writeStartIds(StartIds newIds) throws IOException {
+    startIds = newIds;
+    writeIdentity();
+  }
+
+  /** Moves data that the group no longer uses into a new subdirectory, and returns its path. */
+  public Path quarantineSupersededFiles() throws IOException {
+    return quarantineFiles(SUPERSEDED_PREFIX);
   }
 
   /** Returns the path of a file that is deleted at the next start unless it is renamed. */
   public Path getTemporaryPath(String name) {
-    return path.resolve(name + ".tmp");
+    return resolveFile(name + ".tmp");
   }
 
   /** Syncs {@code snapshot} and renames it to be the snapshot of {@code generation}. */
@@ -111,9 +149,36 @@ public final class DataDirectory implements Closeable {
     lockChannel.close();
   }
 
+  @Override
+  public String toString() {
+    return path.toString();
+  }
+
+  /**
+   * Throws unless the path still names the locked directory. Another replica's may be there now.
+   */
+  void checkLocation() throws IOException {
+    if (!readLockFileKey().equals(lockFileKey)) {
+      throw new IOException("Data directory " + path + " was moved or deleted while in use");
+    }
+  }
+
+  Path resolveFile(String name) {
+    try {
+      checkLocation();
+      return path.resolve(name);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   Path getPath(String prefix, long generation) {
+    return resolveFile(formatFileName(prefix, generation));
+  }
+
+  static String formatFileName(String prefix, long generation) {
     String digits = Long.toString(generation);
-    return path.resolve(prefix + "0".repeat(10 - digits.length()) + digits);
+    return prefix + "0".repeat(10 - digits.length()) + digits;
   }
 
   /** Returns the highest generation of the files named {@code prefix}, or 0 if there are none. */
@@ -130,25 +195,36 @@ public final class DataDirectory implements Closeable {
     if (Files.exists(file)) {
       checkIdentity(file);
     } else if (listFiles(DATA_FILE_PATTERN).isEmpty()) {
-      markIncomplete();
+      markIncomplete(path);
       writeIdentity();
     } else {
       throw new CorruptDataException(file, "file is missing");
+    }
+    if (readDirectoryId(path) == null) {
+      renameDurably(
+          Files.writeString(getTemporaryPath(ID_FILE_NAME), UUID.randomUUID().toString()),
+          resolveFile(ID_FILE_NAME));
     }
     for (Path temporaryFile : listFiles("snapshot-.*\\.tmp")) {
       Files.delete(temporaryFile);
     }
   }
 
-  /** Moves all data into a new subdirectory, which is never deleted, and returns its path. */
-  Path quarantineFiles() throws IOException {
-    markIncomplete();
-    Path quarantine = Files.createTempDirectory(path, QUARANTINE_PREFIX);
-    for (Path file : listFiles("identity|" + DATA_FILE_PATTERN)) {
+  Path quarantineCorruptFiles() throws IOException {
+    return quarantineFiles(CORRUPT_PREFIX);
+  }
+
+  /** Moves all data into a new subdirectory, which is never deleted, and starts empty. */
+  private Path quarantineFiles(String prefix) throws IOException {
+    checkLocation();
+    markIncomplete(path);
+    Path quarantine = Files.createTempDirectory(path, prefix);
+    for (Path file : listFiles("identity|" + SyncMark.FILE_NAME + "|" + DATA_FILE_PATTERN)) {
       Files.move(file, quarantine.resolve(file.getFileName()));
     }
     syncPath(quarantine);
     syncPath(path);
+    writeStartIds(StartIds.EMPTY);
     return quarantine;
   }
 
@@ -156,8 +232,16 @@ public final class DataDirectory implements Closeable {
     syncPath(path);
   }
 
+  private Object readLockFileKey() throws IOException {
+    try {
+      return Files.readAttributes(path.resolve("lock"), BasicFileAttributes.class).fileKey();
+    } catch (NoSuchFileException e) {
+      return "missing";
+    }
+  }
+
   private Path getIdentityPath() {
-    return path.resolve("identity");
+    return resolveFile("identity");
   }
 
   private void checkIdentity(Path file) throws IOException {
@@ -171,7 +255,9 @@ public final class DataDirectory implements Closeable {
             version ->
                 storedIdentity.equals(identity.replaceFirst("\\d+", Integer.toString(version))))) {
       writeIdentity(); // From now on, a release that cannot read the entries refuses the directory.
-    } else if (!storedIdentity.equals(identity)) {
+    } else if (storedIdentity.startsWith(identity)) {
+      startIds = StartIds.parseLines(storedIdentity.substring(identity.length()));
+    } else {
       throw new IOException(
           "Data directory %s has %s, but this replica requires %s"
               .formatted(path, storedIdentity.lines().toList(), identity.lines().toList()));
@@ -180,13 +266,9 @@ public final class DataDirectory implements Closeable {
 
   private void writeIdentity() throws IOException {
     renameDurably(
-        Files.writeString(getTemporaryPath("identity"), appendChecksum(identity)),
+        Files.writeString(
+            getTemporaryPath("identity"), appendChecksum(identity + startIds.formatLines())),
         getIdentityPath());
-  }
-
-  private void markIncomplete() throws IOException {
-    syncPath(Files.write(getIncompleteMarker(), new byte[0]));
-    syncPath(path);
   }
 
   private void renameDurably(Path source, Path target) throws IOException {
@@ -196,6 +278,7 @@ public final class DataDirectory implements Closeable {
   }
 
   private List<Path> listFiles(String namePattern) throws IOException {
+    checkLocation();
     try (Stream<Path> files = Files.list(path)) {
       return files.filter(file -> file.getFileName().toString().matches(namePattern)).toList();
     }

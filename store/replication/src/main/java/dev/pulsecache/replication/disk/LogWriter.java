@@ -29,6 +29,7 @@ public final class LogWriter implements Closeable {
   private record Append(long generation, List<? extends LogRecord> records) {}
 
   private final DataDirectory directory;
+  private final FileChannel markFile;
   private final Queue<Append> appends = new ConcurrentLinkedQueue<>();
 
   /** Confined to the thread that enqueues. */
@@ -56,7 +57,14 @@ public final class LogWriter implements Closeable {
     fileGeneration = appendGeneration;
     position = state.lastSegmentBytes();
     fileSizeBytes = position;
-    file = openSegment(directory, fileGeneration, position);
+    markFile = FileChannel.open(directory.resolveFile(SyncMark.FILE_NAME), CREATE, WRITE);
+    try {
+      file = openSegment(directory, fileGeneration, position);
+      writeMark();
+    } catch (IOException e) {
+      markFile.close();
+      throw e;
+    }
   }
 
   /** Enqueues {@code records}, which become durable atomically. */
@@ -92,9 +100,11 @@ public final class LogWriter implements Closeable {
     } catch (IOException | RuntimeException | OutOfMemoryError e) {
       failure =
           new IOException(
-              "Cannot write %s: %s"
+              "Cannot write %s/%s: %s"
                   .formatted(
-                      directory.getPath(DataDirectory.LOG_PREFIX, fileGeneration), e.getMessage()),
+                      directory,
+                      DataDirectory.formatFileName(DataDirectory.LOG_PREFIX, fileGeneration),
+                      e.getMessage()),
               e);
       throw failure;
     }
@@ -102,7 +112,14 @@ public final class LogWriter implements Closeable {
 
   @Override
   public synchronized void close() throws IOException {
-    file.close();
+    try (markFile) {
+      file.close();
+    }
+  }
+
+  @GuardedBy("this")
+  private void writeMark() throws IOException {
+    markFile.write(new SyncMark(fileGeneration, position).encode(), 0);
   }
 
   @GuardedBy("this")
@@ -122,7 +139,9 @@ public final class LogWriter implements Closeable {
         buffer.readBytes(file, position + buffer.readerIndex(), buffer.readableBytes());
       }
       file.force(false);
+      directory.checkLocation();
       position = endPosition;
+      writeMark();
     } finally {
       buffer.release();
     }

@@ -121,7 +121,7 @@ final class SegmentFormat {
             || input.asSlice(0, length - 1).mismatch(input.asSlice(1)) >= 0);
   }
 
-  private static int computeChecksum(ByteBuffer bytes) {
+  static int computeChecksum(ByteBuffer bytes) {
     var checksum = new CRC32C();
     checksum.update(bytes);
     return (int) checksum.getValue();

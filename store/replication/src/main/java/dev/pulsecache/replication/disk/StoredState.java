@@ -27,7 +27,7 @@ public record StoredState(
     long lastGeneration,
     long lastSegmentBytes) {
   private static final Logger logger = LoggerFactory.getLogger(StoredState.class);
-  private static final StoredState EMPTY =
+  public static final StoredState EMPTY =
       new StoredState(new LogRecord.Vote(0, ""), null, List.of(), 0, 0);
 
   /** Reads and verifies {@code directory}. Corrupt data is moved aside and gives an empty state. */
@@ -36,12 +36,11 @@ public record StoredState(
       directory.prepareFiles();
       return readFiles(directory);
     } catch (CorruptDataException e) {
-      Path quarantine = directory.quarantineFiles();
+      Path quarantine = directory.quarantineCorruptFiles();
       logger.error(
           "{}. Moved the data to {}; this replica will copy its state from its peers",
           e.getMessage(),
           quarantine);
-      directory.prepareFiles();
       return EMPTY;
     }
   }
@@ -54,6 +53,7 @@ public record StoredState(
             ? null
             : SnapshotFile.verifySnapshot(directory.getPath(SNAPSHOT_PREFIX, firstGeneration));
     var replay = new Replay(snapshot == null ? 1 : snapshot.index() + 1);
+    SyncMark mark = SyncMark.readFrom(directory);
     long validBytes = 0;
     for (long generation = firstGeneration; generation <= lastGeneration; generation++) {
       Path file = directory.getPath(LOG_PREFIX, generation);
@@ -66,10 +66,17 @@ public record StoredState(
       SegmentFormat.Extent extent =
           SegmentFormat.readSegment(file, record -> replay.addRecord(file, record));
       validBytes = extent.validBytes();
+      // The first batch after a snapshot is synced before that snapshot takes effect.
+      boolean lacksFirstBatch =
+          validBytes == 0
+              && generation == firstGeneration
+              && (snapshot != null || (extent.torn() && mark.equals(SyncMark.UNKNOWN)));
+      if (lacksFirstBatch
+          || (generation < lastGeneration ? extent.torn() : mark.isAfter(generation, validBytes))) {
+        throw new CorruptDataException(
+            file, "synced data is invalid or missing at offset " + validBytes);
+      }
       if (extent.torn()) {
-        if (generation < lastGeneration) {
-          throw new CorruptDataException(file, "invalid batch at offset " + validBytes);
-        }
         saveTornTail(file, validBytes);
       }
     }

@@ -23,7 +23,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,17 +34,27 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Messages are delivered only from a peer's newest connection, so nothing from a process arrives
  * after a message from its successor. A peer must report the address that is configured for its id,
- * which excludes a replica that has been replaced. Confined to the event loop, except {@link
- * #listen}.
+ * and no start id older than the latest known one. Both exclude a replica that has been replaced.
+ * Confined to the event loop, except {@link #listen}.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Netty reports these failures through the channel.
 public final class PeerNetwork {
   private static final Logger logger = LoggerFactory.getLogger(PeerNetwork.class);
-  private static final String PROTOCOL = "pulse-replication/3";
+  private static final String PROTOCOL = "pulse-replication/4";
   private static final int MAX_INBOUND_CONNECTION_COUNT = 64;
 
   /** Receives the events of a {@link PeerNetwork} on its event loop. */
   public interface Listener {
+    /** Returns the id with which this process has registered at its peers, if it has. */
+    default @Nullable UUID getStartId() {
+      return null;
+    }
+
+    /** Returns whether a later process of {@code peerId} than {@code startId} has registered. */
+    default boolean isReplaced(String peerId, UUID startId) {
+      return false;
+    }
+
     /** Precedes the messages of each connection. Messages sent earlier may have been lost. */
     void onConnected(String peerId);
 
@@ -176,12 +188,18 @@ public final class PeerNetwork {
   }
 
   String getLocalHandshake() {
-    return formatHandshake(getLocalMember());
+    UUID startId = listener.getStartId();
+    return formatHandshake(getLocalMember()) + (startId == null ? "" : "\n" + startId);
   }
 
   String identifyPeer(String handshake) {
+    String[] lines = handshake.split("\n", 2);
     for (Member member : members.values()) {
-      if (!member.id().equals(localId) && formatHandshake(member).equals(handshake)) {
+      if (!member.id().equals(localId) && formatHandshake(member).equals(lines[0])) {
+        if (lines.length > 1 && listener.isReplaced(member.id(), UUID.fromString(lines[1]))) {
+          throw new WireFormatException(
+              "a process of " + member.id() + " that has been replaced is still running; stop it");
+        }
         return member.id();
       }
     }

@@ -1,7 +1,6 @@
 package dev.pulsecache.replication.raft;
 
 import static dev.pulsecache.replication.raft.RaftModels.FACTORY;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.pulsecache.transport.FieldCodec;
 import dev.pulsecache.transport.WireFormatException;
@@ -66,15 +65,10 @@ final class MessageCodec {
       }
       case PeerMessage.Ping(long tick) -> output.writeByte(PING).writeLong(tick);
       case PeerMessage.Pong(long tick) -> output.writeByte(PONG).writeLong(tick);
-      case PeerMessage.StatusRequest(long round, long recoveryEpoch) ->
-          output.writeByte(STATUS_REQUEST).writeLong(round).writeLong(recoveryEpoch);
-      case PeerMessage.StatusResponse(long round, ReplicaStatus status) -> {
-        output.writeByte(STATUS_RESPONSE).writeLong(round).writeInt(status.term());
-        output.writeInt(status.lastEntry().term()).writeLong(status.lastEntry().index());
-        output.writeBoolean(status.complete()).writeBoolean(status.quarantined());
-        output.writeBoolean(status.recovered()).writeLong(status.recoveryEpoch());
-        FieldCodec.writeBytes(output, status.members().getBytes(UTF_8));
-      }
+      case PeerMessage.StatusRequest(long round, ReplicaStatus status) ->
+          status.encode(output.writeByte(STATUS_REQUEST).writeLong(round));
+      case PeerMessage.StatusResponse(long round, ReplicaStatus status) ->
+          status.encode(output.writeByte(STATUS_RESPONSE).writeLong(round));
     }
   }
 
@@ -89,18 +83,10 @@ final class MessageCodec {
       }
       case PING -> new PeerMessage.Ping(input.readLong());
       case PONG -> new PeerMessage.Pong(input.readLong());
-      case STATUS_REQUEST -> new PeerMessage.StatusRequest(input.readLong(), input.readLong());
+      case STATUS_REQUEST ->
+          new PeerMessage.StatusRequest(input.readLong(), ReplicaStatus.decode(senderId, input));
       case STATUS_RESPONSE ->
-          new PeerMessage.StatusResponse(
-              input.readLong(),
-              new ReplicaStatus(
-                  input.readInt(),
-                  new LogPosition(input.readInt(), input.readLong()),
-                  input.readBoolean(),
-                  input.readBoolean(),
-                  input.readBoolean(),
-                  input.readLong(),
-                  new String(FieldCodec.readBytes(input), UTF_8)));
+          new PeerMessage.StatusResponse(input.readLong(), ReplicaStatus.decode(senderId, input));
       default -> throw new WireFormatException("unknown message type " + type);
     };
   }

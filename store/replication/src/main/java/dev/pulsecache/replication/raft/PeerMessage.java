@@ -19,7 +19,7 @@ sealed interface PeerMessage {
   record Pong(long tick) implements PeerMessage {}
 
   /** Asks for the receiver's status, in a round of {@link Recovery}. */
-  record StatusRequest(long round, long recoveryEpoch) implements PeerMessage {}
+  record StatusRequest(long round, ReplicaStatus senderStatus) implements PeerMessage {}
 
   record StatusResponse(long round, ReplicaStatus status) implements PeerMessage {}
 }

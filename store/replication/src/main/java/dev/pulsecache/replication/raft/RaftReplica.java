@@ -58,12 +58,15 @@ public final class RaftReplica implements ReplicatedLog {
   private final StateMachineDriver driver;
   private final ElectionPolicy policy;
   private final RaftTransport transport;
-  private final RaftNodeImpl node;
+
   private final Set<CompletableFuture<?>> pendingResults = new HashSet<>();
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
 
   /** The proposals that wait until the log is not full, in call order. */
   private final Queue<Proposal> proposals = new ArrayDeque<>();
+
+  /** Replaced only before it has started. */
+  private volatile RaftNodeImpl node;
 
   private boolean syncing;
   private long commitIndexAtTick;
@@ -101,7 +104,17 @@ public final class RaftReplica implements ReplicatedLog {
             scheduler,
             storage,
             compactor,
-            policy);
+            policy,
+            this::resetData);
+    node = createNode(state);
+  }
+
+  private void resetData() throws IOException {
+    storage.resetState();
+    node = createNode(StoredState.EMPTY);
+  }
+
+  private RaftNodeImpl createNode(StoredState state) {
     RaftConfig config =
         RaftConfig.newBuilder()
             .setLeaderHeartbeatPeriodSecs(1)
@@ -113,19 +126,18 @@ public final class RaftReplica implements ReplicatedLog {
             .setMaxPendingLogEntryCount(MAX_UNCOMMITTED_ENTRY_COUNT + state.entries().size())
             .setTransferSnapshotsFromFollowersEnabled(false)
             .build();
-    node =
-        (RaftNodeImpl)
-            RaftNode.newBuilder()
-                .setGroupId(settings.groupId())
-                .setRestoredState(models.createRestoredState(state))
-                .setConfig(config)
-                .setExecutor(scheduler)
-                .setClock(scheduler.getClock())
-                .setStore(storage)
-                .setStateMachine(driver)
-                .setTransport(transport)
-                .setRaftNodeReportListener(this::handleReport)
-                .build();
+    return (RaftNodeImpl)
+        RaftNode.newBuilder()
+            .setGroupId(settings.groupId())
+            .setRestoredState(new RaftModels(settings).createRestoredState(state))
+            .setConfig(config)
+            .setExecutor(scheduler)
+            .setClock(scheduler.getClock())
+            .setStore(storage)
+            .setStateMachine(driver)
+            .setTransport(transport)
+            .setRaftNodeReportListener(this::handleReport)
+            .build();
   }
 
   /** Implements {@link ReplicatedLog#open}. */
@@ -156,6 +168,11 @@ public final class RaftReplica implements ReplicatedLog {
     var result = new CompletableFuture<Boolean>();
     loop.execute(() -> transport.getGate().createGroup(result));
     return result;
+  }
+
+  @Override
+  public void permitCreation() {
+    loop.execute(transport.getGate()::permitCreation);
   }
 
   @Override

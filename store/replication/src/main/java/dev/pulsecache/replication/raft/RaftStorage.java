@@ -35,8 +35,7 @@ final class RaftStorage implements RaftStore, Closeable {
 
   private final DataDirectory directory;
   private final TaskRunner runner;
-  private final LogWriter writer;
-  private final Path downloadPath;
+  private LogWriter writer;
   private LogRecord.Vote vote;
   private @Nullable SnapshotFile snapshot;
   private int downloadedChunkCount;
@@ -46,9 +45,17 @@ final class RaftStorage implements RaftStore, Closeable {
     this.directory = directory;
     this.runner = runner;
     writer = new LogWriter(directory, state);
-    downloadPath = directory.getTemporaryPath("snapshot-download");
+
     vote = state.vote();
     snapshot = state.snapshot();
+  }
+
+  /** Starts again in the directory, whose files were moved away before anything was written. */
+  void resetState() throws IOException {
+    writer.close();
+    writer = new LogWriter(directory, StoredState.EMPTY);
+    vote = StoredState.EMPTY.vote();
+    snapshot = null;
   }
 
   /** Returns the newest durable snapshot. */
@@ -154,6 +161,7 @@ final class RaftStorage implements RaftStore, Closeable {
   }
 
   private void downloadChunk(SnapshotChunk chunk, byte[] bytes) throws IOException {
+    Path downloadPath = directory.getTemporaryPath("snapshot-download");
     if (downloadedChunkCount == 0) {
       Files.deleteIfExists(downloadPath);
     }

@@ -27,6 +27,7 @@ import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.UUID;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -70,7 +71,8 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
       RaftScheduler scheduler,
       RaftStorage storage,
       LogCompactor compactor,
-      ElectionPolicy policy)
+      ElectionPolicy policy,
+      TaskRunner.Task dataReset)
       throws IOException {
     this.node = node;
     this.runner = runner;
@@ -80,7 +82,9 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
     this.policy = policy;
     codec = new MessageCodec(settings.groupId(), new RaftModels(settings));
     network = new PeerNetwork(settings, loop, channelFactory, this);
-    gate = new RecoveryGate(settings, node, directory, this::sendMessage, network::formatMembers);
+    gate =
+        new RecoveryGate(
+            settings, node, directory, this::sendMessage, network::formatMembers, dataReset);
     elections = new ElectionTrigger(settings.localId(), node, runner, scheduler, network, policy);
     settings.getPeerIds().forEach(id -> sendStates.put(id, new SendState()));
   }
@@ -140,6 +144,17 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
   }
 
   @Override
+  public @Nullable UUID getStartId() {
+    Registration.State state = gate.getRegistration().getState();
+    return state.phase() == Registration.Phase.REGISTERED ? state.getStartId() : null;
+  }
+
+  @Override
+  public boolean isReplaced(String peerId, UUID startId) {
+    return gate.getRegistration().isReplaced(peerId, startId);
+  }
+
+  @Override
   public void onConnected(String peerId) {
     runner.runTask(
         () -> {
@@ -150,7 +165,7 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
             follower.nextIndex(getLastLogIndex() + 1);
             follower.resetRequestBackoff();
           }
-          gate.requestStatuses();
+          gate.handleConnection(peerId);
         });
   }
 
@@ -170,6 +185,8 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
     runner.runTask(
         () -> {
           switch (message) {
+            case PeerMessage.Pong _, PeerMessage.Raft _
+                when !gate.getRegistration().isCurrent(peerId) -> {}
             case PeerMessage.Ping(long tick) -> answerPing(peerId, tick);
             case PeerMessage.Pong(long tick) -> policy.recordPong(peerId, tick);
             case PeerMessage.Raft raft -> handleRaftMessage(raft.message(), raft.lastLogIndex());

@@ -14,9 +14,9 @@ import org.jspecify.annotations.Nullable;
  * collects the status of <em>every</em> peer in rounds, and sends no Raft message meanwhile.
  *
  * <ol>
- *   <li>After the first round, every peer has discarded the previous process's connection and
- *       acknowledgements. Any entry that they helped to commit is therefore committed by now, and
- *       is in a peer's log.
+ *   <li>After the {@link Registration}, every peer has discarded the previous process's connection
+ *       and acknowledgements. Any entry that they helped to commit is therefore committed by now,
+ *       and is in a peer's log.
  *   <li>Any later round yields a {@link Bound}. A candidate stores its term before it asks for
  *       votes, so the highest term is at least that of every lost vote. A log that is not before
  *       the most advanced log contains every committed entry.
@@ -93,37 +93,42 @@ final class Recovery {
     }
   }
 
-  /** Evaluates the current round, which every peer has answered, and starts the next. */
-  void finishRound(ReplicaStatus localStatus, boolean mayCreateGroup) {
-    List<ReplicaStatus> statuses = new ArrayList<>(responses.values());
+  /**
+   * Returns the responses of the current round, which every peer has answered, and starts the next.
+   */
+  List<ReplicaStatus> finishRound() {
+    List<ReplicaStatus> peers = List.copyOf(responses.values());
+    responses.clear();
+    round++;
+    return peers;
+  }
+
+  /** Determines the state of the group from a round in which every member's data is verified. */
+  void evaluateGroup(ReplicaStatus localStatus, List<ReplicaStatus> peers) {
+    List<ReplicaStatus> statuses = new ArrayList<>(peers);
     statuses.add(localStatus);
     boolean hadData =
         statuses.stream()
             .anyMatch(status -> status.quarantined() || status.lastEntry().index() > 0);
     statuses.forEach(status -> raiseRecoveryEpoch(status.recoveryEpoch()));
-    if (hadData
-        && !hasStartedEpoch
-        && !responses.values().stream().allMatch(ReplicaStatus::recovered)) {
+    if (hadData && !hasStartedEpoch && !peers.stream().allMatch(ReplicaStatus::recovered)) {
       hasStartedEpoch = true;
       // Random, because a restart of all members begins again at 0.
       recoveryEpoch += new SecureRandom().nextLong(1, 1L << 40);
     }
-    boolean isKnownToPeers =
-        responses.values().stream().allMatch(status -> status.recoveryEpoch() == recoveryEpoch);
-    responses.clear();
-    if (round++ == 1 || !isKnownToPeers) {
-      return;
-    }
-
     majorityLost =
         hadData && statuses.stream().filter(ReplicaStatus::complete).count() <= statuses.size() / 2;
     groupEmpty = !hadData && statuses.stream().noneMatch(ReplicaStatus::complete);
-    if (majorityLost || (groupEmpty && !mayCreateGroup)) {
+  }
+
+  /** Takes a bound from a round that started after this process was registered. */
+  void updateBound(ReplicaStatus localStatus, List<ReplicaStatus> peers) {
+    if (peers.stream().anyMatch(status -> status.recoveryEpoch() != recoveryEpoch)) {
       return;
     }
-    int term = 0;
+    int term = localStatus.term();
     LogPosition lastEntry = localStatus.lastEntry();
-    for (ReplicaStatus status : statuses) {
+    for (ReplicaStatus status : peers) {
       term = Math.max(term, status.term());
       lastEntry = lastEntry.isBefore(status.lastEntry()) ? status.lastEntry() : lastEntry;
     }

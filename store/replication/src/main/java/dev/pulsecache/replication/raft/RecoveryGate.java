@@ -2,6 +2,7 @@ package dev.pulsecache.replication.raft;
 
 import dev.pulsecache.replication.ReplicaSettings;
 import dev.pulsecache.replication.disk.DataDirectory;
+import dev.pulsecache.replication.raft.ReplicaStatus.Creation;
 import io.microraft.RaftNodeStatus;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.RaftState;
@@ -11,9 +12,13 @@ import io.microraft.model.message.RaftMessage;
 import io.microraft.model.message.TriggerLeaderElectionRequest;
 import io.microraft.model.message.VoteRequest;
 import java.io.IOException;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,9 +36,18 @@ final class RecoveryGate {
   private final BiConsumer<String, PeerMessage> sender;
   private final Supplier<String> members;
   private final Recovery recovery;
-  private final boolean quarantined;
+  private final Registration registration;
+  private final TaskRunner.Task dataReset;
+  private boolean quarantined;
   private volatile boolean recovered;
   private long tickCount;
+  private boolean isCreationPermitted;
+  private boolean isCreating;
+
+  /** The members whose data or process prevented progress in the last round. */
+  private List<String> unverifiedIds = List.of();
+
+  private List<String> unregisteredIds = List.of();
 
   /** While it is incomplete, this replica may create the group. */
   private CompletableFuture<Boolean> creation = CompletableFuture.completedFuture(false);
@@ -43,13 +57,16 @@ final class RecoveryGate {
       Supplier<RaftNodeImpl> node,
       DataDirectory directory,
       BiConsumer<String, PeerMessage> sender,
-      Supplier<String> members)
+      Supplier<String> members,
+      TaskRunner.Task dataReset)
       throws IOException {
     this.localId = settings.localId();
     this.node = node;
     this.directory = directory;
     this.sender = sender;
     this.members = members;
+    this.dataReset = dataReset;
+    registration = new Registration(localId, directory);
     recovery = new Recovery(settings.getPeerIds());
     quarantined = directory.hasQuarantinedFiles();
   }
@@ -61,6 +78,14 @@ final class RecoveryGate {
 
   long getRecoveryEpoch() {
     return recovery.getRecoveryEpoch();
+  }
+
+  Registration getRegistration() {
+    return registration;
+  }
+
+  void permitCreation() {
+    isCreationPermitted = true;
   }
 
   /** Implements {@link dev.pulsecache.replication.ReplicatedLog#createGroup}. */
@@ -96,23 +121,31 @@ final class RecoveryGate {
     requestStatuses();
   }
 
+  /** Tells the peer which process has connected, before any other message. */
+  void handleConnection(String peerId) throws IOException {
+    registration.handleConnection(peerId);
+    sender.accept(peerId, new PeerMessage.StatusResponse(/* round= */ 0, getLocalStatus()));
+    requestStatuses();
+  }
+
   /** Asks the peers that have not answered in the current round. */
-  void requestStatuses() throws IOException {
+  private void requestStatuses() throws IOException {
     if (!recovered) {
       for (String peerId : recovery.getPendingPeerIds()) {
-        sender.accept(
-            peerId, new PeerMessage.StatusRequest(recovery.getRound(), getRecoveryEpoch()));
+        sender.accept(peerId, new PeerMessage.StatusRequest(recovery.getRound(), getLocalStatus()));
       }
       finishRoundIfAnswered();
     }
   }
 
-  void handleStatusRequest(String peerId, PeerMessage.StatusRequest request) {
-    recovery.raiseRecoveryEpoch(request.recoveryEpoch());
+  void handleStatusRequest(String peerId, PeerMessage.StatusRequest request) throws IOException {
+    recovery.raiseRecoveryEpoch(request.senderStatus().recoveryEpoch());
+    registration.recordPeer(request.senderStatus().registration());
     sender.accept(peerId, new PeerMessage.StatusResponse(request.round(), getLocalStatus()));
   }
 
   void handleStatusResponse(String peerId, PeerMessage.StatusResponse response) throws IOException {
+    registration.recordPeer(response.status().registration());
     // With an outdated address, this replica could form a second majority with a replaced one.
     if (!recovered && response.status().members().equals(members.get())) {
       recovery.addResponse(peerId, response.round(), response.status());
@@ -133,21 +166,83 @@ final class RecoveryGate {
     if (!recovery.getPendingPeerIds().isEmpty()) {
       return;
     }
-    boolean firstRound = recovery.getRound() == 1;
-    recovery.finishRound(getLocalStatus(), !creation.isDone());
+    Registration.Phase previousPhase = registration.getPhase();
+    evaluateRound(recovery.finishRound());
     checkProgress();
     Recovery.Bound bound = recovery.getBound();
-    if (bound != null && recovery.isGroupEmpty()) {
-      logger.warn("{} creates a new, empty shard, because no replica has data", localId);
-      creation.complete(true);
-    } else if (bound != null || recovery.isMajorityLost()) {
-      creation.complete(false);
+    if (bound != null || recovery.isMajorityLost()) {
+      creation.complete(isCreating);
+      isCreating = false;
+      isCreationPermitted = false;
     }
-    if (firstRound) {
+    if (registration.getPhase() != previousPhase) {
       requestStatuses();
     } else if (bound != null && node.get().getStatus() == RaftNodeStatus.INITIAL) {
       startNode(bound.term());
     }
+  }
+
+  private void evaluateRound(List<ReplicaStatus> peers) throws IOException {
+    List<Registration.State> states = peers.stream().map(ReplicaStatus::registration).toList();
+    if (registration.getPhase() == Registration.Phase.UNVERIFIED) {
+      verifyLocalData(states, peers.stream().allMatch(ReplicaStatus::recovered));
+    }
+    unverifiedIds =
+        Stream.concat(states.stream(), Stream.of(registration.getState()))
+            .filter(state -> state.phase() == Registration.Phase.UNVERIFIED)
+            .map(Registration.State::memberId)
+            .toList();
+    if (!unverifiedIds.isEmpty()) {
+      return;
+    }
+    recovery.evaluateGroup(getLocalStatus(), peers);
+    // A new start id would supersede the directories that the operator may still restore.
+    if (recovery.isMajorityLost() || (recovery.isGroupEmpty() && !tryStartCreation(peers))) {
+      return;
+    }
+    unregisteredIds = registration.listUnregisteredIds(states);
+    if (registration.getPhase() == Registration.Phase.REGISTERED && unregisteredIds.isEmpty()) {
+      recovery.updateBound(getLocalStatus(), peers);
+    }
+    registration.advancePhase(states);
+  }
+
+  private void verifyLocalData(List<Registration.State> peers, boolean arePeersRecovered)
+      throws IOException {
+    Registration.Verdict verdict =
+        getLastEntry().index() == 0
+            ? Registration.Verdict.CURRENT
+            : registration.checkLocalData(peers, arePeersRecovered);
+    if (verdict == Registration.Verdict.SUPERSEDED) {
+      logger.error(
+          "{} has run on other data since it used {}. Moved the files to {}; it will copy its state from its peers",
+          localId,
+          directory,
+          directory.quarantineSupersededFiles());
+      quarantined = true;
+      dataReset.run();
+    }
+    if (verdict != Registration.Verdict.CONFLICTING) {
+      registration.markVerified();
+    }
+  }
+
+  private boolean tryStartCreation(List<ReplicaStatus> peers) {
+    Set<Creation> answers = EnumSet.of(getCreation());
+    peers.forEach(peer -> answers.add(peer.creation()));
+    if (!isCreating
+        && (answers.contains(Creation.REQUESTED) || !answers.contains(Creation.REFUSED))) {
+      logger.warn("{} creates a new, empty shard, because no replica has data", localId);
+      isCreating = true;
+    }
+    return isCreating;
+  }
+
+  private Creation getCreation() {
+    if (isCreating || !creation.isDone()) {
+      return Creation.REQUESTED;
+    }
+    return isCreationPermitted ? Creation.PERMITTED : Creation.REFUSED;
   }
 
   private void startNode(int term) {
@@ -168,7 +263,9 @@ final class RecoveryGate {
         quarantined,
         recovered,
         getRecoveryEpoch(),
-        members.get());
+        members.get(),
+        registration.getState(),
+        getCreation());
   }
 
   private LogPosition getLastEntry() {
@@ -180,6 +277,12 @@ final class RecoveryGate {
     Recovery.Bound bound = recovery.getBound();
     if (bound != null) {
       logger.warn("{} is at {} and must reach {}", localId, getLastEntry(), bound.lastEntry());
+    } else if (!unverifiedIds.isEmpty()) {
+      logger.error(
+          "{} cannot recover: the data of {} is unknown to the other replicas, and may be newer than theirs."
+              + " Restore the current data directories, or empty those that are outdated",
+          localId,
+          unverifiedIds);
     } else if (recovery.isGroupEmpty()) {
       logger.error(
           "{} does not serve, because the data directories of all replicas of its shard are empty."
@@ -193,10 +296,15 @@ final class RecoveryGate {
           directory.getIncompleteMarker());
     } else {
       logger.warn(
-          "{} cannot vote until {} are running, reachable and configured with the members {}",
+          "{} cannot vote until {} are running, reachable and configured with the members {}{}",
           localId,
           recovery.getPendingPeerIds(),
-          members.get());
+          members.get(),
+          unregisteredIds.isEmpty()
+              ? ""
+              : ". The processes of "
+                  + unregisteredIds
+                  + " are starting, or were replaced and must restart");
     }
   }
 }

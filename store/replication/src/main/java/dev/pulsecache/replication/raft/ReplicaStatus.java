@@ -1,5 +1,12 @@
 package dev.pulsecache.replication.raft;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.pulsecache.replication.disk.StartIds;
+import dev.pulsecache.transport.FieldCodec;
+import io.netty.buffer.ByteBuf;
+import java.util.List;
+
 /**
  * What a replica reports to a peer that has restarted.
  *
@@ -16,4 +23,48 @@ record ReplicaStatus(
     boolean quarantined,
     boolean recovered,
     long recoveryEpoch,
-    String members) {}
+    String members,
+    Registration.State registration,
+    Creation creation) {
+  /** Whether the replica would create the group if no member had data. */
+  enum Creation {
+    REFUSED,
+    /** Only if every member permits it. */
+    PERMITTED,
+    REQUESTED
+  }
+
+  void encode(ByteBuf output) {
+    output.writeInt(term).writeInt(lastEntry.term()).writeLong(lastEntry.index());
+    output.writeBoolean(complete).writeBoolean(quarantined).writeBoolean(recovered);
+    output.writeLong(recoveryEpoch);
+    for (String text :
+        List.of(
+            members,
+            registration.phase().name(),
+            registration.startIds().formatLines(),
+            creation.name())) {
+      FieldCodec.writeBytes(output, text.getBytes(UTF_8));
+    }
+  }
+
+  static ReplicaStatus decode(String senderId, ByteBuf input) {
+    return new ReplicaStatus(
+        input.readInt(),
+        new LogPosition(input.readInt(), input.readLong()),
+        input.readBoolean(),
+        input.readBoolean(),
+        input.readBoolean(),
+        input.readLong(),
+        readText(input),
+        new Registration.State(
+            senderId,
+            Registration.Phase.valueOf(readText(input)),
+            StartIds.parseLines(readText(input))),
+        Creation.valueOf(readText(input)));
+  }
+
+  private static String readText(ByteBuf input) {
+    return new String(FieldCodec.readBytes(input), UTF_8);
+  }
+}

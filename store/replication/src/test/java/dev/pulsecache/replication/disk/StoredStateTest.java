@@ -29,6 +29,7 @@ class StoredStateTest {
 
   @TempDir Path path;
   private DataDirectory directory;
+  private byte[] firstSyncMark;
 
   @BeforeEach
   void writeSnapshotAndTwoBatches() throws IOException {
@@ -46,6 +47,7 @@ class StoredStateTest {
           generation);
       directory.deleteGenerationsBefore(generation);
     }
+    firstSyncMark = Files.readAllBytes(path.resolve("synced"));
     appendEntry(12, "second");
     directory.markComplete();
   }
@@ -77,6 +79,7 @@ class StoredStateTest {
     Path file = path.resolve(SEGMENT);
     int length = (int) SegmentFormat.readSegment(file, _ -> {}).validBytes() - missingBytes;
     Files.write(file, Arrays.copyOf(Files.readAllBytes(file), length));
+    Files.write(path.resolve("synced"), firstSyncMark); // The sync of a torn batch never returned.
 
     appendEntry(12, "third");
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pulsecache.replication.ReplicaSettings;
 import dev.pulsecache.replication.TestGroup;
+import dev.pulsecache.replication.disk.StartIds;
 import dev.pulsecache.replication.network.PeerNetwork;
 import dev.pulsecache.transport.ChannelFactory;
 import dev.pulsecache.transport.EpollLoop;
@@ -14,7 +15,9 @@ import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.AfterEach;
@@ -80,6 +83,7 @@ class VotingTest {
     private final ReplicaSettings settings;
     private final PeerNetwork network;
     private final Map<Integer, CompletableFuture<Boolean>> votes = new ConcurrentHashMap<>();
+    private StartIds startIds = new StartIds(List.of(UUID.randomUUID()), Map.of());
     private volatile int term;
     private volatile LogPosition lastEntry = new LogPosition(0, 0);
 
@@ -111,11 +115,25 @@ class VotingTest {
       PeerMessage message =
           new MessageCodec(settings.groupId(), new RaftModels(settings))
               .decodeMessage(peerId, input);
-      if (message instanceof PeerMessage.StatusRequest(long round, _)) {
+      if (message instanceof PeerMessage.StatusRequest(long round, ReplicaStatus sender)) {
+        UUID startId = sender.registration().getStartId();
+        if (startId != null) {
+          startIds = startIds.withPeerId(peerId, startId);
+        }
         sendMessage(
             new PeerMessage.StatusResponse(
                 round,
-                new ReplicaStatus(term, lastEntry, true, false, true, 0, network.formatMembers())));
+                new ReplicaStatus(
+                    term,
+                    lastEntry,
+                    true,
+                    false,
+                    true,
+                    0,
+                    network.formatMembers(),
+                    new Registration.State(
+                        settings.localId(), Registration.Phase.REGISTERED, startIds),
+                    ReplicaStatus.Creation.REFUSED)));
       } else if (message instanceof PeerMessage.Raft(_, _, VoteResponse response)) {
         votes.get(response.getTerm()).complete(response.isGranted());
       }

@@ -1,0 +1,188 @@
+package dev.pulsecache.replication.raft;
+
+import dev.pulsecache.replication.disk.DataDirectory;
+import dev.pulsecache.replication.disk.StartIds;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Establishes that this process and its data are the latest ones of its replica id, and tracks
+ * those of the peers. Confined to the event loop.
+ *
+ * <p>A process takes part in Raft only after every peer has stored its start id, and after it has
+ * stored theirs. Data that lacks the id which the peers know is therefore an earlier copy, a
+ * replaced directory, or another group's, and a process with an earlier id has been replaced.
+ *
+ * <p>Each replica judges only its own data. It accepts a peer's evidence if the peer's data is
+ * known to a second member, so one foreign directory never displaces another. The wall clock orders
+ * unrelated ids, and decides only between discarding data and waiting for the operator.
+ */
+final class Registration {
+  /** The progress of one process. */
+  enum Phase {
+    /** Its data may not belong to the group. */
+    UNVERIFIED,
+    VERIFIED,
+    /** It has stored a new start id, and sends it to the peers. */
+    ANNOUNCED,
+    /** Every peer has stored that id. */
+    REGISTERED
+  }
+
+  /** What the peers' states show about the local data. */
+  enum Verdict {
+    CURRENT,
+    SUPERSEDED,
+    /** No peer knows the data, but it may be newer than theirs. */
+    CONFLICTING
+  }
+
+  /** What a member reports about its registration. */
+  record State(String memberId, Phase phase, StartIds startIds) {
+    /** Returns the id of the running process, or null if it has announced none. */
+    @Nullable UUID getStartId() {
+      return phase == Phase.ANNOUNCED || phase == Phase.REGISTERED
+          ? startIds.localIds().getLast()
+          : null;
+    }
+
+    private @Nullable UUID findStartIdOf(State other) {
+      return startIds.peerIds().get(other.memberId);
+    }
+
+    private boolean knowsDataOf(State other) {
+      UUID id = findStartIdOf(other);
+      return id != null && other.startIds.localIds().contains(id);
+    }
+
+    private boolean knowsSuccessorOf(State other) {
+      UUID id = findStartIdOf(other);
+      return id != null
+          && other.startIds.localIds().stream().allMatch(otherId -> isBefore(otherId, id));
+    }
+  }
+
+  private final String localId;
+  private final DataDirectory directory;
+
+  /** By peer, the start id that was announced on the current connection. */
+  private final Map<String, UUID> connectedIds = new HashMap<>();
+
+  private Phase phase = Phase.UNVERIFIED;
+
+  Registration(String localId, DataDirectory directory) {
+    this.localId = localId;
+    this.directory = directory;
+  }
+
+  Phase getPhase() {
+    return phase;
+  }
+
+  State getState() {
+    return new State(localId, phase, directory.getStartIds());
+  }
+
+  /** Returns whether the connected process of {@code peerId} is its latest one. */
+  boolean isCurrent(String peerId) {
+    UUID id = connectedIds.get(peerId);
+    return id != null && id.equals(directory.getStartIds().peerIds().get(peerId));
+  }
+
+  /** Returns whether a later process of {@code peerId} than {@code startId} is known. */
+  boolean isReplaced(String peerId, UUID startId) {
+    UUID latestId = directory.getStartIds().peerIds().get(peerId);
+    return phase != Phase.UNVERIFIED && latestId != null && isBefore(startId, latestId);
+  }
+
+  void handleConnection(String peerId) {
+    connectedIds.remove(peerId);
+  }
+
+  /** Stores the start id that {@code peer} announces, unless a later one is known. */
+  void recordPeer(State peer) throws IOException {
+    UUID id = peer.getStartId();
+    if (id == null) {
+      return;
+    }
+    connectedIds.put(peer.memberId, id);
+    if (phase != Phase.UNVERIFIED && !isCurrent(peer.memberId) && !isReplaced(peer.memberId, id)) {
+      directory.writeStartIds(directory.getStartIds().withPeerId(peer.memberId, id));
+    }
+  }
+
+  /** Compares the local start ids with those that the peers know. */
+  Verdict checkLocalData(List<State> peers, boolean arePeersRecovered) {
+    State local = getState();
+    for (State peer : peers) {
+      if (peer.knowsSuccessorOf(local)
+          && (local.knowsDataOf(peer)
+              || peers.stream().anyMatch(other -> other.knowsDataOf(peer)))) {
+        return Verdict.SUPERSEDED;
+      }
+    }
+    // Peers that are empty, or have the data of an earlier release, know no id.
+    if (peers.stream().anyMatch(peer -> peer.knowsDataOf(local))
+        || peers.stream().allMatch(peer -> peer.findStartIdOf(local) == null)) {
+      return Verdict.CURRENT;
+    }
+    return arePeersRecovered ? Verdict.SUPERSEDED : Verdict.CONFLICTING;
+  }
+
+  void markVerified() {
+    phase = Phase.VERIFIED;
+  }
+
+  /** Announces a start id, or records that every peer has stored it. */
+  void advancePhase(List<State> peers) throws IOException {
+    if (phase == Phase.REGISTERED) {
+      return;
+    }
+    State local = getState();
+    UUID startId = local.getStartId();
+    if (startId == null || peers.stream().anyMatch(peer -> peer.knowsSuccessorOf(local))) {
+      announceStartId(
+          peers.stream().map(peer -> peer.findStartIdOf(local)).filter(Objects::nonNull).toList());
+    } else if (peers.stream().allMatch(peer -> startId.equals(peer.findStartIdOf(local)))) {
+      phase = Phase.REGISTERED;
+    }
+  }
+
+  /** Returns the members whose process has announced no start id, or has been replaced. */
+  List<String> listUnregisteredIds(List<State> peers) {
+    List<State> members = Stream.concat(peers.stream(), Stream.of(getState())).toList();
+    return members.stream()
+        .filter(
+            member ->
+                member.getStartId() == null
+                    || members.stream().anyMatch(other -> other.knowsSuccessorOf(member)))
+        .map(State::memberId)
+        .toList();
+  }
+
+  /** Keeps {@code knownIds}, so that the peers still recognize the data after a crash. */
+  private void announceStartId(List<UUID> knownIds) throws IOException {
+    StartIds stored = directory.getStartIds();
+    long sequenceNumber =
+        Stream.concat(knownIds.stream(), stored.localIds().stream())
+            .mapToLong(id -> id.getMostSignificantBits() + 1)
+            .reduce(System.currentTimeMillis(), Math::max);
+    List<UUID> localIds = new ArrayList<>(stored.localIds());
+    localIds.retainAll(knownIds);
+    localIds.add(new UUID(sequenceNumber, new SecureRandom().nextLong()));
+    directory.writeStartIds(new StartIds(localIds, stored.peerIds()));
+    phase = Phase.ANNOUNCED;
+  }
+
+  private static boolean isBefore(UUID first, UUID second) {
+    return first.compareTo(second) < 0;
+  }
+}

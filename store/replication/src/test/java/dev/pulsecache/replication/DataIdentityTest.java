@@ -1,0 +1,208 @@
+package dev.pulsecache.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.Callable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Directories and processes that have the right name, but are not the latest of their replica. */
+class DataIdentityTest extends GroupTestBase {
+  private static final List<String> IDS = List.of("a", "b", "c");
+
+  enum LogDamage {
+    RANDOM,
+    RANDOM_TAIL,
+    ZEROS,
+    TRUNCATION
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,true", "true,false", "false,true", "false,false"})
+  void discardsADirectoryFromBeforeARecovery(boolean isForced, boolean restartsAll)
+      throws IOException {
+    group.startAll();
+    group.writeValues("first");
+    group.waitForValues("first");
+    group.stopReplica("c");
+    for (int index = 0; index < 6; index++) {
+      group.makeLeader(IDS.get(index % 2));
+      group.writeValues("abandoned");
+    }
+    group.stopAll();
+    Path backup = group.backUpDisk("b");
+    for (String id : isForced ? List.of("a", "b") : IDS) {
+      group.eraseDisk(id);
+    }
+    startReplicas();
+    if (isForced) {
+      Files.delete(group.getDataDirectory("a").resolve("incomplete"));
+    }
+    group.startAll();
+    group.writeValues("first", "acknowledged");
+
+    (restartsAll ? IDS : List.of("b")).forEach(group::stopReplica);
+    group.restoreDisk("b", backup);
+    group.startAll();
+
+    assertThat(group.getDataDirectory("b")).isDirectoryContaining("glob:**/superseded-*");
+    group.waitForValues("first", "acknowledged");
+  }
+
+  @Test
+  void refusesAReplacedProcessWithTheSameAddress() throws IOException {
+    group.startAll();
+    group.makeLeader("a");
+    group.moveHostName("a"); // The lowest id opens every connection.
+    TestReplica replaced = group.detachReplica("a");
+    try (replaced) {
+      replaced.pause();
+      Path replacedDisk = Files.move(group.getDataDirectory("a"), directory.resolve("replaced"));
+      group.startAll();
+      group.writeValues("acknowledged");
+      group.stopReplica("a");
+      group.eraseDisk("a");
+      Files.move(replacedDisk, group.getDataDirectory("a"));
+
+      replaced.resume();
+
+      assertNeverTrue(() -> replaced.stateMachine.getValues().contains("acknowledged"));
+    }
+  }
+
+  @Test
+  void refusesTwoCopiesFromBeforeTheLastStart() throws IOException {
+    group.startAll();
+    group.writeValues("first");
+    group.waitForValues("first");
+    group.stopAll();
+    Path backupA = group.backUpDisk("a");
+    Path backupB = group.backUpDisk("b");
+    group.startAll();
+    group.stopReplica("c");
+    group.writeValues("on a and b only");
+    group.stopAll();
+
+    group.restoreDisk("a", backupA);
+    group.restoreDisk("b", backupB);
+
+    assertGroupRefusesToRun();
+  }
+
+  @Test
+  void keepsTheOnlyDirectoryOfTheLatestIncarnation() throws IOException {
+    group.startAll();
+    group.writeValues("abandoned");
+    group.waitForValues("abandoned");
+    group.stopAll();
+    Path backupA = group.backUpDisk("a");
+    Path backupB = group.backUpDisk("b");
+    for (String id : IDS) {
+      group.eraseDisk(id);
+    }
+    group.startAll();
+    group.writeValues("acknowledged");
+    group.waitForValues("acknowledged");
+    group.stopAll();
+    Path currentB = group.backUpDisk("b");
+
+    group.restoreDisk("a", backupA);
+    group.restoreDisk("b", backupB);
+    assertGroupRefusesToRun();
+
+    group.stopAll();
+    group.restoreDisk("b", currentB);
+    group.startAll();
+    group.waitForValues("acknowledged");
+  }
+
+  @Test
+  void acceptsDirectoriesThatWereOnlyUnmounted() throws IOException {
+    group.startAll();
+    group.writeValues("first");
+    group.waitForValues("first");
+    group.stopReplica("c");
+    group.writeValues("on a and b only");
+    group.stopAll();
+    Path volumeA = group.backUpDisk("a");
+    Path volumeB = group.backUpDisk("b");
+    group.eraseDisk("a");
+    group.eraseDisk("b");
+    assertGroupRefusesToRun();
+
+    group.stopAll();
+    group.restoreDisk("a", volumeA);
+    group.restoreDisk("b", volumeB);
+    group.startAll();
+
+    group.waitForValues("first", "on a and b only");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void treatsDamageOfSyncedBatchesAsCorruption(LogDamage damage) throws IOException {
+    group.startAll();
+    group.writeValues("first", "second", "third");
+    group.waitForValues("first", "second", "third");
+    String followerId = group.getIdsExcept(group.waitForLeader().id).getFirst();
+    group.stopAll();
+    Path file = group.getDataDirectory(followerId).resolve("log-0000000000");
+    byte[] original = Files.readAllBytes(file);
+    var damaged = new byte[damage == LogDamage.TRUNCATION ? 0 : original.length];
+    if (damage != LogDamage.ZEROS) {
+      new Random(1).nextBytes(damaged);
+    }
+    System.arraycopy(original, 0, damaged, 0, damage == LogDamage.RANDOM_TAIL ? 60 : 0);
+    Files.write(file, damaged);
+
+    group.startReplica(followerId);
+
+    assertThat(file.resolveSibling("incomplete")).exists();
+    assertThat(file.getParent()).isDirectoryContaining("glob:**/corrupt-*");
+  }
+
+  @Test
+  void stopsWhenAnotherDirectoryTakesItsPath() throws IOException {
+    group.snapshotThresholdBytes = 1024;
+    group.startAll();
+    group.makeLeader("a");
+    Path path = group.getDataDirectory("c");
+    try (TestReplica moved = group.detachReplica("c")) {
+      Files.move(path, directory.resolve("moved"));
+      Files.createFile(Files.createDirectory(path).resolve("lock"));
+
+      group.writeValues("x".repeat(2048), "after a snapshot");
+
+      assertThat(moved.log.getTermination())
+          .failsWithin(TestGroup.TIMEOUT)
+          .withThrowableThat()
+          .withStackTraceContaining("was moved");
+      assertThat(path.toFile().list()).containsExactly("lock");
+    }
+  }
+
+  private void startReplicas() throws IOException {
+    for (String id : IDS) {
+      group.startReplica(id);
+    }
+  }
+
+  private void assertGroupRefusesToRun() throws IOException {
+    startReplicas();
+    assertNeverTrue(() -> group.getReplicas().stream().anyMatch(TestReplica::isLeader));
+  }
+
+  private void assertNeverTrue(Callable<Boolean> condition) {
+    TestGroup.createWait()
+        .during(group.leaderTimeout.multipliedBy(4))
+        .failFast(condition)
+        .until(() -> true);
+  }
+}
