@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * A validated cluster file. Obtain one from {@link ClusterFile}, in tests too, so that a new
  * component breaks no caller.
  *
+ * @param stateDirectoryId see {@link StateDirectoryId}; empty for a file outside a state directory
  * @param application null if the cluster has only a store and services that embed the runtime
  * @param services by name, in file order
  * @param auditSampleRate the share of hits that are executed again, uncached, and compared
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record ClusterConfig(
     String name,
+    String stateDirectoryId,
     @Nullable ApplicationConfig application,
     Map<String, ServiceConfig> services,
     StoreConfig store,

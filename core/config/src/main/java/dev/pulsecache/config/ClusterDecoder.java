@@ -16,13 +16,14 @@ final class ClusterDecoder {
 
   private ClusterDecoder() {}
 
-  static ClusterConfig decodeCluster(YamlNode root) {
+  static ClusterConfig decodeCluster(YamlNode root, String stateDirectoryId) {
     YamlNode name = root.get("name").orDefault("pulse");
     MembershipCodec.checkName(name, name.asString());
     SecurityConfig security = decodeSecurity(root.get("security"));
     var membership = new MembershipCodec(security);
     return new ClusterConfig(
         name.asString(),
+        stateDirectoryId,
         decodeApplication(root.get("application")),
         membership.decodeServices(root.get("services")),
         membership.decodeStore(root.get("store")),

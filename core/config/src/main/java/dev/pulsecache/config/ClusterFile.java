@@ -19,13 +19,17 @@ public final class ClusterFile {
   private final Map<String, Object> document;
   private final ClusterConfig config;
 
-  private ClusterFile(YamlNode root) {
-    this.config = ClusterDecoder.decodeCluster(root);
+  private final @Nullable Path source;
+
+  private ClusterFile(YamlNode root, @Nullable Path source) {
+    this.source = source;
+    this.config =
+        ClusterDecoder.decodeCluster(root, source == null ? "" : StateDirectoryId.readId(source));
     this.document = copyMapping(root.toPlainValue());
   }
 
   public static ClusterFile read(Path file) {
-    return YamlFiles.read(List.of(file), ClusterFile::new);
+    return YamlFiles.read(List.of(file), root -> new ClusterFile(root, file));
   }
 
   /** Reads a file from which a process can run: one with no instance or shard counts. */
@@ -33,7 +37,7 @@ public final class ClusterFile {
     return YamlFiles.read(
         List.of(file),
         root -> {
-          var clusterFile = new ClusterFile(root);
+          var clusterFile = new ClusterFile(root, file);
           MembershipCodec.rejectCounts(root, clusterFile.config);
           return clusterFile;
         });
@@ -41,7 +45,7 @@ public final class ClusterFile {
 
   /** Parses YAML text. Relative paths start at the working directory. */
   public static ClusterFile parse(String text) {
-    return YamlFiles.parse("cluster", text, ClusterFile::new);
+    return YamlFiles.parse("cluster", text, root -> new ClusterFile(root, null));
   }
 
   /** Decodes a tree of maps, lists, strings, numbers and booleans with the file's field names. */
@@ -51,6 +55,20 @@ public final class ClusterFile {
 
   public ClusterConfig getConfig() {
     return config;
+  }
+
+  /**
+   * Returns the configuration that a process would read if this file were written to {@code file}.
+   */
+  public ClusterConfig getConfigAt(Path file) {
+    return YamlFiles.parse(
+            "cluster", YamlFiles.format(document), root -> new ClusterFile(root, file))
+        .config;
+  }
+
+  /** Returns the path from which this file was read, or null if it was parsed or edited. */
+  public @Nullable Path getSource() {
+    return source;
   }
 
   /** Returns a copy in which one top-level field has {@code value}. */

@@ -18,6 +18,7 @@ public final class ClusterFileWatcher {
   private static final Logger logger = LoggerFactory.getLogger(ClusterFileWatcher.class);
 
   private final Path file;
+  private final String stateDirectoryId;
   private ClusterConfig config;
   private String loadedVersion;
   private String polledVersion;
@@ -27,6 +28,7 @@ public final class ClusterFileWatcher {
     this.polledVersion = readVersion(file);
     this.loadedVersion = polledVersion;
     this.config = ClusterFile.readResolved(file).getConfig();
+    this.stateDirectoryId = config.stateDirectoryId();
   }
 
   public ClusterConfig getConfig() {
@@ -47,6 +49,9 @@ public final class ClusterFileWatcher {
     try {
       ClusterConfig changed = ClusterFile.readResolved(file).getConfig();
       checkUnchanged("name", config.name(), changed.name());
+      if (!StateDirectoryId.areCompatible(stateDirectoryId, changed.stateDirectoryId())) {
+        throw new InvalidInputException(file + " now belongs to another state directory");
+      }
       checkUnchanged(
           "store.initial_shards, by default the shard count,",
           config.store().initialShardCount(),

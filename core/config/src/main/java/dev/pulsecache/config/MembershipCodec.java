@@ -2,6 +2,7 @@ package dev.pulsecache.config;
 
 import static dev.pulsecache.config.StoreConfig.MAX_SHARD_COUNT;
 
+import dev.pulsecache.config.StoreConfig.ShardCreation;
 import dev.pulsecache.config.yaml.YamlNode;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -65,7 +66,14 @@ final class MembershipCodec {
         shardCount,
         initialNode.isPresent() ? initialNode.asInt(1, MAX_SHARD_COUNT) : shardCount,
         shards,
-        node.get("allow_creation").orDefault(true).asBoolean());
+        decodeCreation(node.get("allow_creation")));
+  }
+
+  private static ShardCreation decodeCreation(YamlNode node) {
+    if (!node.isPresent()) {
+      return ShardCreation.BY_LAUNCHER;
+    }
+    return node.asBoolean() ? ShardCreation.BY_ANY_START : ShardCreation.NEVER;
   }
 
   private List<ShardConfig> decodeShards(YamlNode shardsNode) {

@@ -9,10 +9,20 @@ import java.util.List;
  * @param initialShardCount the count with which the store was created; it numbers the partitions
  * @param shards empty if the file gives only a count; the local launcher replaces each count by a
  *     list before it starts a process
- * @param allowsCreation whether replicas that have no data and are not known to have run create
- *     their shard without {@code pulse store init}
  */
 public record StoreConfig(
-    int shardCount, int initialShardCount, List<ShardConfig> shards, boolean allowsCreation) {
+    int shardCount, int initialShardCount, List<ShardConfig> shards, ShardCreation creation) {
+  /**
+   * What creates a shard, other than {@code pulse store init}, if it is not known to have existed.
+   */
+  public enum ShardCreation {
+    NEVER,
+    /**
+     * The default: the local launcher, whose state directory records the shards that it has run.
+     */
+    BY_LAUNCHER,
+    BY_ANY_START
+  }
+
   public static final int MAX_SHARD_COUNT = 1_024;
 }

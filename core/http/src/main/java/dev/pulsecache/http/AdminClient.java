@@ -39,10 +39,13 @@ public final class AdminClient implements AutoCloseable {
     }
   }
 
+  static final String STATE_DIRECTORY_HEADER = "Pulse-State-Directory";
+
   private static final long RELOAD_INTERVAL_NS = 1_000_000_000;
 
   private final @Nullable TlsCredentials credentials;
   private final String scheme;
+  private final String stateDirectoryId;
   private final Duration timeout;
 
   @GuardedBy("this")
@@ -56,6 +59,7 @@ public final class AdminClient implements AutoCloseable {
     this.credentials = tls == null ? null : new TlsCredentials(config.name(), tls);
     this.client = createClient(credentials);
     this.scheme = config.security().getAdminScheme();
+    this.stateDirectoryId = config.stateDirectoryId();
     this.timeout = timeout;
   }
 
@@ -95,6 +99,7 @@ public final class AdminClient implements AutoCloseable {
   private CompletableFuture<String> sendRequest(
       HttpRequest.Builder request, Address address, String target) {
     URI uri = URI.create(scheme + "://" + address + target);
+    request.header(STATE_DIRECTORY_HEADER, stateDirectoryId);
     return getClient()
         .sendAsync(request.uri(uri).timeout(timeout).build(), HttpResponse.BodyHandlers.ofString())
         .thenApply(AdminClient::getBody)

@@ -3,6 +3,7 @@ package dev.pulsecache.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.pulsecache.config.Address;
+import dev.pulsecache.config.StateDirectoryId;
 import dev.pulsecache.http.server.HttpExchange;
 import dev.pulsecache.http.server.HttpLimits;
 import dev.pulsecache.http.server.HttpServer;
@@ -63,6 +64,7 @@ public final class AdminServer implements AutoCloseable {
           new SynchronousQueue<>(),
           Thread.ofPlatform().name("pulse-admin-worker-", 0).daemon().factory());
   private final boolean isLoopback;
+  private final String stateDirectoryId;
   private final HttpServer server;
 
   /**
@@ -89,6 +91,7 @@ public final class AdminServer implements AutoCloseable {
       int maxConnectionCount)
       throws IOException {
     var limits = new HttpLimits(1 << 20, 4 << 20, maxConnectionCount, Duration.ofSeconds(75));
+    stateDirectoryId = channelFactory.getStateDirectoryId();
     isLoopback = new Address(address.getHostString(), address.getPort()).isLoopback();
     new Meters(registry).addGauge("not.ready", () -> readiness.getAsBoolean() ? 0 : 1);
     addQuery("/healthz", _ -> Map.of("healthy", true));
@@ -149,6 +152,11 @@ public final class AdminServer implements AutoCloseable {
   private void handleExchange(HttpExchange exchange) {
     RequestTarget target = RequestTarget.parse(exchange.getRequest().uri());
     checkAccess(exchange, target.path());
+    if (!StateDirectoryId.areCompatible(
+        stateDirectoryId,
+        exchange.getRequest().headers().get(AdminClient.STATE_DIRECTORY_HEADER, ""))) {
+      throw new ProblemException(421, "This process belongs to another state directory");
+    }
     Map<String, Route> routesByMethod = routes.get(target.path());
     if (routesByMethod == null) {
       throw new ProblemException(

@@ -66,12 +66,23 @@ public final class ChannelFactory implements TransportFactory {
   private final ClientAuth clientAuth;
   private final boolean allowPlaintext;
   private final ChannelCustomizer customizer;
+  private final String stateDirectoryId;
 
   ChannelFactory(
       @Nullable TlsCredentials credentials,
       ClientAuth clientAuth,
       boolean allowPlaintext,
       ChannelCustomizer customizer) {
+    this(credentials, clientAuth, allowPlaintext, customizer, "");
+  }
+
+  private ChannelFactory(
+      @Nullable TlsCredentials credentials,
+      ClientAuth clientAuth,
+      boolean allowPlaintext,
+      ChannelCustomizer customizer,
+      String stateDirectoryId) {
+    this.stateDirectoryId = stateDirectoryId;
     this.credentials = credentials;
     this.clientAuth = clientAuth;
     this.allowPlaintext = allowPlaintext;
@@ -89,13 +100,23 @@ public final class ChannelFactory implements TransportFactory {
         tls == null ? null : new TlsCredentials(config.name(), tls),
         ClientAuth.REQUIRE,
         config.security().allowPlaintext(),
-        customizer);
+        customizer,
+        config.stateDirectoryId());
   }
 
   @Override
   public Transport createTransport(
       IoLoop loop, String clusterName, String instanceId, LinkSettings settings) {
-    return new SocketTransport(loop, this, clusterName, instanceId, settings);
+    return new SocketTransport(
+        loop,
+        this,
+        new Handshake(clusterName, instanceId, stateDirectoryId, /* storeId= */ 0),
+        settings);
+  }
+
+  /** See {@link ClusterConfig#stateDirectoryId}. */
+  public String getStateDirectoryId() {
+    return stateDirectoryId;
   }
 
   /** Returns null without TLS. */

@@ -7,9 +7,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * The first message in each direction of a link: the identity of its sender.
  *
+ * @param stateDirectoryId empty unless the sender belongs to a local cluster
+ * @param storeId 0 unless the sender is a replica that knows the id of its store
  * @param wireVersion the highest version that both the sender and this process support
  */
-record Handshake(String clusterName, String instanceId, int wireVersion) {
+record Handshake(
+    String clusterName, String instanceId, String stateDirectoryId, long storeId, int wireVersion) {
   /** "PULS" in ASCII. */
   private static final int MAGIC = 0x50554C53;
 
@@ -20,7 +23,11 @@ record Handshake(String clusterName, String instanceId, int wireVersion) {
   private static final int HEADER_BYTES = 8;
 
   Handshake(String clusterName, String instanceId) {
-    this(clusterName, instanceId, MAX_VERSION);
+    this(clusterName, instanceId, "", 0);
+  }
+
+  Handshake(String clusterName, String instanceId, String stateDirectoryId, long storeId) {
+    this(clusterName, instanceId, stateDirectoryId, storeId, MAX_VERSION);
   }
 
   void encode(ByteBuf output) {
@@ -28,6 +35,10 @@ record Handshake(String clusterName, String instanceId, int wireVersion) {
     int startIndex = output.writerIndex();
     WirePrimitives.writeString(output, clusterName);
     WirePrimitives.writeString(output, instanceId);
+    if (!stateDirectoryId.isEmpty() || storeId != 0) {
+      WirePrimitives.writeString(output, stateDirectoryId);
+      output.writeLong(storeId);
+    }
     output.setShort(startIndex - Short.BYTES, output.writerIndex() - startIndex);
   }
 
@@ -58,7 +69,15 @@ record Handshake(String clusterName, String instanceId, int wireVersion) {
     }
     ByteBuf fields = input.skipBytes(HEADER_BYTES).readSlice(length);
     try {
-      return new Handshake(readName(fields), readName(fields), Math.min(maxVersion, MAX_VERSION));
+      String clusterName = readName(fields);
+      String instanceId = readName(fields);
+      boolean hasIds = fields.isReadable();
+      return new Handshake(
+          clusterName,
+          instanceId,
+          hasIds ? readName(fields) : "",
+          hasIds ? fields.readLong() : 0,
+          Math.min(maxVersion, MAX_VERSION));
     } catch (IndexOutOfBoundsException _) {
       throw new WireFormatException("handshake is truncated at " + length + " bytes");
     }

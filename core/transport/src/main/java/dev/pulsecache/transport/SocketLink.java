@@ -2,6 +2,7 @@ package dev.pulsecache.transport;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.pulsecache.config.StateDirectoryId;
 import dev.pulsecache.protocol.Frame;
 import io.netty.buffer.ByteBuf;
 import java.util.concurrent.TimeUnit;
@@ -58,6 +59,10 @@ final class SocketLink extends FramedConnection<Frame> implements Link {
     return link;
   }
 
+  boolean isInbound() {
+    return acceptor != null;
+  }
+
   @Override
   public int getWireVersion() {
     return encoder.wireVersion;
@@ -82,6 +87,14 @@ final class SocketLink extends FramedConnection<Frame> implements Link {
     checkIdentity("cluster name", peer.clusterName(), transport.getHandshake().clusterName());
     if (expectedPeerId != null) {
       checkIdentity("instance id", peer.instanceId(), expectedPeerId);
+    }
+    if (!StateDirectoryId.areCompatible(
+        peer.stateDirectoryId(), transport.getHandshake().stateDirectoryId())) {
+      throw new WireFormatException("the peer belongs to another state directory");
+    }
+    if (!isInbound() && !transport.confirmStoreId(peer) && !isUnixSocket()) {
+      close("no second replica has confirmed the store id of " + peer.instanceId());
+      return null;
     }
     encoder.wireVersion = peer.wireVersion();
     return peer.instanceId();

@@ -4,8 +4,11 @@ import io.netty.channel.Channel;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
@@ -16,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class SocketTransport implements Transport {
   private final IoLoop loop;
   private final ChannelFactory channelFactory;
-  private final Handshake handshake;
+
   private final LinkSettings settings;
   private final LinkStatistics statistics = new LinkStatistics();
   private final List<Channel> serverChannels = new CopyOnWriteArrayList<>();
@@ -24,15 +27,16 @@ final class SocketTransport implements Transport {
   /** Confined to the event loop. */
   private final Set<SocketLink> openLinks = new HashSet<>();
 
+  /** By replica id, the store id at its address. Confined to the event loop. */
+  private final Map<String, Long> reportedStoreIds = new HashMap<>();
+
+  private Handshake handshake;
+
   SocketTransport(
-      IoLoop loop,
-      ChannelFactory channelFactory,
-      String clusterName,
-      String instanceId,
-      LinkSettings settings) {
+      IoLoop loop, ChannelFactory channelFactory, Handshake handshake, LinkSettings settings) {
     this.loop = loop;
     this.channelFactory = channelFactory;
-    this.handshake = new Handshake(clusterName, instanceId);
+    this.handshake = handshake;
     this.settings = settings;
   }
 
@@ -106,6 +110,32 @@ final class SocketTransport implements Transport {
           stopListening();
           List.copyOf(openLinks).forEach(link -> link.close("process is stopping"));
         });
+  }
+
+  @Override
+  public void setStoreId(long storeId) {
+    if (storeId == handshake.storeId()) {
+      return;
+    }
+    handshake =
+        new Handshake(
+            handshake.clusterName(), handshake.instanceId(), handshake.stateDirectoryId(), storeId);
+    openLinks.stream()
+        .filter(link -> link.isInbound() && !link.isUnixSocket())
+        .toList()
+        .forEach(link -> link.close("the peer has not checked this replica's store id"));
+  }
+
+  /**
+   * Returns whether a second replica has reported the store id of {@code peer}, if it has one. A
+   * single address may have passed to another cluster. Callers try every replica of a shard.
+   */
+  boolean confirmStoreId(Handshake peer) {
+    if (peer.storeId() == 0 || peer.storeId() == handshake.storeId()) {
+      return true;
+    }
+    reportedStoreIds.put(peer.instanceId(), peer.storeId());
+    return Collections.frequency(reportedStoreIds.values(), peer.storeId()) > 1;
   }
 
   Handshake getHandshake() {

@@ -26,6 +26,12 @@ public interface Transport extends AutoCloseable {
    */
   Link connect(InetSocketAddress address, @Nullable String expectedPeerId, LinkListener listener);
 
+  /**
+   * Sets the id that this store replica reports in handshakes. A caller on another host links to it
+   * only once a second replica has reported the same. Event loop only.
+   */
+  default void setStoreId(long storeId) {}
+
   IoLoop getLoop();
 
   LinkStatistics getStatistics();

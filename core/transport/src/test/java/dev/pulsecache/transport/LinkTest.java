@@ -17,6 +17,7 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
@@ -62,6 +63,31 @@ class LinkTest {
         .isEqualTo(body);
     outbound.sendFrames(createResponse(new byte[body.length + 1]));
     assertThat(takeNext(outbound.closeReasons)).contains("payload length is 8388609");
+  }
+
+  @Test
+  void linksToARemoteReplicaOnlyAfterASecondReportsItsStoreId() throws Exception {
+    try (var second = new TestProcess(ChannelFactory.LOOPBACK, "store-1");
+        var foreign = new TestProcess(ChannelFactory.LOOPBACK, "store-2")) {
+      var uncheckedLink = connectByName(foreign);
+      takeNext(takeNext(foreign.acceptedLinks).frames);
+      Map.of(grantor, 1, second, 1, foreign, 2)
+          .forEach(
+              (replica, id) ->
+                  replica.loop.runUnlessStopped(() -> replica.transport.setStoreId(id)));
+
+      takeNext(uncheckedLink.closeReasons);
+      assertNeverEstablished(connectByName(second), "store id");
+      connectByName(grantor);
+      assertThat(takeNext(takeNext(grantor.acceptedLinks).frames)).isEqualTo(SAMPLE);
+      assertNeverEstablished(connectByName(foreign), "store id");
+      assertNeverEstablished(connectByName(foreign), "store id");
+    }
+  }
+
+  private TestProcess.RecordedLink connectByName(TestProcess peer) {
+    return holder.connect(
+        InetSocketAddress.createUnresolved("localhost", peer.address.getPort()), null, SAMPLE);
   }
 
   @Test

@@ -26,44 +26,31 @@ final class StoreInitTest {
   @TempDir private Path directory;
 
   @Test
-  void shardThatHasRunDoesNotStartOnEmptyDirectories() throws Exception {
-    writeClusterFile("");
+  void onlyInitStartsAShardOnEmptyDirectories() throws Exception {
+    writeClusterFile();
     startReplicas();
+    assertThat(runInit()).contains("Created shard 0");
     waitUntilReady();
-    assertThat(runInit()).contains("Shard 0 exists");
-    for (String id : REPLICA_IDS) {
-      await()
-          .atMost(TIMEOUT)
-          .until(() -> Files.exists(directory.resolve("cluster.yaml.replicas", id)));
-    }
 
     killReplicas();
     Files.move(directory.resolve("volume"), directory.resolve("unmounted"));
     startReplicas();
-
-    assertShardAwaitsInit();
-  }
-
-  @Test
-  void firstStartAwaitsInitIfCreationIsNotAllowed() throws Exception {
-    writeClusterFile("allow_creation: false, ");
-    startReplicas();
-
-    assertShardAwaitsInit();
-  }
-
-  private void assertShardAwaitsInit() throws Exception {
     for (String id : REPLICA_IDS) {
       await()
           .atMost(TIMEOUT)
           .until(() -> Files.readString(getLogFile(id)).contains("pulse store init"));
     }
     assertThat(fetchReadinessStatuses()).containsOnly(503);
-    assertThat(runInit()).contains("Created shard 0");
+
+    killReplicas();
+    Files.move(directory.resolve("volume"), directory.resolve("empty"));
+    Files.move(directory.resolve("unmounted"), directory.resolve("volume"));
+    startReplicas();
     waitUntilReady();
+    assertThat(runInit()).contains("Shard 0 exists");
   }
 
-  private void writeClusterFile(String storeFields) throws IOException {
+  private void writeClusterFile() throws IOException {
     List<String> entries = new ArrayList<>();
     for (String id : REPLICA_IDS) {
       adminAddresses.add(PortAllocator.allocateAddress());
@@ -76,8 +63,7 @@ final class StoreInitTest {
                   adminAddresses.getLast()));
     }
     Files.writeString(
-        directory.resolve("cluster.yaml"),
-        "store: {%sshards: [{replicas: %s}]}".formatted(storeFields, entries));
+        directory.resolve("cluster.yaml"), "store: {shards: [{replicas: %s}]}".formatted(entries));
   }
 
   private void startReplicas() throws IOException {

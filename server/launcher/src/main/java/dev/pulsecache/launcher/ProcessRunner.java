@@ -8,6 +8,7 @@ import dev.pulsecache.config.InvalidInputException;
 import dev.pulsecache.config.ProcessConfig;
 import dev.pulsecache.config.ReplicaConfig;
 import dev.pulsecache.launcher.heap.ProcessHeap;
+import dev.pulsecache.launcher.local.ReplicaHistory;
 import java.io.IOException;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandleProxies;
@@ -72,19 +73,17 @@ public final class ProcessRunner {
     ProcessConfig processConfig = config.getProcess(arguments[3]);
     ReplicaHistory history =
         processConfig instanceof ReplicaConfig replica
-            ? new ReplicaHistory(Path.of(arguments[1]), config, replica)
+            ? new ReplicaHistory(
+                Path.of(arguments[1]), config, replica, LauncherAttachment.isStartedByLauncher())
             : null;
-    boolean mayCreateShard = history != null && history.mayCreateShard;
+
     ProcessOptions options = optionsFactory.apply(config, processConfig);
-    try (PulseProcess process =
-        PulseProcess.start(config, processConfig, options, mayCreateShard)) {
+    try (PulseProcess process = PulseProcess.start(config, processConfig, options, history)) {
       logger.info("Started {} on {}", processConfig.id(), processConfig.getAddresses());
       process.watchClusterFile(watcher);
       while (!stopRequest.await(FAILURE_POLL_INTERVAL.toMillis(), MILLISECONDS)) {
         process.checkNotFailed();
-        if (history != null && process.isReady()) {
-          history.recordReady();
-        }
+        var _ = process.isReady(); // A replica records its first readiness.
       }
       logger.info("Draining {}", processConfig.id());
       process.drain().get(DRAIN_TIMEOUT.toMillis(), MILLISECONDS);

@@ -8,6 +8,7 @@ import dev.pulsecache.config.ProcessConfig;
 import dev.pulsecache.config.ReplicaConfig;
 import dev.pulsecache.http.AdminServer;
 import dev.pulsecache.http.ProcessHost;
+import dev.pulsecache.launcher.local.ReplicaHistory;
 import dev.pulsecache.runtime.ApplicationRegistry;
 import dev.pulsecache.runtime.NodeOptions;
 import dev.pulsecache.runtime.ServiceNode;
@@ -20,6 +21,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One process of a cluster: an event loop, a service instance or store replica on that loop, and an
@@ -29,10 +31,13 @@ public final class PulseProcess implements AutoCloseable {
   private final ProcessHost host;
   private final ProcessRole role;
   private final AdminServer adminServer;
+  private final @Nullable ReplicaHistory history;
   private volatile boolean serving;
 
-  private PulseProcess(ProcessHost host, ProcessRole role, Address adminAddress)
+  private PulseProcess(
+      ProcessHost host, ProcessRole role, Address adminAddress, @Nullable ReplicaHistory history)
       throws IOException {
+    this.history = history;
     this.host = host;
     this.role = role;
     host.bindTo(host.getMeterRegistry());
@@ -48,14 +53,14 @@ public final class PulseProcess implements AutoCloseable {
   public static PulseProcess start(
       ClusterConfig config, ProcessConfig processConfig, ProcessOptions options)
       throws IOException {
-    return start(config, processConfig, options, /* mayCreateShard= */ true);
+    return start(config, processConfig, options, /* history= */ null);
   }
 
   static PulseProcess start(
       ClusterConfig config,
       ProcessConfig processConfig,
       ProcessOptions options,
-      boolean mayCreateShard)
+      @Nullable ReplicaHistory history)
       throws IOException {
     boolean isSidecar = Sidecar.isSidecar(config, processConfig);
     ApplicationRegistry application =
@@ -80,12 +85,15 @@ public final class PulseProcess implements AutoCloseable {
           };
       host.addCloseAction(role::close);
       if (role instanceof ReplicaRole(StoreNode node)) {
-        if (mayCreateShard) {
-          var _ = node.createShard();
+        if (history != null) {
+          history.recordStart();
+        }
+        if (history == null || history.mayCreateShard()) {
+          node.permitCreation();
         }
         host.addCloseAction(LeaderWarmUp.startInBackground(warmUpOptions)::interrupt);
       }
-      var process = new PulseProcess(host, role, processConfig.adminAddress());
+      var process = new PulseProcess(host, role, processConfig.adminAddress(), history);
       options.startListener().accept(process);
       long pid = ProcessHandle.current().pid();
       process.adminServer.addQuery(
@@ -126,7 +134,11 @@ public final class PulseProcess implements AutoCloseable {
   }
 
   public boolean isReady() {
-    return serving && role.isReady();
+    boolean isReady = serving && role.isReady();
+    if (isReady && history != null) {
+      history.recordReady();
+    }
+    return isReady;
   }
 
   /** Applies each change of the cluster file. */

@@ -164,6 +164,11 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
     return log.createGroup();
   }
 
+  /** See {@link ReplicatedLog#permitCreation}. */
+  public void permitCreation() {
+    log.permitCreation();
+  }
+
   int getLinkPort() {
     return linkPort;
   }

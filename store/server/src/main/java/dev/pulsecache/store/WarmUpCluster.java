@@ -115,9 +115,11 @@ record WarmUpCluster(VolatileLog log, ServiceNode client) {
     ClusterConfig defaults = ClusterFile.parse("services: {warm_up: {instances: 1}}").getConfig();
     return new ClusterConfig(
         NAME,
+        "",
         null,
         Map.of(),
-        new StoreConfig(1, 1, List.of(new ShardConfig(0, List.of(replica))), true),
+        new StoreConfig(
+            1, 1, List.of(new ShardConfig(0, List.of(replica))), StoreConfig.ShardCreation.NEVER),
         defaults.cacheModes(),
         0,
         defaults.earlyCutoffEnabled(),

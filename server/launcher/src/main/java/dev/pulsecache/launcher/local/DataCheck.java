@@ -9,10 +9,10 @@ import dev.pulsecache.replication.disk.DataDirectory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -32,16 +32,18 @@ final class DataCheck {
 
   private final StateDirectory state;
   private final DataLocations locations;
-  private final Map<String, Path> listedDirectories = new HashMap<>();
+  private final List<ReplicaConfig> previousReplicas;
 
   /** The {@code previous} file, if any, is the one that this start replaces. */
   DataCheck(StateDirectory state, DataLocations locations, @Nullable ClusterConfig previous) {
     this.state = state;
     this.locations = locations;
-    if (previous != null) {
-      DataLocations.listReplicas(previous)
-          .forEach(replica -> listedDirectories.put(replica.id(), replica.dataDirectory()));
-    }
+    this.previousReplicas =
+        previous == null
+            ? List.of()
+            : DataLocations.listReplicas(previous).stream()
+                .filter(replica -> DataDirectory.isInitialized(replica.dataDirectory()))
+                .toList();
   }
 
   /**
@@ -60,6 +62,7 @@ final class DataCheck {
       if (starting.isEmpty()) {
         continue;
       }
+      checkReplicaIds(shard);
       List<Problem> problems =
           stopped.stream().map(this::findProblem).filter(Objects::nonNull).toList();
       if (problems.size() == shard.replicas().size()
@@ -81,14 +84,32 @@ final class DataCheck {
     return notices;
   }
 
+  /** Returns whether the directory of {@code replica} has data, but not its latest. */
+  boolean isSuperseded(ReplicaConfig replica) {
+    return DataDirectory.isInitialized(replica.dataDirectory()) && findProblem(replica) != null;
+  }
+
+  private void checkReplicaIds(ShardConfig shard) {
+    Set<String> usedIds = new TreeSet<>(locations.listReplicaIds(shard.index()));
+    previousReplicas.stream()
+        .filter(replica -> replica.shardIndex() == shard.index())
+        .forEach(replica -> usedIds.add(replica.id()));
+    List<String> listedIds = shard.replicas().stream().map(ReplicaConfig::id).toList();
+    if (!listedIds.containsAll(usedIds)) {
+      throw new InvalidInputException(
+          "Shard %d lists the replicas %s, but its data in %s belongs to %s; list those, or choose another state directory"
+              .formatted(shard.index(), listedIds, state.root(), usedIds));
+    }
+  }
+
   private @Nullable Problem findProblem(ReplicaConfig replica) {
     Path directory = replica.dataDirectory();
-    List<Path> history = locations.getDirectories(replica.id());
+    DataLocations.Entry entry = locations.findEntry(replica.id());
+    List<Path> history = entry == null ? List.of() : entry.paths();
     List<Path> latestCandidates = new ArrayList<>(history.reversed().stream().limit(1).toList());
-    Path listed = listedDirectories.get(replica.id());
-    if (listed != null && DataDirectory.isInitialized(listed)) {
-      latestCandidates.addFirst(listed);
-    }
+    previousReplicas.stream()
+        .filter(previous -> previous.id().equals(replica.id()))
+        .forEach(previous -> latestCandidates.addFirst(previous.dataDirectory()));
     if (latestCandidates.isEmpty()) {
       return null;
     }
@@ -103,6 +124,9 @@ final class DataCheck {
       if (!latest.equals(directory) && !isMoved) {
         return new Problem(replica, "may be older than " + latest, false);
       }
+    }
+    if (entry != null && !entry.directoryId().isEmpty() && !entry.hasDirectoryId(directory)) {
+      return new Problem(replica, "is not the directory that this cluster last used", false);
     }
     return null;
   }
@@ -119,7 +143,8 @@ final class DataCheck {
         Shard %d would start without its latest data:
         %s
         Restore or mount the directories, or correct data_directory. To use them as they are, and \
-        accept the loss of any newer data, list them in %s and remove these replicas from %s.\
+        accept the loss of any newer data, list them in %s and remove these replicas from %s and from \
+        any directory FILE.replicas beside the cluster file.\
         """
             .formatted(
                 shard.index(),

@@ -1,31 +1,59 @@
 package dev.pulsecache.launcher.local;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.config.ClusterFile;
 import dev.pulsecache.config.InvalidInputException;
 import dev.pulsecache.config.ReplicaConfig;
+import dev.pulsecache.config.StoreConfig;
 import dev.pulsecache.config.yaml.YamlFiles;
 import dev.pulsecache.config.yaml.YamlNode;
 import dev.pulsecache.replication.disk.DataDirectory;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The directories in which the replicas of a state directory have kept data, and where the state
- * directory itself was then. Use it under the state directory's lock.
+ * directory itself was then. Each replica process records its own, so the record does not depend on
+ * the launcher's survival. Use it under the state directory's lock.
  */
-public final class DataLocations {
-  private final StateDirectory state;
-  private Path recordedRoot;
+final class DataLocations {
+  /**
+   * The data of one replica.
+   *
+   * @param paths the directories that it has used; the last is the current one
+   * @param directoryId that of the current directory; empty if it is unknown
+   * @param isCreated false while the replica's shard still has to be created
+   */
+  record Entry(int shardIndex, List<Path> paths, String directoryId, boolean isCreated) {
+    boolean hasDirectoryId(Path path) {
+      try {
+        return directoryId.equals(DataDirectory.readDirectoryId(path));
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
 
-  /** By replica id. The last directory is the current one. */
-  private final Map<String, List<Path>> directories = new TreeMap<>();
+    private Entry withPaths(List<Path> newPaths) {
+      return new Entry(shardIndex, newPaths, directoryId, isCreated);
+    }
+  }
+
+  private static final int UNKNOWN_SHARD_INDEX = -1;
+
+  private final StateDirectory state;
+  private final Map<String, Entry> entries = new TreeMap<>();
+  private Path recordedRoot;
 
   private DataLocations(StateDirectory state) {
     this.state = state;
@@ -37,80 +65,117 @@ public final class DataLocations {
    * the record and in the cluster file.
    */
   static DataLocations load(StateDirectory state) throws IOException {
-    var locations = new DataLocations(state);
-    if (Files.exists(state.getDataLocationsFile())) {
-      YamlFiles.read(List.of(state.getDataLocationsFile()), locations::decode);
-    } else if (state.containsCluster()) {
-      locations.inferFrom(ClusterFile.read(state.getClusterFile()).getConfig());
-    }
+    DataLocations locations = read(state);
     if (!locations.recordedRoot.equals(state.root())) {
       locations.relocate();
     }
     return locations;
   }
 
-  /**
-   * If {@code clusterFile} is a state directory's, applies the checks of {@code pulse up} to a
-   * replica that was started otherwise.
-   *
-   * @return false if the launcher has run the replica before
-   */
-  @CanIgnoreReturnValue
-  public static boolean checkStart(Path clusterFile, ClusterConfig config, ReplicaConfig replica)
-      throws IOException {
-    var state = new StateDirectory(clusterFile.toRealPath().resolveSibling(""));
-    if (state.containsCluster() && Files.exists(state.getDataLocationsFile())) {
-      Path recordedRoot =
-          YamlFiles.read(List.of(state.getDataLocationsFile()), new DataLocations(state)::decode)
-              .recordedRoot;
-      if (!recordedRoot.equals(state.root())) {
-        throw new InvalidInputException(
-            "state directory %s was moved from %s; start it with pulse up, which updates its paths"
-                .formatted(state.root(), recordedRoot));
-      }
-      DataLocations locations = load(state);
-      var _ = new DataCheck(state, locations, null).checkStart(config, List.of(replica));
-      return locations.getDirectories(replica.id()).isEmpty();
+  /** Reads the record for a process that has read the cluster file already. */
+  static DataLocations loadUnmoved(StateDirectory state) {
+    DataLocations locations = read(state);
+    if (!locations.recordedRoot.equals(state.root())) {
+      throw new InvalidInputException(
+          "state directory %s was moved from %s; start it with pulse up, which updates its paths"
+              .formatted(state.root(), locations.recordedRoot));
     }
-    return true;
+    return locations;
+  }
+
+  private static DataLocations read(StateDirectory state) {
+    var locations = new DataLocations(state);
+    if (Files.exists(state.getDataLocationsFile())) {
+      YamlFiles.read(List.of(state.getDataLocationsFile()), locations::decode);
+    } else if (state.containsCluster()) {
+      locations.inferFrom(ClusterFile.read(state.getClusterFile()).getConfig());
+    }
+    return locations;
   }
 
   static List<ReplicaConfig> listReplicas(ClusterConfig config) {
     return config.store().shards().stream().flatMap(shard -> shard.replicas().stream()).toList();
   }
 
-  /** Returns the directories that a replica has used, the most recent one last. */
-  List<Path> getDirectories(String id) {
-    return directories.getOrDefault(id, List.of());
+  @Nullable Entry findEntry(String id) {
+    return entries.get(id);
   }
 
-  /** Records each running replica's directory as its current one, once that holds data. */
-  void recordRunningReplicas() throws IOException {
-    for (var process : state.listRunningProcesses()) {
-      if (process instanceof ReplicaConfig replica
-          && DataDirectory.isInitialized(replica.dataDirectory())) {
-        List<Path> history = new ArrayList<>(getDirectories(replica.id()));
-        history.removeIf(replica.dataDirectory()::equals);
-        history.add(replica.dataDirectory());
-        directories.put(replica.id(), history);
+  /** Returns the ids under which replicas of a shard have kept data. */
+  List<String> listReplicaIds(int shardIndex) {
+    return entries.entrySet().stream()
+        .filter(entry -> entry.getValue().shardIndex == shardIndex && entry.getValue().isCreated)
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  /** Adds the replicas that {@code pulse run} has run with {@code file}. */
+  void importMarkers(ClusterFile file) {
+    Path source = file.getSource();
+    for (ReplicaConfig replica : listReplicas(file.getConfig())) {
+      if (source != null && Files.exists(ReplicaHistory.getMarker(source, replica))) {
+        addListedDirectory(replica);
       }
     }
-    write();
+  }
+
+  /** Records the directory of {@code replica} as its current one. */
+  void recordDirectory(ReplicaConfig replica, boolean isCreated) throws IOException {
+    Path directory = replica.dataDirectory();
+    Entry previous = entries.get(replica.id());
+    List<Path> paths = new ArrayList<>(previous == null ? List.of() : previous.paths);
+    paths.removeIf(directory::equals);
+    paths.add(directory);
+    String directoryId = requireNonNullElse(DataDirectory.readDirectoryId(directory), "");
+    entries.put(replica.id(), new Entry(replica.shardIndex(), paths, directoryId, isCreated));
+    if (!Objects.equals(previous, entries.get(replica.id()))) {
+      write();
+    }
   }
 
   void write() throws IOException {
+    Map<String, Object> replicas = new TreeMap<>();
+    entries.forEach(
+        (id, entry) ->
+            replicas.put(
+                id,
+                new TreeMap<>(
+                    Map.of(
+                        "shard",
+                        entry.shardIndex,
+                        "paths",
+                        entry.paths,
+                        "directory_id",
+                        entry.directoryId,
+                        "created",
+                        entry.isCreated))));
     YamlFiles.write(
         state.getDataLocationsFile(),
-        Map.of("state_directory", state.root(), "replicas", directories));
+        Map.of("state_directory", state.root(), "replicas", replicas));
   }
 
   @CanIgnoreReturnValue
   private DataLocations decode(YamlNode root) {
     recordedRoot = root.get("state_directory").asPath();
-    root.get("replicas")
-        .asMap()
-        .forEach((id, list) -> directories.put(id, list.asList(YamlNode::asPath)));
+    root.get("replicas").asMap().forEach((id, node) -> entries.put(id, decodeEntry(node)));
+    entries.values().removeIf(entry -> entry.paths.isEmpty());
     return this;
+  }
+
+  /** Up to version 0.3.0, an entry was only its list of paths. */
+  private static Entry decodeEntry(YamlNode node) {
+    return node.isList()
+        ? new Entry(UNKNOWN_SHARD_INDEX, node.asList(YamlNode::asPath), "", true)
+        : new Entry(
+            node.get("shard").asInt(UNKNOWN_SHARD_INDEX, StoreConfig.MAX_SHARD_COUNT),
+            node.get("paths").asList(YamlNode::asPath),
+            node.get("directory_id").asString(),
+            node.get("created").asBoolean());
+  }
+
+  private void addListedDirectory(ReplicaConfig replica) {
+    entries.putIfAbsent(
+        replica.id(), new Entry(replica.shardIndex(), List.of(replica.dataDirectory()), "", true));
   }
 
   /** Version 0.1.0 kept no record. */
@@ -118,7 +183,7 @@ public final class DataLocations {
     for (ReplicaConfig replica : listReplicas(config)) {
       Path directory = replica.dataDirectory();
       if (state.wasStarted(replica.id())) {
-        directories.put(replica.id(), List.of(directory));
+        addListedDirectory(replica);
       }
       Path ownDirectory = state.getDataDirectory(replica.id());
       if (directory.endsWith(state.root().relativize(ownDirectory))
@@ -134,21 +199,48 @@ public final class DataLocations {
   }
 
   private void relocate() throws IOException {
-    ClusterFile.read(state.getClusterFile())
-        .mapPaths(this::relocatePath)
-        .write(state.getClusterFile());
-    directories.replaceAll((_, history) -> history.stream().map(this::relocatePath).toList());
+    if (!state.listRunningIds().isEmpty()) {
+      throw new LaunchException(
+          "state directory %s was moved from %s while its processes were running; stop them with pulse down"
+              .formatted(state.root(), recordedRoot));
+    }
+    ClusterFile relocated = ClusterFile.read(state.getClusterFile()).mapPaths(this::relocatePath);
+    Map<String, Entry> moved = new TreeMap<>(entries);
+    moved.replaceAll(
+        (_, entry) -> entry.withPaths(entry.paths.stream().map(this::relocatePath).toList()));
+    relocated.write(state.getClusterFile());
+    entries.putAll(moved);
     recordedRoot = state.root();
     write();
   }
 
-  /** A path outside the state directory has moved with it if it exists only at the new location. */
+  /**
+   * A path outside the state directory has moved with it if it exists at the new location. Either
+   * location may belong to another project, so a data directory is recognized by its id.
+   */
   private Path relocatePath(Path path) {
     Path moved = state.root().resolve(recordedRoot.relativize(path)).normalize();
-    return path.startsWith(recordedRoot) || (!exists(path) && exists(moved)) ? moved : path;
-  }
-
-  private static boolean exists(Path path) {
-    return Files.exists(path.endsWith("*") ? path.resolveSibling("") : path);
+    if (path.startsWith(recordedRoot) || moved.equals(path)) {
+      return moved;
+    }
+    for (Entry entry : entries.values()) {
+      if (entry.paths.getLast().equals(path)
+          && DataDirectory.isInitialized(path)
+          && !entry.hasDirectoryId(moved)) {
+        if (!entry.hasDirectoryId(path) && DataDirectory.isInitialized(moved)) {
+          throw new InvalidInputException(
+              "state directory %s was moved from %s, and its data may be in %s or in %s; correct the paths in %s and %s"
+                  .formatted(
+                      state.root(),
+                      recordedRoot,
+                      path,
+                      moved,
+                      state.getClusterFile(),
+                      state.getDataLocationsFile()));
+        }
+        return path;
+      }
+    }
+    return Files.exists(moved.endsWith("*") ? moved.resolveSibling("") : moved) ? moved : path;
   }
 }

@@ -121,6 +121,7 @@ public final class LocalCluster implements AutoCloseable {
               var resolver = new ClusterResolver(state);
               ClusterFile resolved = resolver.resolveCounts(file);
               if (state.listRunningIds().isEmpty()) {
+                locations.importMarkers(file);
                 // A refusal must come before the file that names the latest data is replaced.
                 var _ =
                     new DataCheck(state, locations, resolver.getPreviousConfig())
@@ -135,7 +136,7 @@ public final class LocalCluster implements AutoCloseable {
               }
               var running = new LocalCluster(state, Lifetime.DETACHED);
               if (lifetime == Lifetime.DETACHED
-                  && running.config.equals(resolved.getConfig())
+                  && running.config.equals(resolved.getConfigAt(state.getClusterFile()))
                   && running.options.equals(options)) {
                 return running;
               }
@@ -246,19 +247,16 @@ public final class LocalCluster implements AutoCloseable {
         state.runLocked(
             _ -> {
               DataLocations locations = DataLocations.load(state);
+              state.prepareId(options);
               config = ClusterFile.read(state.getClusterFile()).getConfig();
               List<ProcessConfig> selected = selection.get();
               checkRunningAddresses(selected);
-              locations.recordRunningReplicas();
+
               notices.addAll(new DataCheck(state, locations, null).checkStart(config, selected));
+              locations.write();
               return selected;
             });
     controller.startAll(config, processes);
-    state.runLocked(
-        _ -> {
-          DataLocations.load(state).recordRunningReplicas();
-          return processes;
-        });
   }
 
   /** A process keeps the addresses at which it started, so it never becomes ready at new ones. */

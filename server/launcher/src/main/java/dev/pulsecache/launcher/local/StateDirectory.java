@@ -3,11 +3,13 @@ package dev.pulsecache.launcher.local;
 import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.config.ClusterFile;
 import dev.pulsecache.config.ProcessConfig;
+import dev.pulsecache.config.StateDirectoryId;
 import dev.pulsecache.config.yaml.YamlFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -22,6 +24,7 @@ import java.util.stream.Stream;
  *
  * <pre>
  * cluster.yaml   the resolved cluster file, which the processes watch
+ * cluster.yaml.id  see {@link StateDirectoryId}
  * launch.yaml    the launch options
  * data.yaml      the data directories that each replica has used
  * data/ID/       the log and snapshots of a store replica
@@ -71,10 +74,21 @@ record StateDirectory(Path root) {
     YamlFiles.write(getLaunchFile(), options.encode());
   }
 
+  /** The state directories of a cluster that is started host by host have no common id. */
+  void prepareId(LaunchOptions options) throws IOException {
+    Path file = StateDirectoryId.getFile(getClusterFile());
+    if (!options.hosts().isEmpty()) {
+      Files.deleteIfExists(file);
+    } else if (Files.notExists(file)) {
+      Path temporaryFile = Files.writeString(Path.of(file + ".tmp"), UUID.randomUUID().toString());
+      Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    }
+  }
+
   /** Copies the cluster file, and returns the name of the copy. */
   String createSnapshot() throws IOException {
     byte[] content = Files.readAllBytes(getClusterFile());
-    String name = UUID.nameUUIDFromBytes(content) + ".yaml";
+    String name = computeSnapshotName(content);
     Path temporaryFile = Files.write(root.resolve("snapshot.tmp"), content);
     Files.move(temporaryFile, root.resolve("snapshots", name), StandardCopyOption.ATOMIC_MOVE);
     return name;
@@ -82,28 +96,51 @@ record StateDirectory(Path root) {
 
   /** Returns the cluster file with which the latest process started. */
   Optional<Path> findLatestSnapshot() throws IOException {
-    try (Stream<Path> files = Files.list(root.resolve("snapshots"))) {
-      return files.max(Comparator.comparingLong(file -> file.toFile().lastModified()));
+    return listSnapshots().stream()
+        .max(Comparator.comparingLong(file -> file.toFile().lastModified()));
+  }
+
+  /** The directory may have existed before, with the operator's own files. */
+  private List<Path> listSnapshots() throws IOException {
+    List<Path> snapshots = new ArrayList<>();
+    try (var files = Files.newDirectoryStream(root.resolve("snapshots"), "*-*-*-*-*.yaml")) {
+      for (Path file : files) {
+        if (Files.isRegularFile(file)
+            && file.endsWith(computeSnapshotName(Files.readAllBytes(file)))) {
+          snapshots.add(file);
+        }
+      }
     }
+    return snapshots;
+  }
+
+  private static String computeSnapshotName(byte[] content) {
+    return UUID.nameUUIDFromBytes(content) + ".yaml";
   }
 
   /** Call it only while no process is running. */
   void deleteSnapshots() throws IOException {
-    Directories.deleteRecursively(root.resolve("snapshots"));
-    Files.createDirectories(root.resolve("snapshots"));
+    for (Path file : listSnapshots()) {
+      Files.delete(file);
+    }
   }
 
   void recordProcess(String id, OsProcess process, String snapshotName) throws IOException {
     Files.write(
         root.resolve("pids", id),
-        List.of(Long.toString(process.pid()), process.identity(), snapshotName));
+        List.of(Long.toString(process.pid()), process.identity(), snapshotName, readFileKey()));
+  }
+
+  /** Returns the device and inode of this directory, which a move preserves and a copy does not. */
+  private String readFileKey() throws IOException {
+    return Files.readAttributes(root, BasicFileAttributes.class).fileKey().toString();
   }
 
   boolean wasStarted(String id) {
-    return !readProcessRecord(id).isEmpty();
+    return Files.exists(root.resolve("pids", id));
   }
 
-  /** Returns the running process with this id. A missing or damaged record means none. */
+  /** Returns the running process with this id. A missing, damaged or copied record means none. */
   Optional<OsProcess> findProcess(String id) {
     List<String> lines = readProcessRecord(id);
     return lines.size() < 2 || !lines.getFirst().matches("\\d{1,18}")
@@ -132,7 +169,8 @@ record StateDirectory(Path root) {
 
   private List<String> readProcessRecord(String id) {
     try {
-      return Files.readAllLines(root.resolve("pids", id));
+      List<String> lines = Files.readAllLines(root.resolve("pids", id));
+      return lines.size() < 4 || lines.get(3).equals(readFileKey()) ? lines : List.of();
     } catch (IOException e) {
       return List.of();
     }

@@ -7,6 +7,9 @@ import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.config.ClusterFile;
 import dev.pulsecache.config.InvalidInputException;
 import dev.pulsecache.config.ReplicaConfig;
+import dev.pulsecache.replication.disk.DataDirectory;
+import dev.pulsecache.replication.disk.LogWriter;
+import dev.pulsecache.replication.disk.StoredState;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -90,8 +93,9 @@ final class DataLocationsTest {
 
   private void checkForegroundStart() throws IOException {
     ClusterConfig config = original.getConfig();
-    DataLocations.checkStart(
-        state.getClusterFile(), config, DataLocations.listReplicas(config).getFirst());
+    var _ =
+        new ReplicaHistory(
+            state.getClusterFile(), config, DataLocations.listReplicas(config).getFirst(), false);
   }
 
   private Path moveToNewDisk(Path path) {
@@ -114,12 +118,20 @@ final class DataLocationsTest {
     List<ReplicaConfig> replicas = DataLocations.listReplicas(file.getConfig());
     OsProcess running = OsProcess.find(ProcessHandle.current().pid()).orElseThrow();
     for (ReplicaConfig replica : replicas) {
-      Files.writeString(Files.createDirectories(replica.dataDirectory()).resolve("identity"), "");
-      state.recordProcess(replica.id(), running, state.createSnapshot());
+      var history = new ReplicaHistory(state.getClusterFile(), file.getConfig(), replica, true);
+      initializeDirectory(replica.dataDirectory());
+      history.recordStart();
+      history.recordReady();
     }
-    DataLocations.load(state).recordRunningReplicas();
     for (ReplicaConfig replica : replicas) {
       state.recordProcess(replica.id(), new OsProcess(running.pid(), "exited"), "");
+    }
+  }
+
+  private static void initializeDirectory(Path path) throws IOException {
+    try (var data = new DataDirectory(path, "shard", "replica", List.of("replica"))) {
+      new LogWriter(data, StoredState.loadFrom(data)).close();
+      data.markComplete();
     }
   }
 

@@ -1,0 +1,130 @@
+package dev.pulsecache.launcher.local;
+
+import dev.pulsecache.config.ClusterConfig;
+import dev.pulsecache.config.ReplicaConfig;
+import dev.pulsecache.replication.disk.DataDirectory;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What is known about a replica's earlier runs outside its data directory, which may be missing:
+ * the {@link DataLocations} if its cluster file is in a state directory, and otherwise a marker
+ * beside that file. The replica's process keeps it current. Thread-safe.
+ */
+public final class ReplicaHistory {
+  private static final Logger logger = LoggerFactory.getLogger(ReplicaHistory.class);
+
+  private final ReplicaConfig replica;
+  private final Path clusterFile;
+  private final @Nullable StateDirectory state;
+  private final boolean mayCreateShard;
+  private final boolean wasInitialized;
+  private boolean isReadyRecorded;
+
+  /** Throws if the {@link DataCheck} of the file's state directory refuses the start. */
+  public ReplicaHistory(
+      Path clusterFile, ClusterConfig config, ReplicaConfig replica, boolean isStartedByLauncher)
+      throws IOException {
+    this.replica = replica;
+    this.clusterFile = clusterFile;
+    var parent = new StateDirectory(clusterFile.toRealPath().resolveSibling(""));
+    state = parent.containsCluster() ? parent : null;
+    wasInitialized = DataDirectory.isInitialized(replica.dataDirectory());
+    boolean isNew = state == null || parent.runLocked(_ -> checkStart(parent, config, replica));
+    mayCreateShard =
+        isNew
+            && !Files.exists(getMarker(clusterFile, replica))
+            && switch (config.store().creation()) {
+              case NEVER -> false;
+              case BY_LAUNCHER -> isStartedByLauncher;
+              case BY_ANY_START -> true;
+            };
+    if (!wasInitialized) {
+      logger.warn(
+          "data_directory {} has no data; starting {} empty, to copy whatever its peers have",
+          replica.dataDirectory(),
+          replica.id());
+    }
+  }
+
+  static Path getMarker(Path clusterFile, ReplicaConfig replica) {
+    return Path.of(clusterFile + ".replicas", replica.id());
+  }
+
+  /** Returns whether the replica may create its shard if all three data directories are empty. */
+  public boolean mayCreateShard() {
+    return mayCreateShard;
+  }
+
+  /** Records this process, once it has locked its data directory. It must precede any creation. */
+  public void recordStart() throws IOException {
+    StateDirectory directory = state;
+    if (directory == null) {
+      return;
+    }
+    directory.runLocked(
+        _ -> {
+          DataLocations locations = DataLocations.loadUnmoved(directory);
+          if (locations.findEntry(replica.id()) == null) {
+            locations.recordDirectory(replica, /* isCreated= */ wasInitialized);
+          }
+          if (directory.findProcess(replica.id()).isEmpty()
+              && clusterFile.toRealPath().equals(directory.getClusterFile())) {
+            directory.recordProcess(
+                replica.id(),
+                OsProcess.find(ProcessHandle.current().pid()).orElseThrow(),
+                directory.createSnapshot());
+          }
+          return locations;
+        });
+  }
+
+  /** Records that the shard exists, and that the directory has caught up with it. */
+  public synchronized void recordReady() {
+    if (isReadyRecorded) {
+      return;
+    }
+    isReadyRecorded = true;
+    StateDirectory directory = state;
+    try {
+      if (directory == null) {
+        Path marker = getMarker(clusterFile, replica);
+        Files.createDirectories(marker.getParent());
+        Files.write(marker, new byte[0]);
+      } else {
+        directory.runLocked(
+            _ -> {
+              DataLocations.loadUnmoved(directory).recordDirectory(replica, /* isCreated= */ true);
+              return replica;
+            });
+      }
+    } catch (IOException e) {
+      if (directory != null || mayCreateShard) {
+        logger.warn(
+            "Cannot record beside {} that {} has data, so its loss may go unnoticed: {}",
+            clusterFile,
+            replica.id(),
+            e.toString());
+      }
+    }
+  }
+
+  /** Returns whether the shard still has to be created. */
+  private static boolean checkStart(
+      StateDirectory state, ClusterConfig config, ReplicaConfig replica) throws IOException {
+    DataLocations locations = DataLocations.loadUnmoved(state);
+    var check = new DataCheck(state, locations, null);
+    var _ = check.checkStart(config, List.of(replica));
+    if (check.isSuperseded(replica)) {
+      // Other hosts may have such a directory too. The replicas count them, and refuse two.
+      DataDirectory.markIncomplete(replica.dataDirectory());
+    }
+    DataLocations.Entry entry = locations.findEntry(replica.id());
+    return entry == null || !entry.isCreated();
+  }
+}
