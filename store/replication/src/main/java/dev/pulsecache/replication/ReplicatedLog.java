@@ -48,7 +48,7 @@ public interface ReplicatedLog extends AutoCloseable {
    * Starts an empty log if no member has any data; without this call, they wait. Thread-safe.
    *
    * @return whether the group is new, once every member has answered. Completing it earlier
-   *     withdraws the request.
+   *     withdraws the request, unless a member has acted on it.
    */
   default CompletableFuture<Boolean> createGroup() {
     return CompletableFuture.completedFuture(false);

@@ -44,6 +44,9 @@ final class RecoveryGate {
   private boolean isCreationPermitted;
   private boolean isCreating;
 
+  /** Whether the request that created the group had timed out, so that its retry must say so. */
+  private boolean isCreationUnreported;
+
   /** The members whose data or process prevented progress in the last round. */
   private List<String> unverifiedIds = List.of();
 
@@ -91,7 +94,8 @@ final class RecoveryGate {
   /** Implements {@link dev.pulsecache.replication.ReplicatedLog#createGroup}. */
   void createGroup(CompletableFuture<Boolean> result) {
     if (recovered) {
-      result.complete(false);
+      result.complete(isCreationUnreported);
+      isCreationUnreported = false;
     } else if (creation.isDone()) {
       creation = result;
     } else {
@@ -171,7 +175,8 @@ final class RecoveryGate {
     checkProgress();
     Recovery.Bound bound = recovery.getBound();
     if (bound != null || recovery.isMajorityLost()) {
-      creation.complete(isCreating);
+      isCreationUnreported |=
+          !creation.complete(isCreating) && isCreating && creation.isCompletedExceptionally();
       isCreating = false;
       isCreationPermitted = false;
     }
