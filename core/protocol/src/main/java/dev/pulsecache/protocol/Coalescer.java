@@ -114,7 +114,7 @@ public final class Coalescer<R> {
     if (group != null && --group.executionCount == 0) {
       groups.remove(key);
     }
-    if (outcome instanceof Outcome.Unsaved unsaved && !unsaved.reason().isShareable()) {
+    if (!isShareable(outcome)) {
       unshareableEndpoints.add(key.getEndpoint());
       driver.deliver(execution.reads.getFirst(), outcome);
       execution
@@ -146,6 +146,22 @@ public final class Coalescer<R> {
         start(group, takeLateReads(group));
       }
     }
+  }
+
+  /**
+   * In the modes off and shadow (whose results are saved as expired), and after a caught error,
+   * nothing shows that a result depends only on its key.
+   */
+  private boolean isShareable(Outcome outcome) {
+    return switch (outcome) {
+      case CachedResponse saved -> saved.expiry == null || !saved.expiry.hasPassed(clock);
+      case Outcome.Unsaved unsaved ->
+          switch (unsaved.reason()) {
+            case DISABLED -> false;
+            case ERROR -> !unsaved.status().isCacheable() && !unsaved.status().isRefusal();
+            default -> unsaved.reason().isShareable();
+          };
+    };
   }
 
   private static boolean hasRacedWrite(Outcome outcome) {

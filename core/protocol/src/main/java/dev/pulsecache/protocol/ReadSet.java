@@ -46,15 +46,24 @@ public final class ReadSet {
   }
 
   /**
-   * Prevents the save. The first reason counts, but errors, and above them unshareable reasons,
-   * take precedence.
+   * Prevents the save. Of the reasons with the highest rank, the first counts, or the last
+   * unshareable one.
    */
   public void markUnsaved(UnsavedReason reason) {
     if (unsavedReason == null
         || !reason.isShareable()
-        || (reason == UnsavedReason.ERROR && unsavedReason.isShareable())) {
+        || getRank(reason) > getRank(unsavedReason)) {
       unsavedReason = reason;
     }
+  }
+
+  /** A reason that restricts sharing or auditing must not be hidden by one that does not. */
+  private static int getRank(UnsavedReason reason) {
+    return switch (reason) {
+      case DISABLED -> 1;
+      case ERROR -> 2;
+      default -> reason.isShareable() ? 0 : 3;
+    };
   }
 
   public void expireAt(Expiry instant) {

@@ -37,4 +37,12 @@ public enum Status {
   public boolean isCacheable() {
     return this == OK || this == NOT_FOUND;
   }
+
+  /** Returns whether this is an answer with which the application refuses a request. */
+  public boolean isRefusal() {
+    return this == REJECTED
+        || this == UNAUTHENTICATED
+        || this == FORBIDDEN
+        || this == UNPROCESSABLE;
+  }
 }

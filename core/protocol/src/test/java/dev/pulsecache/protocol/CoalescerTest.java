@@ -61,7 +61,8 @@ class CoalescerTest implements Coalescer.Driver<String> {
 
   @Test
   void startsNextExecutionSoonerOnlyAfterRaceWithWrite() {
-    completeUnsaved(UnsavedReason.ERROR);
+    coalescer.complete(
+        executions.getLast(), new Outcome.Unsaved(Status.FAILED, new byte[0], UnsavedReason.ERROR));
     submitTwoReads10MsApart();
     assertThat(executions).hasSize(2);
 

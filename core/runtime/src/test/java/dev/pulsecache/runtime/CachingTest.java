@@ -175,16 +175,16 @@ class CachingTest {
           return CompletableFuture.supplyAsync(() -> context.call(LEAF, key)).join();
         },
         (_, _) -> source.get());
-    assertThat(cluster.invoke(FRONT, 1).join()).isInstanceOf(CachedResponse.class);
-    for (int key : List.of(1, 2)) {
-      assertThatThrownBy(() -> leakedContext.get().call(LEAF, key))
-          .isInstanceOf(IllegalStateException.class);
-    }
+    waitUntil(() -> cluster.invoke(FRONT, 1).join() instanceof CachedResponse);
 
     source.set(5);
     cluster.invalidate("leaf-0");
 
     assertThat(cluster.call(FRONT, 1)).isEqualTo(5);
+    for (int key : List.of(1, 2)) {
+      assertThatThrownBy(() -> leakedContext.get().call(LEAF, key))
+          .isInstanceOf(IllegalStateException.class);
+    }
   }
 
   @Test

@@ -16,6 +16,7 @@ import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.config.ClusterFile;
 import dev.pulsecache.config.InstanceConfig;
 import dev.pulsecache.protocol.CallKey;
+import dev.pulsecache.protocol.Clock;
 import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.runtime.handler.HostedEndpoint;
@@ -66,7 +67,7 @@ final class TestCluster implements AutoCloseable {
           + ThreadLocalRandom.current().nextInt(256)
           + ".";
   private final int port;
-  private final NodeOptions options = NodeOptions.DEFAULT.withNameResolver(this::resolveName);
+  private NodeOptions options = NodeOptions.DEFAULT.withNameResolver(this::resolveName);
 
   TestCluster() {
     try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
@@ -89,6 +90,10 @@ final class TestCluster implements AutoCloseable {
   void setField(String name, Object value) {
     fields.put(name, value);
     publishConfig();
+  }
+
+  void setClock(Clock clock) {
+    options = options.withClock(clock);
   }
 
   void useDns(String service) {

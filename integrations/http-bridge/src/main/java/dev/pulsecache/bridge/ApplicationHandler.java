@@ -44,6 +44,7 @@ public record ApplicationHandler(IoLoop loop, ApplicationClient client, RequestC
   }
 
   private FullHttpResponse fetchResponse(RequestContext context, HttpMessage request) {
+    context.handlerContext.disableThreadChecks();
     var exchange = new ApplicationClient.Exchange(request);
     loop.execute(
         () -> {

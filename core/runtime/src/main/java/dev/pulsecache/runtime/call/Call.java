@@ -72,8 +72,7 @@ final class Call<R> implements CallFuture<R>, Runnable, DeadlineList.Operation {
     if (outcome == null) {
       scope.waiter.awaitAll(List.of(this));
     }
-    scope.checkOpen();
-    isJoined = true;
+    scope.recordJoin(this);
     return decodeOutcome();
   }
 

@@ -13,6 +13,7 @@ import dev.pulsecache.protocol.ReadSet;
 import dev.pulsecache.protocol.RequestKind;
 import dev.pulsecache.protocol.Rerun;
 import dev.pulsecache.protocol.UnsavedReason;
+import dev.pulsecache.runtime.integration.ExternalOperation;
 import dev.pulsecache.runtime.scheduler.HandlerThread;
 import dev.pulsecache.transport.WireLimits;
 import java.util.ArrayList;
@@ -49,6 +50,20 @@ public final class CallScope {
   @GuardedBy("this")
   private @Nullable List<Runnable> deferredCalls;
 
+  @GuardedBy("this")
+  private final ConcurrentWork concurrentWork = new ConcurrentWork();
+
+  @GuardedBy("this")
+  private boolean checksThreads = true;
+
+  @GuardedBy("this")
+  private boolean usesOutsideSystem;
+
+  @GuardedBy("this")
+  private @Nullable CallKey resultKey;
+
+  private final boolean hasHandler;
+  private final long startNs;
   private volatile boolean isClosed;
 
   /** Replaces the policy's trace context in the calls that {@link #startTraced} starts. */
@@ -60,6 +75,8 @@ public final class CallScope {
     this.waiter = new CallWaiter(handlerThread);
     this.account = handlerThread == null ? null : caller.responseBudget.new Account();
     this.policy = policy;
+    this.hasHandler = handlerThread != null;
+    this.startNs = caller.clock.getMonotonicNs();
     this.readSet = caller.manager.newReadSet();
   }
 
@@ -89,7 +106,7 @@ public final class CallScope {
   public <R> @Nullable CallFuture<R> findHit(
       Callee callee, CallKey key, LongSupplier routingHash, ResponseDecoder<R> decoder) {
     if (policy.mode() instanceof ExecutionMode.EarlyCutoff(Rerun rerun)) {
-      return answerFromProbe(callee, rerun.findAnswer(key), decoder);
+      return answerFromProbe(callee, isOverdue() ? null : rerun.findAnswer(key), decoder);
     }
     return policy.mode().cacheUse() == ExecutionMode.CacheUse.ON
         ? findEntry(callee, key, routingHash, decoder)
@@ -99,7 +116,7 @@ public final class CallScope {
   private <R> @Nullable CallFuture<R> findEntry(
       Callee callee, CallKey key, LongSupplier routingHash, ResponseDecoder<R> decoder) {
     CachedResponse entry = caller.manager.findEntry(key);
-    if (entry == null) {
+    if (entry == null || isOverdue()) {
       return null;
     }
     R shared = DecodedValue.find(entry.getAttachment(), decoder);
@@ -114,11 +131,9 @@ public final class CallScope {
   }
 
   private synchronized void recordHit(Callee callee, Outcome hit, boolean isDecoded) {
-    checkOpen();
+    recordUse(/* hasWaited= */ false);
     readSet.add(hit);
-    if (!isDecoded) {
-      chargeOrThrow(callee, hit.body().length);
-    }
+    chargeOrThrow(callee, ResponseBudget.HIT_OVERHEAD_BYTES + (isDecoded ? 0L : hit.body().length));
     callee.counters.recordHit(hit);
     TraceSpan span = startSpan(callee);
     if (span != null) {
@@ -204,16 +219,63 @@ public final class CallScope {
   public <R> List<R> joinAll(List<? extends CallFuture<? extends R>> futures) {
     checkOpen();
     waiter.awaitAll(futures);
-    for (CallFuture<?> future : futures) {
-      if (future instanceof Call<?> call) {
-        call.isJoined = true;
+    List<R> values = new ArrayList<>(futures.size());
+    RuntimeException failure = null;
+    // A future of several calls makes progress only in its own join.
+    for (CallFuture<? extends R> future : futures) {
+      try {
+        values.add(future.join());
+      } catch (RuntimeException e) {
+        failure = failure == null ? e : failure;
       }
     }
-    List<R> values = new ArrayList<>(futures.size());
-    for (CallFuture<? extends R> future : futures) {
-      values.add(future.join());
+    if (failure != null) {
+      throw failure;
     }
     return values;
+  }
+
+  synchronized void recordJoin(Call<?> call) {
+    recordUse(/* hasWaited= */ !call.isJoined);
+    call.isJoined = true;
+  }
+
+  @GuardedBy("this")
+  private void recordUse(boolean hasWaited) {
+    checkOpen();
+    if (checksThreads && waiter.isOtherThread()) {
+      concurrentWork.hasOtherThread = true;
+      concurrentWork.hasDelayedThread |= hasWaited || Thread.currentThread().isInterrupted();
+    }
+  }
+
+  public synchronized void disableThreadChecks() {
+    checksThreads = false;
+  }
+
+  /** Counts an operation on an outside system as unfinished until the result is closed. */
+  public synchronized ExternalOperation startExternalOperation(boolean isWrite) {
+    recordUse(/* hasWaited= */ false);
+    concurrentWork.addOpenOperations(isWrite, 1);
+    long operationStartNs = caller.clock.getMonotonicNs();
+    return () -> finishExternalOperation(isWrite, operationStartNs);
+  }
+
+  private synchronized void finishExternalOperation(boolean isWrite, long operationStartNs) {
+    if (!isClosed) {
+      concurrentWork.addOpenOperations(isWrite, -1);
+      recordUse(caller.clock.getMonotonicNs() - operationStartNs > ConcurrentWork.MIN_TIMEOUT_NS);
+    }
+  }
+
+  /** Returns whether a write to an outside system was in progress at {@link #close}. */
+  public synchronized boolean hasUnfinishedExternalWrite() {
+    return concurrentWork.openWriteCount > 0;
+  }
+
+  /** Returns whether a handler's deadline has passed, after which its reads fail even if cached. */
+  boolean isOverdue() {
+    return hasHandler && caller.clock.getMonotonicNs() >= policy.deadlineNs();
   }
 
   /** Event loop only. */
@@ -270,6 +332,23 @@ public final class CallScope {
     readSet.markUnsaved(reason);
   }
 
+  /** Atomic with {@link #close}: either it throws, or the run's outcome accounts for an effect. */
+  public synchronized void markUncacheable() {
+    markUnsaved(UnsavedReason.NONDETERMINISTIC);
+    usesOutsideSystem = true;
+  }
+
+  /** Returns whether the handler may have had effects besides its calls. */
+  public synchronized boolean usesOutsideSystem() {
+    return usesOutsideSystem;
+  }
+
+  /** Returns the wall-clock time. The result is revoked if the clock steps back before it. */
+  public long readEpochMs() {
+    checkOpen();
+    return caller.clockMonitor.readEpochMs();
+  }
+
   public synchronized void expireAt(long epochMs) {
     checkOpen();
     readSet.expireAt(Expiry.at(epochMs, caller.clock));
@@ -281,7 +360,21 @@ public final class CallScope {
   /** Throws {@link IllegalStateException} if the handler has returned. */
   public void checkOpen() {
     if (isClosed) {
+      revokeResult();
       throw new IllegalStateException("the context was used after its handler returned");
+    }
+  }
+
+  /** Names the result to revoke if a task that the handler abandoned uses the closed scope. */
+  public synchronized void setResultKey(CallKey key) {
+    resultKey = key;
+  }
+
+  private synchronized void revokeResult() {
+    CallKey key = resultKey;
+    if (key != null && checksThreads && isSaveable() && !caller.isClosed) {
+      resultKey = null;
+      caller.loop.execute(() -> caller.manager.clear(key::equals, () -> {}));
     }
   }
 
@@ -317,6 +410,9 @@ public final class CallScope {
   /** Refuses further calls and returns what the handler consumed. */
   public synchronized ReadSet close() {
     isClosed = true;
+    if (concurrentWork.mayBeAbandoned(caller.clockMonitor, startNs)) {
+      readSet.markUnsaved(UnsavedReason.ERROR);
+    }
 
     for (Call<?> call : calls) {
       // The handler may have stopped waiting for it and returned a fallback.

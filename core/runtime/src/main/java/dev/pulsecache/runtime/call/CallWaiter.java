@@ -79,6 +79,10 @@ final class CallWaiter {
     return wasInterrupted;
   }
 
+  boolean isOtherThread() {
+    return handlerThread != null && !handlerThread.isCurrentThread();
+  }
+
   boolean isPending(Call<?> call) {
     return call.outcome == null && call.scope.waiter.equals(this);
   }

@@ -37,6 +37,7 @@ public final class Caller {
   final CacheManager manager;
   final Clock clock;
   final Auditor auditor;
+  final ClockMonitor clockMonitor;
   final ResponseBudget responseBudget = new ResponseBudget(Runtime.getRuntime().maxMemory() / 6);
 
   final TransitMonitor transitMonitor = new TransitMonitor();
@@ -64,6 +65,7 @@ public final class Caller {
     this.clock = clock;
     this.auditor = new Auditor(manager, clock, random);
     this.random = random;
+    this.clockMonitor = new ClockMonitor(clock);
     this.retryBudget = new RetryBudget(clock);
 
     this.coalescer = new Coalescer<>(clock, new CoalescerDriver());
@@ -142,6 +144,10 @@ public final class Caller {
   }
 
   public void tick(long nowNs) {
+    clockMonitor.recordTick(nowNs);
+    if (clockMonitor.pollBackwardStep()) {
+      manager.clear(_ -> true, () -> {}); // An expiry is only an upper bound on the time.
+    }
     deadlines.expireOverdue(nowNs);
     coalescer.tick();
     for (int index = 0; index < activeConnections.size(); index++) {
@@ -161,6 +167,10 @@ public final class Caller {
   }
 
   void dispatch(Call<?> call) {
+    if (call.kind == RequestKind.READ && call.scope.isOverdue()) {
+      call.complete(Failures.TIMEOUT); // The coalescer could answer it from the cache.
+      return;
+    }
     switch (call.kind) {
       case READ -> {
         call.isSaveOptional = !call.scope.isSaveable();

@@ -94,10 +94,7 @@ public final class Failures {
 
   /** Returns whether {@code status} is an answer with which the application refuses a request. */
   public static boolean isRefusal(Status status) {
-    return switch (status) {
-      case REJECTED, UNAUTHENTICATED, FORBIDDEN, UNPROCESSABLE -> true;
-      default -> false;
-    };
+    return status.isRefusal();
   }
 
   /** Returns whether a write that ended with {@code status} may have changed anything. */

@@ -13,6 +13,9 @@ final class ResponseBudget {
   /** What a call retains besides its response. */
   static final int CALL_OVERHEAD_BYTES = 128;
 
+  /** What the read set retains for a hit. */
+  static final int HIT_OVERHEAD_BYTES = 8;
+
   /** The limit on running handlers covers this much per run. */
   private static final int UNCOUNTED_BYTES = 2048;
 

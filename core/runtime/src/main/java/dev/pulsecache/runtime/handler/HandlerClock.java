@@ -1,7 +1,6 @@
 package dev.pulsecache.runtime.handler;
 
 import dev.pulsecache.api.ContextClock;
-import dev.pulsecache.protocol.Clock;
 import dev.pulsecache.protocol.UnsavedReason;
 import java.time.Duration;
 import java.time.Instant;
@@ -9,7 +8,7 @@ import java.time.LocalDate;
 import java.time.ZoneId;
 
 /** The node's wall clock, with each read recorded as an expiry of {@code context}'s result. */
-record HandlerClock(Clock clock, HandlerContext context) implements ContextClock {
+record HandlerClock(HandlerContext context) implements ContextClock {
   @Override
   public boolean hasReached(Instant instant) {
     if (!readTime().isBefore(instant)) {
@@ -46,7 +45,6 @@ record HandlerClock(Clock clock, HandlerContext context) implements ContextClock
   }
 
   private Instant readTime() {
-    context.getScope().checkOpen();
-    return Instant.ofEpochMilli(clock.getEpochMs());
+    return Instant.ofEpochMilli(context.getScope().readEpochMs());
   }
 }

@@ -13,6 +13,7 @@ import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.runtime.call.CallScope;
 import dev.pulsecache.runtime.call.Callee;
 import dev.pulsecache.runtime.call.ResponseDecoder;
+import dev.pulsecache.runtime.integration.ExternalOperation;
 import dev.pulsecache.runtime.integration.IntegrationContext;
 import java.time.Instant;
 import java.util.List;
@@ -26,7 +27,6 @@ public final class HandlerContext implements IntegrationContext {
   private final HandlerServices services;
   private final CallScope scope;
   private volatile @Nullable Identity identity;
-  private volatile boolean usesOutsideSystem;
 
   HandlerContext(HandlerServices services, CallScope scope) {
     this.services = services;
@@ -87,6 +87,21 @@ public final class HandlerContext implements IntegrationContext {
   }
 
   @Override
+  public ExternalOperation startExternalRead() {
+    return scope.startExternalOperation(/* isWrite= */ false);
+  }
+
+  @Override
+  public ExternalOperation startExternalWrite() {
+    return scope.startExternalOperation(/* isWrite= */ true);
+  }
+
+  @Override
+  public void disableThreadChecks() {
+    scope.disableThreadChecks();
+  }
+
+  @Override
   public boolean usesCache() {
     return scope.usesCache();
   }
@@ -129,8 +144,7 @@ public final class HandlerContext implements IntegrationContext {
 
   @Override
   public void markUncacheable() {
-    scope.markUnsaved(UnsavedReason.NONDETERMINISTIC);
-    usesOutsideSystem = true;
+    scope.markUncacheable();
   }
 
   @Override
@@ -144,7 +158,7 @@ public final class HandlerContext implements IntegrationContext {
 
   @Override
   public ContextClock getClock() {
-    return new HandlerClock(services.caller().getClock(), this);
+    return new HandlerClock(this);
   }
 
   @Override
@@ -161,11 +175,6 @@ public final class HandlerContext implements IntegrationContext {
   /** Called before the handler runs, with the identity in its cache key. */
   void setIdentity(Identity identity) {
     this.identity = identity;
-  }
-
-  /** Returns whether the handler may have had effects that its scope did not see. */
-  boolean usesOutsideSystem() {
-    return usesOutsideSystem;
   }
 
   private Callee getCallee(Endpoint<?, ?> endpoint) {

@@ -75,6 +75,7 @@ final class HandlerRun implements Runnable, DeadlineList.Operation {
         new HandlerThread(services.scheduler(), endpoint.schedule, endpoint.getName(), this);
     this.scope = new CallScope(services.caller(), thread, policy);
     this.context = new HandlerContext(services, scope);
+    scope.setResultKey(key);
   }
 
   /**
@@ -180,7 +181,12 @@ final class HandlerRun implements Runnable, DeadlineList.Operation {
 
   /** A failure means "no effect" only if none of the handler's writes can have been applied. */
   private void finishWrites() {
-    boolean mayHaveEffect = scope.awaitWrites() || context.usesOutsideSystem();
+    boolean mayHaveEffect = scope.awaitWrites() || scope.usesOutsideSystem();
+    if (scope.hasUnfinishedExternalWrite()) {
+      recordFailure(
+          Status.OUTCOME_UNKNOWN, "the handler returned during a write to an outside system");
+      return;
+    }
     if (status == Status.OK) {
       try {
         scope.checkUnjoinedWrites();

@@ -41,6 +41,28 @@ public interface IntegrationContext extends WriteContext {
   /** Also supplies a {@code detail} that {@code pulse explain} prints. */
   void markUnsaved(UnsavedReason reason, String detail);
 
+  /**
+   * Registers a read of an outside system, before any wait for it. The result is not saved if the
+   * read outlasts the handler, or is slow or interrupted on another thread than the handler's.
+   *
+   * @throws IllegalStateException if the handler has returned
+   */
+  ExternalOperation startExternalRead();
+
+  /**
+   * Registers a write to an outside system. If it outlasts the handler, the outcome of the run is
+   * unknown. Call {@link #markUncacheable} before it can take effect, and abort it if that throws.
+   *
+   * @throws IllegalStateException if the handler has returned
+   */
+  ExternalOperation startExternalWrite();
+
+  /**
+   * Declares that the integration uses this context on its own threads, and itself reports the work
+   * that the application abandons.
+   */
+  void disableThreadChecks();
+
   /** Like {@code call}, but a non-null {@code traceContext} replaces that of the request. */
   <Q, R> R callTraced(Endpoint<Q, R> endpoint, Q request, @Nullable String traceContext);
 }

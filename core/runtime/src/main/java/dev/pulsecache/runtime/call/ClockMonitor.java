@@ -1,0 +1,46 @@
+package dev.pulsecache.runtime.call;
+
+import dev.pulsecache.protocol.Clock;
+import dev.pulsecache.protocol.Manager;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Detects pauses of the process, and backward steps of its wall clock. Thread-safe. */
+final class ClockMonitor {
+  private static final long MIN_PAUSE_NS = Manager.TICK_INTERVAL_NS + ConcurrentWork.MIN_TIMEOUT_NS;
+
+  private final Clock clock;
+  private final AtomicLong latestReadEpochMs = new AtomicLong(Long.MIN_VALUE);
+  private volatile long lastTickNs;
+  private volatile long lastPauseEndNs = Long.MIN_VALUE;
+
+  ClockMonitor(Clock clock) {
+    this.clock = clock;
+    this.lastTickNs = clock.getMonotonicNs();
+  }
+
+  /** Event loop only. */
+  void recordTick(long nowNs) {
+    if (nowNs - lastTickNs > MIN_PAUSE_NS) {
+      lastPauseEndNs = nowNs;
+    }
+    lastTickNs = nowNs;
+  }
+
+  boolean hasPausedSince(long startNs) {
+    return clock.getMonotonicNs() - lastTickNs > MIN_PAUSE_NS || lastPauseEndNs > startNs;
+  }
+
+  /** Returns the wall-clock time for a result that may be saved. */
+  long readEpochMs() {
+    long nowMs = clock.getEpochMs();
+    latestReadEpochMs.accumulateAndGet(nowMs, Math::max);
+    return nowMs;
+  }
+
+  /** Returns true once if the wall clock is before a result of {@link #readEpochMs}. */
+  boolean pollBackwardStep() {
+    long latestMs = latestReadEpochMs.get();
+    return clock.getEpochMs() < latestMs
+        && latestReadEpochMs.compareAndSet(latestMs, Long.MIN_VALUE);
+  }
+}

@@ -1,0 +1,30 @@
+package dev.pulsecache.runtime.call;
+
+/**
+ * The work of one run that its handler may have stopped waiting for: what other threads do with its
+ * context, and operations on outside systems. The handler's own timers are invisible, so any such
+ * work that was slow or is unfinished may have been replaced by a fallback. Guarded by the lock of
+ * its {@link CallScope}.
+ */
+final class ConcurrentWork {
+  /** The shortest timeout that a handler is assumed to set on an external operation or a hit. */
+  static final long MIN_TIMEOUT_NS = 20_000_000;
+
+  private int openCount;
+  int openWriteCount;
+  boolean hasOtherThread;
+
+  /** Whether another thread waited for a miss or a slow operation, or was interrupted. */
+  boolean hasDelayedThread;
+
+  void addOpenOperations(boolean isWrite, int count) {
+    openCount += count;
+    openWriteCount += isWrite ? count : 0;
+  }
+
+  boolean mayBeAbandoned(ClockMonitor clockMonitor, long runStartNs) {
+    return openCount > 0
+        || hasDelayedThread
+        || (hasOtherThread && clockMonitor.hasPausedSince(runStartNs));
+  }
+}

@@ -1,0 +1,148 @@
+package dev.pulsecache.runtime;
+
+import static dev.pulsecache.runtime.TestCluster.waitUntil;
+import static dev.pulsecache.runtime.TestEndpoints.FRONT;
+import static dev.pulsecache.runtime.TestEndpoints.FRONT_WRITE;
+import static dev.pulsecache.runtime.TestEndpoints.LEAF;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.pulsecache.api.CallFuture;
+import dev.pulsecache.api.Handler;
+import dev.pulsecache.api.NotFoundException;
+import dev.pulsecache.api.ReadContext;
+import dev.pulsecache.api.ServiceException;
+import dev.pulsecache.protocol.CachedResponse;
+import dev.pulsecache.protocol.Outcome;
+import dev.pulsecache.protocol.Status;
+import dev.pulsecache.runtime.integration.IntegrationContext;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** A handler that stops waiting for its own work may return a fallback, which is not cached. */
+class AbandonedWorkTest {
+  private static final int FALLBACK = -1;
+
+  @AutoClose private final TestCluster cluster = new TestCluster();
+  private final OffsetClock clock = new OffsetClock();
+  private final CountDownLatch gate = new CountDownLatch(1);
+
+  private void startCluster(Handler<ReadContext, Integer, Integer> front) {
+    cluster.setClock(clock);
+    cluster.addRead(FRONT, front);
+    cluster.addRead(
+        LEAF,
+        (_, key) -> {
+          gate.await();
+          return key;
+        });
+    cluster.start("front-0", "leaf-0");
+  }
+
+  @Test
+  void doesNotCacheFallbackAfterTimeoutOfTaskThatLaterFinishes() {
+    startCluster(
+        (context, key) -> {
+          try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            Future<Integer> value = executor.submit(() -> context.call(LEAF, key));
+            try {
+              return value.get(gate.getCount() == 0 ? 60_000 : 1, TimeUnit.MILLISECONDS);
+            } catch (TimeoutException _) {
+              gate.countDown();
+              return FALLBACK;
+            }
+          }
+        });
+
+    assertThat(cluster.call(FRONT, 7)).isEqualTo(FALLBACK);
+    assertThat(cluster.call(FRONT, 7)).isEqualTo(7);
+    waitUntil(() -> cluster.invoke(FRONT, 7).join() instanceof CachedResponse);
+  }
+
+  @Test
+  void doesNotCacheRunWhoseTaskHitsAfterProcessPause() {
+    gate.countDown();
+    startCluster(
+        (context, key) -> {
+          context.call(LEAF, key);
+          clock.monotonicOffsetNs.addAndGet(TimeUnit.SECONDS.toNanos(1));
+          return CompletableFuture.supplyAsync(() -> context.call(LEAF, key)).join();
+        });
+
+    assertThat(cluster.invoke(FRONT, 7).join()).isInstanceOf(Outcome.Unsaved.class);
+  }
+
+  @Test
+  void revokesResultWhenAbandonedTaskUsesContext() {
+    var firstContext = new AtomicReference<ReadContext>();
+    startCluster((context, key) -> firstContext.compareAndSet(null, context) ? FALLBACK : key);
+    assertThat(cluster.call(FRONT, 7)).isEqualTo(FALLBACK);
+
+    assertThatThrownBy(() -> requireNonNull(firstContext.get()).call(LEAF, 7))
+        .isInstanceOf(IllegalStateException.class);
+    awaitRevocations();
+
+    assertThat(cluster.call(FRONT, 7)).isEqualTo(7);
+  }
+
+  private void awaitRevocations() {
+    cluster.getNode("front-0").clearCache(_ -> false).join();
+  }
+
+  @Test
+  void joinAllWaitsForCompositeFutureAfterFailure() {
+    gate.countDown();
+    var joinedValue = new AtomicInteger();
+    startCluster(
+        (context, key) -> {
+          CallFuture<Integer> failed =
+              () -> {
+                throw new NotFoundException("absent");
+              };
+          CallFuture<Integer> composite = () -> joinedValue.addAndGet(context.call(LEAF, key));
+          assertThatThrownBy(() -> context.joinAll(List.of(failed, composite)))
+              .isInstanceOf(NotFoundException.class);
+          return joinedValue.get();
+        });
+
+    assertThat(cluster.call(FRONT, 7)).isEqualTo(7);
+  }
+
+  @Test
+  void doesNotCacheRunWithUnfinishedExternalRead() {
+    startCluster(
+        (context, key) -> {
+          var operation = IntegrationContext.of(context).startExternalRead();
+          if (key == 0) {
+            operation.close();
+          }
+          return key;
+        });
+
+    assertThat(cluster.invoke(FRONT, 0).join()).isInstanceOf(CachedResponse.class);
+    assertThat(cluster.invoke(FRONT, 1).join()).isInstanceOf(Outcome.Unsaved.class);
+  }
+
+  @Test
+  void reportsUnknownOutcomeForUnfinishedExternalWrite() {
+    cluster.addWrite(
+        FRONT_WRITE,
+        (context, _) -> {
+          var _ = IntegrationContext.of(context).startExternalWrite();
+          throw new ServiceException(ServiceException.Kind.UNAVAILABLE, "a parallel call failed");
+        });
+    cluster.start("front-0");
+
+    assertThat(cluster.getStatus(FRONT_WRITE, 0)).isEqualTo(Status.OUTCOME_UNKNOWN);
+  }
+}
