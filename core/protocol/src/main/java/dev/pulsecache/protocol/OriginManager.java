@@ -326,12 +326,24 @@ public final class OriginManager extends Manager {
    */
   public void beginRevocation(Predicate<byte[]> filter, Runnable onRevoked) {
     revokedKeys = filter;
+    revokeResults(this::isRevoked, onRevoked);
+  }
+
+  private void revokeResults(Predicate<CallKey> filter, Runnable onRevoked) {
     var barrier = new WriteBarrier(this, List.of(), onRevoked);
     barrier.addPrecondition();
     runStep(
         () ->
             registry.runWhenPredecessorLapsed(
-                () -> work.add(new RevocationScan(this, this::isRevoked, barrier))));
+                () -> work.add(new RevocationScan(this, filter, barrier))));
+  }
+
+  /**
+   * Revokes every result. The caller must refuse the reads that may not get a new one. {@code
+   * onRevoked} runs as in {@link #beginRevocation}.
+   */
+  public void revokeAllResults(Runnable onRevoked) {
+    revokeResults(_ -> true, onRevoked);
   }
 
   public void endRevocation() {

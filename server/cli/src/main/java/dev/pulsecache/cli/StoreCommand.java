@@ -94,10 +94,10 @@ final class StoreCommand {
 
     @Override
     int execute(ClusterConfig config, AdminClient client) throws IOException, InterruptedException {
-      List<ShardConfig> shards = getShards(config);
+      var _ = getShards(config);
       BackupManifest manifest =
           Backup.writeBackup(
-              directory, config, index -> BackupRoutes.findLeader(client, shards.get(index)));
+              directory, config, index -> BackupRoutes.findLeader(client, config, index));
       System.out.printf(
           "Saved %,d rows as of %s in %s%n", manifest.getRowCount(), manifest.time(), directory);
       return ExitCode.OK;

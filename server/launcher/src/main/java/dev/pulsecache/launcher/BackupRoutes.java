@@ -3,8 +3,8 @@ package dev.pulsecache.launcher;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.pulsecache.config.Address;
+import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.config.ReplicaConfig;
-import dev.pulsecache.config.ShardConfig;
 import dev.pulsecache.http.AdminClient;
 import dev.pulsecache.http.AdminServer;
 import dev.pulsecache.http.server.ProblemException;
@@ -12,7 +12,11 @@ import dev.pulsecache.store.BackupSource;
 import dev.pulsecache.store.StoreNode;
 import dev.pulsecache.store.client.KeyValue;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 
@@ -23,17 +27,19 @@ public final class BackupRoutes {
 
   enum Action {
     /** Also loads the route's classes, which would otherwise lengthen the pause of the writes. */
-    CHECK_LEADER,
+    IDENTIFY,
     OPEN_VIEW,
     RESUME_WRITES,
     READ_ROWS
   }
 
   @SuppressWarnings("ArrayRecordComponent") // Only encoded.
-  record Request(Action action, long viewId, byte[] afterKey) {}
+  record Request(String target, long storeId, Action action, long viewId, byte[] afterKey) {}
 
   @SuppressWarnings("ArrayRecordComponent") // Only encoded.
   record Response(long viewId, byte[] rows) {}
+
+  record Identity(long storeId, boolean isLeader) {}
 
   private BackupRoutes() {}
 
@@ -51,15 +57,17 @@ public final class BackupRoutes {
         });
   }
 
-  private static Response handleRequest(StoreNode node, Request request) {
+  private static Object handleRequest(StoreNode node, Request request) {
+    if (!node.getDescription().equals(request.target)) {
+      throw new ProblemException(
+          409, "this is %s, not %s".formatted(node.getDescription(), request.target));
+    }
+    if (request.storeId != 0 && request.storeId != node.getStoreId()) {
+      throw new ProblemException(409, "the replica is of another store");
+    }
     BackupSource source = node.getBackupSource();
     return switch (request.action) {
-      case CHECK_LEADER -> {
-        if (!node.isLeader()) {
-          throw new ProblemException(409, "the replica does not lead");
-        }
-        yield new Response(0, NO_BYTES);
-      }
+      case IDENTIFY -> new Identity(node.getStoreId(), node.isLeader());
       case OPEN_VIEW -> new Response(source.openView().join(), NO_BYTES);
       case RESUME_WRITES -> {
         source.resumeWrites(request.viewId).join();
@@ -72,28 +80,59 @@ public final class BackupRoutes {
     };
   }
 
-  /** Returns the first replica of {@code shard} to report that it leads. */
-  public static BackupSource findLeader(AdminClient client, ShardConfig shard) throws IOException {
-    var leader = new CompletableFuture<BackupSource>();
-    var checks =
-        shard.replicas().stream()
-            .map(replica -> new RemoteSource(client, replica.adminAddress()))
-            .map(
-                source ->
-                    source
-                        .sendRequest(Action.CHECK_LEADER, 0, NO_BYTES)
-                        .thenRun(() -> leader.complete(source)))
-            .toArray(CompletableFuture<?>[]::new);
-    CompletableFuture.anyOf(leader, CompletableFuture.allOf(checks).exceptionally(_ -> null))
-        .join();
-    if (!leader.isDone()) {
-      throw new IOException(
-          "no leader answers among " + shard.replicas().stream().map(ReplicaConfig::id).toList());
+  /**
+   * Returns the leader of a shard. The leader of an equally named cluster may have taken one
+   * address, so a majority of the listed replicas must report its store id.
+   */
+  public static BackupSource findLeader(AdminClient client, ClusterConfig config, int shardIndex)
+      throws IOException {
+    List<ReplicaConfig> replicas = config.store().shards().get(shardIndex).replicas();
+    Map<RemoteSource, CompletableFuture<Identity>> checks = new LinkedHashMap<>();
+    for (ReplicaConfig replica : replicas) {
+      var source =
+          new RemoteSource(
+              client, replica.adminAddress(), StoreNode.describeReplica(config, replica), 0);
+      checks.put(source, source.sendRequest(Action.IDENTIFY, 0, NO_BYTES, Identity.class));
     }
-    return leader.join();
+    while (true) {
+      var pending =
+          checks.values().stream()
+              .filter(check -> !check.isDone())
+              .toArray(CompletableFuture<?>[]::new);
+      Map<RemoteSource, Identity> identities = new HashMap<>();
+      List<String> failures = new ArrayList<>();
+      checks.forEach(
+          (source, check) -> {
+            switch (check.state()) {
+              case SUCCESS -> identities.put(source, check.resultNow());
+              case FAILED -> failures.add("; " + check.exceptionNow().getMessage());
+              default -> {}
+            }
+          });
+      for (var entry : identities.entrySet()) {
+        long storeId = entry.getValue().storeId();
+        if (entry.getValue().isLeader()
+            && 2
+                    * identities.values().stream()
+                        .filter(identity -> identity.storeId() == storeId)
+                        .count()
+                > replicas.size()) {
+          return new RemoteSource(
+              client, entry.getKey().address(), entry.getKey().target(), storeId);
+        }
+      }
+      if (pending.length == 0) {
+        throw new IOException(
+            "no leader answers among "
+                + replicas.stream().map(ReplicaConfig::id).toList()
+                + String.join("", failures));
+      }
+      CompletableFuture.anyOf(pending).exceptionally(_ -> null).join();
+    }
   }
 
-  private record RemoteSource(AdminClient client, Address address) implements BackupSource {
+  private record RemoteSource(AdminClient client, Address address, String target, long storeId)
+      implements BackupSource {
     @Override
     public CompletableFuture<Long> openView() {
       return sendRequest(Action.OPEN_VIEW, 0, NO_BYTES).thenApply(Response::viewId);
@@ -111,8 +150,14 @@ public final class BackupRoutes {
     }
 
     CompletableFuture<Response> sendRequest(Action action, long viewId, byte[] afterKey) {
+      return sendRequest(action, viewId, afterKey, Response.class);
+    }
+
+    <T> CompletableFuture<T> sendRequest(
+        Action action, long viewId, byte[] afterKey, Class<T> responseClass) {
       return client
-          .postJson(address, PATH, new Request(action, viewId, afterKey), Response.class)
+          .postJson(
+              address, PATH, new Request(target, storeId, action, viewId, afterKey), responseClass)
           .exceptionallyCompose(
               failure ->
                   CompletableFuture.failedFuture(

@@ -70,6 +70,7 @@ public final class Backup {
                           views.get(index),
                           layouts.get(index),
                           BackupManifest.getShardPath(directory, index))));
+      Restore.checkNoRestore(layouts);
       checkEveryPartitionIsOwned(layouts);
       manifest.writeTo(directory);
       for (Path path :

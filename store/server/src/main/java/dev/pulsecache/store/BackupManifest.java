@@ -19,7 +19,7 @@ import java.util.Map;
 public record BackupManifest(
     String clusterName, String time, int initialShardCount, List<ShardFile> shards) {
   static final String FILE_NAME = "backup.yaml";
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
 
   /** The number of rows in a shard's file, and the CRC-32C of the whole file. */
   public record ShardFile(long rowCount, long checksum) {}

@@ -75,7 +75,7 @@ final class BatchEvaluation implements FunctionRunner.Task {
       return FunctionFailures.describeDisabled(functionName);
     }
     WriteReply refusal = ownership.checkWrite(write, evaluator::addLayoutRow);
-    return refusal == null || refusal.equals(OwnershipCheck.MOVING)
+    return refusal == null || ownership.isRetryRequest(refusal)
         ? refusal
         : evaluator.recordReply(id, refusal);
   }

@@ -28,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  * its original, so the original is either in this batch or already in the session table.
  */
 final class BatchEvaluator {
+  static final String ROW_LIMIT_MESSAGE = "the shard's rows exceed";
+
   private static final byte[] NO_BYTES = new byte[0];
   private static final WriteReply EXPECTATION_FAILED = new WriteReply(Status.NOT_FOUND, NO_BYTES);
 
@@ -127,8 +129,8 @@ final class BatchEvaluator {
           && !ShardLayout.isLayoutKey(row.key())) {
         return WriteReply.createError(
             Status.OVERLOADED,
-            "the shard's rows exceed %d bytes; delete rows or raise the replicas' -Xmx"
-                .formatted(maxRowHeapBytes));
+            "%s %d bytes; delete rows or raise the replicas' -Xmx"
+                .formatted(ROW_LIMIT_MESSAGE, maxRowHeapBytes));
       }
       writeRows.put(key, row);
       writeBytes += row.getEncodedBytes();

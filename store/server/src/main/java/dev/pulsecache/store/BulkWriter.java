@@ -2,12 +2,14 @@ package dev.pulsecache.store;
 
 import dev.pulsecache.api.CallFuture;
 import dev.pulsecache.store.client.KeyValue;
+import dev.pulsecache.store.client.Shard;
 import dev.pulsecache.store.client.ShardClient;
 import dev.pulsecache.store.client.WriteOperation;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Writes rows with distinct keys to one shard, in batches of which a few are in flight. */
@@ -17,7 +19,8 @@ final class BulkWriter {
 
   private static final int MAX_PENDING_BATCH_COUNT = 3;
 
-  private final ShardClient shard;
+  private final Shard shard;
+  private final Function<List<WriteOperation>, CallFuture<Boolean>> committer;
   private final @Nullable KeyValue expectedRow;
   private final List<WriteOperation> batch = new ArrayList<>();
   private final Queue<CallFuture<Boolean>> pendingBatches = new ArrayDeque<>();
@@ -25,7 +28,15 @@ final class BulkWriter {
 
   /** A batch applies only while the shard has {@code expectedRow}, if that is given. */
   BulkWriter(ShardClient shard, @Nullable KeyValue expectedRow) {
+    this(shard.getShard(), shard::commitAsync, expectedRow);
+  }
+
+  BulkWriter(
+      Shard shard,
+      Function<List<WriteOperation>, CallFuture<Boolean>> committer,
+      @Nullable KeyValue expectedRow) {
     this.shard = shard;
+    this.committer = committer;
     this.expectedRow = expectedRow;
   }
 
@@ -48,7 +59,7 @@ final class BulkWriter {
   private void awaitBatches(int remainingCount) {
     while (pendingBatches.size() > remainingCount) {
       if (!pendingBatches.remove().join()) {
-        throw new IllegalStateException("the layout of " + shard.getShard() + " has changed");
+        throw new IllegalStateException("the layout of " + shard + " has changed");
       }
     }
   }
@@ -59,7 +70,7 @@ final class BulkWriter {
     if (expectedRow != null) {
       batch.addFirst(new WriteOperation.Expect(expectedRow));
     }
-    pendingBatches.add(shard.commitAsync(batch));
+    pendingBatches.add(committer.apply(List.copyOf(batch)));
     batch.clear();
     batchBytes = 0;
   }

@@ -76,7 +76,9 @@ final class ClientLink implements LinkListener {
     String endpoint = request.key().getEndpoint();
     boolean isGet = endpoint.equals(shard.getValueEndpoint());
     boolean isScan = endpoint.equals(shard.getScanEndpoint());
-    if (!isGet && !isScan && !endpoint.equals(shard.getWriteEndpoint())) {
+    if (endpoint.equals(shard.getLayoutEndpoint())) {
+      replica.handleLayoutQuery(request.key().getArgument(), reply -> sendReply(requestId, reply));
+    } else if (!isGet && !isScan && !endpoint.equals(shard.getWriteEndpoint())) {
       String message = "this replica serves " + shard + "; check store.shards in the cluster file";
       sendReply(requestId, WriteReply.createError(Status.UNKNOWN_ENDPOINT, message));
     } else if (attachment == null) {

@@ -6,7 +6,6 @@ import dev.pulsecache.protocol.OriginManager;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.store.client.CallExtent;
 import dev.pulsecache.store.client.KeyValue;
-import dev.pulsecache.store.client.PartitionRange;
 import dev.pulsecache.store.client.RoutedArgument;
 import dev.pulsecache.store.client.SessionId;
 import dev.pulsecache.store.client.Shard;
@@ -17,6 +16,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 
 /** What a replica holds only while it leads, and discards as a whole when the term ends (R10). */
 final class LeaderTerm {
@@ -48,7 +48,11 @@ final class LeaderTerm {
   private State state = State.SERVING;
   private String preferredSuccessorId = "";
 
-  LeaderTerm(StoreContext context, ShardState shardState, TermLog log) {
+  LeaderTerm(
+      StoreContext context,
+      ShardState shardState,
+      TermLog log,
+      ObjIntConsumer<String> partCountRequester) {
     this.context = context;
     this.shardState = shardState;
     this.log = log;
@@ -58,7 +62,7 @@ final class LeaderTerm {
     this.blocks = new ExternalBlocks(manager, shardState.rows);
     this.ownership =
         new OwnershipCheck(
-            context.shard(), shardState.rows, operations -> submitLocalWrite(operations, _ -> {}));
+            context.shard(), shardState.rows, this::submitLocalWrite, partCountRequester);
     this.reads = new ReadPipeline(context, shardState.rows, manager, log, ownership);
     this.groups = new BlockGroups(context, manager, ownership.layout, shardState.rows);
     manager.setUnloggedBarriers(groups);
@@ -66,20 +70,16 @@ final class LeaderTerm {
         new WritePipeline(context, shardState, manager, log, ownership, this::handleAppliedRow);
   }
 
-  /**
-   * Makes an empty shard, which may have been removed and added again, start from shard 0's map.
-   */
-  void adoptRanges(List<PartitionRange> ranges) {
-    if (shardState.rows.isEmpty() && !ranges.isEmpty()) {
-      ownership.layout.mergeRanges(ranges);
-      submitLocalWrite(ownership.layout.createMapUpdate(ranges), _ -> {});
-    }
+  /** Logs the layout {@code rows}, which take effect at once. */
+  void adoptRows(List<KeyValue> rows) {
+    rows.forEach(ownership.layout::applyRow);
+    submitLocalWrite(rows.stream().<WriteOperation>map(WriteOperation.Put::new).toList(), _ -> {});
   }
 
   private void handleAppliedRow(KeyValue row) {
     blocks.handleAppliedRow(row);
     groups.handleAppliedRow(row);
-    ownership.layout.applyRow(row);
+    ownership.applyRow(row);
     rowListener.accept(row);
   }
 
@@ -111,13 +111,11 @@ final class LeaderTerm {
       return;
     }
     RoutedArgument call = ownership.decodeArgument(request);
-    if (call.argument().length == 0) {
-      responder.accept(ownership.createRedirect()); // For a ShardCountCheck.
-      return;
-    }
+
     WriteRequest write;
     try {
       write = WriteRequest.decode(call.argument());
+      write.operations().forEach(this::checkLayoutOperation);
       if (BlockGroups.isMemberWrite(write)) {
         groups.handleMemberWrite(write, responder);
         return;
@@ -136,6 +134,18 @@ final class LeaderTerm {
             deadlineNs,
             request.traceContext(),
             responder));
+  }
+
+  /** A committed row that a leader cannot decode would stop each later leader. */
+  private void checkLayoutOperation(WriteOperation operation) {
+    if (ShardLayout.isLayoutKey(operation.operand().key())) {
+      switch (operation) {
+        case WriteOperation.Expect _ -> {}
+        case WriteOperation.Put put when put.schema() == null ->
+            ShardLayout.checkClientRow(context.shard(), put.operand());
+        default -> throw new IllegalArgumentException("a layout row can only be replaced");
+      }
+    }
   }
 
   /** The future may never complete if the term ends first. */

@@ -1,7 +1,5 @@
 package dev.pulsecache.store;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.runtime.NodeOptions;
 import dev.pulsecache.runtime.ServiceNode;
@@ -29,7 +27,8 @@ final class MoveDriver {
 
   // Confined to the event loop.
   private @Nullable Thread thread;
-  private @Nullable LeaderTerm threadTerm;
+  private long threadTermId; // A reference to the term would retain its rows.
+
   private int attemptCount;
 
   MoveDriver(StoreContext context, NodeOptions options, String replicaId) {
@@ -40,13 +39,16 @@ final class MoveDriver {
   }
 
   void tick(@Nullable LeaderTerm term) {
-    if (term == null || (term.equals(threadTerm) && requireNonNull(thread).isAlive())) {
+    if (thread != null && !thread.isAlive()) {
+      thread = null; // It refers to its task.
+    }
+    if (term == null || (thread != null && term.getTermId() == threadTermId)) {
       return;
     }
     PartitionRange range = term.ownership.layout.getMove();
     if (range != null) {
       int attemptNumber = ++attemptCount;
-      threadTerm = term;
+      threadTermId = term.getTermId();
       thread =
           Thread.ofPlatform()
               .name("pulse-move")

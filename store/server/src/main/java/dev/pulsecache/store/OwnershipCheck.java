@@ -1,30 +1,51 @@
 package dev.pulsecache.store;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import dev.pulsecache.api.Key;
 import dev.pulsecache.protocol.Frame;
+import dev.pulsecache.protocol.KeyRange;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.store.client.CallExtent;
 import dev.pulsecache.store.client.CallExtent.Partition;
 import dev.pulsecache.store.client.CallExtent.Unchecked;
 import dev.pulsecache.store.client.CallExtent.WholeShard;
 import dev.pulsecache.store.client.KeyValue;
+import dev.pulsecache.store.client.MapUpdate;
 import dev.pulsecache.store.client.PartitionRange;
 import dev.pulsecache.store.client.RoutedArgument;
 import dev.pulsecache.store.client.Shard;
 import dev.pulsecache.store.client.WriteOperation;
+import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Refuses, for one term, the calls whose partitions the shard does not serve, and those that would
- * place a row otherwise than its table's recorded count does. Event loop only.
+ * Refuses, for one term, the calls during a restore, those whose partitions the shard does not
+ * serve, and those that would place a row otherwise than its table's recorded count does. Event
+ * loop only.
  */
 final class OwnershipCheck {
-  /** Makes the client repeat the call at this shard. It is no write's recorded reply. */
-  static final WriteReply MOVING = new WriteReply(Status.WRONG_SHARD, new byte[0]);
+  private static final WriteReply RESTORING =
+      WriteReply.createError(Status.UNAVAILABLE, Restore.UNFINISHED_MESSAGE);
+
+  /** Stands for a call without a header. No ownership hash is negative. */
+  private static final CallExtent UNROUTED_EXTENT = new WholeShard(-1);
+
+  private static final WriteReply UNROUTED =
+      WriteReply.createError(
+          Status.UNAVAILABLE,
+          "the store was resharded or repartitioned; upgrade this service to wire version 3");
+
+  /** The number of rows that are checked against the first count declared for their table. */
+  private static final int SAMPLED_ROW_COUNT = 64;
 
   /** What is refused in the range that is leaving. */
   enum Freeze {
@@ -36,33 +57,81 @@ final class OwnershipCheck {
   final ShardLayout layout;
 
   private final RowTable rows;
-  private final Consumer<List<WriteOperation>> localWriter;
-  private final CallExtent initialExtent;
+  private final BiConsumer<List<WriteOperation>, Consumer<WriteReply>> localWriter;
+
+  private final ObjIntConsumer<String> partCountRequester;
 
   /** The first count that a call gave for each table that had none, until it is logged. */
   private final Map<String, Integer> claimedPartCounts = new HashMap<>();
 
+  private final Set<String> recordingTables = new HashSet<>();
   private Freeze freeze = Freeze.NONE;
-  private ShardLayout.@Nullable Import acceptedImport;
+  private boolean isRestoring;
 
-  OwnershipCheck(Shard shard, RowTable rows, Consumer<List<WriteOperation>> localWriter) {
-    this.layout = new ShardLayout(shard);
+  OwnershipCheck(
+      Shard shard,
+      RowTable rows,
+      BiConsumer<List<WriteOperation>, Consumer<WriteReply>> localWriter,
+      ObjIntConsumer<String> partCountRequester) {
+    this.layout = ShardLayout.fromRows(shard, ShardLayout.listRows(rows));
+    this.partCountRequester = partCountRequester;
     this.rows = rows;
     this.localWriter = localWriter;
-    this.initialExtent = new WholeShard(layout.getMap().getOwnershipHash(shard.getIndex()));
-    rows.scanRange(ShardLayout.KEYS, false).forEach(layout::applyRow);
+    this.isRestoring = layout.getRestoreRow().value() != null;
   }
 
+  void applyRow(KeyValue row) {
+    layout.applyRow(row);
+    if (ShardLayout.isRestoreKey(row.key())) {
+      isRestoring = row.value() != null;
+    }
+  }
+
+  /** Refuses the application's calls already before the restore's row is committed. */
+  void beginRestore() {
+    isRestoring = true;
+  }
+
+  /** Logs {@code partCount} unless the table has a count. */
+  void recordPartCount(String table, int partCount) {
+    if (!layout.getPartCounts().containsKey(table) && recordingTables.add(table)) {
+      KeyValue row =
+          ShardLayout.createTableRow(
+              table, claimedPartCounts.computeIfAbsent(table, _ -> partCount));
+      localWriter.accept(
+          List.of(
+              new WriteOperation.Expect(new KeyValue(row.key(), null)),
+              new WriteOperation.Put(row)),
+          _ -> recordingTables.remove(table));
+    }
+  }
+
+  /** Returns whether {@code refusal} makes the client repeat its call at this shard. */
+  boolean isRetryRequest(WriteReply refusal) {
+    return refusal.status() == Status.WRONG_SHARD
+        && Arrays.equals(refusal.body(), createRetryRequest().body());
+  }
+
+  /** A call of wire version 2 assumes the initial placement of every row. */
   RoutedArgument decodeArgument(Frame.Request request) {
-    return RoutedArgument.decode(request.key().getArgument(), initialExtent);
+    return RoutedArgument.decode(request.key().getArgument(), UNROUTED_EXTENT);
   }
 
   void setFreeze(Freeze next) {
     freeze = next;
   }
 
-  WriteReply createRedirect() {
-    return new WriteReply(Status.WRONG_SHARD, layout.getMap().encode());
+  private WriteReply createRedirect(List<PartitionRange> ranges) {
+    return new WriteReply(Status.WRONG_SHARD, new MapUpdate(layout.getStoreId(), ranges).encode());
+  }
+
+  private WriteReply createRedirect() {
+    return createRedirect(layout.getMap().listMovedRanges());
+  }
+
+  /** It is no write's recorded reply. */
+  private WriteReply createRetryRequest() {
+    return createRedirect(List.of());
   }
 
   /** Returns the refusal of a get of {@code key}, or of a scan from it, or null. */
@@ -71,20 +140,23 @@ final class OwnershipCheck {
       // A grant for a client's leader search would make it wait for this shard after its removal.
       return WriteReply.createError(Status.REJECTED, "the shard owns no partition");
     }
+    if (isRestoring && isApplicationCall(call.extent(), key)) {
+      return RESTORING;
+    }
     WriteReply refusal = checkExtent(call.extent(), call.rangeVersion(), false);
     if (refusal != null || !(call.extent() instanceof Partition extent)) {
       return refusal;
     }
     String table = Key.decodeTableName(key);
-    Integer recorded = findPartCount(table);
-    if (recorded == null) {
-      if (rows.containsPrefix(key)) {
-        claimedPartCounts.put(table, extent.partCount());
-        localWriter.accept(
-            List.of(new WriteOperation.Put(ShardLayout.createTableRow(table, extent.partCount()))));
-      }
-      return null;
+    Integer recorded = layout.getPartCounts().get(table);
+    if (recorded == null && needsStoreWideCount(table)) {
+      return requestPartCount(table, extent.partCount());
     }
+    if (recorded == null && rows.containsPrefix(key)) {
+      recordPartCount(table, extent.partCount());
+    }
+    recorded =
+        recorded != null ? recorded : claimedPartCounts.getOrDefault(table, extent.partCount());
     return recorded == extent.partCount() || (!isScan && isInPartition(key, recorded, extent))
         ? null
         : createCountRefusal(table, extent.partCount(), recorded);
@@ -92,6 +164,10 @@ final class OwnershipCheck {
 
   /** Returns the refusal, or null after passing on the layout rows to commit with the write. */
   @Nullable WriteReply checkWrite(PendingWrite write, Consumer<KeyValue> layoutRows) {
+    if (isRestoring
+        && write.keys.stream().anyMatch(key -> isApplicationCall(write.extent, key.bytes()))) {
+      return RESTORING;
+    }
     WriteReply refusal = checkExtent(write.extent, write.rangeVersion, true);
     if (refusal != null || !(write.extent instanceof Partition extent)) {
       return refusal;
@@ -100,7 +176,9 @@ final class OwnershipCheck {
       String table = Key.decodeTableName(key.bytes());
       int declared = write.request.partCounts().getOrDefault(table, extent.partCount());
       Integer recorded = layout.getPartCounts().get(table);
-      if (recorded == null) {
+      if (recorded == null && needsStoreWideCount(table)) {
+        return requestPartCount(table, declared);
+      } else if (recorded == null) {
         recorded = claimedPartCounts.computeIfAbsent(table, _ -> declared);
         layoutRows.accept(ShardLayout.createTableRow(table, recorded));
       }
@@ -123,45 +201,52 @@ final class OwnershipCheck {
   }
 
   private @Nullable WriteReply checkExtent(CallExtent extent, int rangeVersion, boolean isWrite) {
-    if (extent instanceof WholeShard(long hash)
+    if (extent.equals(UNROUTED_EXTENT)) {
+      if (layout.mayHaveMovedRows()) {
+        return UNROUTED;
+      }
+    } else if (extent instanceof WholeShard(long hash)
         && hash != layout.getMap().getOwnershipHash(layout.shardIndex)) {
       return createRedirect();
     }
     if (extent instanceof Partition(int partition, _)) {
       PartitionRange range = layout.getMap().findRange(partition);
       if (rangeVersion > range.version()) {
-        acceptReleasedImport(partition, rangeVersion);
-        return MOVING;
+        return createRetryRequest(); // The client's map is no proof: it may be of another store.
       } else if (range.shardIndex() != layout.shardIndex) {
         // The session table keeps the reply to a write, so that one is small.
-        return isWrite
-            ? new WriteReply(Status.WRONG_SHARD, PartitionRange.encodeList(List.of(range)))
-            : createRedirect();
+        return isWrite ? createRedirect(List.of(range)) : createRedirect();
       }
     }
     boolean isFrozen = freeze == Freeze.READS_AND_WRITES || (isWrite && freeze == Freeze.WRITES);
-    return isFrozen && isLeaving(extent) ? MOVING : null;
+    return isFrozen && isLeaving(extent) ? createRetryRequest() : null;
+  }
+
+  private static boolean isApplicationCall(CallExtent extent, byte[] key) {
+    return !(extent instanceof Unchecked) && !Restore.isReserved(new String(key, US_ASCII));
   }
 
   /**
-   * A client can know an import's version only if the source has released the range. So the range
-   * is served at once, even if the source fails before it says so.
+   * Returns whether another shard could record another count. That of a reserved table is constant,
+   * and a shard without an id waits for the upgrade of the others.
    */
-  private void acceptReleasedImport(int partition, int rangeVersion) {
-    for (ShardLayout.Import pending : layout.getImportsBySource().values()) {
-      PartitionRange range = pending.range();
-      if (range.contains(partition)
-          && range.version() == rangeVersion
-          && !pending.equals(acceptedImport)) {
-        acceptedImport = pending;
-        localWriter.accept(layout.createMapUpdate(List.of(range)));
-      }
-    }
+  private boolean needsStoreWideCount(String table) {
+    return layout.getStoreId() != 0
+        && !Restore.isReserved(table)
+        && !layout.getMap().isOwnedByFirstShard();
   }
 
-  private @Nullable Integer findPartCount(String table) {
-    Integer recorded = layout.getPartCounts().get(table);
-    return recorded != null ? recorded : claimedPartCounts.get(table);
+  /** The rows of an earlier release, which recorded no counts, may disprove {@code declared}. */
+  private WriteReply requestPartCount(String table, int declared) {
+    if (rows.streamKeys(KeyRange.ofPrefix((table + "\0").getBytes(US_ASCII)), SAMPLED_ROW_COUNT)
+        .anyMatch(key -> layout.getMap().findShardIndex(key, declared) != layout.shardIndex)) {
+      return WriteReply.createError(
+          Status.FAILED,
+          "the partition part count of table %s is %s, but its rows were placed by another; see Table.withPartitionParts"
+              .formatted(table, ShardLayout.formatPartCount(declared)));
+    }
+    partCountRequester.accept(table, declared);
+    return createRetryRequest();
   }
 
   private boolean isInPartition(byte[] key, int partCount, Partition extent) {

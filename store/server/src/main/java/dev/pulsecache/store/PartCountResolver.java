@@ -7,6 +7,7 @@ import dev.pulsecache.api.Key;
 import dev.pulsecache.api.Table;
 import dev.pulsecache.config.InvalidInputException;
 import dev.pulsecache.store.client.ExternalKeys;
+import dev.pulsecache.store.client.KeyValue;
 import dev.pulsecache.store.client.PartitionMap;
 import dev.pulsecache.store.client.ShardClient;
 import java.util.ArrayList;
@@ -23,8 +24,9 @@ import java.util.stream.IntStream;
  * move its rows.
  *
  * <p>Shards record it, but not for a table that only an earlier release has used. A count is also
- * ruled out by any row that it would have put on another shard, so the rows of several shards
- * usually leave one. Otherwise the operator must declare it.
+ * ruled out by any row that it would have put on another shard, so the rows of several shards may
+ * leave one. Rows cannot tell the length of their longest key from a higher count. Otherwise the
+ * operator must declare it.
  */
 final class PartCountResolver {
   private final PartitionMap map;
@@ -62,16 +64,21 @@ final class PartCountResolver {
     this.mayRepartition = mayRepartition;
   }
 
-  static void writeCounts(List<ShardClient> shards, Map<String, Integer> partCounts) {
+  static void writeCounts(
+      List<ShardClient> shards, Map<String, Integer> partCounts, KeyValue expectedRestoreRow) {
     for (ShardClient shard : shards) {
-      var writer = new BulkWriter(shard, null);
+      var writer = new BulkWriter(shard, expectedRestoreRow);
       partCounts.forEach(
           (table, count) -> writer.writeRow(ShardLayout.createTableRow(table, count)));
       writer.flushRows();
     }
   }
 
+  /** Ignores a shard that was removed, which has missed any later repartition. */
   void addRecordedCounts(ShardLayout layout) {
+    if (layout.shardIndex != 0 && !layout.ownsPartitions()) {
+      return;
+    }
     layout
         .getPartCounts()
         .forEach(
@@ -145,9 +152,11 @@ final class PartCountResolver {
           if ((declared != null && mayRepartition)
               || (effective.size() == 1 && possible.containsAll(effective))) {
             resolved.put(table, requireNonNullElse(declared, claimed.first()));
-          } else if (claimed.isEmpty() && needsEveryCount && possible.size() == 1) {
-            int count = possible.getFirst();
-            resolved.put(table, count == evidence.maxPartCount ? Integer.MAX_VALUE : count);
+          } else if (claimed.isEmpty()
+              && needsEveryCount
+              && possible.size() == 1
+              && possible.getFirst() < evidence.maxPartCount) {
+            resolved.put(table, possible.getFirst());
           } else if (needsEveryCount || !claimed.isEmpty()) {
             problems.add(
                 "  %s: %s%s; its rows allow the counts %s"

@@ -21,6 +21,7 @@ final class PendingWrite {
   /** Answers every attempt that has arrived. */
   Consumer<WriteReply> responder;
 
+  boolean isInBatch;
   boolean hasTimedOut;
 
   PendingWrite(

@@ -15,12 +15,13 @@ final class RangeCopier {
   private final RowTable rows;
   private final ShardLayout destination;
   private final BulkWriter writer;
+  private final KeyValue importRow;
 
   /** Fences off every earlier attempt, and deletes the rows that it has left. */
   RangeCopier(ShardClient client, ShardLayout source, RowTable rows, ShardLayout.Import attempt) {
     this.source = source;
     this.rows = rows;
-    this.destination = ShardLayout.fetchLayout(client);
+    this.destination = source.fetchPeerLayout(client);
     PartitionRange range = attempt.range();
     ShardLayout.Import earlier = destination.getImportsBySource().get(source.shardIndex);
     if (!destination.getMap().isOutdatedBy(range)
@@ -32,7 +33,7 @@ final class RangeCopier {
       throw new IllegalStateException("the destination is still deleting rows of the range");
     }
 
-    KeyValue importRow = attempt.toRow(source.shardIndex);
+    this.importRow = attempt.toRow(source.shardIndex);
     List<WriteOperation> operations = new ArrayList<>(destination.createMapUpdate(List.of()));
     operations.add(
         new WriteOperation.Expect(
@@ -70,10 +71,16 @@ final class RangeCopier {
     writer.flushRows();
   }
 
+  /** Removes an import that has copied no row. */
+  void closeImport() {
+    writer.writeRow(new KeyValue(importRow.key(), null));
+    writer.flushRows();
+  }
+
   /** The destination needs the count first, to hide the row. */
   private void copyPartCount(byte[] key) {
     String table = Key.decodeTableName(key);
-    Integer partCount = source.getPartCounts().get(table);
+    Integer partCount = source.findPartCount(rows, table);
     Integer recorded = destination.getPartCounts().get(table);
     if (partCount == null
         || (recorded != null

@@ -1,7 +1,9 @@
 package dev.pulsecache.store;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.pulsecache.api.CallFuture;
 import dev.pulsecache.api.Key;
+import dev.pulsecache.api.ServiceException;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.store.OwnershipCheck.Freeze;
 import dev.pulsecache.store.client.ExternalKeys;
@@ -17,7 +19,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,8 +36,9 @@ import org.jspecify.annotations.Nullable;
  *   <li>Delete the rows, and then the move.
  * </ol>
  *
- * <p>The steps up to the release hold only within one term. A deposed leader cannot log the
- * release, and each of its remote writes expects a layout row that its successor has replaced.
+ * <p>The steps up to the release hold only within one term. A deposed leader cannot log the release
+ * or a deletion, because those are writes of its term, and each of its remote writes expects a
+ * layout row that its successor has replaced.
  */
 final class RangeMove {
   private static final int MAX_FROZEN_ROW_COUNT = 1000;
@@ -44,6 +46,13 @@ final class RangeMove {
 
   /** The longest freeze of writes before the release, as a divisor of the lease duration. */
   private static final int FREEZE_TIMEOUT_DIVISOR = 8;
+
+  private enum Location {
+    IN_RANGE,
+    OUT_OF_RANGE,
+    /** The table has no partition part count. */
+    UNKNOWN
+  }
 
   /** The points between the steps, at which tests inject faults. */
   enum Step {
@@ -88,6 +97,12 @@ final class RangeMove {
     if (layout.getMap().isOutdatedBy(range)) {
       try {
         copyAndRelease(new ShardLayout.Import(range, term.getTermId(), attemptNumber));
+      } catch (ServiceException e) {
+        if (!String.valueOf(e.getMessage()).contains(BatchEvaluator.ROW_LIMIT_MESSAGE)) {
+          throw e;
+        }
+        cancelMove(new ShardLayout.Import(range, term.getTermId(), -attemptNumber));
+        return;
       } finally {
         runInTerm(
             () -> {
@@ -101,24 +116,52 @@ final class RangeMove {
     announceRelease(shards.get(range.shardIndex()));
     stepListener.accept(Step.ACCEPTED);
     announceRelease(shards.getFirst());
-    var writer = new BulkWriter(shards.get(layout.shardIndex), ShardLayout.createMoveRow(range));
-    listKeys().forEach(key -> writer.writeRow(new KeyValue(key, null)));
+    var writer =
+        new BulkWriter(context.shard(), this::commitInTerm, ShardLayout.createMoveRow(range));
+    term.getRows()
+        .streamKeys()
+        .filter(key -> locateKey(key) == Location.IN_RANGE)
+        .forEach(key -> writer.writeRow(new KeyValue(key, null)));
     writer.flushRows();
     stepListener.accept(Step.DELETED);
     writer.writeRow(ShardLayout.createMoveRow(null));
     writer.flushRows();
   }
 
+  /** Ends a move whose destination is full, before its release. */
+  private void cancelMove(ShardLayout.Import fence) {
+    new RangeCopier(shards.get(range.shardIndex()), layout, term.getRows(), fence).closeImport();
+    var _ = commitInTerm(List.of(new WriteOperation.Put(ShardLayout.createMoveRow(null)))).join();
+  }
+
+  /** The result is false if an expectation did not hold. */
+  private CallFuture<Boolean> commitInTerm(List<WriteOperation> operations) {
+    CompletableFuture<WriteReply> reply = callInTerm(() -> term.commitLocalWrite(operations));
+    return () -> {
+      Status status = awaitInTerm(reply).status();
+      if (status != Status.OK && status != Status.NOT_FOUND) {
+        throw new IllegalStateException("a write of the move ended with status " + status);
+      }
+      return status == Status.OK;
+    };
+  }
+
   private void copyAndRelease(ShardLayout.Import attempt) {
     var copier = new RangeCopier(shards.get(range.shardIndex()), layout, term.getRows(), attempt);
+    // A successor that has cancelled the move leaves no import that would fence off this one.
+    var _ =
+        commitInTerm(List.of(new WriteOperation.Expect(ShardLayout.createMoveRow(range)))).join();
     stepListener.accept(Step.IMPORT_OPENED);
     runInTerm(() -> term.setRowListener(this::recordWrittenRow));
-    copier.copyRows(listKeys());
+    copier.copyRows(term.getRows().streamKeys().filter(this::mustCopy));
     catchUp(copier);
     stepListener.accept(Step.COPIED);
 
     var revoked = new CompletableFuture<Boolean>();
-    runInTerm(() -> term.manager.beginRevocation(this::mayBeInRange, () -> revoked.complete(true)));
+    runInTerm(
+        () ->
+            term.manager.beginRevocation(
+                key -> locateKey(key) != Location.OUT_OF_RANGE, () -> revoked.complete(true)));
     awaitInTerm(revoked);
     stepListener.accept(Step.REVOKED);
     do {
@@ -128,36 +171,44 @@ final class RangeMove {
       stepListener.accept(Step.FROZEN);
     } while (!callInTerm(this::tryFreezeReads));
 
-    Status status;
-    do {
-      status =
-          awaitInTerm(
-                  callInTerm(() -> term.commitLocalWrite(layout.createMapUpdate(List.of(range)))))
-              .status();
-    } while (status == Status.NOT_FOUND);
-    if (status != Status.OK) {
-      throw new IllegalStateException("the release ended with status " + status);
+    while (!commitInTerm(callInTerm(() -> layout.createMapUpdate(List.of(range)))).join()) {
+      checkTerm();
     }
   }
 
-  private Stream<byte[]> listKeys() {
-    return term.getRows().streamKeys().filter(this::mayBeInRange);
+  /** Throws if only a guess could place {@code key}. */
+  private boolean mustCopy(byte[] key) {
+    Location location = locateKey(key);
+    if (location == Location.UNKNOWN) {
+      // The event loop may be applying the entry with the table's first row and its count.
+      location = callInTerm(() -> locateKey(key));
+    }
+    if (location == Location.UNKNOWN && term.getRows().getValue(key) != null) {
+      throw new IllegalStateException(
+          "table " + Key.decodeTableName(key) + " has no partition part count");
+    }
+    return location == Location.IN_RANGE;
   }
 
-  /** A key of a table without a count is revoked, and if it has a row, the copy fails. */
-  private boolean mayBeInRange(byte[] key) {
+  private Location locateKey(byte[] key) {
+    if (ShardLayout.isLayoutKey(key)) {
+      return Location.OUT_OF_RANGE;
+    }
     String table = Key.decodeTableName(key);
-    Integer partCount = layout.getPartCounts().get(table);
+    Integer partCount = layout.findPartCount(term.getRows(), table);
     if (table.equals(ExternalKeys.KEYS.getName())) {
       partCount = ExternalKeys.KEYS.getPartitionPartCount();
     }
-    return partCount == null
-        ? !ShardLayout.isLayoutKey(key)
-        : range.contains(layout.getMap().computePartition(key, partCount));
+    if (partCount == null) {
+      return Location.UNKNOWN;
+    }
+    return range.contains(layout.getMap().computePartition(key, partCount))
+        ? Location.IN_RANGE
+        : Location.OUT_OF_RANGE;
   }
 
   private void recordWrittenRow(KeyValue row) {
-    if (mayBeInRange(row.key())) {
+    if (locateKey(row.key()) != Location.OUT_OF_RANGE) {
       writtenKeys.add(new RowKey(row.key()));
     }
   }
@@ -179,7 +230,7 @@ final class RangeMove {
               writtenKeys = new HashSet<>();
               return taken;
             });
-    copier.copyRows(keys.stream().map(RowKey::bytes));
+    copier.copyRows(keys.stream().map(RowKey::bytes).filter(this::mustCopy));
     return keys.size();
   }
 
@@ -218,7 +269,7 @@ final class RangeMove {
   private void announceRelease(ShardClient shard) {
     List<WriteOperation> operations;
     do {
-      ShardLayout remote = ShardLayout.fetchLayout(shard);
+      ShardLayout remote = layout.fetchPeerLayout(shard);
       operations = new ArrayList<>(remote.createMapUpdate(List.of(range)));
       ShardLayout.Import finished = remote.getImportsBySource().get(layout.shardIndex);
       if (finished != null && finished.range().equals(range)) {

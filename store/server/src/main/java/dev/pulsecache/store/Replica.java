@@ -1,5 +1,6 @@
 package dev.pulsecache.store;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.pulsecache.api.Key;
@@ -8,12 +9,12 @@ import dev.pulsecache.protocol.Frame;
 import dev.pulsecache.protocol.HotKey;
 import dev.pulsecache.protocol.KeyRange;
 import dev.pulsecache.protocol.ManagerStats;
+import dev.pulsecache.protocol.Status;
 import dev.pulsecache.replication.ReplicatedLog;
 import dev.pulsecache.replication.StateMachine;
 import dev.pulsecache.runtime.admission.QueueDelayMonitor;
 import dev.pulsecache.runtime.diagnostics.AwaitedHolder;
 import dev.pulsecache.runtime.handler.ResponsePacer;
-import dev.pulsecache.store.client.PartitionRange;
 import dev.pulsecache.store.client.Shard;
 import dev.pulsecache.transport.Link;
 import dev.pulsecache.transport.LinkListener;
@@ -22,6 +23,7 @@ import java.io.InputStream;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 final class Replica implements StateMachine {
   private final StoreContext context;
   private final LeaderPreference preference;
+  private final LayoutSync layoutSync;
   final QueueDelayMonitor queueDelay;
   private final Set<ClientLink> links = new LinkedHashSet<>();
   private volatile ShardState state = new ShardState();
@@ -37,10 +40,8 @@ final class Replica implements StateMachine {
   private @Nullable Long electedTerm;
   private @Nullable Runnable onDrained;
 
-  /** The moves that shard 0 knows, or null until it has confirmed the shard count. */
-  private @Nullable List<PartitionRange> confirmedRanges;
-
-  Replica(StoreContext context, LeaderPreference preference) {
+  Replica(StoreContext context, LeaderPreference preference, LayoutSync layoutSync) {
+    this.layoutSync = layoutSync;
     this.context = context;
     this.preference = preference;
     this.queueDelay =
@@ -69,26 +70,52 @@ final class Replica implements StateMachine {
     }
   }
 
-  /** See {@link ShardCountCheck}. */
-  void confirmShardCount(List<PartitionRange> movedRanges) {
-    confirmedRanges = movedRanges;
-    startLeadingIfElected();
+  /** Starts or stops serving after {@link LayoutSync} has learned something. */
+  void handlePeerLayouts() {
+    if (leaderTerm == null) {
+      startLeadingIfElected();
+    } else if (layoutSync.mayServe()) {
+      layoutSync.updateTerm(leaderTerm);
+    } else {
+      requireNonNull(log).stepDown(requireNonNull(electedTerm));
+    }
+  }
+
+  /** An elected replica answers even before it serves, because empty shards wait for each other. */
+  void handleLayoutQuery(byte[] argument, Consumer<WriteReply> responder) {
+    WriteReply refusal = WriteReply.createError(Status.NOT_LEADER, "");
+    if (log == null || electedTerm == null) {
+      responder.accept(refusal);
+      return;
+    }
+    var _ =
+        log.checkLeadership()
+            .whenComplete(
+                (_, failure) ->
+                    runOrStop(
+                        () ->
+                            responder.accept(
+                                failure == null ? layoutSync.answerQuery(argument) : refusal)));
   }
 
   @Override
   public void onLeadershipStarted(long term) {
     electedTerm = term;
+    layoutSync.beginLeadership(state.rows);
     startLeadingIfElected();
   }
 
   private void startLeadingIfElected() {
-    boolean mayServe = confirmedRanges != null || !state.rows.isEmpty();
-    if (log != null && electedTerm != null && leaderTerm == null && mayServe) {
+
+    if (log != null && electedTerm != null && leaderTerm == null && layoutSync.mayServe()) {
       var term =
           new LeaderTerm(
-              context, state, new TermLog(log, electedTerm, state.origin, context.valueVersion()));
+              context,
+              state,
+              new TermLog(log, electedTerm, state.origin, context.valueVersion()),
+              layoutSync::requestPartCount);
       term.manager.setFailureListener(log::stopAfterFailure);
-      term.adoptRanges(requireNonNullElse(confirmedRanges, List.of()));
+      layoutSync.updateTerm(term);
       leaderTerm = term;
       links.forEach(link -> link.attachToTerm(term));
       continueDrain();
@@ -100,6 +127,7 @@ final class Replica implements StateMachine {
     LeaderTerm endedTerm = leaderTerm;
     leaderTerm = null;
     electedTerm = null;
+    layoutSync.endLeadership();
     if (endedTerm != null) {
       endedTerm.close();
     }

@@ -52,8 +52,9 @@ public final class Reshard {
     }
     try {
       recordPartCounts(declaredCounts);
+      PartitionRange startedMove = null;
       while (true) {
-        List<ShardLayout> layouts = ShardLayout.fetchLayouts(shards);
+        List<ShardLayout> layouts = fetchLayouts();
         ShardLayout moving =
             layouts.stream().filter(layout -> layout.getMove() != null).findAny().orElse(null);
         if (moving != null) {
@@ -61,11 +62,21 @@ public final class Reshard {
           continue;
         }
         PartitionMap map = ShardLayout.mergeMaps(layouts);
+        if (startedMove != null && map.isOutdatedBy(startedMove)) {
+          throw new IOException(
+              "The last move was cancelled, because shard %d is full; raise its replicas' -Xmx or use more shards."
+                  .formatted(startedMove.shardIndex()));
+        }
         PartitionRange move = planMove(map, shardCount);
         if (move == null) {
           return;
         }
-        startMove(move, layouts.get(map.findRange(move.start()).shardIndex()), map);
+        if (!layouts.getFirst().mayHaveMovedRows()) {
+          var _ =
+              shards.getFirst().commitAsync(layouts.getFirst().createMapUpdate(List.of())).join();
+        } else if (tryStartMove(move, layouts.get(map.findRange(move.start()).shardIndex()), map)) {
+          startedMove = move;
+        }
       }
     } catch (IOException | ServiceException e) {
       throw new IOException(
@@ -73,8 +84,14 @@ public final class Reshard {
     }
   }
 
-  private void recordPartCounts(Map<String, Integer> declaredCounts) throws IOException {
+  private List<ShardLayout> fetchLayouts() throws IOException {
     List<ShardLayout> layouts = ShardLayout.fetchLayouts(shards);
+    Restore.checkNoRestore(layouts);
+    return layouts;
+  }
+
+  private void recordPartCounts(Map<String, Integer> declaredCounts) throws IOException {
+    List<ShardLayout> layouts = fetchLayouts();
     var resolver = new PartCountResolver(ShardLayout.mergeMaps(layouts), declaredCounts, false);
     layouts.forEach(resolver::addRecordedCounts);
     for (ShardLayout layout : layouts) {
@@ -86,7 +103,8 @@ public final class Reshard {
         }
       }
     }
-    PartCountResolver.writeCounts(shards, resolver.resolveCounts(true));
+    PartCountResolver.writeCounts(
+        shards, resolver.resolveCounts(true), ShardLayout.createRestoreRow(null));
   }
 
   /** Returns a move from the shard with the largest surplus, or null if the map is balanced. */
@@ -124,17 +142,20 @@ public final class Reshard {
         range.end() - movedCount, range.end(), destination, range.version() + 1);
   }
 
-  /** Does nothing if the source's layout is not the one that the plan assumed. */
-  private void startMove(PartitionRange move, ShardLayout source, PartitionMap map) {
+  /** Returns false if the source's layout is not the one that the plan assumed. */
+  private boolean tryStartMove(PartitionRange move, ShardLayout source, PartitionMap map) {
     List<WriteOperation> operations = new ArrayList<>(source.createMapUpdate(List.of()));
     operations.add(new WriteOperation.Expect(ShardLayout.createMoveRow(null)));
+    operations.add(new WriteOperation.Expect(ShardLayout.createRestoreRow(null)));
     operations.add(new WriteOperation.Put(ShardLayout.createMoveRow(move)));
     if (!source.getMap().isOutdatedBy(map.findRange(move.start()))
         && shards.get(source.shardIndex).commitAsync(operations).join()) {
       progressListener.accept(
           "Moving %,d partitions from shard %d to shard %d"
               .formatted(move.getPartitionCount(), source.shardIndex, move.shardIndex()));
+      return true;
     }
+    return false;
   }
 
   private void awaitMove(ShardClient source) throws InterruptedException {

@@ -9,15 +9,19 @@ import dev.pulsecache.config.InvalidInputException;
 import dev.pulsecache.store.client.KeyValue;
 import dev.pulsecache.store.client.PartitionMap;
 import dev.pulsecache.store.client.ShardClient;
+import dev.pulsecache.store.client.WriteOperation;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 
 /**
- * Makes a running store hold exactly the rows of a backup. It uses ordinary writes, so each change
- * passes the write barrier and no cached result survives that contradicts it.
+ * Makes a running store hold exactly the rows of a backup. Each shard first logs a marker, which
+ * revokes its grants and refuses the application. The markers are removed only when every shard has
+ * its rows, so no client sees a mixture.
  */
 public final class Restore {
   /**
@@ -30,15 +34,20 @@ public final class Restore {
   public record Options(
       boolean mayReplace, Map<String, Integer> partCounts, boolean mayRepartition) {}
 
+  static final String UNFINISHED_MESSAGE =
+      "the store is being restored; if that was interrupted, run pulse store restore --replace";
+
   private final BackupReader backup;
   private final List<ShardClient> shards;
   private final PartitionMap map;
+  private final List<ShardLayout> layouts;
+  private final KeyValue marker = ShardLayout.createRestoreRow(new SecureRandom().nextLong());
   private final Map<String, Integer> partCounts;
 
   private Restore(Path directory, List<ShardClient> shards, Options options) throws IOException {
     this.backup = new BackupReader(directory);
     this.shards = shards;
-    List<ShardLayout> layouts = ShardLayout.fetchLayouts(shards);
+    this.layouts = ShardLayout.fetchLayouts(shards);
     this.map = ShardLayout.mergeMaps(layouts);
     PartitionMap sourceMap = ShardLayout.mergeMaps(backup.layouts);
     var resolver = new PartCountResolver(sourceMap, options.partCounts, options.mayRepartition);
@@ -46,6 +55,13 @@ public final class Restore {
     layouts.forEach(resolver::addRecordedCounts);
     backup.readRows((row, shardIndex) -> resolver.addRow(row.key(), shardIndex));
     this.partCounts = resolver.resolveCounts(!sourceMap.equals(map));
+    for (String table : options.partCounts.keySet()) {
+      if (options.mayRepartition && !partCounts.containsKey(table)) {
+        throw new InvalidInputException(
+            "--partition-parts names the table %s, which neither the backup nor the store has"
+                .formatted(table));
+      }
+    }
   }
 
   /**
@@ -67,15 +83,20 @@ public final class Restore {
           "the store is not empty; --replace overwrites or deletes all of its rows");
     }
     restore.checkCapacity(usages);
-    restore.checkNoMove();
+    if (restore.layouts.stream().anyMatch(layout -> layout.getMove() != null)) {
+      throw new IOException("The store is being resharded.");
+    }
     try {
-      PartCountResolver.writeCounts(shards, restore.partCounts);
+      restore.writeMarkers(options.mayRepartition);
+      PartCountResolver.writeCounts(shards, restore.partCounts, restore.marker);
       if (hasRows) {
         restore.mergeRows(false); // So that no shard holds more than it does before or afterwards.
       }
       restore.mergeRows(true);
-      restore.checkNoMove();
-    } catch (IOException | ServiceException e) {
+      for (ShardClient shard : shards) {
+        restore.replaceMarker(shard, ShardLayout.createRestoreRow(null));
+      }
+    } catch (IOException | ServiceException | IllegalStateException e) {
       throw new IOException(
           "The restore is incomplete; run it again with --replace. " + e.getMessage(), e);
     }
@@ -110,18 +131,39 @@ public final class Restore {
     }
   }
 
-  private void checkNoMove() throws IOException {
-    List<ShardLayout> current = ShardLayout.fetchLayouts(shards);
-    if (!ShardLayout.mergeMaps(current).equals(map)
-        || current.stream().anyMatch(layout -> layout.getMove() != null)) {
-      throw new IOException("The store is being resharded.");
+  static void checkNoRestore(List<ShardLayout> layouts) throws IOException {
+    if (layouts.stream().anyMatch(layout -> layout.getRestoreRow().value() != null)) {
+      throw new IOException(UNFINISHED_MESSAGE);
     }
+  }
+
+  /** No move starts at a shard that has a marker. */
+  private void writeMarkers(boolean mayRepartition) throws IOException {
+    for (ShardLayout layout : layouts) {
+      List<WriteOperation> mapUpdate = layout.createMapUpdate(List.of());
+      List<WriteOperation> operations =
+          new ArrayList<>(mayRepartition ? mapUpdate : List.of(mapUpdate.getFirst()));
+      operations.add(new WriteOperation.Expect(ShardLayout.createMoveRow(null)));
+      operations.add(new WriteOperation.Put(marker));
+      if (!shards.get(layout.shardIndex).commitAsync(operations).join()) {
+        for (ShardLayout marked : layouts.subList(0, layout.shardIndex)) {
+          replaceMarker(shards.get(marked.shardIndex), marked.getRestoreRow());
+        }
+        throw new IOException("The store is being resharded.");
+      }
+    }
+  }
+
+  private void replaceMarker(ShardClient shard, KeyValue row) {
+    var writer = new BulkWriter(shard, marker);
+    writer.writeRow(row);
+    writer.flushRows();
   }
 
   private void mergeRows(boolean mayGrow) throws IOException {
     List<ShardMerge> merges =
         shards.stream()
-            .map(shard -> new ShardMerge(scanRows(shard), new BulkWriter(shard, null), mayGrow))
+            .map(shard -> new ShardMerge(scanRows(shard), new BulkWriter(shard, marker), mayGrow))
             .toList();
     backup.readRows(
         (row, sourceIndex) -> merges.get(findShardIndex(row, sourceIndex)).mergeRow(row));

@@ -125,6 +125,14 @@ final class RowTable {
     return values.keySet().stream();
   }
 
+  Stream<byte[]> streamKeys(KeyRange range, int maxCount) {
+    return Stream.iterate(
+            values.ceilingKey(range.getStart()),
+            key -> key != null && range.contains(key),
+            values::higherKey)
+        .limit(maxCount);
+  }
+
   Stream<KeyValue> scanPrefix(byte[] prefix) {
     return scanRange(KeyRange.ofPrefix(prefix), false);
   }

@@ -1,7 +1,6 @@
 package dev.pulsecache.store;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
-import static java.util.Objects.requireNonNull;
 
 import dev.pulsecache.api.Key;
 import dev.pulsecache.protocol.KeyRange;
@@ -22,9 +21,10 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a shard's layout rows say: its partition map, its unfinished moves, and the partition part
- * count of each table. They are logged, deduplicated and compared like any rows. Their keys start
- * with "$", so they precede all others, and no application can name them.
+ * What a shard's layout rows say: the store's random id, its partition map, its unfinished moves or
+ * restore, and the partition part count of each table. They are logged, deduplicated and compared
+ * like any rows. Their keys start with "$", so they precede all others, and no application can name
+ * them.
  *
  * <p>One thread applies rows. Others may read the map and the counts.
  */
@@ -32,6 +32,8 @@ final class ShardLayout {
   static final KeyRange KEYS = KeyRange.ofPrefix(new byte[] {'$'});
   static final KeyRange DATA_KEYS = KeyRange.ALL.startAt(KEYS.getEnd());
 
+  private static final String IDENTITY = "$identity";
+  private static final String RESTORE = "$restore";
   private static final String MAP = "$map";
   private static final String MOVE = "$move";
   private static final String IMPORT_PREFIX = "$import-";
@@ -65,6 +67,8 @@ final class ShardLayout {
   private final Map<Integer, Import> importsBySource = new HashMap<>();
   private volatile PartitionMap map;
   private KeyValue mapRow = new KeyValue(encodeKey(MAP), null);
+  private KeyValue restoreRow = createRestoreRow(null);
+  private volatile long storeId;
   private @Nullable PartitionRange move;
 
   ShardLayout(Shard shard) {
@@ -72,10 +76,54 @@ final class ShardLayout {
     this.map = shard.createInitialMap();
   }
 
-  static ShardLayout fetchLayout(ShardClient shard) {
-    var layout = new ShardLayout(shard.getShard());
-    shard.scanRange(KEYS, ScanRequest.NO_LIMIT).rows().forEach(layout::applyRow);
+  static ShardLayout fromRows(Shard shard, List<KeyValue> rows) {
+    var layout = new ShardLayout(shard);
+    rows.forEach(layout::applyRow);
     return layout;
+  }
+
+  static List<KeyValue> listRows(RowTable rows) {
+    return rows.scanRange(KEYS, false).toList();
+  }
+
+  static ShardLayout fetchLayout(ShardClient shard) {
+    return fromRows(shard.getShard(), shard.scanRange(KEYS, ScanRequest.NO_LIMIT).rows());
+  }
+
+  /** Returns 0 if {@code rows} have no id. Thread-safe. */
+  static long readStoreId(RowTable rows) {
+    byte[] value = rows.getValue(encodeKey(IDENTITY));
+    return value == null ? 0 : FieldCodec.decodeMessage(value, ByteBuf::readLong);
+  }
+
+  /** Returns the layout of another shard, or throws if that is of another store. */
+  ShardLayout fetchPeerLayout(ShardClient shard) {
+    ShardLayout peer = fetchLayout(shard);
+    if (isOfOtherStore(peer)) {
+      throw new IllegalStateException(shard.getShard() + " is of another store");
+    }
+    return peer;
+  }
+
+  /**
+   * Also finds a count that {@code rows} have, but that has not reached {@link #applyRow}.
+   * Thread-safe.
+   */
+  @Nullable Integer findPartCount(RowTable rows, String table) {
+    Integer known = partCounts.get(table);
+    if (known != null) {
+      return known;
+    }
+    byte[] value = rows.getValue(encodeKey(TABLE_PREFIX + table));
+    return value == null ? null : FieldCodec.decodeMessage(value, ByteBuf::readInt);
+  }
+
+  /** Throws {@link IllegalArgumentException} for a layout row that no client may write. */
+  static void checkClientRow(Shard shard, KeyValue row) {
+    if (Key.decodeTableName(row.key()).equals(IDENTITY)) {
+      throw new IllegalArgumentException("the layout row " + IDENTITY + " is read-only");
+    }
+    new ShardLayout(shard).applyRow(row);
   }
 
   static List<ShardLayout> fetchLayouts(List<ShardClient> shards) throws IOException {
@@ -85,17 +133,21 @@ final class ShardLayout {
   /**
    * Returns the latest map that the {@code layouts} of all shards contain.
    *
-   * @throws IOException if it names a further shard
+   * @throws IOException if it names a further shard, or the shards are of different stores
    */
   static PartitionMap mergeMaps(List<ShardLayout> layouts) throws IOException {
     PartitionMap merged = layouts.getFirst().map;
     for (ShardLayout layout : layouts) {
+      if (layouts.stream().anyMatch(layout::isOfOtherStore)) {
+        throw new IOException("store.shards lists shards of different stores");
+      }
       merged = merged.mergeRanges(layout.map.getRanges());
     }
     int lastOwner = merged.listOwners().getLast();
     if (lastOwner >= layouts.size()) {
       throw new IOException(
-          "shard %d owns partitions, but store.shards does not list it".formatted(lastOwner));
+          "shard %d owns partitions, but store.shards does not list it; in a new store, store.initial_shards must not exceed the shard count"
+              .formatted(lastOwner));
     }
     return merged;
   }
@@ -106,6 +158,35 @@ final class ShardLayout {
 
   static boolean isMapKey(byte[] key) {
     return isLayoutKey(key) && Key.decodeTableName(key).equals(MAP);
+  }
+
+  /** Returns whether {@code key} is that of the id or of a count, on which no grant depends. */
+  static boolean isDeclaration(byte[] key) {
+    if (!isLayoutKey(key)) {
+      return false;
+    }
+    String name = Key.decodeTableName(key);
+    return name.equals(IDENTITY) || name.startsWith(TABLE_PREFIX);
+  }
+
+  static boolean isRestoreKey(byte[] key) {
+    return isLayoutKey(key) && Key.decodeTableName(key).equals(RESTORE);
+  }
+
+  static KeyValue createIdentityRow(long storeId) {
+    return new KeyValue(
+        encodeKey(IDENTITY), FieldCodec.encodeMessage(output -> output.writeLong(storeId)));
+  }
+
+  /** Each batch of a restore expects this row, so a later restore fences off the earlier ones. */
+  static KeyValue createRestoreRow(@Nullable Long restoreId) {
+    return new KeyValue(
+        encodeKey(RESTORE),
+        restoreId == null ? null : FieldCodec.encodeMessage(output -> output.writeLong(restoreId)));
+  }
+
+  static KeyValue createMapRow(PartitionMap map) {
+    return new KeyValue(encodeKey(MAP), map.encode());
   }
 
   static KeyValue createMoveRow(@Nullable PartitionRange range) {
@@ -119,7 +200,9 @@ final class ShardLayout {
         FieldCodec.encodeMessage(output -> output.writeInt(partCount)));
   }
 
-  /** Ignores a row of an application. */
+  /**
+   * Ignores a row of an application. Throws {@link IllegalArgumentException} if it is malformed.
+   */
   void applyRow(KeyValue row) {
     if (!isLayoutKey(row.key())) {
       return;
@@ -132,17 +215,24 @@ final class ShardLayout {
       importsBySource.compute(
           Integer.valueOf(name.substring(IMPORT_PREFIX.length())),
           (_, _) -> value == null ? null : Import.decode(value));
+    } else if (name.equals(RESTORE)) {
+      restoreRow = row;
+    } else if (value == null) {
+      throw new IllegalArgumentException("the layout row " + name + " cannot be deleted");
+    } else if (name.equals(IDENTITY)) {
+      storeId = FieldCodec.decodeMessage(value, ByteBuf::readLong);
     } else if (name.equals(MAP)) {
       mapRow = row;
-      mergeRanges(PartitionRange.decodeList(requireNonNull(value)));
-    } else {
+      mergeRanges(PartitionRange.decodeList(value));
+    } else if (name.startsWith(TABLE_PREFIX)) {
       partCounts.put(
-          name.substring(TABLE_PREFIX.length()),
-          FieldCodec.decodeMessage(requireNonNull(value), ByteBuf::readInt));
+          name.substring(TABLE_PREFIX.length()), FieldCodec.decodeMessage(value, ByteBuf::readInt));
+    } else {
+      throw new IllegalArgumentException("unknown layout row " + name);
     }
   }
 
-  void mergeRanges(List<PartitionRange> ranges) {
+  private void mergeRanges(List<PartitionRange> ranges) {
     map = getMap().mergeRanges(ranges);
   }
 
@@ -150,7 +240,30 @@ final class ShardLayout {
   List<WriteOperation> createMapUpdate(List<PartitionRange> ranges) {
     return List.of(
         new WriteOperation.Expect(mapRow),
-        new WriteOperation.Put(new KeyValue(mapRow.key(), map.mergeRanges(ranges).encode())));
+        new WriteOperation.Put(createMapRow(map.mergeRanges(ranges))));
+  }
+
+  /** Returns 0 until the shard has adopted an id; see {@link LayoutSync}. */
+  long getStoreId() {
+    return storeId;
+  }
+
+  boolean isOfOtherStore(ShardLayout other) {
+    return storeId != 0 && other.storeId != 0 && storeId != other.storeId;
+  }
+
+  /** Returns whether a reshard or a repartition has begun. Shard 0 records that first. */
+  boolean mayHaveMovedRows() {
+    return mapRow.value() != null;
+  }
+
+  boolean ownsPartitions() {
+    return map.listOwners().contains(shardIndex);
+  }
+
+  /** The row has a value while a restore is unfinished. */
+  KeyValue getRestoreRow() {
+    return restoreRow;
   }
 
   PartitionMap getMap() {

@@ -26,7 +26,7 @@ final class ShardState {
     if (entry.barrierTerm() == term) {
       for (Command command : entry.commands()) {
         if (command instanceof Command.SetRow(KeyValue row)) {
-          if (ShardLayout.isMapKey(row.key())) {
+          if (ShardLayout.isMapKey(row.key()) || ShardLayout.isRestoreKey(row.key())) {
             origin.recordChangeOfAllKeys();
           }
           origin.recordChange(row.key());

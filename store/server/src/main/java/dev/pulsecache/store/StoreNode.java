@@ -16,7 +16,6 @@ import dev.pulsecache.runtime.NodeOptions;
 import dev.pulsecache.runtime.admission.TimedLink;
 import dev.pulsecache.runtime.diagnostics.AwaitedHolder;
 import dev.pulsecache.store.client.KeyValue;
-import dev.pulsecache.store.client.PartitionRange;
 import dev.pulsecache.store.client.Shard;
 import dev.pulsecache.transport.IoLoop;
 import dev.pulsecache.transport.Link;
@@ -30,7 +29,6 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One replica of a store shard, on one event loop. Thread-safe. */
@@ -38,13 +36,14 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
   private final IoLoop loop;
   private final StoreContext context;
   private final int shardIndex;
+  private final String description;
   private final Replica replica;
   private final ReplicatedLog log;
   final Transport transport;
   private final Relays relays;
   private final BackupViews backupViews;
   private final ElectionWait electionWait;
-  private final ShardCountCheck shardCountCheck;
+  final LayoutSync layoutSync;
   private final StallDetector stallDetector;
   final MoveDriver moveDriver;
   private final IoLoop.Timer tickTimer;
@@ -63,11 +62,18 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
     this.loop = loop;
     this.context = context;
     this.shardIndex = local.shardIndex();
+    this.description = describeReplica(config, local);
+    this.transport =
+        options
+            .transportFactory()
+            .createTransport(loop, config.name(), local.id(), LinkSettings.DEFAULT);
+    this.layoutSync = new LayoutSync(transport, context.shard(), config.store());
     this.replica =
         new Replica(
             context,
             new LeaderPreference(
-                config.store().shards().get(shardIndex), local, options.clock().getMonotonicNs()));
+                config.store().shards().get(shardIndex), local, options.clock().getMonotonicNs()),
+            layoutSync);
     // The data directory records the group id, so it refuses another cluster or shard count.
     String groupId = context.shard() + " of cluster " + config.name();
     var settings =
@@ -78,10 +84,7 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
             local.dataDirectory(),
             Duration.ofNanos(config.lease().leaseDurationNs()));
     this.log = logFactory.open(settings, loop, options.channelFactory(), replica);
-    this.transport =
-        options
-            .transportFactory()
-            .createTransport(loop, config.name(), local.id(), LinkSettings.DEFAULT);
+
     this.electionWait = new ElectionWait(options.clock());
     this.backupViews = new BackupViews(loop, options.clock(), replica, log);
     this.relays =
@@ -93,14 +96,9 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
         loop.scheduleWithFixedDelay(() -> replica.runOrStop(this::tick), Manager.TICK_INTERVAL_NS);
     Runnable iterationHook = this::finishIteration;
     loop.addIterationHook(() -> replica.runOrStop(iterationHook));
-    Consumer<List<PartitionRange>> confirmShardCount =
-        ranges -> replica.runOrStop(() -> replica.confirmShardCount(ranges));
-    this.shardCountCheck = new ShardCountCheck(transport, config.store(), confirmShardCount);
+
+    loop.execute(() -> layoutSync.start(() -> replica.runOrStop(replica::handlePeerLayouts)));
     loop.execute(() -> replica.runOrStop(() -> replica.attachLog(log)));
-    loop.execute(
-        shardIndex == 0
-            ? () -> confirmShardCount.accept(List.of())
-            : shardCountCheck::startQueries);
   }
 
   /**
@@ -169,6 +167,20 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
     log.permitCreation();
   }
 
+  /** Returns what a tool's cluster file must say of a replica: its id, shard and cluster. */
+  public static String describeReplica(ClusterConfig config, ReplicaConfig replica) {
+    return "%s (%s, cluster %s)"
+        .formatted(
+            replica.id(),
+            new Shard(replica.shardIndex(), config.store().initialShardCount()),
+            config.name());
+  }
+
+  /** See {@link #describeReplica}. */
+  public String getDescription() {
+    return description;
+  }
+
   int getLinkPort() {
     return linkPort;
   }
@@ -209,6 +221,7 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
   /** Applies the shards of a changed cluster file, which may have dropped this replica's. */
   public void updateConfig(ClusterConfig config) {
     moveDriver.config = config;
+    loop.execute(() -> layoutSync.updateConfig(config.store()));
     if (shardIndex >= config.store().shards().size()) {
       return;
     }
@@ -220,6 +233,7 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
   public boolean isReady() {
     return !isStopping
         && !stallDetector.isStalled()
+        && !layoutSync.hasConflict()
         && !context.functions().hasDisabledFunction()
         && log.isReady();
   }
@@ -236,6 +250,11 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
 
   @Nullable LeaderTerm getLeaderTerm() {
     return replica.getLeaderTerm();
+  }
+
+  /** Returns the random id that all shards of the store share, or 0 until this replica has it. */
+  public long getStoreId() {
+    return ShardLayout.readStoreId(replica.getState().rows);
   }
 
   public ShardUsage getUsage() {
@@ -300,7 +319,7 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
   public void close() {
     isStopping = true;
     tickTimer.cancel();
-    loop.execute(shardCountCheck::close);
+    loop.execute(layoutSync::closeQueries);
     transport.close();
     log.close();
     drained.complete(null);

@@ -183,11 +183,31 @@ final class WritePipeline {
     batch.replies = evaluation.replies;
     batch.changedRows = evaluation.evaluator.getChangedRows();
     batch.commands = evaluation.evaluator.createCommands(batch.changedRows);
-    if (batch.changedRows.isEmpty() || ExternalBlocks.isGroupClosing(batch.changedRows)) {
+    if (batch.changedRows.stream()
+        .anyMatch(row -> ShardLayout.isRestoreKey(row.key()) && row.value() != null)) {
+      beginRestore(batch);
+    } else if (batch.changedRows.stream().allMatch(row -> ShardLayout.isDeclaration(row.key()))
+        || ExternalBlocks.isGroupClosing(batch.changedRows)) {
       readyBatches.add(batch);
     } else {
       beginBarrier(batch);
     }
+  }
+
+  /** When {@code batch} commits, no write of the application is pending and no result is cached. */
+  private void beginRestore(WriteBatch batch) {
+    ownership.beginRestore();
+    var _ =
+        observeWrites(
+                write ->
+                    write.keys.stream().noneMatch(key -> ShardLayout.isLayoutKey(key.bytes()))
+                        && write.isInBatch)
+            .thenRun(
+                () -> {
+                  if (!isClosed) {
+                    manager.revokeAllResults(() -> beginBarrier(batch));
+                  }
+                });
   }
 
   private void beginBarrier(WriteBatch batch) {

@@ -120,6 +120,7 @@ final class WriteQueues {
       if (write == null || !isRunnable(write, this)) {
         return null;
       }
+      write.isInBatch = true;
       sizeBytes += write.sizeBytes;
       for (RowKey key : write.keys) {
         KeyQueue queue = getQueue(key);

@@ -119,8 +119,8 @@ final class BackupTest {
     cluster = TestApplication.startCluster(directory.resolve("new"), 3, Map.of());
     cluster.call(WRITER, INCREMENT, "replaced");
 
-    // The rows of "items" and "counters" show their counts. The write has recorded that of
-    // "accounts".
+    // The rows of "items" show its count. The writes have recorded those of "accounts" and
+    // "counters".
     partitionPartCounts = Map.of("items", 2, "blobs", 1, "accounts", 2);
     assertThatThrownBy(() -> restoreBackup(backup, true))
         .hasMessageContainingAll(
@@ -164,7 +164,7 @@ final class BackupTest {
         manifest,
         truncated.stream()
             .filter(line -> !line.matches("(shard_count|initial_shards).*"))
-            .map(line -> line.replace("format: 2", "format: 1"))
+            .map(line -> line.replace("format: 3", "format: 1"))
             .toList());
     assertThatThrownBy(() -> restoreBackup(backup, true))
         .hasMessageContainingAll("does not list", "shard-1");
@@ -200,6 +200,8 @@ final class BackupTest {
     String leaderId = cluster.awaitLeaderId(0);
     StoreNode leader = cluster.getReplica(leaderId);
     long initialBytes = leader.getUsage().rowBytes();
+    var marker = new RowTable();
+    marker.setRow(ShardLayout.createRestoreRow(0L));
     var peakBytes = new AtomicLong();
     cluster
         .getLoop(leaderId)
@@ -211,7 +213,7 @@ final class BackupTest {
 
     restoreBackup(backup, true);
 
-    assertThat(peakBytes.get()).isBetween(1_200_000L, initialBytes);
+    assertThat(peakBytes.get()).isBetween(1_200_000L, initialBytes + marker.getHeapBytes());
   }
 
   @Test

@@ -31,6 +31,7 @@ import dev.pulsecache.transport.EpollLoop;
 import dev.pulsecache.transport.IoLoop;
 import dev.pulsecache.transport.Link;
 import dev.pulsecache.transport.LinkListener;
+import dev.pulsecache.transport.LinkSettings;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -73,7 +74,15 @@ final class LargeScanTest implements Link {
             clock,
             new StoreMetrics());
     replica =
-        new Replica(context, new LeaderPreference(new ShardConfig(0, List.of(local)), local, 0));
+        new Replica(
+            context,
+            new LeaderPreference(new ShardConfig(0, List.of(local)), local, 0),
+            new LayoutSync(
+                NodeOptions.DEFAULT
+                    .transportFactory()
+                    .createTransport(loop, config.name(), local.id(), LinkSettings.DEFAULT),
+                SHARD,
+                config.store()));
     loop.runUnlessStopped(
         () -> {
           putRow(LARGE_ROW, LARGE_ROW_BYTES);

@@ -48,7 +48,8 @@ final class ReshardTest {
 
     try (var load = new ReshardLoad(cluster)) {
       cluster.resizeStore(3);
-      cluster.reshardStore(WRITER, 3, Map.of("blobs", Integer.MAX_VALUE));
+      cluster.reshardStore(
+          WRITER, 3, Map.of("blobs", Integer.MAX_VALUE, "counters", Integer.MAX_VALUE));
       load.awaitProgress();
       assertThat(countRows(2)).isGreaterThan(40);
       cluster.evaluate(READER, context -> ReleasedStoreTest.assertReleasedRows(context.getStore()));

@@ -82,6 +82,11 @@ public final class PartitionMap {
     return List.copyOf(ownershipHashes.keySet());
   }
 
+  /** Returns whether shard 0 owns every partition. */
+  public boolean isOwnedByFirstShard() {
+    return ownershipHashes.lastKey() == 0;
+  }
+
   /** Returns a non-negative hash of the set of partitions that a shard owns. */
   public long getOwnershipHash(int shardIndex) {
     return ownershipHashes.getOrDefault(shardIndex, 0L) >>> 1;
@@ -98,9 +103,14 @@ public final class PartitionMap {
     return merged.equals(ranges) ? this : new PartitionMap(initialShardCount, merged);
   }
 
-  /** Returns the ranges that differ from the initial map, for {@link PartitionRange#decodeList}. */
+  /** Returns the ranges that differ from the initial map. */
+  public List<PartitionRange> listMovedRanges() {
+    return ranges.stream().filter(range -> range.version() > 0).toList();
+  }
+
+  /** Returns the moved ranges, for {@link PartitionRange#decodeList}. */
   public byte[] encode() {
-    return PartitionRange.encodeList(ranges.stream().filter(range -> range.version() > 0).toList());
+    return PartitionRange.encodeList(listMovedRanges());
   }
 
   @Override

@@ -6,7 +6,6 @@ import dev.pulsecache.protocol.Status;
 import dev.pulsecache.runtime.call.Peer;
 import dev.pulsecache.runtime.call.Route;
 import dev.pulsecache.store.client.StoreClient.ShardTarget;
-import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A call leaves a shard only when that shard names a later owner in its answer. For a write, the
  * shard has then recorded that answer, so no attempt applies there, and the write can take a new
- * id.
+ * id. A call that was routed by the map of another store also starts again, unless it may have had
+ * an effect.
  */
 final class PartitionRoute implements Route {
   private static final long MIN_RETRY_DELAY_NS = 2_000_000;
@@ -29,6 +29,8 @@ final class PartitionRoute implements Route {
   private ShardTarget target;
   private Route route;
   private int rangeVersion;
+  private int mapGeneration;
+  private boolean isWriteInDoubt;
   private boolean isOwnerListed = true;
   private long retryDelayNs;
 
@@ -47,6 +49,7 @@ final class PartitionRoute implements Route {
   }
 
   private Route selectShard() {
+    mapGeneration = client.getMapGeneration();
     if (extent instanceof CallExtent.Partition(int partition, _)) {
       PartitionRange range = client.getMap().findRange(partition);
       rangeVersion = range.version();
@@ -58,6 +61,7 @@ final class PartitionRoute implements Route {
 
   @Override
   public CallKey prepareAttempt(CallKey key, boolean isEarlierAttemptInDoubt) {
+    isWriteInDoubt = kind == RequestKind.WRITE && isEarlierAttemptInDoubt;
     byte[] argument = new RoutedArgument(extent, rangeVersion, key.getArgument()).encode();
     return route.prepareAttempt(
         new CallKey(endpoint.apply(target.shard()), argument), isEarlierAttemptInDoubt);
@@ -70,14 +74,17 @@ final class PartitionRoute implements Route {
       return delayNs;
     }
     if (body.length > 0) {
-      List<PartitionRange> ranges = PartitionRange.decodeList(body);
-      client.mergeRanges(ranges);
-      if (ranges.stream().anyMatch(this::isRedirect)) {
+      MapUpdate update = MapUpdate.decode(body);
+      client.applyMapUpdate(update);
+      boolean isMapDiscarded = mapGeneration != client.getMapGeneration();
+      if (update.ranges().stream().anyMatch(this::isRedirect)
+          || (isMapDiscarded && extent instanceof CallExtent.Partition && !isWriteInDoubt)) {
         route.handleCompletion();
         route = selectShard();
-        return 0;
+        return isMapDiscarded ? MIN_RETRY_DELAY_NS : 0;
       }
-      if (!isOwnerListed
+      if (isMapDiscarded
+          || !isOwnerListed
           || (extent instanceof CallExtent.WholeShard(long ownershipHash)
               && ownershipHash != client.getMap().getOwnershipHash(target.shard().getIndex()))) {
         return NO_RETRY;

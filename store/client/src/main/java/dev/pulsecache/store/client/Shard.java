@@ -29,6 +29,7 @@ public final class Shard {
   private final String valueEndpoint;
   private final String scanEndpoint;
   private final String writeEndpoint;
+  private final String layoutEndpoint;
 
   public Shard(int index, int initialShardCount) {
     this.index = index;
@@ -37,6 +38,7 @@ public final class Shard {
     this.valueEndpoint = service + ".get";
     this.scanEndpoint = service + ".scan";
     this.writeEndpoint = service + ".write";
+    this.layoutEndpoint = service + ".layout";
   }
 
   public PartitionMap createInitialMap() {
@@ -76,6 +78,11 @@ public final class Shard {
 
   public String getWriteEndpoint() {
     return writeEndpoint;
+  }
+
+  /** Returns the endpoint that the replicas of other shards call. */
+  public String getLayoutEndpoint() {
+    return layoutEndpoint;
   }
 
   public CallKey createGetCall(byte[] key) {

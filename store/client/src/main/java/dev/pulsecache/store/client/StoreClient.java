@@ -29,6 +29,8 @@ public final class StoreClient implements NodeStore {
 
   private volatile int listedShardCount;
   private volatile PartitionMap map;
+  private long mapStoreId;
+  private int mapGeneration;
 
   /** The callees of one shard. */
   record ShardTarget(Shard shard, ShardRouter router, Callee get, Callee scan, Callee write) {}
@@ -121,9 +123,22 @@ public final class StoreClient implements NodeStore {
     return map;
   }
 
-  /** Event loop only. */
-  void mergeRanges(List<PartitionRange> ranges) {
-    map = getMap().mergeRanges(ranges);
+  /** Discards the map first if it is that of another store. Event loop only. */
+  void applyMapUpdate(MapUpdate update) {
+    PartitionMap known = map;
+    if (update.storeId() != 0 && update.storeId() != mapStoreId) {
+      mapStoreId = update.storeId();
+      if (!known.listMovedRanges().isEmpty()) {
+        known = PartitionMap.createInitial(initialShardCount);
+        mapGeneration++;
+      }
+    }
+    map = known.mergeRanges(update.ranges());
+  }
+
+  /** Returns the number of discarded maps. Event loop only. */
+  int getMapGeneration() {
+    return mapGeneration;
   }
 
   /** Shard 0, which learns of every move, redirects the calls for a shard that was removed. */

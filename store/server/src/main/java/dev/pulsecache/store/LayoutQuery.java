@@ -1,0 +1,129 @@
+package dev.pulsecache.store;
+
+import dev.pulsecache.config.Address;
+import dev.pulsecache.config.ReplicaConfig;
+import dev.pulsecache.protocol.CallKey;
+import dev.pulsecache.protocol.Frame;
+import dev.pulsecache.protocol.RequestKind;
+import dev.pulsecache.protocol.Status;
+import dev.pulsecache.store.client.KeyValue;
+import dev.pulsecache.store.client.Shard;
+import dev.pulsecache.transport.IoLoop;
+import dev.pulsecache.transport.Link;
+import dev.pulsecache.transport.LinkListener;
+import dev.pulsecache.transport.Transport;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Fetches the layout of another shard from whichever of its replicas leads, repeatedly until it is
+ * closed. Event loop only.
+ */
+final class LayoutQuery {
+  private static final Logger logger = LoggerFactory.getLogger(LayoutQuery.class);
+  private static final long MIN_RETRY_DELAY_NS = 2_000_000;
+  private static final long MAX_RETRY_DELAY_NS = 200_000_000;
+
+  /** A link without an answer for this long is replaced, because its host may have vanished. */
+  private static final long ANSWER_TIMEOUT_NS = 10_000_000_000L;
+
+  private final Transport transport;
+  private final Shard shard;
+  private final Supplier<List<KeyValue>> requestRows;
+  private final Consumer<ShardLayout> layoutListener;
+  private final List<ReplicaQuery> queries;
+  private boolean isClosed;
+  private boolean hasLoggedMismatch;
+
+  LayoutQuery(
+      Transport transport,
+      Shard shard,
+      List<ReplicaConfig> replicas,
+      Supplier<List<KeyValue>> requestRows,
+      Consumer<ShardLayout> layoutListener) {
+    this.transport = transport;
+    this.shard = shard;
+    this.requestRows = requestRows;
+    this.layoutListener = layoutListener;
+    this.queries = replicas.stream().map(ReplicaQuery::new).toList();
+  }
+
+  void start() {
+    queries.forEach(ReplicaQuery::sendRequest);
+  }
+
+  void close() {
+    isClosed = true;
+    queries.forEach(query -> query.closeLink("the layout query has ended"));
+  }
+
+  private final class ReplicaQuery implements LinkListener {
+    private final ReplicaConfig replica;
+    private @Nullable Link link;
+    private IoLoop.@Nullable Timer timer;
+    private long retryDelayNs;
+
+    ReplicaQuery(ReplicaConfig replica) {
+      this.replica = replica;
+    }
+
+    void sendRequest() {
+      if (isClosed) {
+        return;
+      }
+      setTimer(() -> closeLink("the layout query has timed out"), ANSWER_TIMEOUT_NS);
+      if (link == null || !link.isOpen()) {
+        Address address = replica.linkAddress();
+        link =
+            transport.connect(
+                InetSocketAddress.createUnresolved(address.host(), address.port()),
+                replica.id(),
+                this);
+      }
+      var call = new CallKey(shard.getLayoutEndpoint(), KeyValue.encodeList(requestRows.get()));
+      link.send(new Frame.Request(1, RequestKind.WRITE, call, ANSWER_TIMEOUT_NS, null));
+    }
+
+    void closeLink(String reason) {
+      if (link != null) {
+        link.close(reason);
+      }
+    }
+
+    private void setTimer(Runnable task, long delayNs) {
+      if (timer != null) {
+        timer.cancel();
+      }
+      timer = isClosed ? null : transport.getLoop().schedule(task, delayNs);
+    }
+
+    @Override
+    public void onFrame(Frame frame) {
+      if (isClosed || !(frame instanceof Frame.Response response)) {
+        return;
+      }
+      retryDelayNs = Math.clamp(2 * retryDelayNs, MIN_RETRY_DELAY_NS, MAX_RETRY_DELAY_NS);
+      setTimer(
+          this::sendRequest, response.status() == Status.OK ? retryDelayNs : MAX_RETRY_DELAY_NS);
+      if (response.status() == Status.OK) {
+        layoutListener.accept(ShardLayout.fromRows(shard, KeyValue.decodeList(response.body())));
+      } else if (response.status() == Status.UNKNOWN_ENDPOINT && !hasLoggedMismatch) {
+        hasLoggedMismatch = true;
+        logger.error(
+            "{} does not answer for {}: it runs an earlier release, or has another store.initial_shards, by default the shard count",
+            replica.id(),
+            shard);
+      }
+    }
+
+    @Override
+    public void onClosed(String reason) {
+      setTimer(this::sendRequest, MAX_RETRY_DELAY_NS);
+    }
+  }
+}

@@ -1,0 +1,116 @@
+package dev.pulsecache.store;
+
+import static dev.pulsecache.store.StoreCluster.waitUntil;
+import static dev.pulsecache.store.TestApplication.COUNTERS;
+import static dev.pulsecache.store.TestApplication.GET;
+import static dev.pulsecache.store.TestApplication.INCREMENT;
+import static dev.pulsecache.store.TestApplication.READER;
+import static dev.pulsecache.store.TestApplication.WRITER;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import dev.pulsecache.api.Key;
+import dev.pulsecache.protocol.Frame;
+import dev.pulsecache.protocol.RequestKind;
+import dev.pulsecache.store.client.Shard;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+final class RestoreTest extends StoreScenario {
+  private static final List<Key<Long>> KEYS = createKeys(COUNTERS, 20);
+
+  @Test
+  void repartitionRevokesCachedAbsence() throws Exception {
+    startCluster(2);
+    putRows(KEYS, 7);
+    Path backup = writeBackup("backup");
+    List<String> names = KEYS.stream().map(key -> key.getString(0)).toList();
+    cluster.evaluate(
+        WRITER,
+        context -> context.joinAll(KEYS.stream().map(context.getStore()::deleteAsync).toList()));
+    names.forEach(name -> cluster.callUntilCached(READER, GET, name));
+
+    restoreBackup(WRITER, backup, Map.of("counters", 0));
+
+    assertThat(names).noneMatch(name -> cluster.isCached(READER, GET, name));
+  }
+
+  @Test
+  void callWithoutARoutingHeaderIsRefusedAfterARepartition() throws Exception {
+    startCluster(2);
+    putRows(KEYS, 7);
+    restoreBackup(WRITER, writeBackup("backup"), Map.of("counters", 0));
+    byte[] key = KEYS.getFirst().toBytes();
+    var request =
+        new Frame.Request(1, RequestKind.READ, new Shard(1, 2).createGetCall(key), 0, null);
+    var isRefused = new CompletableFuture<Boolean>();
+
+    runOnLeader(
+        1,
+        term ->
+            isRefused.complete(
+                term.ownership.checkRead(term.ownership.decodeArgument(request), key, false)
+                    != null));
+
+    assertThat(isRefused).isCompletedWithValue(true);
+  }
+
+  @Test
+  void interruptedRestoreServesNothingUntilItIsRepeated() throws Exception {
+    startCluster(2);
+    putRows(KEYS, 7);
+    Path backup = writeBackup("backup");
+    putRows(KEYS, 8);
+    var firstRowApplied = new CompletableFuture<Boolean>();
+    runOnLeader(
+        0,
+        term ->
+            term.setRowListener(
+                row -> {
+                  if (!ShardLayout.isLayoutKey(row.key()) && !firstRowApplied.isDone()) {
+                    cluster.getNetwork().isolateProcess(WRITER);
+                    firstRowApplied.complete(true);
+                  }
+                }));
+    Thread.startVirtualThread(
+        () -> {
+          var _ = catchThrowable(() -> restoreBackup(WRITER, backup, Map.of()));
+        });
+    firstRowApplied.join();
+    cluster.stopProcess(WRITER);
+
+    for (Key<Long> key : KEYS) {
+      assertThatThrownBy(() -> getRows(READER, List.of(key)))
+          .hasMessageContaining("being restored");
+    }
+    assertThatThrownBy(() -> cluster.call(READER, INCREMENT, "key"))
+        .hasMessageContaining("being restored");
+    assertThatThrownBy(() -> writeBackup("mixed")).hasMessageContaining("being restored");
+    assertThatThrownBy(() -> cluster.reshardStore(READER, 1, Map.of()))
+        .hasMessageContaining("being restored");
+    restoreBackup(READER, backup, Map.of());
+    assertThat(getRows(READER, KEYS)).containsOnly(Optional.of(7L));
+  }
+
+  @Test
+  void writeThatWaitsInItsBarrierDoesNotOutlastARestore() throws Exception {
+    startCluster(1);
+    cluster.call(WRITER, INCREMENT, "key");
+    Path backup = writeBackup("backup");
+    cluster.callUntilCached(READER, GET, "key");
+    cluster.getNetwork().isolateProcess(READER);
+    var write = cluster.invoke(WRITER, INCREMENT, "key", StoreCluster.TIMEOUT);
+    StoreNode leader = cluster.getReplica(cluster.awaitLeaderId(0));
+    waitUntil(() -> write.isDone() || !leader.listAwaitedHolders().join().isEmpty());
+
+    restoreBackup(WRITER, backup, Map.of());
+    write.join();
+
+    assertThat(cluster.call(WRITER, GET, "key")).isOne();
+  }
+}

@@ -1,0 +1,96 @@
+package dev.pulsecache.store;
+
+import static dev.pulsecache.store.StoreCluster.waitUntil;
+import static dev.pulsecache.store.TestApplication.COUNTERS;
+import static dev.pulsecache.store.TestApplication.READER;
+import static dev.pulsecache.store.TestApplication.WRITER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pulsecache.api.Key;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+final class StoreIdentityTest extends StoreScenario {
+  private static final List<Key<Long>> KEYS = createKeys(COUNTERS, 40);
+
+  @Test
+  void clientDiscardsTheMapOfAnEarlierStore() throws Exception {
+    startCluster(1);
+    putRows(KEYS, 7);
+    growStore(2);
+    assertThat(getRows(READER, KEYS)).containsOnly(Optional.of(7L));
+    Path backup = writeBackup("backup");
+    var _ = removeShardData(0);
+    var _ = removeShardData(1);
+    List.of(0, 1).forEach(this::startShard);
+
+    restoreBackup(WRITER, backup, Map.of());
+
+    assertThat(getRows(READER, KEYS)).containsOnly(Optional.of(7L));
+  }
+
+  @Test
+  void firstShardThatIsCreatedAgainAdoptsTheMap() throws Exception {
+    startCluster(1);
+    growStore(2);
+    putRows(KEYS, 7);
+    var _ = removeShardData(0);
+    startShard(0);
+    restartProcess(READER);
+
+    putRows(KEYS, 8);
+
+    assertThat(getRows(READER, KEYS)).containsOnly(Optional.of(8L));
+  }
+
+  @Test
+  void shardOfAnEarlierStoreDoesNotServe() throws Exception {
+    startCluster(2);
+    putRows(KEYS, 7);
+    var _ = removeShardData(0);
+    Path earlierData = removeShardData(1);
+    List.of(0, 1).forEach(this::startShard);
+    restartProcess(WRITER);
+    putRows(KEYS, 8);
+
+    assertRefusesData(1, earlierData);
+  }
+
+  @Test
+  void shardWhoseDataIsFromBeforeAReshardDoesNotServe() throws Exception {
+    startCluster(1);
+    putRows(KEYS, 7);
+    Path earlierData = removeShardData(0);
+    try (Stream<Path> paths = Files.walk(earlierData).skip(1)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, directory.resolve(earlierData.relativize(path)));
+      }
+    }
+    startShard(0);
+    growStore(2);
+
+    assertRefusesData(0, earlierData);
+  }
+
+  private void assertRefusesData(int shardIndex, Path data) throws IOException {
+    var _ = removeShardData(shardIndex);
+    for (String id : listReplicaIds(shardIndex)) {
+      Files.move(data.resolve(id), directory.resolve(id));
+    }
+    startShard(shardIndex);
+    List<StoreNode> replicas =
+        listReplicaIds(shardIndex).stream().map(cluster::getReplica).toList();
+
+    waitUntil(
+        () ->
+            replicas.stream()
+                    .anyMatch(replica -> replica.layoutSync.hasConflict() && !replica.isReady())
+                && replicas.stream().noneMatch(StoreNode::isLeader));
+  }
+}

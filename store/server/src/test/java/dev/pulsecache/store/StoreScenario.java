@@ -1,0 +1,105 @@
+package dev.pulsecache.store;
+
+import static dev.pulsecache.store.TestApplication.WRITER;
+import static java.util.Objects.requireNonNull;
+
+import dev.pulsecache.api.Key;
+import dev.pulsecache.api.Table;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A cluster of {@link TestApplication}, and the steps of its clients and its operator. */
+abstract class StoreScenario {
+  @TempDir Path directory;
+  @AutoClose StoreCluster cluster;
+
+  void startCluster(int shardCount) {
+    cluster = TestApplication.startCluster(directory, shardCount, Map.of());
+  }
+
+  void putRows(List<Key<Long>> keys, long value) {
+    cluster.evaluate(
+        WRITER,
+        context ->
+            context.joinAll(
+                keys.stream().map(key -> context.getStore().putAsync(key, value)).toList()));
+  }
+
+  List<Optional<Long>> getRows(String instanceId, List<Key<Long>> keys) {
+    return cluster
+        .evaluateAsync(
+            instanceId, Duration.ofSeconds(20), context -> context.getStore().getAll(keys))
+        .join();
+  }
+
+  static List<Key<Long>> createKeys(Table<Long> table, int count) {
+    return IntStream.range(0, count).mapToObj(index -> table.getKey("key-" + index)).toList();
+  }
+
+  static List<String> listReplicaIds(int shardIndex) {
+    return IntStream.range(0, 3).mapToObj(index -> "store-" + shardIndex + "-" + index).toList();
+  }
+
+  void observeMoveSteps(Consumer<RangeMove.Step> listener) {
+    listReplicaIds(0).forEach(id -> cluster.getReplica(id).moveDriver.stepListener = listener);
+  }
+
+  void growStore(int shardCount) throws IOException, InterruptedException {
+    cluster.resizeStore(shardCount);
+    cluster.reshardStore(WRITER, shardCount, Map.of());
+  }
+
+  Path writeBackup(String name) throws IOException, InterruptedException {
+    Path backup = directory.resolve(name);
+    Backup.writeBackup(
+        backup,
+        cluster.getConfig(),
+        index -> cluster.getReplica(cluster.awaitLeaderId(index)).getBackupSource());
+    return backup;
+  }
+
+  void restoreBackup(String instanceId, Path backup, Map<String, Integer> newPartCounts)
+      throws IOException {
+    Restore.restoreBackup(
+        backup,
+        cluster.listShardClients(instanceId),
+        cluster.listUsages(),
+        new Restore.Options(true, newPartCounts, !newPartCounts.isEmpty()));
+  }
+
+  /** Stops a shard, and returns the directory to which its data directories have moved. */
+  Path removeShardData(int shardIndex) throws IOException {
+    Path target = Files.createTempDirectory(directory, "removed");
+    for (String id : listReplicaIds(shardIndex)) {
+      cluster.stopProcess(id);
+      Files.move(directory.resolve(id), target.resolve(id));
+    }
+    return target;
+  }
+
+  void startShard(int shardIndex) {
+    listReplicaIds(shardIndex).forEach(cluster::startProcess);
+  }
+
+  void restartProcess(String id) {
+    cluster.stopProcess(id);
+    cluster.startProcess(id);
+  }
+
+  void runOnLeader(int shardIndex, Consumer<LeaderTerm> task) {
+    String leaderId = cluster.awaitLeaderId(shardIndex);
+    cluster
+        .getLoop(leaderId)
+        .runUnlessStopped(
+            () -> task.accept(requireNonNull(cluster.getReplica(leaderId).getLeaderTerm())));
+  }
+}
