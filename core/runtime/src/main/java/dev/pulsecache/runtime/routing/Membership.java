@@ -51,13 +51,10 @@ public final class Membership implements AutoCloseable {
     this.config = config;
   }
 
-  /** Returns the router of {@code service}. Waits for its first DNS lookup, so not for the loop. */
+  /** Returns the router of {@code service}. Its calls wait for the first lookup. */
   public Router getRouter(String service) {
     ServiceRouter router = routers.computeIfAbsent(service, _ -> new ServiceRouter(instanceId));
     loop.execute(() -> updateRouter(service, router));
-    if (findDnsConfig(service) != null) {
-      router.firstLookup.join();
-    }
     return router;
   }
 
@@ -90,7 +87,7 @@ public final class Membership implements AutoCloseable {
             .map(instance -> new Peer(caller, instance.linkAddress(), instance.id()))
             .toList(),
         config.routingSubsetSize());
-    router.firstLookup.complete(null);
+    router.finishLookup();
   }
 
   /** A failed lookup keeps the previous addresses, so a DNS outage does not stop traffic. */
@@ -139,7 +136,7 @@ public final class Membership implements AutoCloseable {
         }
         hasFailed = true;
       } finally {
-        router.firstLookup.complete(null);
+        loop.execute(router::finishLookup);
       }
     }
   }

@@ -6,6 +6,7 @@ import dev.pulsecache.protocol.Status;
 import dev.pulsecache.runtime.call.Failures;
 import dev.pulsecache.runtime.call.Peer;
 import dev.pulsecache.runtime.call.Route;
+import dev.pulsecache.runtime.call.Route.DeferredCall;
 import dev.pulsecache.runtime.call.Router;
 import dev.pulsecache.runtime.integration.ApplicationDownException;
 import java.util.ArrayList;
@@ -13,7 +14,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,8 +45,10 @@ final class ServiceRouter implements Router {
   /** A write gains little from the cache of its key's owner. */
   private static final int MAX_WRITE_SUBSET_SIZE = 16;
 
-  /** Completes when the instances are known, or could not be looked up. Thread-safe. */
-  final CompletableFuture<@Nullable Void> firstLookup = new CompletableFuture<>();
+  /** The calls that wait until the instances are known, or could not be looked up. */
+  private final Map<Route, Route.DeferredCall> deferredCalls = new LinkedHashMap<>();
+
+  private boolean hasFinishedLookup;
 
   private List<Peer> members = List.of();
   private final Subset unsavedReadSubset;
@@ -93,6 +95,13 @@ final class ServiceRouter implements Router {
     members.forEach(member -> member.getSlowPeerDetector().setServicePeers(newMembers));
   }
 
+  void finishLookup() {
+    hasFinishedLookup = true;
+    List<Route.DeferredCall> calls = List.copyOf(deferredCalls.values());
+    deferredCalls.clear();
+    calls.forEach(Route.DeferredCall::startAttempt);
+  }
+
   @Override
   public Route createRoute(long routingHash, RequestKind kind) {
     Subset subset =
@@ -132,6 +141,21 @@ final class ServiceRouter implements Router {
       this.routingHash = routingHash;
       this.isWrite = isWrite;
       this.isResend = isResend;
+    }
+
+    @Override
+    public boolean tryDeferAttempt(DeferredCall call) {
+      if (!hasFinishedLookup) {
+        deferredCalls.put(this, call);
+      }
+      return !hasFinishedLookup;
+    }
+
+    @Override
+    public void handleCompletion() {
+      if (!hasFinishedLookup) {
+        deferredCalls.remove(this);
+      }
     }
 
     @Override
