@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param cacheablePaths path patterns in which {@code *} is one segment and {@code **} any suffix
  * @param constantPaths path patterns whose responses are cached even with no tracked input
  * @param ignoredHeaders request headers that neither the key nor the application gets
+ * @param allowedOrigins other origins whose pages may write through an entry sidecar
  * @param allowMissingContext whether an outbound request without {@code Pulse-Context} is forwarded
  *     instead of refused, so that an application works before it propagates the header. It is off
  *     by default because each such request makes every request in progress uncacheable. Turn it on
@@ -26,6 +27,7 @@ public record SidecarConfig(
     List<String> cacheablePaths,
     List<String> constantPaths,
     List<String> ignoredHeaders,
+    List<String> allowedOrigins,
     boolean allowMissingContext,
     Map<String, Integer> partitionPartCounts,
     @Nullable String postgresUrl) {
@@ -44,6 +46,13 @@ public record SidecarConfig(
         node.get("constant").asList(SidecarConfig::decodePathPattern),
         node.get("ignored_headers")
             .asList(name -> decodeMatching(name, "[\\w-]+", "a header name")),
+        node.get("allowed_origins")
+            .asList(
+                origin ->
+                    decodeMatching(
+                        origin,
+                        "\\*|[a-z][a-z0-9+.-]*://[^/*A-Z\\s]+",
+                        "* or a lower-case origin such as https://shop.example")),
         node.get("allow_missing_context").orDefault(false).asBoolean(),
         Map.copyOf(partCounts),
         url.isPresent() ? url.asString() : null);

@@ -14,6 +14,7 @@ import dev.pulsecache.runtime.diagnostics.AwaitedHolder;
 import dev.pulsecache.runtime.diagnostics.CallExplanation;
 import dev.pulsecache.runtime.diagnostics.WrittenKey;
 import dev.pulsecache.runtime.handler.HostedEndpoint;
+import dev.pulsecache.runtime.integration.ProxiedRequest;
 import dev.pulsecache.transport.IoLoop;
 import java.util.Base64;
 import java.util.List;
@@ -43,7 +44,10 @@ public final class NodeDiagnostics {
 
   /** Describes a read. If it is not cached, this executes it to find out why. */
   public CallExplanation explainCall(HostedEndpoint endpoint, CallKey key) {
-    Object request = endpoint.getEndpoint().getRequestCodec().decode(key.getArgument());
+    Object request =
+        ProxiedRequest.matchesArgument(key.getArgument())
+            ? ProxiedRequest.CODEC.decode(key.getArgument()).decodeRequest(endpoint.getEndpoint())
+            : endpoint.getEndpoint().getRequestCodec().decode(key.getArgument());
     String state = node.manager.findResult(key) != null ? "cached" : executeRead(endpoint, key);
     List<CallExplanation.Dependency> dependencies =
         loop.submit(() -> Diagnostics.listDependencies(node.manager, key)).join().stream()

@@ -43,8 +43,7 @@ public final class ApplicationBridge implements AutoCloseable {
   public static HttpMessage createRequest(
       String method, String target, List<Map.Entry<String, String>> entries, byte[] body) {
     HttpHeaders headers = copyHeaders(entries);
-    Messages.removeHopHeaders(headers);
-    Messages.removeTracingHeaders(headers);
+    Messages.removeUnforwardedHeaders(method, headers);
     return HttpMessage.createRequest(method, target, headers, body);
   }
 

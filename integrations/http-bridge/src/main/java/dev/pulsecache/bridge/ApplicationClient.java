@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Surplus bytes of one response can arrive after the next request has left, and HTTP/1.1 cannot
  * tell them from its response. So a connection is reused only while its responses echo their
- * requests' context header, and only such a response or a connection's first may be cached.
+ * requests' context header, and only such a response or a connection's first is delivered. A write,
+ * which cannot be repeated, and a repeated read take a new connection.
  */
 public final class ApplicationClient {
   public static final int MAX_BODY_BYTES =
@@ -58,13 +59,15 @@ public final class ApplicationClient {
 
     private final HttpMessage request;
     private final String method;
+    private final boolean isRepeatable;
     private String token = "";
     private String headerLines = "";
     private long startNs;
     private int attemptCount;
     private @Nullable Attempt attempt;
 
-    Exchange(HttpMessage request) {
+    Exchange(HttpMessage request, boolean isRepeatable) {
+      this.isRepeatable = isRepeatable;
       this.request = request;
       this.method = request.getMethod();
     }
@@ -72,6 +75,7 @@ public final class ApplicationClient {
 
   private final IoLoop loop;
   private final ConnectionPool pool;
+  private final ConnectionPool singleUsePool;
   private final long timeoutNs;
   private final boolean trustsFraming;
   private final IoLoop.Timer timer;
@@ -89,16 +93,20 @@ public final class ApplicationClient {
       IoLoop loop, InetSocketAddress address, Duration timeout, boolean trustsFraming) {
     this.trustsFraming = trustsFraming;
     this.loop = loop;
-    this.pool =
-        new ConnectionPool(
-            loop,
-            ChannelFactory.LOOPBACK,
-            address,
-            IDLE_TIMEOUT,
-            MAX_BODY_BYTES,
-            () -> Integer.MAX_VALUE);
+    this.pool = createPool(loop, address);
+    this.singleUsePool = createPool(loop, address);
     this.timeoutNs = timeout.toNanos();
     this.timer = loop.scheduleWithFixedDelay(this::expireExchanges, TIMER_INTERVAL_NS);
+  }
+
+  private static ConnectionPool createPool(IoLoop loop, InetSocketAddress address) {
+    return new ConnectionPool(
+        loop,
+        ChannelFactory.LOOPBACK,
+        address,
+        IDLE_TIMEOUT,
+        MAX_BODY_BYTES,
+        () -> Integer.MAX_VALUE);
   }
 
   /** Sends the request with a context {@code token} and CRLF-terminated {@code headerLines}. */
@@ -119,7 +127,7 @@ public final class ApplicationClient {
 
   /** Sends {@code OPTIONS *}, and returns whether the application reacts before the timeout. */
   public CompletableFuture<Boolean> sendPing() {
-    var exchange = new Exchange(PING);
+    var exchange = new Exchange(PING, /* isRepeatable= */ true);
     startExchange(exchange);
     return exchange.response.handle(
         (response, failure) -> {
@@ -138,26 +146,30 @@ public final class ApplicationClient {
   /** Makes later requests use new connections. Requests in progress continue. */
   public void retireConnections() {
     pool.retireConnections();
+    singleUsePool.retireConnections();
   }
 
   public void close() {
     isClosed = true;
     timer.cancel();
     pool.close();
+    singleUsePool.close();
   }
 
   private void startAttempt(Exchange exchange) {
     if (exchange.response.isDone()) {
       return;
     }
-    var attempt = new Attempt(exchange);
+    var attempt =
+        new Attempt(
+            exchange, trustsFraming || (exchange.isRepeatable && exchange.attemptCount == 0));
     exchange.attemptCount++;
     exchange.attempt = attempt;
     exchange.wasSent = false;
     if (isClosed) {
       failExchange(exchange, new IOException("the instance is stopping"));
     } else {
-      pool.sendRequest(attempt);
+      (attempt.sharesConnection ? pool : singleUsePool).sendRequest(attempt);
     }
   }
 
@@ -179,7 +191,10 @@ public final class ApplicationClient {
   private final class Attempt extends PooledRequest {
     private final Exchange exchange;
 
-    Attempt(Exchange exchange) {
+    private final boolean sharesConnection;
+
+    Attempt(Exchange exchange, boolean sharesConnection) {
+      this.sharesConnection = sharesConnection;
       this.exchange = exchange;
     }
 
@@ -208,15 +223,19 @@ public final class ApplicationClient {
     @Override
     protected boolean permitsConnectionReuse(HttpResponse response) {
       return trustsFraming
-          || exchange.token.equals(response.headers().get(Messages.CONTEXT_HEADER));
+          || (sharesConnection
+              && exchange.token.equals(response.headers().get(Messages.CONTEXT_HEADER)));
     }
 
     @Override
     protected void handleResponse(FullHttpResponse response, boolean isFramingExact) {
       lastProgressNs = System.nanoTime();
+      if (wasConnectionReused() && !permitsConnectionReuse(response)) {
+        startAttempt(exchange); // The response may belong to the connection's previous request.
+        return;
+      }
       exchanges.remove(exchange);
-      exchange.isFramingExact =
-          isFramingExact && (!wasConnectionReused() || permitsConnectionReuse(response));
+      exchange.isFramingExact = isFramingExact;
       exchange.response.complete(response.retain());
     }
 
@@ -227,10 +246,7 @@ public final class ApplicationClient {
     @Override
     protected void handleFailure(Throwable cause) {
       boolean mayRetrySucceed = wasConnectionReused() || !(cause instanceof ProtocolException);
-      if (exchange.attemptCount > 2
-          || !wasSent()
-          || !Messages.isRead(exchange.method)
-          || !mayRetrySucceed) {
+      if (exchange.attemptCount > 2 || !wasSent() || !exchange.isRepeatable || !mayRetrySucceed) {
         failExchange(exchange, cause);
       } else if (exchange.attemptCount == 1) {
         pool.closeIdleConnections();

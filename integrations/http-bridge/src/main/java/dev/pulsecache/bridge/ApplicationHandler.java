@@ -45,12 +45,14 @@ public record ApplicationHandler(IoLoop loop, ApplicationClient client, RequestC
 
   private FullHttpResponse fetchResponse(RequestContext context, HttpMessage request) {
     context.handlerContext.disableThreadChecks();
-    var exchange = new ApplicationClient.Exchange(request);
+    var exchange =
+        new ApplicationClient.Exchange(request, /* isRepeatable= */ !context.allowsWrites);
     loop.execute(
         () -> {
           String token = contexts.openContext(context);
           String headerLines =
-              Messages.decodeTraceContext(context.handlerContext.getTraceContext());
+              Messages.decodeTraceContext(
+                  context.handlerContext.getTraceContext(), request.getMethod());
           var _ =
               exchange.response.whenComplete(
                   (_, _) -> {

@@ -1,5 +1,7 @@
 package dev.pulsecache.bridge;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import dev.pulsecache.http.server.HttpExchange;
 import dev.pulsecache.http.server.ProblemException;
 import dev.pulsecache.http.server.ResponseHead;
@@ -13,6 +15,8 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +41,12 @@ public final class Messages {
           "Expect",
           CONTEXT_HEADER);
 
+  private static final String REQUEST_ID = "x-request-id";
+
+  /** A trace or span id in a trace context, or a whole request id. */
+  private static final Pattern TRACING_ID =
+      Pattern.compile("(?<=\n" + REQUEST_ID + ": )[^\r]+|\\p{XDigit}{16,}");
+
   private static final AsciiString TRACEPARENT = AsciiString.cached("traceparent");
   private static final List<AsciiString> OTHER_TRACING_HEADERS =
       listNames(
@@ -47,7 +57,7 @@ public final class Messages {
           "x-b3-parentspanid",
           "x-b3-sampled",
           "x-b3-flags",
-          "x-request-id");
+          REQUEST_ID);
 
   private Messages() {}
 
@@ -55,8 +65,7 @@ public final class Messages {
   public static HttpMessage createRequest(
       HttpExchange exchange, String method, String target, List<String> ignoredHeaders) {
     HttpHeaders headers = exchange.getRequest().headers();
-    removeHopHeaders(headers);
-    removeTracingHeaders(headers);
+    removeUnforwardedHeaders(method, headers);
     ignoredHeaders.forEach(headers::remove);
     try {
       return HttpMessage.createRequest(method, target, headers, exchange.getRequestBody());
@@ -109,6 +118,26 @@ public final class Messages {
     HOP_HEADERS.forEach(headers::remove);
   }
 
+  /** A write keeps its request id, by which an application may recognize a duplicate. */
+  static void removeUnforwardedHeaders(String method, HttpHeaders headers) {
+    removeHopHeaders(headers);
+    List<String> requestIds = isRead(method) ? List.of() : headers.getAll(REQUEST_ID);
+    removeTracingHeaders(headers);
+    headers.add(REQUEST_ID, requestIds);
+  }
+
+  /**
+   * Returns whether {@code response} repeats an id of its request's trace context, which is in no
+   * key.
+   */
+  public static boolean containsTracingId(HttpMessage response, @Nullable String traceContext) {
+    if (traceContext == null) {
+      return false;
+    }
+    String text = new String(HttpMessage.CODEC.encode(response), ISO_8859_1);
+    return TRACING_ID.matcher(traceContext).results().anyMatch(id -> text.contains(id.group()));
+  }
+
   public static void removeTracingHeaders(HttpHeaders headers) {
     headers.remove(TRACEPARENT);
     OTHER_TRACING_HEADERS.forEach(headers::remove);
@@ -131,13 +160,16 @@ public final class Messages {
     return context.isEmpty() ? null : context;
   }
 
-  /** Returns the header lines of a trace context. */
-  static String decodeTraceContext(@Nullable String context) {
+  /** Returns the header lines of a trace context, for a request with {@code method}. */
+  static String decodeTraceContext(@Nullable String context, String method) {
     if (context == null) {
       return "";
     }
     return (context.startsWith("\r\n") ? context.substring(2) : TRACEPARENT + ": " + context)
-        + "\r\n";
+        .lines()
+        .filter(line -> isRead(method) || !line.startsWith(REQUEST_ID))
+        .map(line -> line + "\r\n")
+        .collect(Collectors.joining());
   }
 
   private static List<AsciiString> listNames(String... names) {

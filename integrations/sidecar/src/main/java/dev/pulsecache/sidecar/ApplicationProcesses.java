@@ -68,8 +68,13 @@ final class ApplicationProcesses {
         .flatMap(ProcessHandle::parent)
         .map(parent -> Long.toString(parent.pid()))
         .filter(holderPids::contains)
-        .filter(parentPid -> readLink(parentPid, "exe").equals(readLink(pid, "exe")))
+        .filter(parentPid -> findExecutable(parentPid).equals(findExecutable(pid)))
         .isPresent();
+  }
+
+  /** The kernel marks the link of a process whose executable a package upgrade has replaced. */
+  private static Optional<String> findExecutable(String pid) {
+    return readLink(pid, "exe").map(path -> path.toString().replace(" (deleted)", ""));
   }
 
   /** Returns no name if the process has exited, or belongs to another user. */

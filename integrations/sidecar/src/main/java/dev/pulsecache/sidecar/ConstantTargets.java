@@ -1,47 +1,51 @@
 package dev.pulsecache.sidecar;
 
+import dev.pulsecache.api.Key;
+import dev.pulsecache.api.ServiceException;
+import dev.pulsecache.api.Table;
+import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.runtime.ServiceNode;
-import dev.pulsecache.sidecar.api.HttpMessage;
-import java.util.concurrent.atomic.AtomicLongArray;
+import dev.pulsecache.runtime.integration.IntegrationContext;
+import java.util.UUID;
 
 /**
- * Drops the responses for a target of a constant path. That scans the cache, so it is skipped
- * unless a target with the same hash bucket has been read since the last scan. Thread-safe.
+ * Makes a write to a constant path invalidate that path's responses at every instance: they depend
+ * on a store row, one per hash bucket of paths, that the write changes. Thread-safe.
  */
-final class ConstantTargets {
+record ConstantTargets(ServiceNode node, String serviceName) {
   private static final int BUCKET_COUNT = 4096;
-
-  private final ServiceNode node;
-  private final AtomicLongArray readCounts = new AtomicLongArray(BUCKET_COUNT);
-
-  /** The read count at the start of the bucket's last completed scan. */
-  private final AtomicLongArray clearedReadCounts = new AtomicLongArray(BUCKET_COUNT);
-
-  ConstantTargets(ServiceNode node) {
-    this.node = node;
-  }
+  private static final Table<String> VERSIONS = Table.of("pulse.constant_paths", String.class);
 
   /** Must precede the request to the application. */
-  void recordRead(String target) {
-    readCounts.incrementAndGet(getBucket(target));
-  }
-
-  /** Blocks until this instance serves no earlier response for {@code target}. */
-  void dropResponses(String target) {
-    int bucket = getBucket(target);
-    long readCount = readCounts.get(bucket);
-    if (readCount > clearedReadCounts.get(bucket)) {
-      node.clearCache(
-              key ->
-                  node.findEndpoint(key.getEndpoint()) != null
-                      && getBucket(HttpMessage.CODEC.decode(key.getArgument()).getTarget())
-                          == bucket)
-          .join();
-      clearedReadCounts.accumulateAndGet(bucket, readCount, Math::max);
+  void recordRead(IntegrationContext context, String target) {
+    if (hasStore()) {
+      try {
+        var _ = context.getStore().get(getVersionKey(target));
+      } catch (ServiceException _) {
+        context.markUnsaved(UnsavedReason.STORE_UNAVAILABLE);
+      }
     }
   }
 
-  private static int getBucket(String target) {
-    return Math.floorMod(target.hashCode(), BUCKET_COUNT);
+  /** Without a store, a write reaches only this instance's responses. */
+  boolean hasStore() {
+    return node.getConfig().store().shardCount() > 0;
+  }
+
+  /** Blocks until no earlier response for the path of {@code target} is served. */
+  void dropResponses(String target) {
+    if (hasStore()) {
+      // A new context, because the write may have used up its deadline.
+      node.createDetachedContext()
+          .getStore()
+          .put(getVersionKey(target), UUID.randomUUID().toString());
+    } else {
+      node.clearCache(_ -> true).join();
+    }
+  }
+
+  private Key<String> getVersionKey(String target) {
+    return VERSIONS.getKey(
+        serviceName, Math.floorMod(PathPatterns.normalizePath(target).hashCode(), BUCKET_COUNT));
   }
 }

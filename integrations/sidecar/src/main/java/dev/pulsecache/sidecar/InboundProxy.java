@@ -6,6 +6,7 @@ import dev.pulsecache.api.CallFuture;
 import dev.pulsecache.api.Endpoint;
 import dev.pulsecache.api.ServiceException;
 import dev.pulsecache.bridge.Messages;
+import dev.pulsecache.config.SidecarConfig;
 import dev.pulsecache.http.Outcomes;
 import dev.pulsecache.http.server.HttpExchange;
 import dev.pulsecache.http.server.ProblemException;
@@ -17,22 +18,27 @@ import dev.pulsecache.runtime.integration.ApplicationDownException;
 import dev.pulsecache.runtime.integration.IntegrationContext;
 import dev.pulsecache.sidecar.api.HttpMessage;
 import dev.pulsecache.sidecar.api.HttpService;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the requests of an entry service's clients into calls. Confined to the event loop. */
 record InboundProxy(
-    ServiceNode node, HttpService service, RouteHandlers handlers, List<String> ignoredHeaders) {
+    ServiceNode node, HttpService service, RouteHandlers handlers, SidecarConfig settings) {
   private static final String FAILOVER_STATUS = "pulse; fwd=bypass; detail=failover";
 
   void handleExchange(HttpExchange exchange) {
     String traceContext = Messages.encodeTraceContext(exchange.getRequest().headers());
     String target = resolveTarget(exchange);
     String method = exchange.getRequest().method().name();
+    if (!exchange.isSafe() && !method.equals("OPTIONS") && !isOriginAllowed(exchange)) {
+      throw new ProblemException(
+          403,
+          "Cross-origin browser requests must not write, unless sidecar.allowed_origins lists their origin");
+    }
     if (method.equals("HEAD") && handlers.isCacheableTarget(target)) {
       method = "GET"; // Shares the cached response; the server omits its body.
     }
-    HttpMessage request = Messages.createRequest(exchange, method, target, ignoredHeaders);
+    HttpMessage request =
+        Messages.createRequest(exchange, method, target, settings.ignoredHeaders());
     Endpoint<?, ?> endpoint = exchange.isSafe() ? service.readEndpoint() : service.writeEndpoint();
     var key = new CallKey(endpoint.getName(), HttpMessage.CODEC.encode(request));
     Outcomes.fetchOutcome(
@@ -48,6 +54,12 @@ record InboundProxy(
             sendFailure(exchange, outcome, cacheStatus);
           }
         });
+  }
+
+  private boolean isOriginAllowed(HttpExchange exchange) {
+    return !exchange.isCrossOrigin()
+        || settings.allowedOrigins().contains("*")
+        || settings.allowedOrigins().contains(exchange.getRequest().headers().get("Origin", ""));
   }
 
   /** Returns the origin form. The authority of an absolute form replaces {@code Host}. */

@@ -12,10 +12,12 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.HashSet;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Asks the kernel which sockets listen on an address, through sock_diag(7). It needs no privilege,
- * works across the containers of a pod, and sends nothing to the listener. Not thread-safe.
+ * Asks the kernel which sockets listen on an address, and who owns a client's socket, through
+ * sock_diag(7). It needs no privilege, works across the containers of a pod, and sends nothing to
+ * the listener. Not thread-safe.
  */
 final class ListeningSockets implements AutoCloseable {
   private static final byte AF_INET = 2;
@@ -24,6 +26,7 @@ final class ListeningSockets implements AutoCloseable {
   private static final int SOCK_DGRAM_CLOEXEC = 0x80002;
   private static final int NETLINK_SOCK_DIAG = 4;
   private static final short SOCK_DIAG_BY_FAMILY = 20;
+  private static final short NLM_F_REQUEST = 1;
   private static final short NLM_F_REQUEST_DUMP = 0x301;
   private static final byte IPPROTO_TCP = 6;
   private static final int TCPF_LISTEN = 1 << 10;
@@ -32,14 +35,16 @@ final class ListeningSockets implements AutoCloseable {
   private static final int REQUEST_BYTES = 72;
   private static final int TYPE_OFFSET = 4;
   private static final int PAYLOAD_OFFSET = 16;
+  private static final int SOURCE_PORT_OFFSET = 20;
   private static final int SOURCE_ADDRESS_OFFSET = 24;
   private static final int COOKIE_OFFSET = 60;
+  private static final int USER_ID_OFFSET = 80;
   private static final int INODE_OFFSET = 84;
 
   /**
    * One socket. The kernel never reuses a {@code cookie}; {@code /proc} names the {@code inode}.
    */
-  record Listener(long cookie, long inode) {}
+  record Listener(long cookie, long inode, long userId) {}
 
   private final InetSocketAddress address;
   private final FileDescriptor socket = openNetlinkSocket();
@@ -61,23 +66,48 @@ final class ListeningSockets implements AutoCloseable {
     return listeners;
   }
 
+  /** Returns the user that owns the client's end of an IPv4 connection, or null if it is closed. */
+  @Nullable Long findClientUserId(InetSocketAddress client, InetSocketAddress server)
+      throws IOException {
+    // inet_diag_sockid: two ports, two addresses of 16 bytes, an interface and INET_DIAG_NOCOOKIE.
+    ByteBuffer socketId =
+        ByteBuffer.allocate(48)
+            .putShort((short) client.getPort())
+            .putShort((short) server.getPort());
+    socketId
+        .put(4, client.getAddress().getAddress())
+        .put(20, server.getAddress().getAddress())
+        .putLong(40, -1);
+    sendRequest(NLM_F_REQUEST, AF_INET, socketId.array());
+    socket.read(buffer, 0, buffer.capacity());
+    // The lookup falls back to a listener on the client's port, and a closed socket has user 0.
+    boolean isOpen =
+        buffer.getShort(TYPE_OFFSET) == SOCK_DIAG_BY_FAMILY
+            && buffer.slice(SOURCE_PORT_OFFSET, 4).equals(socketId.slice(0, 4))
+            && buffer.getInt(INODE_OFFSET) != 0;
+    return isOpen ? Integer.toUnsignedLong(buffer.getInt(USER_ID_OFFSET)) : null;
+  }
+
   @Override
   public void close() throws IOException {
     socket.close();
   }
 
   private Set<Listener> queryFamily() throws IOException {
-    sendRequest();
+    sendRequest(
+        NLM_F_REQUEST_DUMP,
+        family,
+        ByteBuffer.allocate(Short.BYTES).putShort((short) address.getPort()).array());
     Set<Listener> listeners = new HashSet<>();
     while (readMessages(listeners)) {}
     return listeners;
   }
 
-  private void sendRequest() throws IOException {
+  private void sendRequest(short flags, byte addressFamily, byte[] socketId) throws IOException {
     buffer.clear().put(0, new byte[REQUEST_BYTES]);
-    buffer.putInt(REQUEST_BYTES).putShort(SOCK_DIAG_BY_FAMILY).putShort(NLM_F_REQUEST_DUMP);
-    buffer.position(PAYLOAD_OFFSET).put(family).put(IPPROTO_TCP).putShort((short) 0);
-    buffer.putInt(TCPF_LISTEN).put((byte) (address.getPort() >> 8)).put((byte) address.getPort());
+    buffer.putInt(REQUEST_BYTES).putShort(SOCK_DIAG_BY_FAMILY).putShort(flags);
+    buffer.position(PAYLOAD_OFFSET).put(addressFamily).put(IPPROTO_TCP).putShort((short) 0);
+    buffer.putInt(TCPF_LISTEN).put(socketId); // Only a dump filters by state.
     socket.write(buffer, 0, REQUEST_BYTES);
   }
 
@@ -100,7 +130,8 @@ final class ListeningSockets implements AutoCloseable {
         listeners.add(
             new Listener(
                 buffer.getLong(offset + COOKIE_OFFSET),
-                Integer.toUnsignedLong(buffer.getInt(offset + INODE_OFFSET))));
+                Integer.toUnsignedLong(buffer.getInt(offset + INODE_OFFSET)),
+                Integer.toUnsignedLong(buffer.getInt(offset + USER_ID_OFFSET))));
       }
     }
     return true;

@@ -28,6 +28,7 @@ record OutboundProxy(
     ServiceNode node,
     RequestContexts contexts,
     boolean allowMissingContext,
+    @Nullable ProxyUsers users,
     ServiceCalls services,
     StoreOperations store,
     @Nullable PostgresOperations postgres) {
@@ -82,9 +83,13 @@ record OutboundProxy(
       }
       contexts.markAllUncacheable();
     }
-    return token == null || token.equals(DETACHED_TOKEN)
-        ? new RequestContext(node.createDetachedContext(), true)
-        : contexts.getContext(token);
+    if (token != null && !token.equals(DETACHED_TOKEN)) {
+      return contexts.getContext(token);
+    }
+    if (users != null) {
+      users.checkClient(exchange);
+    }
+    return new RequestContext(node.createDetachedContext(), true);
   }
 
   private CompletableFuture<HttpMessage> startOperation(

@@ -15,6 +15,8 @@ import dev.pulsecache.postgres.PostgresTracker;
 import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.sidecar.api.HttpMessage;
 import dev.pulsecache.transport.IoLoop;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -38,6 +40,9 @@ final class PostgresOperations {
   private static final Logger logger = LoggerFactory.getLogger(PostgresOperations.class);
   private static final Executor BLOCKING_EXECUTOR = Thread::startVirtualThread;
 
+  /** Short, so that a request without a connection still has time to run uncached. */
+  private static final long CONNECTION_TIMEOUT_MS = 1000;
+
   private static final String NOT_CACHED = "not_cached";
   private static final String SESSION_MISMATCH =
       "the result of session_query matches no declaration: it names a problem, the schema has just changed, or the application's server, role or search_path is not that of postgres_url";
@@ -55,11 +60,13 @@ final class PostgresOperations {
     this.loop = loop;
     pool.setJdbcUrl(url);
     pool.setMinimumIdle(1);
+    pool.setConnectionTimeout(CONNECTION_TIMEOUT_MS);
+    pool.setInitializationFailTimeout(-1); // Otherwise each request starts the pool in turn.
   }
 
   CompletableFuture<HttpMessage> startOperation(
       RequestContext context, HttpExchange exchange, String path) {
-    String body = new String(exchange.getRequestBody(), UTF_8);
+    String body = decodeBody(exchange.getRequestBody());
     CompletableFuture<Map<String, String>> result =
         switch (exchange.getRequest().method().name() + " " + path) {
           case "POST /postgres/dependencies" ->
@@ -81,6 +88,15 @@ final class PostgresOperations {
   void close() {
     tracker.close();
     pool.close();
+  }
+
+  /** A substituted character would name another row than the query's. */
+  private static String decodeBody(byte[] body) {
+    try {
+      return UTF_8.newDecoder().decode(ByteBuffer.wrap(body)).toString();
+    } catch (CharacterCodingException e) {
+      throw new IllegalArgumentException("The body must be UTF-8", e);
+    }
   }
 
   private List<ExternalDeclaration> declareDependencies(RequestContext context, String json) {

@@ -1,5 +1,6 @@
 package dev.pulsecache.sidecar;
 
+import dev.pulsecache.api.RejectedException;
 import dev.pulsecache.bridge.ApplicationHandler;
 import dev.pulsecache.bridge.CacheDirectives;
 import dev.pulsecache.bridge.CachePolicy;
@@ -38,6 +39,7 @@ final class RouteHandlers {
   private final PathPatterns cacheablePaths;
   private final PathPatterns constantPaths;
   private final ConstantTargets constantTargets;
+  private final SlowResponses slowResponses = new SlowResponses();
   private final Set<UnsavedReason> loggedReasons = ConcurrentHashMap.newKeySet();
 
   RouteHandlers(
@@ -49,7 +51,7 @@ final class RouteHandlers {
     this.serviceName = serviceName;
     this.endpoints = HttpService.of(serviceName);
     this.node = node;
-    this.constantTargets = new ConstantTargets(node);
+    this.constantTargets = new ConstantTargets(node, serviceName);
     this.monitor = monitor;
     this.application = application;
     this.cacheablePaths = new PathPatterns(settings.cacheablePaths());
@@ -73,33 +75,65 @@ final class RouteHandlers {
     if (!isConstant && !cacheablePaths.matchesTarget(request.getTarget())) {
       // Marked first, so that the calls of this request ask for no save.
       markUncached(handlerContext, request, UnsavedReason.ROUTE);
-      return application.forwardRequest(context, request, _ -> {});
+      return forwardUncached(context, request);
     }
     if (isConstant) {
-      constantTargets.recordRead(request.getTarget());
+      constantTargets.recordRead(handlerContext, request.getTarget());
     }
     Instant requestTime = Instant.now();
+    long startNs = System.nanoTime();
+    HttpMessage response =
+        application.forwardRequest(
+            context,
+            request,
+            head ->
+                applyPolicy(
+                    handlerContext, request, head, requestTime, isConstant || context.hasInput));
+    if (Messages.containsTracingId(response, handlerContext.getTraceContext())) {
+      markUncached(handlerContext, request, UnsavedReason.UNTRACKED_INPUT);
+    } else if (!slowResponses.confirmResponse(request, response, startNs)) {
+      handlerContext.markUnsaved(UnsavedReason.INVALIDATED);
+    }
+    return response;
+  }
+
+  private HttpMessage forwardUncached(RequestContext context, HttpMessage request) {
+    String target = request.getTarget();
     return application.forwardRequest(
         context,
         request,
-        response ->
-            applyPolicy(
-                handlerContext, request, response, requestTime, isConstant || context.hasInput));
+        head -> {
+          if (cacheablePaths.mayMatchTarget(target) || constantPaths.mayMatchTarget(target)) {
+            CachePolicy.prohibitDownstreamCaching(head.headers());
+          }
+        });
+  }
+
+  HttpMessage handleWrite(IntegrationContext context, HttpMessage request) {
+    checkResponsive();
+    HttpMessage response = forwardWrite(new RequestContext(context, true), request);
+    recordStatus(endpoints.writeEndpoint().getName(), response);
+    return response;
   }
 
   /**
-   * A successful write drops the responses for its own target (RFC 9111, section 4.4). Only those
-   * of a constant path need that, since tracking invalidates the others.
+   * A write drops the responses for its own path (RFC 9111, section 4.4), also if it fails midway.
+   * Only those of a constant path need that, since tracking invalidates the others.
    */
-  HttpMessage handleWrite(IntegrationContext context, HttpMessage request) {
-    checkResponsive();
-    HttpMessage response = application.handleWrite(context, request);
-    recordStatus(endpoints.writeEndpoint().getName(), response);
-    String target = request.getTarget();
-    if (constantPaths.matchesTarget(target) && response.getStatusCode() < 400) {
-      constantTargets.dropResponses(target);
+  private HttpMessage forwardWrite(RequestContext context, HttpMessage request) {
+    if (request.getMethod().equals("OPTIONS")
+        || !constantPaths.mayMatchTarget(request.getTarget())) {
+      return forwardUncached(context, request);
     }
-    return response;
+    if (!constantTargets.hasStore() && hasOtherInstances()) {
+      throw new RejectedException(
+          "a write to a constant path of a service with several instances needs store.shards of at least 1");
+    }
+    try {
+      return forwardUncached(context, request);
+    } finally {
+      constantTargets.dropResponses(request.getTarget());
+    }
   }
 
   private void recordStatus(String endpointName, HttpMessage response) {
@@ -108,13 +142,14 @@ final class RouteHandlers {
 
   /** Refuses a request that would only wait, if another instance can take it. */
   private void checkResponsive() {
-    if (monitor.isResponsive()) {
-      return;
-    }
-    ServiceConfig service = node.getConfig().services().get(serviceName);
-    if (service != null && (service.dns() != null || service.instances().size() > 1)) {
+    if (!monitor.isResponsive() && hasOtherInstances()) {
       throw new ApplicationDownException();
     }
+  }
+
+  private boolean hasOtherInstances() {
+    ServiceConfig service = node.getConfig().services().get(serviceName);
+    return service != null && (service.dns() != null || service.instances().size() > 1);
   }
 
   private void applyPolicy(
@@ -158,7 +193,7 @@ final class RouteHandlers {
     // Credentials expire with no write, so only the application knows how long they are valid.
     boolean isPermitted =
         request.getHeaderValues("Authorization").isEmpty()
-            ? policy.isExplicitlyCacheable() || request.getHeaderValues("Cookie").isEmpty()
+            ? policy.isExplicitlyCacheable() || !CredentialHeaders.mayHaveCredential(request)
             : policy.permitsAuthorization();
     return isPermitted ? null : UnsavedReason.CREDENTIALS;
   }

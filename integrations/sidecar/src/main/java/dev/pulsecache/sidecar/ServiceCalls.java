@@ -1,6 +1,7 @@
 package dev.pulsecache.sidecar;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import dev.pulsecache.api.Codec;
 import dev.pulsecache.api.ReadEndpoint;
@@ -12,16 +13,14 @@ import dev.pulsecache.http.server.HttpExchange;
 import dev.pulsecache.http.server.ProblemException;
 import dev.pulsecache.http.server.RequestTarget;
 import dev.pulsecache.runtime.ServiceNode;
+import dev.pulsecache.runtime.integration.ProxiedRequest;
 import dev.pulsecache.sidecar.api.HttpMessage;
 import dev.pulsecache.sidecar.api.HttpService;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import tools.jackson.databind.json.JsonMapper;
 
 /** Routes the application's outbound HTTP requests by host name. Confined to the event loop. */
 final class ServiceCalls {
@@ -72,30 +71,36 @@ final class ServiceCalls {
   private static CompletableFuture<HttpMessage> callJavaService(
       RequestContext context, HttpExchange exchange, String service, RequestTarget target) {
     String name = service + "." + target.path().substring(1);
-    byte[] request = encodeRequest(target.parameters(), exchange.getRequestBody());
-    Codec<byte[]> codec = Codec.bytes();
+    ProxiedRequest request = createRequest(target.parameters(), exchange.getRequestBody());
     return context
         .adaptCall(
             exchange.isSafe()
-                ? context.handlerContext.callAsync(ReadEndpoint.of(name, codec, codec), request)
-                : context.handlerContext.callAsync(WriteEndpoint.of(name, codec, codec), request))
-        .thenApply(Messages::createJsonResponse);
+                ? context.handlerContext.callAsync(
+                    ReadEndpoint.of(name, ProxiedRequest.CODEC, Codec.bytes()), request)
+                : context.handlerContext.callAsync(
+                    WriteEndpoint.of(name, ProxiedRequest.CODEC, Codec.bytes()), request))
+        .thenApply(Messages::createJsonResponse)
+        .exceptionallyCompose(
+            failure -> {
+              Throwable cause = requireNonNull(failure.getCause());
+              return CompletableFuture.failedFuture(
+                  ProxiedRequest.isRefusal(name, cause)
+                      ? new ProblemException(400, String.valueOf(cause.getMessage()))
+                      : cause);
+            });
   }
 
-  /** Encodes parameters as JSON strings, which the callee's codec converts to its field types. */
-  private static byte[] encodeRequest(Map<String, List<String>> parameters, byte[] body) {
-    if (parameters.isEmpty()) {
-      return body.length > 0 ? body : "null".getBytes(UTF_8);
-    }
+  private static ProxiedRequest createRequest(Map<String, List<String>> parameters, byte[] body) {
     if (body.length > 0) {
-      throw new ProblemException(400, "A call to a Java service takes a query or a body, not both");
+      if (!parameters.isEmpty()) {
+        throw new ProblemException(
+            400, "A call to a Java service takes a query or a body, not both");
+      }
+      return ProxiedRequest.ofBody(body);
     }
-    Map<String, Object> fields = new TreeMap<>();
-    parameters.forEach(
-        (name, values) -> fields.put(name, values.size() == 1 ? values.getFirst() : values));
-    return fields.keySet().equals(Set.of(JSON_PARAMETER))
-            && fields.get(JSON_PARAMETER) instanceof String json
-        ? json.getBytes(UTF_8)
-        : JsonMapper.shared().writeValueAsBytes(fields);
+    List<String> json = parameters.getOrDefault(JSON_PARAMETER, List.of());
+    return parameters.size() == 1 && json.size() == 1
+        ? ProxiedRequest.ofBody(json.getFirst().getBytes(UTF_8))
+        : ProxiedRequest.ofParameters(parameters);
   }
 }

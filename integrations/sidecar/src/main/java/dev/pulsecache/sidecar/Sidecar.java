@@ -77,6 +77,10 @@ public final class Sidecar implements MeterBinder, AutoCloseable {
         && requireNonNull(config.services().get(instance.service())).sidecar() != null;
   }
 
+  public boolean isEntry() {
+    return inboundServer != null;
+  }
+
   public ServiceNode getNode() {
     return node;
   }
@@ -113,6 +117,11 @@ public final class Sidecar implements MeterBinder, AutoCloseable {
     }
     var store = new StoreOperations(settings.partitionPartCounts());
     InetSocketAddress address = getLocalAddress(settings.proxyPort());
+    ProxyUsers users = null;
+    if (node.getConfig().security().tls() != null) {
+      users = new ProxyUsers(getLocalAddress(settings.applicationPort()), address);
+      closeActions.push(users::close);
+    }
     var proxy =
         new OutboundProxy(
             loop,
@@ -120,6 +129,7 @@ public final class Sidecar implements MeterBinder, AutoCloseable {
             node,
             contexts,
             settings.allowMissingContext(),
+            users,
             services,
             store,
             postgres);
@@ -134,7 +144,7 @@ public final class Sidecar implements MeterBinder, AutoCloseable {
     HttpService endpoints = HttpService.of(service.name());
     node.addEndpoint(endpoints.readEndpoint(), handlers::handleRead);
     node.addEndpoint(endpoints.writeEndpoint(), handlers::handleWrite);
-    return new InboundProxy(node, endpoints, handlers, settings.ignoredHeaders());
+    return new InboundProxy(node, endpoints, handlers, settings);
   }
 
   private @Nullable HttpServer startInboundServer(InboundProxy proxy, ChannelFactory factory)

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.pulsecache.api.Batch;
+import dev.pulsecache.api.CallFuture;
 import dev.pulsecache.api.Codec;
 import dev.pulsecache.api.Key;
 import dev.pulsecache.api.Page;
@@ -19,6 +20,7 @@ import dev.pulsecache.http.server.ProblemException;
 import dev.pulsecache.http.server.RequestTarget;
 import dev.pulsecache.sidecar.api.HttpMessage;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -143,8 +145,11 @@ record StoreOperations(Map<String, Integer> partitionPartCounts) {
 
   private static CompletableFuture<byte[]> commitBatch(RequestContext context, Batch batch) {
     context.checkWritable();
-    return context
-        .adaptCall(context.handlerContext.getStore().commitAsync(batch))
+    CallFuture<Boolean> commit = context.handlerContext.getStore().commitAsync(batch);
+    // The comparison of an expected value may take several calls, so a thread waits for it.
+    return (batch.getOperations().stream().anyMatch(Batch.Expect.class::isInstance)
+            ? CompletableFuture.supplyAsync(commit::join, Thread::startVirtualThread)
+            : context.adaptCall(commit))
         .thenApply(committed -> MAPPER.writeValueAsBytes(Map.of("committed", committed)));
   }
 
@@ -153,17 +158,30 @@ record StoreOperations(Map<String, Integer> partitionPartCounts) {
       throw new IllegalArgumentException("A batch must be a JSON array of operations");
     }
     var batch = new Batch();
+    Map<Key<byte[]>, JsonNode> writtenValues = new HashMap<>();
     for (JsonNode operation : operations) {
-      Key<byte[]> key =
-          createKey(operation.required("table").asString(), operation.required("key"));
+      String table = operation.required("table").asString();
+      Key<byte[]> key = createKey(table, operation.required("key"));
+      JsonNode value = operation.path("value");
       String name = operation.required("op").asString();
       switch (name) {
-        case "put" -> batch.put(key, encodeValue(operation.path("value")));
+        case "put" -> {
+          batch.put(key, encodeValue(value));
+          writtenValues.put(key, value);
+        }
         case "delete" -> batch.delete(key);
-        case "expect" ->
+        case "expect" -> {
+          JsonNode written = writtenValues.get(key);
+          if (value.isNull()) {
+            batch.expect(key, null);
+          } else if (written != null && JsonValueCodec.areEqual(written, value)) {
+            batch.expect(key, encodeValue(written)); // Within a batch, the store compares bytes.
+          } else {
             batch.expect(
-                key,
-                operation.path("value").isNull() ? null : encodeValue(operation.path("value")));
+                createKey(table, operation.get("key"), JsonValueCodec.INSTANCE),
+                operation.required("value"));
+          }
+        }
         default ->
             throw new IllegalArgumentException("op must be put, delete or expect, not " + name);
       }
@@ -188,12 +206,19 @@ record StoreOperations(Map<String, Integer> partitionPartCounts) {
   }
 
   private Key<byte[]> createKey(String tableName, JsonNode parts) {
+    return createKey(tableName, parts, Codec.bytes());
+  }
+
+  private <V> Key<V> createKey(String tableName, JsonNode parts, Codec<V> codec) {
+    if (tableName.startsWith("pulse.")) {
+      throw new IllegalArgumentException("The table name " + tableName + " is reserved");
+    }
     if (!parts.isArray()
         || !parts.valueStream().allMatch(part -> part.isString() || part.isIntegralNumber())) {
       throw new IllegalArgumentException(
           "A key must be a JSON array of strings and integers, not " + parts);
     }
-    Table<byte[]> table = Table.of(tableName, Codec.bytes());
+    Table<V> table = Table.of(tableName, codec);
     Integer partCount = partitionPartCounts.get(tableName);
     return (partCount == null ? table : table.withPartitionParts(partCount))
         .getKey(

@@ -4,9 +4,13 @@ import static dev.pulsecache.sidecar.TestSidecar.getCacheStatus;
 import static dev.pulsecache.sidecar.TestSidecar.sendResponse;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import dev.pulsecache.api.ServiceException;
 import dev.pulsecache.config.InstanceConfig;
+import dev.pulsecache.sidecar.api.HttpMessage;
+import dev.pulsecache.sidecar.api.HttpService;
 import dev.pulsecache.store.StoreCluster;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -151,6 +155,72 @@ class ApplicationFaultTest extends SidecarTestBase {
       assertThat(sidecar.sendInbound("GET /surplus").body()).isEqualTo("ok");
 
       assertThat(sidecar.fetchUntilHit("/constant/next")).isEqualTo("ok");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"GET", "POST"})
+  void lateSurplusResponseReachesNoClient(String method) throws Exception {
+    try (var socket = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+        var sidecar = new TestSidecar(store, Map.of("application_port", socket.getLocalPort()))) {
+      // Every request of a connection gets the response to its first.
+      serveRawResponses(
+          socket,
+          heads -> {
+            String echo = heads.getFirst().replaceFirst("(?s).*(\r\nPulse-Context: \\S+).*", "$1");
+            return VALID_HEAD.replace("OK", "OK" + echo)
+                + (heads.getFirst().contains("/surplus") ? "no" : "ok");
+          });
+      assertThat(sidecar.sendInbound("GET /surplus").body()).isEqualTo("no");
+      assertThat(sidecar.sendInbound(method + " /next").body()).isEqualTo("ok");
+    }
+  }
+
+  @Test
+  void getThroughTheWriteEndpointIsNotRepeated() {
+    shop.addRoute(
+        "/increment",
+        _ -> {
+          writeCount.incrementAndGet();
+          throw new IllegalStateException("closes the connection");
+        });
+    var request =
+        HttpMessage.createRequest(
+            "GET", "/increment", Map.of("Host", "shop").entrySet(), new byte[0]);
+    assertThatThrownBy(
+            () ->
+                shop.sidecar
+                    .getNode()
+                    .createDetachedContext()
+                    .call(HttpService.of("shop").writeEndpoint(), request))
+        .isInstanceOf(ServiceException.class);
+    assertThat(writeCount).hasValue(1);
+  }
+
+  @Test
+  void deliversAResponseThatPrecedesTheEndOfTheRequest() throws Exception {
+    try (var socket = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+        var sidecar = new TestSidecar(store, Map.of("application_port", socket.getLocalPort()))) {
+      String body = "x".repeat(4_000_000);
+      for (int index = 0; index < 3 * REQUEST_COUNT; index++) {
+        var write =
+            new FutureTask<>(() -> sidecar.sendRequest(sidecar.httpAddress, "POST /upload", body));
+        Thread.startVirtualThread(write);
+        refuseNextPost(socket);
+        assertThat(write.get().statusCode()).isEqualTo(401);
+      }
+    }
+  }
+
+  /** Reads one byte of each request, which tells a POST from the sidecar's ping. */
+  private static void refuseNextPost(ServerSocket server) throws IOException {
+    for (boolean isPost = false; !isPost; ) {
+      try (Socket connection = server.accept()) {
+        isPost = connection.getInputStream().read() == 'P';
+        connection
+            .getOutputStream()
+            .write("HTTP/1.1 401 Unauthorized\r\nContent-Length: 0\r\n\r\n".getBytes(ISO_8859_1));
+      }
     }
   }
 

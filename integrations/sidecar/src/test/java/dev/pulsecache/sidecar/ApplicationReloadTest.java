@@ -8,9 +8,13 @@ import dev.pulsecache.sidecar.ListeningSockets.Listener;
 import dev.pulsecache.store.StoreCluster;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -21,7 +25,25 @@ class ApplicationReloadTest extends SidecarTestBase {
   @ParameterizedTest
   @ValueSource(strings = {"rr", "none"})
   void dropsResultsWhenWorkersAreReplaced(String schedulingPolicy) throws Exception {
-    Process server = startServer(schedulingPolicy);
+    verifyReloads(startServer("node", schedulingPolicy));
+  }
+
+  @Test
+  void dropsResultsAfterAnUpgradeOfTheExecutable(@TempDir Path directory) throws Exception {
+    Process installed = startServer("node", "rr");
+    Path original = Path.of(installed.info().command().orElseThrow());
+    installed.destroy();
+    Path executable = Files.copy(original, directory.resolve("node"));
+    Process server = startServer(executable.toString(), "rr");
+    // Node.js reads the path of its executable as it starts.
+    server.outputWriter().append("0\n").flush();
+    server.inputReader().readLine();
+    Files.copy(original, executable, StandardCopyOption.REPLACE_EXISTING);
+
+    verifyReloads(server);
+  }
+
+  private static void verifyReloads(Process server) throws Exception {
     try (var versions = new PrintWriter(server.outputWriter(), true)) {
       versions.println("1");
       int port = Integer.parseInt(server.inputReader().readLine());
@@ -43,11 +65,12 @@ class ApplicationReloadTest extends SidecarTestBase {
 
   @Test
   void findsNoProcessIfNoVisibleOneHoldsTheSocket() {
-    assertThat(new ApplicationProcesses(Set.of(new Listener(1, 0))).pollPids()).isEmpty();
+    assertThat(new ApplicationProcesses(Set.of(new Listener(1, 0, 0))).pollPids()).isEmpty();
   }
 
-  private static Process startServer(String schedulingPolicy) throws IOException {
-    var builder = new ProcessBuilder("node", "src/test/resources/reloading-server.mjs");
+  private static Process startServer(String executable, String schedulingPolicy)
+      throws IOException {
+    var builder = new ProcessBuilder(executable, "src/test/resources/reloading-server.mjs");
     builder.environment().put("NODE_CLUSTER_SCHED_POLICY", schedulingPolicy);
     try {
       return builder.start();

@@ -19,6 +19,7 @@ import java.util.Scanner;
 import java.util.UUID;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -54,11 +55,13 @@ class InboundProxyTest extends SidecarTestBase {
 
   @Test
   void leavesTracingContextAndIgnoredHeadersOutOfTheKey() throws Exception {
+    var receivedHeaders = new AtomicReference<String>();
     shop.addRoute(
         "/constant/headers",
         exchange -> {
           exchange.getResponseHeaders().add("X-Request-Id", "first");
-          sendResponse(exchange, 200, exchange.getRequestHeaders().entrySet().toString());
+          receivedHeaders.set(exchange.getRequestHeaders().entrySet().toString());
+          sendResponse(exchange, 200, UUID.randomUUID().toString());
         });
     String traceparent = "00-" + "a".repeat(32) + "-" + "b".repeat(16) + "-01";
     String body =
@@ -72,7 +75,9 @@ class InboundProxyTest extends SidecarTestBase {
             "secret",
             "Pulse-Context",
             "forged");
-    assertThat(body).contains(traceparent, "first").doesNotContain("secret", "forged");
+    assertThat(receivedHeaders.get())
+        .contains(traceparent, "first")
+        .doesNotContain("secret", "forged");
     var response = shop.sendInbound("GET /constant/headers", "X-Request-Id", "second");
     assertThat(response.body()).isEqualTo(body);
     assertThat(response.headers().map())
@@ -159,6 +164,21 @@ class InboundProxyTest extends SidecarTestBase {
     shop.sendInbound("PUT /constant/a");
     assertThat(shop.sendInbound("GET /constant/a").body()).isNotEqualTo(body);
     assertThat(shop.fetchUntilHit("/constant/b")).isEqualTo(otherBody);
+  }
+
+  @Test
+  void writeToAConstantPathDropsItsResponsesAtEveryInstance() throws Exception {
+    var instances = List.of(TestSidecar.createInstance(0), TestSidecar.createInstance(1));
+    var version = new AtomicInteger();
+    try (var writer = new TestSidecar(store, Map.of(), 0, instances);
+        var reader = new TestSidecar(store, Map.of(), 1, instances)) {
+      writer.addRoute(
+          "/", exchange -> sendResponse(exchange, 200, "v" + version.incrementAndGet()));
+      reader.addRoute("/", exchange -> sendResponse(exchange, 200, "v" + version.get()));
+      assertThat(reader.fetchUntilHit("/constant/a?page=2")).isEqualTo("v0");
+      assertThat(writer.sendInbound("PUT /constant/a").body()).isEqualTo("v1");
+      assertThat(reader.sendInbound("GET /constant/a?page=2").body()).isEqualTo("v1");
+    }
   }
 
   @Test

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -180,6 +181,79 @@ class OutboundProxyTest extends SidecarTestBase {
           sendResponse(exchange, 200, "fallback");
         });
     assertThat(getCacheStatus(shop.sendInbound("GET /cached/fallback"))).endsWith("detail=error");
+  }
+
+  @Test
+  void writeKeepsItsOwnRequestId() throws Exception {
+    shop.addRoute(
+        "/id",
+        exchange ->
+            sendResponse(exchange, 200, "id=" + exchange.getRequestHeaders().get("X-Request-Id")));
+    shop.addRelay("/relay", "POST /http://shop/id");
+    assertThat(shop.sendInbound("POST /id", "X-Request-Id", "a").body()).isEqualTo("id=[a]");
+    assertThat(shop.sendInbound("POST /relay", "X-Request-Id", "a").body())
+        .isEqualTo("200 id=null");
+    assertThat(
+            shop.sendRequest(
+                    shop.proxyAddress,
+                    "POST /http://shop/id",
+                    "",
+                    "Pulse-Context",
+                    "none",
+                    "X-Request-Id",
+                    "b")
+                .body())
+        .isEqualTo("id=[b]");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "2.0 | 2 | true",
+        "1.25E7 | 12500000 | true",
+        "{\"b\":[1.50],\"a\":1} | {\"a\":1,\"b\":[1.5]} | true",
+        "2.01 | 2 | false",
+        "\"2\" | 2 | false",
+        "9007199254740993 | 9007199254740992 | false"
+      })
+  void expectationComparesJsonValues(String stored, String expected, boolean isEqual)
+      throws Exception {
+    shop.sendOutbound("PUT /store/weight?key=[1]", stored, "none");
+    String batch =
+        """
+        [{"op": "expect", "table": "weight", "key": [1], "value": %s},
+         {"op": "put", "table": "weight", "key": [1], "value": 7}]
+        """
+            .formatted(expected);
+    assertThat(shop.sendOutbound("POST /store", batch, "none").body())
+        .isEqualTo("{\"committed\":%s}", isEqual);
+    assertThat(shop.sendOutbound("GET /store/weight?key=[1]", "", "none").body())
+        .isEqualTo(isEqual ? "7" : stored);
+  }
+
+  @Test
+  void expectationSeesAnEarlierPutOfItsBatch() throws Exception {
+    String batch =
+        """
+        [{"op": "put", "table": "weight", "key": [2], "value": {"b": 1.0, "a": 2}},
+         {"op": "expect", "table": "weight", "key": [2], "value": {"b": 1, "a": 2}}]
+        """;
+    assertThat(shop.sendOutbound("POST /store", batch, "none").body())
+        .isEqualTo("{\"committed\":true}");
+  }
+
+  @Test
+  @Timeout(30)
+  void firstCallOfADnsServiceGetsAResponse() throws Exception {
+    assertThat(shop.sendOutbound("GET /http://discovered/get", "", "none").statusCode())
+        .isEqualTo(503);
+  }
+
+  @Test
+  void refusesAReservedTable() throws Exception {
+    assertThat(shop.sendOutbound("DELETE /store/pulse.blocks?key=[1]", "", "none").statusCode())
+        .isEqualTo(400);
   }
 
   @Test

@@ -2,15 +2,24 @@ package dev.pulsecache.sidecar;
 
 import static dev.pulsecache.sidecar.TestSidecar.getToken;
 import static dev.pulsecache.sidecar.TestSidecar.sendResponse;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.pulsecache.postgres.PostgresSchema;
 import dev.pulsecache.postgres.PostgresServer;
+import dev.pulsecache.store.StoreCluster;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.json.JsonMapper;
@@ -51,6 +60,61 @@ class PostgresOperationsTest extends SidecarTestBase {
       assertThat(sidecar.sendInbound("POST /increase").body()).isEqualTo("10");
       assertThat(sidecar.sendInbound("GET /cached/price").body()).isEqualTo("11");
       assertThat(sidecar.fetchUntilHit("/cached/price")).isEqualTo("11");
+    }
+  }
+
+  @Test
+  void refusesADeclarationThatIsNotUtf8() throws Exception {
+    try (var server = PostgresServer.start();
+        var sidecar = new TestSidecar(store, Map.of("postgres_url", server.getUrl()));
+        var client = HttpClient.newHttpClient()) {
+      var request =
+          HttpRequest.newBuilder(
+                  URI.create("http://" + sidecar.proxyAddress + "/postgres/dependencies"))
+              .header("Pulse-Context", "none")
+              .POST(
+                  HttpRequest.BodyPublishers.ofString("[{\"sql\": \"SELECT 'café'\"}]", ISO_8859_1))
+              .build();
+      assertThat(client.send(request, HttpResponse.BodyHandlers.ofString()).body())
+          .contains("must be UTF-8");
+    }
+  }
+
+  @Test
+  void declarationDoesNotWaitLongForAConnection() throws Exception {
+    try (var server = PostgresServer.start();
+        var connection = server.openConnection();
+        var statement = connection.createStatement();
+        var sidecar =
+            new TestSidecar(store, Map.of("postgres_url", server.getUrl() + "&user=sidecar"))) {
+      statement.execute(
+          "CREATE ROLE sidecar LOGIN SUPERUSER; CREATE TABLE price (id int PRIMARY KEY, cents int)");
+      PostgresSchema.trackTable(connection, "price", List.of("id"));
+      var statementIndex = new AtomicInteger();
+      addSqlRoute(
+          sidecar,
+          server,
+          "/cached/price",
+          (_, token) ->
+              sidecar
+                  .sendOutbound(
+                      "POST /postgres/dependencies",
+                      "[{\"sql\": \"SELECT cents AS c%d FROM price\"}]"
+                          .formatted(statementIndex.incrementAndGet()),
+                      token)
+                  .body());
+      await()
+          .atMost(StoreCluster.TIMEOUT)
+          .until(() -> sidecar.sendInbound("GET /cached/price").body().contains("session_query"));
+      statement.execute("ALTER ROLE sidecar NOLOGIN");
+      statement.execute(
+          "SELECT pg_terminate_backend(pid, 10000) FROM pg_stat_activity WHERE usename = 'sidecar'");
+
+      for (int index = 0; index < 4; index++) {
+        long startNs = System.nanoTime();
+        assertThat(sidecar.sendInbound("GET /cached/price").body()).contains("not_cached");
+        assertThat(Duration.ofNanos(System.nanoTime() - startNs)).isLessThan(Duration.ofSeconds(5));
+      }
     }
   }
 

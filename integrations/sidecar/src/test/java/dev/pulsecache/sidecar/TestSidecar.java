@@ -52,6 +52,16 @@ final class TestSidecar implements AutoCloseable {
   TestSidecar(
       StoreCluster store, Map<String, ?> extraSettings, int index, List<InstanceConfig> instances)
       throws IOException {
+    this(store, extraSettings, Map.of(), index, instances);
+  }
+
+  TestSidecar(
+      StoreCluster store,
+      Map<String, ?> extraSettings,
+      Map<String, ?> clusterSettings,
+      int index,
+      List<InstanceConfig> instances)
+      throws IOException {
     application.setExecutor(Thread::startVirtualThread);
     application.start();
     httpAddress = instances.get(index).httpAddress();
@@ -63,14 +73,28 @@ final class TestSidecar implements AutoCloseable {
     settings.put("constant", List.of("/constant/**"));
     List<ProcessConfig> processes = new ArrayList<>(store.getConfig().getProcesses());
     processes.addAll(instances);
-    var file =
-        ClusterFile.of(
-            Map.of(
-                "request_timeout",
-                "60s",
-                "services",
-                Map.of(
-                    "shop", Map.of("entry", true, "sidecar", settings), "calculator", Map.of())));
+    Map<String, Object> cluster = new HashMap<>(clusterSettings);
+    cluster.put("request_timeout", "60s");
+    cluster.putIfAbsent("security", Map.of("allow_plaintext", true));
+    // No instance listens at the address of the service "discovered".
+    var dns =
+        Map.of(
+            "name",
+            "127.0.0.1",
+            "link_port",
+            allocateAddress().port(),
+            "admin_port",
+            allocateAddress().port());
+    cluster.put(
+        "services",
+        Map.of(
+            "shop",
+            Map.of("entry", true, "sidecar", settings),
+            "calculator",
+            Map.of(),
+            "discovered",
+            Map.of("dns", dns)));
+    var file = ClusterFile.of(cluster);
     sidecar =
         new Sidecar(
             loop,
@@ -150,8 +174,8 @@ final class TestSidecar implements AutoCloseable {
     }
   }
 
-  private HttpResponse<String> sendRequest(
-      Address address, String request, String body, String... headers) throws IOException {
+  HttpResponse<String> sendRequest(Address address, String request, String body, String... headers)
+      throws IOException {
     String[] parts = request.replace("\"", "%22").split(" ", 2);
     var builder =
         HttpRequest.newBuilder(URI.create("http://" + address + parts[1]))

@@ -85,10 +85,12 @@ record ServiceRole(ServiceNode node, @Nullable HttpGateway gateway) implements P
     if (gateway == null) {
       return node.drain();
     }
-    return new CompletableFuture<HttpGateway>()
-        .completeOnTimeout(gateway, DEREGISTRATION_DELAY_MS, TimeUnit.MILLISECONDS)
-        .thenCompose(HttpGateway::drain)
-        .thenCompose(_ -> node.drain());
+    return awaitDeregistration().thenCompose(_ -> gateway.drain()).thenCompose(_ -> node.drain());
+  }
+
+  static CompletableFuture<?> awaitDeregistration() {
+    return new CompletableFuture<>()
+        .completeOnTimeout(true, DEREGISTRATION_DELAY_MS, TimeUnit.MILLISECONDS);
   }
 
   @Override

@@ -31,7 +31,9 @@ record SidecarRole(Sidecar sidecar) implements ProcessRole {
 
   @Override
   public CompletableFuture<?> drain() {
-    return sidecar.drain();
+    return sidecar.isEntry()
+        ? ServiceRole.awaitDeregistration().thenCompose(_ -> sidecar.drain())
+        : sidecar.drain();
   }
 
   @Override

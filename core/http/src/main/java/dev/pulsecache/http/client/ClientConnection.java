@@ -48,6 +48,9 @@ final class ClientConnection extends SimpleChannelInboundHandler<HttpObject> {
     this.pool = pool;
     this.channel = channel;
     this.generation = generation;
+    // A server may respond and close before it has read the request, so reading outlasts a failed
+    // write.
+    channel.config().setAutoClose(false);
     channel.pipeline().addLast(decoder, this);
     // Unlike channelInactive, this listener runs before another request can take the connection.
     channel.closeFuture().addListener(_ -> pool.removeConnection(this));
@@ -57,7 +60,7 @@ final class ClientConnection extends SimpleChannelInboundHandler<HttpObject> {
     request = newRequest;
     requestCount++;
     newRequest.connection = this;
-    channel.writeAndFlush(newRequest.encodeMessage(channel.alloc()), channel.voidPromise());
+    channel.writeAndFlush(newRequest.encodeMessage(channel.alloc()));
   }
 
   void close() {

@@ -156,6 +156,9 @@ final class HttpConnection {
 
   /** Frees the memory of a closed connection. Its running requests complete without a response. */
   void releaseResources() {
+    if (!writer.isWritable()) {
+      server.reportRejection();
+    }
     group.removeConnection(this);
     reader.discardInput();
     writer.discardOutput();

@@ -7,6 +7,7 @@ import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.ssl.SslHandler;
+import java.net.InetSocketAddress;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.regex.Pattern;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -109,6 +110,10 @@ public final class HttpExchange {
     return connection.hasClientClosed();
   }
 
+  public InetSocketAddress getClientAddress() {
+    return (InetSocketAddress) connection.getChannel().remoteAddress();
+  }
+
   public boolean usesTls() {
     return getSslHandler() != null;
   }
@@ -148,6 +153,7 @@ public final class HttpExchange {
       // A write has had its effect, so its response is never replaced.
       if (!bodies.retainBody(body) && isSafe()) {
         releaseMemory();
+        connection.getServer().reportRejection();
         var problem = new ProblemException(503, "The " + bodies.describeLimit());
         response = new Response(problem.getHead(), problem.getBody(), 0);
       }

@@ -91,7 +91,10 @@ public final class HttpServer implements AutoCloseable {
     return (InetSocketAddress) serverChannel.localAddress();
   }
 
-  /** Sets what runs on the loop when a malformed or oversized request bypasses the handler. */
+  /**
+   * Sets what runs on the loop when a malformed or oversized request bypasses the handler, and when
+   * the handler's response is replaced or cut off.
+   */
   public void setRejectionListener(Runnable listener) {
     rejectionListener = listener;
   }

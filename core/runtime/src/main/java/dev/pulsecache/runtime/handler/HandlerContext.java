@@ -15,6 +15,7 @@ import dev.pulsecache.runtime.call.Callee;
 import dev.pulsecache.runtime.call.ResponseDecoder;
 import dev.pulsecache.runtime.integration.ExternalOperation;
 import dev.pulsecache.runtime.integration.IntegrationContext;
+import dev.pulsecache.runtime.integration.ProxiedRequest;
 import java.time.Instant;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -191,7 +192,9 @@ public final class HandlerContext implements IntegrationContext {
     if (endpoint.requiresIdentity()) {
       argument = new IdentifiedRequest(getIdentity(), argument).encode();
     }
-    return new CallKey(endpoint.getName(), argument);
+    return new CallKey(
+        endpoint.getName(),
+        request instanceof ProxiedRequest ? argument : ProxiedRequest.requireUnreserved(argument));
   }
 
   private <Q> long hashRequest(Endpoint<Q, ?> endpoint, Q request, CallKey key) {

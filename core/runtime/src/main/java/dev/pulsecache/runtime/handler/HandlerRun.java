@@ -3,6 +3,7 @@ package dev.pulsecache.runtime.handler;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.pulsecache.api.Endpoint;
 import dev.pulsecache.api.ServiceException;
 import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Clock;
@@ -16,6 +17,7 @@ import dev.pulsecache.runtime.call.DeadlineList;
 import dev.pulsecache.runtime.call.Failures;
 import dev.pulsecache.runtime.call.LimitExceededException;
 import dev.pulsecache.runtime.call.TraceSpan;
+import dev.pulsecache.runtime.integration.ProxiedRequest;
 import dev.pulsecache.runtime.scheduler.HandlerThread;
 import dev.pulsecache.transport.IoLoop;
 import dev.pulsecache.transport.WireLimits;
@@ -163,20 +165,27 @@ final class HandlerRun implements Runnable, DeadlineList.Operation {
     hasStarted = true;
     Q request;
     try {
-      byte[] argument = key.getArgument();
-      if (registration.endpoint().requiresIdentity()) {
-        IdentifiedRequest identified = IdentifiedRequest.decode(argument);
-        context.setIdentity(IdentifiedRequest.IDENTITY_CODEC.decode(identified.identity()));
-        argument = identified.request();
-      }
-      request = registration.endpoint().getRequestCodec().decode(argument);
+      request = decodeRequest(registration.endpoint());
     } catch (IllegalArgumentException e) {
-      recordFailure(Status.INVALID_REQUEST, "invalid request: " + e.getMessage());
+      recordFailure(Status.INVALID_REQUEST, ProxiedRequest.REFUSAL_PREFIX + e.getMessage());
       return;
     }
     R response = registration.handler().handle(context, request);
     scope.runDeferredCalls();
     body = registration.endpoint().getResponseCodec().encode(response);
+  }
+
+  private <Q> Q decodeRequest(Endpoint<Q, ?> declaration) {
+    byte[] argument = key.getArgument();
+    if (ProxiedRequest.matchesArgument(argument)) {
+      return ProxiedRequest.CODEC.decode(argument).decodeRequest(declaration);
+    }
+    if (declaration.requiresIdentity()) {
+      IdentifiedRequest identified = IdentifiedRequest.decode(argument);
+      context.setIdentity(IdentifiedRequest.IDENTITY_CODEC.decode(identified.identity()));
+      argument = identified.request();
+    }
+    return declaration.getRequestCodec().decode(argument);
   }
 
   /** A failure means "no effect" only if none of the handler's writes can have been applied. */

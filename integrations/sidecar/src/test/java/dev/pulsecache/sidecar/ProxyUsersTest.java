@@ -1,0 +1,50 @@
+package dev.pulsecache.sidecar;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.sun.security.auth.module.UnixSystem;
+import dev.pulsecache.transport.DevelopmentCertificates;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ProxyUsersTest extends SidecarTestBase {
+  @Test
+  void withTlsRefusesAnotherLocalUser(@TempDir Path directory) throws Exception {
+    assumeTrue(
+        new UnixSystem().getUid() == 0, "This test needs root to run a client as another user");
+    var files = DevelopmentCertificates.createFiles(directory, "pulse", List.of());
+    var tls =
+        Map.of(
+            "certificate",
+            files.certificateFile().toString(),
+            "private_key",
+            files.privateKeyFile().toString(),
+            "trusted_certificates",
+            files.trustedCertificatesFile().toString());
+    try (var sidecar =
+        new TestSidecar(
+            store,
+            Map.of(),
+            Map.of("security", Map.of("tls", tls)),
+            0,
+            List.of(TestSidecar.createInstance(0)))) {
+      assertThat(putAsUser(sidecar, 0, "1")).isEqualTo("200");
+      assertThat(putAsUser(sidecar, 65534, "2")).isEqualTo("403");
+      assertThat(sidecar.sendOutbound("GET /store/price?key=[1]", "", "none").body())
+          .isEqualTo("1");
+    }
+  }
+
+  private static String putAsUser(TestSidecar sidecar, int userId, String value)
+      throws IOException {
+    String command =
+        "setpriv --reuid %d curl -q -sg --noproxy * -m 60 -o /dev/null -w %%{http_code} -H Pulse-Context:none -X PUT -d %s http://%s/store/price?key=[1]"
+            .formatted(userId, value, sidecar.proxyAddress);
+    return new ProcessBuilder(command.split(" ")).start().inputReader().readLine();
+  }
+}
