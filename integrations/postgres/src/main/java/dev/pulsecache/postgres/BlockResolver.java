@@ -71,9 +71,9 @@ final class BlockResolver {
     }
     if (observation.transactionIdBound == 0) {
       observation.transactionIdBound =
-          Connections.useConnection(
+          Connections.useConnectionWithTimeout(
               dataSource,
-              /* isAutoCommit= */ true,
+              DatabaseMonitor.POLL_TIMEOUT,
               connection -> Connections.queryLong(connection, "SELECT pg_current_xact_id()"));
     }
     return hasEnded(block.systemId(), observation.transactionIdBound, /* includesEarlier= */ true);
@@ -81,9 +81,9 @@ final class BlockResolver {
 
   /** Returns whether every later snapshot shows the final outcome of a transaction. */
   boolean hasEnded(long systemId, long transactionId, boolean includesEarlier) throws SQLException {
-    return Connections.useConnection(
+    return Connections.useConnectionWithTimeout(
         dataSource,
-        /* isAutoCommit= */ true,
+        DatabaseMonitor.POLL_TIMEOUT,
         connection ->
             Connections.queryBoolean(
                 connection,

@@ -42,8 +42,10 @@ final class Catalog {
   /**
    * @param canBeRelativeTime whether its input function might accept {@code 'now'}
    * @param hasPortableText whether every session and driver reads a text as the same value
+   * @param hasPortableCasts whether no setting affects a cast between it and another such type
    */
-  record Type(String sql, boolean canBeRelativeTime, boolean hasPortableText) {}
+  record Type(
+      String sql, boolean canBeRelativeTime, boolean hasPortableText, boolean hasPortableCasts) {}
 
   /** The estimates of recursive queries are far too high. */
   private static final String DISABLE_JIT_SQL = "SELECT pg_catalog.set_config('jit', 'off', true);";
@@ -58,7 +60,12 @@ final class Catalog {
           + "|timestamptz_(pl|mi)_interval|interval_pl_timestamptz|generate_series|in_range"
           + "|convert_(from|to)|money|numeric)$";
 
-  /** A function in SQL or a procedural language can read tables, whatever it declares. */
+  /** Extensions whose immutable C functions read only their arguments. */
+  private static final String PURE_EXTENSIONS =
+      "{btree_gin,btree_gist,citext,cube,earthdistance,fuzzystrmatch,hstore,intarray,isn,ltree,"
+          + "pg_trgm,pgcrypto,seg,uuid-ossp,vector}";
+
+  /** Any other function can read tables, whatever it declares. */
   private static final String UNTRACKED_FUNCTION_SQL =
       """
       SELECT function.oid::regprocedure::text
@@ -67,7 +74,11 @@ final class Catalog {
           SELECT oprcode::oid FROM pg_catalog.pg_operator WHERE oid = ANY (?::oid[])))
         AND NOT CASE WHEN function.oid < 16384 AND pronamespace = 'pg_catalog'::regnamespace
           THEN provolatile = 'i' OR (provolatile = 's' AND proname ~ ?)
-          ELSE provolatile = 'i' AND prokind = 'f' AND lanname IN ('c', 'internal') END
+          ELSE provolatile = 'i' AND prokind = 'f' AND proname !~ '^(gen_|uuid_generate_v[14]|pgp_.*encrypt)'
+            AND lanname IN ('c', 'internal') AND EXISTS (
+              SELECT FROM pg_catalog.pg_depend JOIN pg_catalog.pg_extension extension ON extension.oid = refobjid
+              WHERE classid = function.tableoid AND objid = function.oid AND deptype = 'e'
+                AND extname = ANY (?::name[])) END
       """;
 
   /**
@@ -91,7 +102,8 @@ final class Catalog {
          FROM pg_catalog.pg_class WHERE oid = type.typrelid),
         (SELECT min(castfunc::regprocedure::text) FROM pg_catalog.pg_cast
          WHERE castsource = type.oid AND casttarget IN ('json'::regtype, 'jsonb'::regtype) AND castfunc >= 16384
-           AND EXISTS (SELECT FROM used WHERE id IN ('json'::regtype, 'jsonb'::regtype)))
+           AND EXISTS (SELECT FROM used WHERE id IN ('json'::regtype, 'jsonb'::regtype))),
+        element.typoutput::text ~ '^(bool|int[248]|oid|numeric_|uuid_|enum_|name|text|varchar|bpchar|(.+[.])?citext)out$'
       FROM used JOIN pg_catalog.pg_type type ON type.oid = id JOIN pg_catalog.pg_type element
         ON element.oid = CASE WHEN type.typcategory = 'A' AND type.typelem <> 0 THEN type.typelem ELSE type.oid END
       """;
@@ -156,6 +168,7 @@ final class Catalog {
             formatArray(inputs.functionIds.stream()),
             operatorIds,
             new Parameter.Literal(SETTING_DEPENDENT_FUNCTIONS),
+            new Parameter.Literal(PURE_EXTENSIONS),
             formatArray(inputs.typeIds.stream()),
             operatorIds,
             relationIds,
@@ -196,7 +209,9 @@ final class Catalog {
           UnsavedReason.UNTRACKED_FUNCTION,
           "a conversion to JSON may call function " + row.getString(7));
     }
-    types.put(row.getLong(1), new Type(row.getString(2), row.getBoolean(3), row.getBoolean(4)));
+    types.put(
+        row.getLong(1),
+        new Type(row.getString(2), row.getBoolean(3), row.getBoolean(4), row.getBoolean(8)));
   }
 
   private void addEquality(ResultSet row) throws SQLException {

@@ -21,14 +21,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param writer is asked only if the transaction changed a tracked table
  * @param deadlineNs returns the deadline of the barrier
+ * @param commitListener runs after the barrier, before the commit is possible. It throws to prevent
+ *     it.
  */
-record Commits(Supplier<BlockWriter> writer, LongSupplier deadlineNs) {
+record Commits(Supplier<BlockWriter> writer, LongSupplier deadlineNs, Runnable commitListener) {
   /** It works without the schema. */
   private static final String CHANGED_KEYS_SQL =
       """
       SELECT current_setting('pulse.keys', true), pg_current_xact_id_if_assigned(),
-        current_setting('pulse.cluster_id', true), pg_postmaster_start_time(), now(), clock_timestamp()
-      """;
+        current_setting('pulse.cluster_id', true), pg_postmaster_start_time(), now(), clock_timestamp(),
+      """
+          + RoleChanges.CATALOG_WRITE_CONDITION;
 
   private static final String CONFIRM_SQL = "SELECT pulse.confirm_barrier(?)";
 
@@ -51,18 +54,43 @@ record Commits(Supplier<BlockWriter> writer, LongSupplier deadlineNs) {
     Changes parsed = Changes.parse(changes);
     BlockWriter blockWriter = writer.get();
     long deadline = deadlineNs.getAsLong();
-    return blockWriter.passBarrier(
-        blockWriter.registerTarget("", parsed, deadline), parsed.transaction(), deadline);
+    return notifyListener(
+        blockWriter.passBarrier(
+            blockWriter.registerTarget("", parsed, deadline), parsed.transaction(), deadline));
+  }
+
+  private CommitBarrier notifyListener(CommitBarrier barrier) {
+    try {
+      commitListener.run();
+      return barrier;
+    } catch (RuntimeException e) {
+      barrier.release(); // Without the receipt, the transaction cannot commit.
+      throw e;
+    }
   }
 
   private Optional<CommitBarrier> confirmChanges(Connection connection, String confirmationSql)
       throws SQLException {
+    CommitBarrier barrier = blockChanges(connection);
+    if (barrier == null) {
+      commitListener.run();
+      return Optional.empty();
+    }
+    try (PreparedStatement confirmation = connection.prepareStatement(confirmationSql)) {
+      confirmation.setString(1, notifyListener(barrier).getReceipt());
+      confirmation.execute();
+    }
+    return Optional.of(barrier);
+  }
+
+  /** Returns null if the transaction needs no barrier. */
+  private @Nullable CommitBarrier blockChanges(Connection connection) throws SQLException {
     ChangedKeys changedKeys =
         PostgresDriver.getTransactionState(connection) == TransactionState.OPEN
-            ? fetchChangedKeys(connection)
+            ? fetchChangedKeys(connection, /* checksCatalog= */ true)
             : null;
     if (changedKeys == null) {
-      return Optional.empty();
+      return null;
     }
     BlockWriter blockWriter = writer.get();
     long deadline = deadlineNs.getAsLong();
@@ -70,24 +98,24 @@ record Commits(Supplier<BlockWriter> writer, LongSupplier deadlineNs) {
     if (target == null) {
       String changes = Connections.queryText(connection, "SELECT pulse.get_changes()");
       if (changes == null) {
-        return Optional.empty(); // The database is detached.
+        return null; // The database is detached.
       }
       target =
           blockWriter.registerTarget(changedKeys.attachmentId, Changes.parse(changes), deadline);
     }
-    CommitBarrier barrier = blockWriter.passBarrier(target, changedKeys.transaction, deadline);
-    try (PreparedStatement confirmation = connection.prepareStatement(confirmationSql)) {
-      confirmation.setString(1, barrier.getReceipt());
-      confirmation.execute();
-    }
-    return Optional.of(barrier);
+    return blockWriter.passBarrier(target, changedKeys.transaction, deadline);
   }
 
   /** Returns null if the transaction has changed nothing that is tracked. */
-  private static @Nullable ChangedKeys fetchChangedKeys(Connection connection) throws SQLException {
+  private static @Nullable ChangedKeys fetchChangedKeys(
+      Connection connection, boolean checksCatalog) throws SQLException {
     try (PreparedStatement query = connection.prepareStatement(CHANGED_KEYS_SQL);
         ResultSet row = query.executeQuery()) {
       row.next();
+      if (checksCatalog && row.getBoolean(7)) {
+        Connections.executeSql(connection, "SELECT pulse.mark_catalog_changes()");
+        return fetchChangedKeys(connection, /* checksCatalog= */ false);
+      }
       String keys = requireNonNullElse(row.getString(1), "");
       if (keys.isEmpty()) {
         return null;

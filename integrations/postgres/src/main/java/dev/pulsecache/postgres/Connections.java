@@ -8,6 +8,7 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import javax.sql.DataSource;
@@ -72,6 +73,26 @@ final class Connections {
         return function.apply(connection);
       }
     }
+  }
+
+  /**
+   * Like {@link #useConnection} in auto-commit mode, but fails if the server is silent for {@code
+   * timeout}.
+   */
+  @CanIgnoreReturnValue
+  static <T> T useConnectionWithTimeout(
+      DataSource dataSource, Duration timeout, SqlFunction<T> function) throws SQLException {
+    return useConnection(
+        dataSource,
+        /* isAutoCommit= */ true,
+        connection -> {
+          int previousTimeoutMs = connection.getNetworkTimeout();
+          connection.setNetworkTimeout(Runnable::run, (int) timeout.toMillis());
+          try (SqlCloseable _ =
+              () -> connection.setNetworkTimeout(Runnable::run, previousTimeoutMs)) {
+            return function.apply(connection);
+          }
+        });
   }
 
   /** Rolls back any open transaction, and sets the mode. */

@@ -27,14 +27,20 @@ import org.slf4j.LoggerFactory;
  * to this cluster. Thread-safe.
  *
  * <p>The instance holds a lease from the database. It drops every result derived from the database
- * when it sees that the database was detached or replaced, or has seen no confirmation for {@link
- * #LEASE_DURATION}. So {@code pulse postgres detach} needs no answer from the cluster.
+ * when it sees that the database was detached or replaced, when a poll fails, and when no poll has
+ * succeeded for {@link #POLL_TIMEOUT}. So {@code pulse postgres detach} needs no answer from the
+ * cluster. While the poll waits for a connection, the borrowers of the pool's connections poll in
+ * its place.
  */
 final class DatabaseMonitor implements AutoCloseable {
+  /** The longest time for which any release keeps results without a confirmation. */
   static final Duration LEASE_DURATION = Duration.ofSeconds(10);
+
+  static final Duration POLL_TIMEOUT = Duration.ofSeconds(2);
 
   private static final Logger logger = LoggerFactory.getLogger(DatabaseMonitor.class);
   private static final long POLL_INTERVAL_MS = 250;
+  private static final long POLL_OVERDUE_NS = TimeUnit.MILLISECONDS.toNanos(2 * POLL_INTERVAL_MS);
   private static final long RESOLVER_INTERVAL_MS = 1000;
   private static final long TICK_INTERVAL_MS = 100;
   private static final long NO_LEASE = Long.MIN_VALUE;
@@ -59,17 +65,20 @@ final class DatabaseMonitor implements AutoCloseable {
   /** Other databases, to which a routing data source has led. */
   private final Set<Long> otherSourceIds = ConcurrentHashMap.newKeySet();
 
-  /** The start of the last query that showed the database attached. */
+  /** The start of the last fetch of a session that showed the database attached. */
   private final AtomicLong confirmedAtNs = new AtomicLong(NO_LEASE);
 
   /** Set after a run has obtained grants, and cleared before all grants are dropped. */
   private final AtomicBoolean mayHoldGrants = new AtomicBoolean();
 
+  private final AtomicLong serverId = new AtomicLong();
+  private final AtomicLong overduePollClaimedAtNs = new AtomicLong(NO_LEASE);
   private final AtomicBoolean isPollRequested = new AtomicBoolean();
   private volatile Session.@Nullable Database confirmedDatabase;
   private volatile @Nullable String attachmentProblem;
   private volatile long connectionRequestedAtNs = NOT_WAITING;
   private volatile long lockWaiterCount;
+  private volatile boolean hasExternalQueries;
 
   /** The number of changes of defaults that a barrier has followed. */
   private volatile long invalidatedChangeCount;
@@ -121,9 +130,25 @@ final class DatabaseMonitor implements AutoCloseable {
     return session.database().equals(confirmedDatabase) && sessions.hasCurrentDefaults(session);
   }
 
-  /** Renews the lease after a query that started at {@code startNs} showed an accepted session. */
-  void renewLease(long startNs) {
-    confirmedAtNs.accumulateAndGet(startNs, Math::max);
+  /** Returns the session that a query may assume, or null if it must fetch one. */
+  @Nullable Session findSession(InternalQueries queries) {
+    return claimOverduePoll() ? null : sessions.findSession(queries.physicalConnection);
+  }
+
+  /** Returns true for one caller per {@link #POLL_OVERDUE_NS} without a confirmation. */
+  private boolean claimOverduePoll() {
+    long nowNs = store.getMonotonicNs();
+    long claimedAtNs = overduePollClaimedAtNs.get();
+    return Math.max(confirmedAtNs.get(), claimedAtNs) < nowNs - POLL_OVERDUE_NS
+        && overduePollClaimedAtNs.compareAndSet(claimedAtNs, nowNs);
+  }
+
+  /**
+   * Makes each reload of the server's configuration drop the results. The JDBC driver overrides
+   * settings, such as the time zone, that the sessions of another process inherit.
+   */
+  void recordExternalQuery() {
+    hasExternalQueries = true;
   }
 
   /** Makes the next fetched session compare the store's record with the database again. */
@@ -165,7 +190,8 @@ final class DatabaseMonitor implements AutoCloseable {
   void inspectConnection(Connection connection) throws SQLException {
     if (confirmedAtNs.get() == NO_LEASE
         || PostgresDriver.getTransactionState(connection) != TransactionState.IDLE
-        || !sessions.addConnection(PostgresDriver.getPhysicalConnection(connection))) {
+        || !(sessions.addConnection(PostgresDriver.getPhysicalConnection(connection))
+            || claimOverduePoll())) {
       return;
     }
     boolean wasAutoCommit = connection.getAutoCommit();
@@ -204,6 +230,13 @@ final class DatabaseMonitor implements AutoCloseable {
           "Dropped the results derived from PostgreSQL, because the default settings or the privileges of role {} have changed",
           session.loginRole());
     }
+    // The registration revokes them too, but only if the store answers and names another server.
+    if (serverId.getAndSet(database.serverId()) != database.serverId()) {
+      revokeConfirmation();
+    }
+    if (sessions.updateConfigurationLoadTime(session) && hasExternalQueries) {
+      revokeResults();
+    }
     long clusterId = registerServer(database);
     if (database.clusterId() != 0 && database.clusterId() != clusterId) {
       throw reportDetached(SourceRecord.describeOtherCluster());
@@ -212,7 +245,7 @@ final class DatabaseMonitor implements AutoCloseable {
     if (database.clusterId() == 0 || database.leaseMs() < getLeaseMs()) {
       return false;
     }
-    renewLease(startNs);
+    confirmedAtNs.accumulateAndGet(startNs, Math::max);
     confirmedDatabase = session.problem() == null ? database : null;
     return true;
   }
@@ -230,9 +263,8 @@ final class DatabaseMonitor implements AutoCloseable {
   }
 
   private UncacheableException reportDetached(String problem) {
-    confirmedDatabase = null;
     attachmentProblem = problem;
-    revokeResults();
+    revokeConfirmation();
     return new UncacheableException(UnsavedReason.DATABASE_DETACHED, problem);
   }
 
@@ -256,8 +288,15 @@ final class DatabaseMonitor implements AutoCloseable {
   private synchronized void pollDatabase() {
     connectionRequestedAtNs = Math.min(connectionRequestedAtNs, store.getMonotonicNs());
     try {
-      Connections.useConnection(dataSource, /* isAutoCommit= */ true, this::pollSession);
+      Connections.useConnectionWithTimeout(dataSource, POLL_TIMEOUT, this::pollSession);
     } catch (SQLException | ServiceException e) {
+      // An exhausted pool is no sign of a change, so checkTimeouts handles a missing connection.
+      if (e instanceof SQLException
+          && connectionRequestedAtNs == NOT_WAITING
+          && revokeConfirmation()) {
+        logger.warn(
+            "Dropped the results derived from PostgreSQL, because a poll failed: {}", e.toString());
+      }
       logger.debug("Cannot poll the database", e);
     }
   }
@@ -279,6 +318,10 @@ final class DatabaseMonitor implements AutoCloseable {
       if (previousSourceId != session.database().sourceId()) {
         confirmedDatabase = null;
         revokeSource(previousSourceId);
+      }
+      if (sessions.updatePolledSettings(session) && revokeResults()) {
+        logger.info(
+            "Dropped the results derived from PostgreSQL, because the settings of the pool's sessions have changed");
       }
       if (!confirmAttachment(session, startNs)) {
         bindCluster(connection, session.database());
@@ -318,12 +361,19 @@ final class DatabaseMonitor implements AutoCloseable {
         lockWaiterCount);
     long confirmedNs = confirmedAtNs.get();
     if (confirmedNs != NO_LEASE
-        && nowNs - confirmedNs > LEASE_DURATION.toNanos()
+        && nowNs - confirmedNs > POLL_TIMEOUT.toNanos()
         && revokeResults()) {
       logger.warn(
-          "Dropped the results derived from PostgreSQL, which has not answered for {}",
-          LEASE_DURATION);
+          "Dropped the results derived from PostgreSQL, because no poll has succeeded for {}",
+          POLL_TIMEOUT);
     }
+  }
+
+  /** Like {@link #revokeResults}, and admits no further query until a session is fetched. */
+  @CanIgnoreReturnValue
+  private boolean revokeConfirmation() {
+    confirmedDatabase = null;
+    return revokeResults();
   }
 
   /** Runs that are in progress are not saved either. Returns whether there may have been any. */

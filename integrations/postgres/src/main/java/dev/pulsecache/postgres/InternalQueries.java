@@ -56,22 +56,29 @@ final class InternalQueries {
    * omit a check in {@code WHERE} from a query that it proves to be empty.
    */
   String addSessionCheck(String query, Session session) {
-    return addOffset(query, formatCheck(session, "installation") + " FROM pulse.installation");
+    return addOffset(
+        query, formatCheck(session, "(SELECT installation FROM pulse.installation LIMIT 1)"));
   }
 
   /** Checks only what can change once a query of the same transaction has passed the full check. */
   String addTransactionCheck(String query, Session session) {
     return addOffset(
         query,
-        "CASE WHEN pg_is_in_recovery() OR pg_current_xact_id_if_assigned() IS NOT NULL THEN "
+        "CASE WHEN pg_is_in_recovery() OR pg_current_xact_id_if_assigned() IS NOT NULL OR "
+            + Session.MEMBERSHIP_COUNT_SQL
+            + " <> "
+            + session.membershipCount()
+            + " THEN "
             + formatCheck(session, "NULL")
             + " END");
   }
 
   private String formatCheck(Session session, String installation) {
     return "pulse.check_session('"
-        + session.hash()
-        + "', "
+        + (session.hash() ^ session.membershipCount())
+        + "'::bigint # "
+        + Session.MEMBERSHIP_COUNT_SQL
+        + ", "
         + isAutoCommit
         + ", "
         + installation

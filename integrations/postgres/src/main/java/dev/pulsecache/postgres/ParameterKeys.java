@@ -24,9 +24,10 @@ record ParameterKeys(long seed, Map<Integer, Long> typeIdsByIndex) {
   private static final long INTEGER = 23;
   private static final long VARCHAR = 1043;
   private static final long UUID_TYPE = 2950;
+  private static final long FIRST_USER_OID = 16384;
   private static final int MAX_TEXT_LENGTH = 64;
 
-  // With the types of their arrays. A cast within one of these sets keeps the value or fails.
+  // With the types of their arrays.
   private static final Set<Long> INTEGER_TYPES =
       Set.of(SMALLINT, INTEGER, BIGINT, 1005L, 1007L, 1016L);
   private static final Set<Long> TEXT_TYPES = Set.of(TEXT, VARCHAR, 1009L, 1015L);
@@ -52,6 +53,7 @@ record ParameterKeys(long seed, Map<Integer, Long> typeIdsByIndex) {
     TreeNode castInput = RowNarrower.findCastInput(node);
     if (castInput != null) {
       return types.contains(RowNarrower.getCastTypeId(node))
+          && preservesValue(node)
           && collectParameters(castInput, types, typeIdsByIndex);
     }
     if (node.is("ARRAYEXPR")) {
@@ -64,6 +66,23 @@ record ParameterKeys(long seed, Map<Integer, Long> typeIdsByIndex) {
     }
     typeIdsByIndex.put(index, node.getLong("paramtype"));
     return true;
+  }
+
+  /** Returns whether a cast within one set of types keeps the value or fails. */
+  private static boolean preservesValue(TreeNode cast) {
+    return switch (cast.getType()) {
+      case "RELABELTYPE" -> true;
+      case "FUNCEXPR" -> cast.getLong("funcid") < FIRST_USER_OID;
+      case "ARRAYCOERCEEXPR" -> preservesValue(cast.getNode("elemexpr"));
+      default -> false;
+    };
+  }
+
+  /** Returns whether a text names the same value in each of the types. */
+  static boolean areInterchangeable(Set<Long> typeIds) {
+    return typeIds.size() <= 1
+        || Set.of(SMALLINT, INTEGER, BIGINT).containsAll(typeIds)
+        || Set.of(TEXT, VARCHAR).containsAll(typeIds);
   }
 
   /** Returns null if the driver or the server would convert one of the values. */

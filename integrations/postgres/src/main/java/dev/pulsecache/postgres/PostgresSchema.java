@@ -14,9 +14,9 @@ import java.util.stream.Collectors;
 
 /** Installs the schema {@code pulse} and the triggers of tracked tables. */
 public final class PostgresSchema {
-  private static final int VERSION = 3;
+  private static final int VERSION = 4;
   private static final List<String> SCRIPT_NAMES =
-      List.of("schema.sql", "writers.sql", "tracking.sql", "readers.sql", "ddl.sql");
+      List.of("schema.sql", "catalog.sql", "writers.sql", "tracking.sql", "readers.sql", "ddl.sql");
 
   private PostgresSchema() {}
 

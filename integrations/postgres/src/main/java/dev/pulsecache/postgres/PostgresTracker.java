@@ -89,7 +89,7 @@ public final class PostgresTracker implements AutoCloseable {
     }
     return JdbcProxy.createProxy(
         Connection.class,
-        new TrackedConnection(this, connection, () -> context, createCommits(context)));
+        new TrackedConnection(this, connection, () -> context, createCommits(context, () -> {})));
   }
 
   /**
@@ -252,18 +252,16 @@ public final class PostgresTracker implements AutoCloseable {
   @CanIgnoreReturnValue
   public <T> T runTransaction(WriteContext context, SqlFunction<T> transaction)
       throws SQLException {
-    // Once a commit was attempted, a failure of the handler may have had an effect.
-    return commitTransaction(transaction, createCommits(context), context::markUncacheable);
+    return commitTransaction(transaction, createCommits(context, context::markUncacheable));
   }
 
   /** Like {@link #runTransaction(WriteContext, SqlFunction)}, for code outside a handler. */
   @CanIgnoreReturnValue
   public <T> T runTransaction(ServiceNode node, SqlFunction<T> transaction) throws SQLException {
-    return commitTransaction(transaction, createCommits(node), () -> {});
+    return commitTransaction(transaction, createCommits(node));
   }
 
-  private <T> T commitTransaction(SqlFunction<T> transaction, Commits commits, Runnable onAttempt)
-      throws SQLException {
+  private <T> T commitTransaction(SqlFunction<T> transaction, Commits commits) throws SQLException {
     return Connections.useConnection(
         dataSource,
         /* isAutoCommit= */ false,
@@ -274,13 +272,7 @@ public final class PostgresTracker implements AutoCloseable {
             throw new SQLException(
                 "the transaction was rolled back, because one of its statements failed", "25P02");
           }
-          try {
-            commits.commitTransaction(connection);
-          } catch (SQLException e) {
-            onAttempt.run();
-            throw e;
-          }
-          onAttempt.run();
+          commits.commitTransaction(connection);
           return result;
         });
   }
@@ -293,9 +285,7 @@ public final class PostgresTracker implements AutoCloseable {
    */
   public Optional<CommitBarrier> prepareCommit(WriteContext context, Connection connection)
       throws SQLException {
-    Optional<CommitBarrier> barrier = createCommits(context).prepareCommit(connection);
-    context.markUncacheable(); // From here on, a failure of the handler may have had an effect.
-    return barrier;
+    return createCommits(context, context::markUncacheable).prepareCommit(connection);
   }
 
   /** Like {@link #prepareCommit(WriteContext, Connection)}, for code outside a handler. */
@@ -314,7 +304,7 @@ public final class PostgresTracker implements AutoCloseable {
    *     attached to another cluster
    */
   public CommitBarrier passBarrier(WriteContext context, String changes) {
-    return createCommits(context).passBarrier(changes);
+    return createCommits(context, context::markUncacheable).passBarrier(changes);
   }
 
   /** Like {@link #passBarrier(WriteContext, String)}, for code outside a handler. */
@@ -328,13 +318,15 @@ public final class PostgresTracker implements AutoCloseable {
         () -> getMonitor(client).blockWriter,
         () ->
             client.getExternalReads().getMonotonicNs()
-                + node.getConfig().requestTimeout().toNanos());
+                + node.getConfig().requestTimeout().toNanos(),
+        () -> {});
   }
 
-  private Commits createCommits(ReadContext context) {
+  private Commits createCommits(ReadContext context, Runnable commitListener) {
     return new Commits(
         () -> getMonitor(StoreClient.fromContext(context)).blockWriter,
-        () -> IntegrationContext.of(context).getDeadlineNs());
+        () -> IntegrationContext.of(context).getDeadlineNs(),
+        commitListener);
   }
 
   /**

@@ -39,7 +39,11 @@ final class QueryAnalyzer {
 
   /** Everything that decides the plan. */
   record PlanKey(
-      String template, List<String> parameterTypes, boolean isExternal, long fingerprint) {}
+      String template,
+      List<String> parameterTypes,
+      Set<List<Integer>> repeatedIndexes,
+      boolean isExternal,
+      long fingerprint) {}
 
   private final Cache<PlanKey, ReadPlan> plans =
       Caffeine.newBuilder()
@@ -111,6 +115,7 @@ final class QueryAnalyzer {
       InternalQueries queries, TreeNode tree, PlanKey key, Session session)
       throws SQLException, UncacheableException {
     var inputs = new QueryInputs(tree);
+    checkRepeatedParameters(key, inputs);
     var catalog = new Catalog(queries, inputs, session);
     Predicate<Long> canBeRelativeTime = typeId -> catalog.getType(typeId).canBeRelativeTime();
     if (inputs.parsedTypeIds.stream().anyMatch(canBeRelativeTime)) {
@@ -138,5 +143,21 @@ final class QueryAnalyzer {
                         .map(canBeRelativeTime::test)
                         .orElse(hasTimeConstant))
             .toList());
+  }
+
+  /** The server infers one type for {@code $1}, but one for each of its uses in the template. */
+  private static void checkRepeatedParameters(PlanKey key, QueryInputs inputs)
+      throws UncacheableException {
+    for (List<Integer> indexes : key.repeatedIndexes) {
+      Set<Long> typeIds =
+          indexes.stream()
+              .map(index -> inputs.typeIdsByParameterIndex.getOrDefault(index, 0L))
+              .collect(Collectors.toSet());
+      if (!ParameterKeys.areInterchangeable(typeIds)) {
+        throw new UncacheableException(
+            UnsavedReason.UNTRACKED_STATEMENT,
+            "one parameter is used with several types; pass it once for each type");
+      }
+    }
   }
 }

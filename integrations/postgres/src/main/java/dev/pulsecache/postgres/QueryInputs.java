@@ -124,6 +124,15 @@ final class QueryInputs {
     }
   }
 
+  /** Returns the types in {@code node} and beneath it. */
+  static Set<Long> listTypeIds(TreeNode node) {
+    Set<Long> ids = new HashSet<>();
+    collectIds(node, TYPE_FIELDS, ids);
+    node.listChildren().forEach(child -> ids.addAll(listTypeIds(child)));
+    ids.remove(0L);
+    return ids;
+  }
+
   private static void collectIds(TreeNode node, List<String> fields, Set<Long> ids) {
     fields.stream().filter(node::hasField).map(node::getLong).forEach(ids::add);
   }

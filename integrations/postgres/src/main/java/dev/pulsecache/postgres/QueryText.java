@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,10 +24,16 @@ import org.jspecify.annotations.Nullable;
  * @param body the original text without a final semicolon
  * @param template the text of a prepared statement with the same meaning
  * @param parameters one per placeholder of {@code template}
+ * @param repeatedIndexes for each parameter that occurs several times, its indexes in {@code
+ *     parameters}
  * @param mayNameRelativeTime whether a remaining constant could be a time such as {@code 'now'}
  */
 record QueryText(
-    String body, String template, List<Parameter> parameters, boolean mayNameRelativeTime) {
+    String body,
+    String template,
+    List<Parameter> parameters,
+    Set<List<Integer>> repeatedIndexes,
+    boolean mayNameRelativeTime) {
   /** How the original text marks its parameters. */
   enum Placeholders {
     NONE,
@@ -52,7 +60,12 @@ record QueryText(
 
   /** What all executions of one text share. */
   private record ParsedText(
-      String body, String template, List<Slot> slots, boolean mayNameRelativeTime) {}
+      String body,
+      String template,
+      List<Slot> slots,
+      Set<List<Integer>> repeatedIndexes,
+      boolean hasNumberedParameter,
+      boolean mayNameRelativeTime) {}
 
   private static final LoadingCache<String, ParsedText> preparedTexts =
       SqlLexer.createTextCache(sql -> parseText(sql, Placeholders.QUESTION_MARKS));
@@ -65,12 +78,18 @@ record QueryText(
         placeholders == Placeholders.QUESTION_MARKS
             ? preparedTexts.get(sql)
             : parseText(sql, placeholders);
+    if (text.hasNumberedParameter && placeholders != Placeholders.NUMBERS) {
+      throw new UncacheableException(
+          UnsavedReason.UNTRACKED_STATEMENT,
+          "a JDBC statement has a placeholder such as $1; use ?");
+    }
     List<Parameter> parameters = new ArrayList<>(text.slots.size());
     for (Slot slot : text.slots) {
       parameters.add(
           slot.literal != null ? slot.literal : getParameter(boundParameters, slot.index));
     }
-    return new QueryText(text.body, text.template, parameters, text.mayNameRelativeTime);
+    return new QueryText(
+        text.body, text.template, parameters, text.repeatedIndexes, text.mayNameRelativeTime);
   }
 
   private static ParsedText parseText(String sql, Placeholders placeholders) {
@@ -111,7 +130,27 @@ record QueryText(
       previous = token;
     }
     return new ParsedText(
-        sql.substring(0, previous.end()), template.toString(), slots, mayNameRelativeTime);
+        sql.substring(0, previous.end()),
+        template.toString(),
+        slots,
+        findRepeatedIndexes(slots),
+        hasNumberedParameter(tokens),
+        mayNameRelativeTime);
+  }
+
+  private static boolean hasNumberedParameter(List<Token> tokens) {
+    return tokens.stream().anyMatch(token -> token.kind() == Kind.NUMBERED_PARAMETER);
+  }
+
+  private static Set<List<Integer>> findRepeatedIndexes(List<Slot> slots) {
+    return IntStream.range(0, slots.size())
+        .boxed()
+        .filter(index -> slots.get(index).literal == null)
+        .collect(Collectors.groupingBy(slots::get))
+        .values()
+        .stream()
+        .filter(indexes -> indexes.size() > 1)
+        .collect(Collectors.toUnmodifiableSet());
   }
 
   /** {@code clauses} has the keyword of the current clause at each depth of parentheses. */
@@ -130,9 +169,7 @@ record QueryText(
       throws UncacheableException {
     Map<Integer, Parameter> parameters = new HashMap<>();
     values.forEach(value -> parameters.put(parameters.size() + 1, new Parameter.Literal(value)));
-    boolean hasNumbers =
-        SqlLexer.listTokens(sql).stream()
-            .anyMatch(token -> token.kind() == Kind.NUMBERED_PARAMETER);
+    boolean hasNumbers = hasNumberedParameter(SqlLexer.listTokens(sql));
     return parse(
         sql,
         hasNumbers || values.isEmpty() ? Placeholders.NUMBERS : Placeholders.QUESTION_MARKS,

@@ -41,7 +41,6 @@ final class QueryTracker {
   private final InternalQueries queries;
   private final QueryText query;
   private final Map<Integer, List<Value>> valuesByRowSet = new HashMap<>();
-  private final long startNs;
 
   /**
    * The session that this run has verified in the open transaction, under the schema key's grant.
@@ -59,13 +58,15 @@ final class QueryTracker {
     this.store = store;
     this.queries = queries;
     this.query = query;
-    this.startNs = monitor.store.getMonotonicNs();
   }
 
   /** Returns the session in which the grants protect the query. */
   Session obtainGrants(boolean isExternal) throws UncacheableException {
     try {
       monitor.store.checkReadable();
+      if (isExternal) {
+        monitor.recordExternalQuery();
+      }
       return obtainGrantsInSession(isExternal);
     } catch (ServiceException | IllegalStateException e) { // The latter if the run has ended.
       throw new UncacheableException(
@@ -100,7 +101,6 @@ final class QueryTracker {
   /** Records that SQL from {@link #addCheck} has passed its check. */
   void confirmSession(Session session) {
     if (!session.equals(verifiedSession)) {
-      monitor.renewLease(startNs);
       verifiedSession = queries.isAutoCommit() ? null : session;
     }
   }
@@ -114,7 +114,7 @@ final class QueryTracker {
   private Session obtainGrantsInSession(boolean isExternal)
       throws SQLException, UncacheableException {
     List<String> parameterTypes = query.describeParameterTypes();
-    Session session = monitor.sessions.findSession(queries.physicalConnection);
+    Session session = monitor.findSession(queries);
     for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
       boolean isFetched = false;
       if (session == null) {
@@ -130,7 +130,13 @@ final class QueryTracker {
       boolean wereGrantsHeld = monitor.store.joinReads(List.of(sourceRecord, schema));
       monitor.store.instance.labelRead(schema, () -> "PostgreSQL schema");
 
-      var key = new PlanKey(query.template(), parameterTypes, isExternal, session.fingerprint());
+      var key =
+          new PlanKey(
+              query.template(),
+              parameterTypes,
+              query.repeatedIndexes(),
+              isExternal,
+              session.fingerprint());
       ReadPlan plan = analyzer.findPlan(key);
       // In an open transaction, only a fetch after that grant drops all outdated catalog entries.
       boolean isCurrent =

@@ -10,6 +10,19 @@ import java.util.stream.Collectors;
 
 /** Commands that change privileges or default settings, for which no event trigger fires. */
 final class RoleChanges {
+  /**
+   * True if the transaction needs {@code pulse.mark_catalog_changes}, which starts with the same
+   * test. It reads only the session's counters, and works without the schema.
+   */
+  static final String CATALOG_WRITE_CONDITION =
+      """
+      CASE WHEN pg_current_xact_id_if_assigned() IS NOT NULL AND (NOT current_setting('track_counts')::boolean OR EXISTS (
+          SELECT FROM unnest('{pg_authid, pg_auth_members, pg_db_role_setting, pg_shdepend, pg_class}'::regclass[]) AS id
+          WHERE pg_stat_get_xact_tuples_inserted(id) + pg_stat_get_xact_tuples_updated(id) + pg_stat_get_xact_tuples_deleted(id) > 0))
+        THEN to_regproc('pulse.mark_catalog_changes') IS NOT NULL END
+      """;
+
+  private static final Pattern COMMIT = Pattern.compile("(^|; )(COMMIT|END) ");
   private static final Pattern COMMAND =
       Pattern.compile(
           "(^|; )(ALTER (ROLE|USER|GROUP|DATABASE) [^;]*\\b((RE)?SET|(NO)?(SUPERUSER|BYPASSRLS|INHERIT)|USER|OWNER|RENAME) "
@@ -30,6 +43,21 @@ final class RoleChanges {
 
   static boolean containsCommand(String sql) {
     return matchesByText.get(sql);
+  }
+
+  static boolean containsCommit(String sql) {
+    return COMMIT.matcher(formatWords(sql)).find();
+  }
+
+  /** Throws unless the database is detached, or lacks the schema. */
+  static void checkBarrierIsOptional(Connection connection) throws SQLException {
+    if (Connections.queryBoolean(connection, "to_regclass('pulse.binding') IS NOT NULL")
+        && Connections.queryBoolean(
+            connection, "EXISTS (SELECT FROM pulse.binding WHERE is_enforced)")) {
+      throw new SQLException(
+          "a script or batch that changes roles or default settings and commits by itself cannot pass the write barrier of Pulse Cache; remove its COMMIT",
+          "55000");
+    }
   }
 
   /** Returns the words and semicolons of {@code sql}, each followed by a space. */

@@ -130,6 +130,12 @@ final class RowNarrower {
             || equality.rightTypeId() != ParameterKeys.TEXT)) {
       return null;
     }
+    if (isExternal
+        && !condition.operands().stream()
+            .map(Operand::expression)
+            .allMatch(this::hasPortableCasts)) {
+      return null;
+    }
     List<Fragment> scalars = new ArrayList<>();
     List<Fragment> queries = new ArrayList<>();
     for (Operand operand : condition.operands()) {
@@ -153,6 +159,14 @@ final class RowNarrower {
         condition.operands().stream().map(Operand::expression).toList(),
         0,
         null);
+  }
+
+  /** Returns whether the casts in {@code node} give the same values in every session. */
+  private boolean hasPortableCasts(TreeNode node) {
+    return node.is("RELABELTYPE") || findCastInput(node) == null
+        ? node.listChildren().stream().allMatch(this::hasPortableCasts)
+        : QueryInputs.listTypeIds(node).stream()
+            .allMatch(typeId -> catalog.getType(typeId).hasPortableCasts());
   }
 
   private @Nullable Choice evaluateJoin(

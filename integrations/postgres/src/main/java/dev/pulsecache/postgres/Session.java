@@ -3,6 +3,8 @@ package dev.pulsecache.postgres;
 import dev.pulsecache.protocol.UnsavedReason;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.time.Instant;
+import java.time.OffsetDateTime;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param fingerprint changes with the meaning of statements
  * @param hash the argument of {@code pulse.check_session}
+ * @param membershipCount shows a query a membership that is granted and revoked between two polls
+ * @param configurationLoadTime when the session last read the server's configuration files
+ * @param settings the values of the settings on which a result can depend
  * @param changedSettings the names of the settings that differ from their defaults
  * @param defaults "NAME=VALUE" for each setting
  * @param problem why grants would not protect the next query, or null
@@ -20,7 +25,10 @@ record Session(
     Database database,
     long fingerprint,
     long hash,
+    long membershipCount,
+    Instant configurationLoadTime,
     String loginRole,
+    String settings,
     List<String> changedSettings,
     List<String> defaults,
     boolean isStandby,
@@ -28,11 +36,15 @@ record Session(
   static final String INSTALLATION_HINT =
       "the schema pulse is missing or outdated; run \"pulse postgres install\"";
 
+  static final String MEMBERSHIP_COUNT_SQL =
+      "(SELECT pg_catalog.count(*) FROM pg_catalog.pg_auth_members)";
+
   /**
    * The part that all sessions of a database share.
    *
    * @param sourceId identifies the installation of the schema {@code pulse}
-   * @param serverId changes when the server may have lost commits
+   * @param serverId changes when the server may have lost commits, or the catalog changed without
+   *     an event trigger
    * @param clusterId the cluster that may cache, or 0
    * @param leaseMs the longest lease for which {@code pulse postgres detach} will wait
    */
@@ -47,7 +59,7 @@ record Session(
   /** Fetches it without an error in the server's log if the schema is missing. */
   static Session fetch(InternalQueries queries) throws SQLException, UncacheableException {
     queries.execute(
-        "SELECT WHERE to_regproc('pulse.check_session') IS NULL",
+        "SELECT WHERE to_regproc('pulse.hash_catalog') IS NULL",
         List.of(),
         List.of(
             _ -> {
@@ -55,7 +67,9 @@ record Session(
             }));
     List<Session> sessions = new ArrayList<>();
     queries.execute(
-        "SELECT *, session_user, pg_is_in_recovery() FROM pulse.get_defaults(), pulse.get_session("
+        "SELECT *, session_user, pg_is_in_recovery(), pg_conf_load_time(), pulse.list_settings()::text, "
+            + MEMBERSHIP_COUNT_SQL
+            + " AS membership_count FROM pulse.get_defaults(), pulse.get_session("
             + queries.isAutoCommit()
             + ")",
         List.of(),
@@ -74,7 +88,10 @@ record Session(
             row.getLong("lease_ms")),
         row.getLong("fingerprint"),
         row.getLong("session_hash"),
+        row.getLong("membership_count"),
+        row.getObject("pg_conf_load_time", OffsetDateTime.class).toInstant(),
         row.getString("session_user"),
+        row.getString("list_settings"),
         List.of((String[]) row.getArray("changed_settings").getArray()),
         List.of((String[]) row.getArray("defaults").getArray()),
         row.getBoolean("pg_is_in_recovery"),

@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.pulsecache.protocol.UnsavedReason;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -23,6 +24,12 @@ final class SessionCache {
 
   @GuardedBy("this")
   private long defaultsChangeCount;
+
+  @GuardedBy("this")
+  private @Nullable String polledSettings;
+
+  @GuardedBy("this")
+  private @Nullable Instant configurationLoadTime;
 
   SessionCache(Set<String> poolSettings) {
     this.poolSettings = poolSettings;
@@ -70,6 +77,24 @@ final class SessionCache {
     boolean isChanged = previous != null && !areEquivalent(previous, session.defaults());
     defaultsChangeCount += isChanged ? 1 : 0;
     return isChanged;
+  }
+
+  /** Returns whether the pool gave the poll other settings than those of the cached results. */
+  synchronized boolean updatePolledSettings(Session session) {
+    String previous = polledSettings;
+    polledSettings = session.settings();
+    return !poolSettings.containsAll(session.changedSettings())
+        || (previous != null && !previous.equals(polledSettings));
+  }
+
+  /** Returns whether the server has reloaded its configuration since every earlier session. */
+  synchronized boolean updateConfigurationLoadTime(Session session) {
+    Instant previous = configurationLoadTime;
+    if (previous != null && !session.configurationLoadTime().isAfter(previous)) {
+      return false;
+    }
+    configurationLoadTime = session.configurationLoadTime();
+    return previous != null;
   }
 
   synchronized long getDefaultsChangeCount() {

@@ -13,6 +13,7 @@ import java.sql.SQLTransactionRollbackException;
 import java.sql.Statement;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,12 +23,28 @@ import org.jspecify.annotations.Nullable;
 final class TrackedConnection extends JdbcProxy {
   private record Verification(ReadContext context, Session session) {}
 
+  /** The methods that neither end the transaction nor change the session. */
+  private static final Set<String> SESSION_PRESERVING_METHODS =
+      Set.of(
+          "clearWarnings",
+          "createArrayOf",
+          "createStatement",
+          "getAutoCommit",
+          "getMetaData",
+          "getWarnings",
+          "hashCode",
+          "isClosed",
+          "isReadOnly",
+          "prepareStatement");
+
   private final PostgresTracker tracker;
   private final Connection connection;
   private final SqlScope scope;
   private final Commits commits;
 
-  /** The run that this connection last marked. Its further statements need no tracking. */
+  /**
+   * The last run that this connection made unshareable. Its further statements need no tracking.
+   */
   private @Nullable ReadContext uncacheableContext;
 
   /** Set while the last statement was a query that passed its session check. */
@@ -58,6 +75,9 @@ final class TrackedConnection extends JdbcProxy {
   @Override
   @Nullable Object handleCall(Object proxy, Method method, @Nullable Object[] arguments)
       throws SQLException {
+    if (!SESSION_PRESERVING_METHODS.contains(method.getName())) {
+      clearVerification();
+    }
     switch (method.getName()) {
       case "commit" -> {
         commitTransaction();
@@ -68,7 +88,7 @@ final class TrackedConnection extends JdbcProxy {
           commitTransaction();
         }
       }
-      case "rollback", "setSavepoint" -> clearVerification();
+      case "rollback" -> mayHaveChangedRoles &= arguments.length > 0;
       case "setSchema" -> recordSettingChange();
       default -> {}
     }
@@ -116,8 +136,12 @@ final class TrackedConnection extends JdbcProxy {
   }
 
   /** Observes a text that runs now or in the next batch, and is no query. */
-  void recordCommand(String sql) {
-    mayHaveChangedRoles |= RoleChanges.containsCommand(sql);
+  void recordCommand(String sql) throws SQLException {
+    boolean changesRoles = mayHaveChangedRoles || RoleChanges.containsCommand(sql);
+    if (changesRoles && RoleChanges.containsCommit(sql)) {
+      RoleChanges.checkBarrierIsOptional(connection);
+    }
+    mayHaveChangedRoles = changesRoles;
   }
 
   private void markRoleChanges() throws SQLException {
@@ -213,7 +237,7 @@ final class TrackedConnection extends JdbcProxy {
   void markUncacheable(UnsavedReason reason, String detail) {
     ReadContext context = scope.findContext();
     if (context != null && !context.equals(uncacheableContext)) {
-      uncacheableContext = context;
+      uncacheableContext = reason.isShareable() ? null : context;
       tracker.markUncacheable(context, reason, detail);
       scope.reportUncacheable(reason, detail);
     }

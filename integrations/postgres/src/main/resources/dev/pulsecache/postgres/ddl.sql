@@ -1,6 +1,6 @@
--- Part 5 of 5: DDL that can change a cached result or its dependencies must pass the barrier. DDL
+-- Part 6 of 6: DDL that can change a cached result or its dependencies must pass the barrier. DDL
 -- counts as such unless a rule here shows that it cannot. A cached query reads only tracked tables
--- and views, and calls only built-in and C functions.
+-- and views, and calls only built-in functions and C functions of extensions.
 
 -- Returns whether a relation or type with this name could hide one that a cached query uses.
 CREATE OR REPLACE FUNCTION pulse.can_hide_type(name name, namespace oid) RETURNS boolean
@@ -11,6 +11,21 @@ LANGUAGE sql STABLE AS $$
       AND (typrelid = 0 OR relkind IN ('v', 'c') OR pulse.find_tracked_ancestor(typrelid) IS NOT NULL))
 $$;
 
+-- Returns whether a schema has another kind of object that could hide one that a cached query uses.
+CREATE OR REPLACE FUNCTION pulse.has_shadowing_objects(namespace oid) RETURNS boolean LANGUAGE sql STABLE AS $$
+  SELECT EXISTS (SELECT FROM pg_operator WHERE oprnamespace = namespace)
+    OR EXISTS (SELECT FROM pg_collation WHERE collnamespace = namespace)
+    OR EXISTS (SELECT FROM pg_ts_config WHERE cfgnamespace = namespace)
+    OR EXISTS (SELECT FROM pg_proc AS revealed JOIN pg_proc AS namesake USING (proname)
+        JOIN pg_language ON pg_language.oid = namesake.prolang
+      WHERE revealed.pronamespace = namespace AND namesake.pronamespace <> namespace
+        AND (lanname IN ('c', 'internal') OR namesake.pronamespace = 'pg_catalog'::regnamespace))
+$$;
+
+-- The catalog in such a snapshot can lack tables, partitions and views that cached queries use.
+CREATE OR REPLACE FUNCTION pulse.has_transaction_snapshot() RETURNS boolean LANGUAGE sql STABLE
+RETURN current_setting('transaction_isolation') IN ('repeatable read', 'serializable');
+
 CREATE OR REPLACE FUNCTION pulse.can_affect_queries(
   command_tag text, object_type text, class regclass, object oid) RETURNS boolean
 LANGUAGE plpgsql STABLE AS $$
@@ -20,8 +35,12 @@ BEGIN
     RETURN false;
   ELSIF command_tag = 'GRANT' THEN
     -- USAGE can add a schema to the effective search_path.
-    RETURN object_type = 'SCHEMA' AND EXISTS (SELECT FROM pg_type
-      WHERE typcategory <> 'A' AND pulse.can_hide_type(typname, typnamespace));
+    RETURN object_type = 'SCHEMA' AND (pulse.has_transaction_snapshot()
+      OR EXISTS (SELECT FROM pg_type WHERE typcategory <> 'A' AND pulse.can_hide_type(typname, typnamespace))
+      OR EXISTS (SELECT FROM pg_namespace WHERE age(xmin) <= 0 AND pulse.has_shadowing_objects(oid)));
+  ELSIF pulse.has_transaction_snapshot() AND object_type <> 'index'
+      AND NOT starts_with(coalesce((pg_identify_object(class, object, 0)).schema, ''), 'pg_temp') THEN
+    RETURN true;
   END IF;
   RETURN CASE class
     WHEN 'pg_class'::regclass THEN (SELECT
@@ -29,10 +48,11 @@ BEGIN
                THEN command_tag <> 'CREATE TABLE' OR NOT pulse.is_trackable(root)
              WHEN pulse.has_tracked_rows(object) THEN true
              WHEN relpersistence = 't' THEN false
-             -- Only a new view has a row type that the running transaction wrote.
+             -- Only the creation of a view writes the dependency of its row type.
              WHEN relkind IN ('v', 'c') THEN command_tag NOT LIKE 'CREATE %' OR NOT EXISTS (
-               SELECT FROM pg_type, pg_locks
-               WHERE pg_type.oid = reltype AND transactionid = pg_type.xmin AND pid = pg_backend_pid())
+               SELECT FROM pg_depend, pg_locks
+               WHERE (pg_depend.classid, pg_depend.objid, deptype) = ('pg_type'::regclass, reltype, 'i')
+                 AND transactionid = pg_depend.xmin AND pid = pg_backend_pid())
              ELSE false END
         OR (relpersistence <> 't' AND pulse.can_hide_type(relname, relnamespace))
       FROM pg_class, pulse.find_tracked_ancestor(object) AS root WHERE oid = object)
@@ -46,6 +66,8 @@ BEGIN
         JOIN pg_language ON pg_language.oid = namesake.prolang
       WHERE changed.oid = object
         AND (lanname IN ('c', 'internal') OR namesake.pronamespace = 'pg_catalog'::regnamespace))
+      -- It may have replaced a C function.
+      OR EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (class, object, 'e'))
     WHEN 'pg_policy'::regclass THEN (SELECT pulse.find_tracked_ancestor(polrelid) IS NOT NULL
       FROM pg_policy WHERE oid = object)
     WHEN 'pg_trigger'::regclass THEN (SELECT
@@ -60,8 +82,11 @@ SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 DECLARE
   is_change boolean;
 BEGIN
-  IF current_setting('pulse.is_installing', true) = 'on'
-      OR NOT EXISTS (SELECT FROM pulse.tracked_tables) THEN
+  IF current_setting('pulse.is_installing', true) = 'on' THEN
+    RETURN;
+  ELSIF NOT EXISTS (SELECT FROM pulse.tracked_tables) THEN
+    -- Raises a serialization failure if a table was tracked after the snapshot.
+    PERFORM FROM pulse.installation WHERE pulse.has_transaction_snapshot() FOR SHARE;
     RETURN;
   END IF;
   PERFORM set_config('pulse.is_installing', 'on', true);
@@ -106,10 +131,14 @@ END $$;
 CREATE OR REPLACE FUNCTION pulse.handle_ddl_start() RETURNS event_trigger LANGUAGE plpgsql
 SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 BEGIN
-  IF current_query() ~* '\mdetach\M[^;]*\mconcurrently\M'
+  -- After a comment or a quote has begun, a semicolon need not end the statement. Escapes can spell any name.
+  IF current_query() ~* '\mdetach\M[^;]*((--|/\*|["''$]).*)?\mconcurrently\M'
+      AND current_setting('pulse.is_installing', true) IS DISTINCT FROM 'on'
       AND (SELECT is_enforced FROM pulse.binding)
       AND EXISTS (SELECT FROM pg_class WHERE relkind = 'p'
-                    AND strpos(lower(current_query()), lower(relname)) > 0 AND pulse.has_tracked_rows(oid)) THEN
+                    AND (strpos(lower(current_query()), lower(replace(relname, '"', '""') COLLATE "default")) > 0
+                         OR current_query() ~* 'u&"')
+                    AND pulse.has_tracked_rows(oid)) THEN
     RAISE EXCEPTION 'DETACH PARTITION CONCURRENTLY cannot pass the write barrier of Pulse Cache'
       USING ERRCODE = 'feature_not_supported',
         HINT = 'Omit CONCURRENTLY, and run the SQL with "pulse postgres exec".';

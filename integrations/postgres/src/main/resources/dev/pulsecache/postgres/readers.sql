@@ -1,4 +1,4 @@
--- Part 4 of 5: whether grants protect the queries of a session.
+-- Part 5 of 6: whether grants protect the queries of a session.
 
 -- In version 2, get_session had fewer results.
 DO $$
@@ -75,6 +75,8 @@ BEGIN
     WHEN (SELECT count(*) < 3 FROM pg_event_trigger WHERE evtenabled = 'A'
             AND evtname IN ('pulse_ddl_start', 'pulse_ddl_end', 'pulse_ddl_drop'))
       THEN 'DDL is not tracked; run "pulse postgres install" as a superuser'
+    WHEN NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = 'pulse.commit_guard'::regclass AND tgenabled = 'A')
+      THEN 'the commit check is disabled; run "pulse postgres install" as a superuser'
     WHEN NOT EXISTS (SELECT FROM pulse.tracked_tables) THEN 'no table is tracked; run "pulse postgres track"'
     END);
 END $$;
@@ -107,7 +109,7 @@ CREATE OR REPLACE FUNCTION pulse.check_session(
 RETURNS bigint LANGUAGE plpgsql STABLE PARALLEL RESTRICTED AS $$
 BEGIN
   IF pulse.find_session_problem(is_auto_commit) IS NOT NULL
-      OR pulse.hash_session(installation) <> expected_hash THEN
+      OR pulse.hash_session(installation) IS DISTINCT FROM expected_hash THEN
     RAISE INFO '%', coalesce(pulse.find_session_problem(is_auto_commit),
         'the server, schema or session changed before the query ran')
       USING ERRCODE = '01PC1';

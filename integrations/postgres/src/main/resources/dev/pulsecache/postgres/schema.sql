@@ -1,5 +1,5 @@
--- The database side of Pulse Cache, part 1 of 5: tables. The parts run in one transaction, are
--- idempotent, and upgrade versions 1 and 2. They require PostgreSQL 14 or later.
+-- The database side of Pulse Cache, part 1 of 6: tables. The parts run in one transaction, are
+-- idempotent, and upgrade versions 1 to 3. They require PostgreSQL 14 or later.
 --
 -- A key is a 64-bit hash, so a collision can only invalidate too much.
 --   0               blocked by DDL that can change the meaning of a query; read with every query
@@ -64,27 +64,26 @@ BEGIN
   END IF;
 END $$;
 
+-- Before version 4, a data-only restore could add a second row. The strictest binding stays.
+DO $$
+BEGIN
+  IF to_regclass('pulse.installation_single_row') IS NULL THEN
+    DELETE FROM pulse.binding WHERE ctid <> (
+      SELECT ctid FROM pulse.binding ORDER BY is_enforced DESC, cluster_id IS NULL, ctid LIMIT 1);
+    DELETE FROM pulse.installation WHERE ctid <> (
+      SELECT kept.ctid FROM pulse.installation AS kept, pulse.binding
+      ORDER BY kept.cluster_id IS DISTINCT FROM binding.cluster_id, is_detached = is_enforced, lease_ms DESC, kept.ctid
+      LIMIT 1);
+    CREATE UNIQUE INDEX installation_single_row ON pulse.installation ((true));
+    CREATE UNIQUE INDEX IF NOT EXISTS binding_single_row ON pulse.binding ((true));
+  END IF;
+END $$;
+
 -- Always empty. An insert queues one commit check, which a TRUNCATE trigger could not do itself.
 -- Only versions 1 and 2 read the column.
 CREATE UNLOGGED TABLE IF NOT EXISTS pulse.commit_guard (guard_id text NOT NULL);
 
-CREATE OR REPLACE FUNCTION pulse.get_version() RETURNS int LANGUAGE sql RETURN 3;
-
--- Changes when the server may have lost commits: after a restart, a promotion or a restore. No
--- event trigger fires for roles or REASSIGN OWNED, so it covers those too if any row security policy
--- exists. An upgrade changes it as well.
-CREATE OR REPLACE FUNCTION pulse.get_server_id() RETURNS bigint LANGUAGE plpgsql STABLE AS $$
-BEGIN
-  RETURN (SELECT hashtextextended(concat_ws(' ', pulse.get_version(),
-      extract(epoch FROM pg_postmaster_start_time()), oid, 'pulse.installation'::regclass::oid,
-      CASE WHEN EXISTS (SELECT FROM pg_policy) THEN concat_ws(' ',
-        (SELECT sum(hashtext(grants::text)) FROM pg_auth_members AS grants),
-        (SELECT sum(hashtext(concat(oid, rolsuper, rolbypassrls, rolinherit))) FROM pg_roles
-         WHERE rolsuper OR rolbypassrls OR NOT rolinherit),
-        (SELECT sum((SELECT hashtext(concat(oid, ' ', relowner)) FROM pg_class WHERE oid = polrelid))
-         FROM pg_policy)) END), 0)
-    FROM pg_database WHERE datname = current_database());
-END $$;
+CREATE OR REPLACE FUNCTION pulse.get_version() RETURNS int LANGUAGE sql RETURN 4;
 
 -- Binds the database to the first cluster that uses it.
 CREATE OR REPLACE FUNCTION pulse.bind_cluster(id bigint, instance_lease_ms bigint) RETURNS void

@@ -1,4 +1,4 @@
--- Part 3 of 5: tracked tables, their key columns and their triggers.
+-- Part 4 of 6: tracked tables, their key columns and their triggers.
 
 CREATE OR REPLACE FUNCTION pulse.get_tracked_table(target regclass) RETURNS pulse.tracked_tables
 LANGUAGE plpgsql AS $$
@@ -100,18 +100,22 @@ $$;
 CREATE OR REPLACE FUNCTION pulse.refresh_columns(target regclass, added_columns text[]) RETURNS void
 LANGUAGE plpgsql AS $$
 DECLARE
-  tracked pulse.tracked_tables := pulse.get_tracked_table(target);
+  tracked pulse.tracked_tables;
   key_columns text[];
   new_signature text;
 BEGIN
-  SELECT coalesce(array_agg(name ORDER BY name), '{}'), coalesce(string_agg(signature, ',' ORDER BY name), '')
-    INTO key_columns, new_signature
-    FROM pulse.list_hashable_columns(target) WHERE name = ANY (tracked.column_names || added_columns);
-  IF new_signature = tracked.signature THEN
-    RETURN;
-  END IF;
-  -- Waits for the writers that collect keys for the previous columns.
-  EXECUTE format('LOCK TABLE %s IN SHARE ROW EXCLUSIVE MODE', target);
+  -- The second pass sees the columns that another transaction added before it released the lock.
+  FOR pass IN 1..2 LOOP
+    tracked := pulse.get_tracked_table(target);
+    SELECT coalesce(array_agg(name ORDER BY name), '{}'), coalesce(string_agg(signature, ',' ORDER BY name), '')
+      INTO key_columns, new_signature
+      FROM pulse.list_hashable_columns(target) WHERE name = ANY (tracked.column_names || added_columns);
+    IF new_signature = tracked.signature THEN
+      RETURN;
+    END IF;
+    -- Waits for the writers that collect keys for the previous columns.
+    EXECUTE format('LOCK TABLE %s IN SHARE ROW EXCLUSIVE MODE', target);
+  END LOOP;
   UPDATE pulse.tracked_tables SET column_names = key_columns, signature = new_signature
     WHERE relation = target;
   PERFORM pulse.generate_row_function(target);

@@ -1,4 +1,4 @@
--- Part 2 of 5: collects the changes of a transaction, and refuses a commit that skips the barrier.
+-- Part 3 of 6: collects the changes of a transaction, and refuses a commit that skips the barrier.
 --
 -- A transaction's state is in transaction-local settings, which follow savepoints and, unlike a
 -- shared table, cause no serialization failures:
@@ -67,6 +67,7 @@ RETURN pg_current_xact_id()::text || rtrim(current_setting('pulse.keys', true));
 -- barrier is needed. CLUSTER_ID is 0 while the database is unbound. AGE_US is the transaction's age.
 CREATE OR REPLACE FUNCTION pulse.get_changes() RETURNS text LANGUAGE plpgsql AS $$
 BEGIN
+  PERFORM pulse.mark_catalog_changes();
   IF current_setting('pulse.keys', true) <> '' THEN
     -- No join: these tables have no statistics, and a large estimate would turn on JIT compilation.
     RETURN (SELECT concat_ws(' ', 'v2', coalesce(cluster_id, 0), pulse.get_server_id(),
@@ -127,6 +128,9 @@ BEGIN
   IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = 'pulse.commit_guard'::regclass) THEN
     CREATE CONSTRAINT TRIGGER check_commit AFTER INSERT ON pulse.commit_guard
       DEFERRABLE INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION pulse.check_commit();
+  END IF;
+  -- "pg_restore --disable-triggers" removes ALWAYS.
+  IF EXISTS (SELECT FROM pg_trigger WHERE tgrelid = 'pulse.commit_guard'::regclass AND tgenabled <> 'A') THEN
     ALTER TABLE pulse.commit_guard ENABLE ALWAYS TRIGGER check_commit;
   END IF;
 END $$;

@@ -270,4 +270,32 @@ final class ConnectionTest extends TrackerTestBase {
       }
     };
   }
+
+  @Test
+  void reportsVolatileQueryAfterCaughtError() {
+    SqlFunction<String> query =
+        session -> {
+          assertThatThrownBy(() -> executeSql(session, "SELECT 1 / (2 - id) FROM prices"))
+              .hasMessageContaining("division by zero");
+          return executeSql(session, "SELECT random()");
+        };
+    cacheQuery(createPriceQuery(1));
+
+    assertUncacheable(SCRIPT, addFallbackScript(tracker, query), UnsavedReason.UNTRACKED_FUNCTION);
+  }
+
+  @Test
+  void checksIsolationOfEachTransaction() {
+    SqlFunction<String> query =
+        session -> {
+          session.setAutoCommit(false);
+          executeSql(session, SELECT);
+          session.commit();
+          session.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
+          return session.getSchema() + executeSql(session, SELECT);
+        };
+    cacheQuery(createPriceQuery(1));
+
+    assertUncacheable(SCRIPT, addFallbackScript(tracker, query), UnsavedReason.UNTRACKED_SESSION);
+  }
 }

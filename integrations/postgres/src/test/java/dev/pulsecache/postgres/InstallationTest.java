@@ -73,6 +73,47 @@ final class InstallationTest extends TrackerTestBase {
   }
 
   @Test
+  void upgradesSchemaVersion3AndRepairsDataOnlyRestore() throws Exception {
+    installVersion(3);
+    executeSql(connection, "SELECT pulse.track_table('prices', '{category}')");
+    commitSql("UPDATE prices SET cents = 7 WHERE id = 1");
+    var query = new Query("SELECT cents FROM prices WHERE category = 'fruit'");
+    assertUncacheable(query, "7", UnsavedReason.DATABASE_DETACHED);
+    String identitySql =
+        "SELECT array_agg((source_id, binding)) FROM pulse.installation, pulse.binding";
+    String identity = executeSql(connection, identitySql);
+    String restoreSql =
+        "INSERT INTO pulse.installation VALUES (1); INSERT INTO pulse.binding VALUES (NULL, false)";
+    executeSql(connection, restoreSql);
+
+    PostgresSchema.installSchema(connection);
+    PostgresSchema.installSchema(connection);
+
+    assertThat(executeSql(connection, identitySql)).isEqualTo(identity);
+    assertThatThrownBy(() -> executeSql(connection, restoreSql))
+        .hasMessageContaining("duplicate key");
+    assertThatThrownBy(() -> executeSql(connection, "DELETE FROM prices"))
+        .hasMessageContaining(REFUSAL);
+    assertStaysCached(query, "UPDATE prices SET cents = 1 WHERE id = 2");
+    assertFresh(query, "7", "UPDATE prices SET cents = 5 WHERE id = 1", "5");
+  }
+
+  @Test
+  void cachesNothingUntilWeakenedCommitCheckIsRepaired() throws SQLException {
+    commitSql("ALTER TABLE pulse.commit_guard ENABLE TRIGGER ALL");
+    assertUncacheable(createPriceQuery(1), "100", UnsavedReason.UNTRACKED_SESSION);
+
+    PostgresSchema.installSchema(connection);
+
+    cacheQuery(createPriceQuery(1));
+    assertThatThrownBy(
+            () ->
+                executeSql(
+                    connection, "SET session_replication_role = replica; DELETE FROM prices"))
+        .hasMessageContaining(REFUSAL);
+  }
+
+  @Test
   void refusesRoleThatCannotCreateEventTriggers() throws SQLException {
     executeSql(
         connection,

@@ -233,4 +233,72 @@ final class SchemaMigrationTest extends TrackerTestBase {
       }
     }
   }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          CREATE SCHEMA extensions; CREATE EXTENSION citext SCHEMA extensions | GRANT USAGE ON SCHEMA extensions TO PUBLIC
+          CREATE VIEW fruit AS SELECT 1 AS id | GRANT USAGE ON TYPE fruit TO PUBLIC; CREATE OR REPLACE VIEW fruit AS SELECT 2 AS id
+          CREATE EXTENSION fuzzystrmatch | CREATE OR REPLACE FUNCTION soundex(text) RETURNS text LANGUAGE sql RETURN 'a'
+          """)
+  void refusesDdlThatReplacesWhatNameMeans(String setupSql, String migration) {
+    commitSql(setupSql);
+
+    assertThatThrownBy(() -> executeSql(connection, migration)).hasMessageContaining(REFUSAL);
+    commitSql(migration);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/* a; b */", "-- a; b\n"})
+  void refusesConcurrentDetachWithSemicolonInComment(String comment) throws SQLException {
+    commitSql(
+        "CREATE TABLE stock (shop int) PARTITION BY LIST (shop); CREATE TABLE stock_1 PARTITION OF stock FOR VALUES IN (1); SELECT pulse.track_table('stock')");
+
+    assertThatThrownBy(
+            () ->
+                executeSql(
+                    connection,
+                    "ALTER TABLE stock DETACH PARTITION stock_1 " + comment + " CONCURRENTLY"))
+        .hasMessageContaining("Omit CONCURRENTLY");
+    assertThat(executeSql(connection, "SELECT bool_or(inhdetachpending) FROM pg_inherits"))
+        .isEqualTo("f");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SELECT 1", "SELECT pulse.untrack_table('prices')"})
+  void refusesDdlWhoseSnapshotPrecedesTracking(String setupSql) throws SQLException {
+    commitSql(setupSql + "; CREATE TABLE shops (id int)");
+    executeSql(connection, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+    commitSql("SELECT pulse.track_table('shops')");
+
+    assertThatThrownBy(
+            () ->
+                executeSql(
+                    connection, "ALTER TABLE shops ALTER id TYPE int USING id * 100; COMMIT"))
+        .hasMessageContaining("could not serialize");
+  }
+
+  @Test
+  void overlappingTrackCallsKeepBothKeyColumns() throws Exception {
+    commitSql("ALTER TABLE prices ADD brand text");
+    try (var executor = Executors.newSingleThreadExecutor()) {
+      executeSql(connection, "BEGIN; LOCK prices IN SHARE ROW EXCLUSIVE MODE");
+      var second =
+          executor.submit(() -> commitSql("SELECT pulse.track_table('prices', '{brand}')"));
+      StoreCluster.waitUntil(
+          () ->
+              executeSql(
+                      connection,
+                      "SELECT count(*) FROM pg_locks WHERE NOT granted AND relation = 'prices'::regclass")
+                  .equals("1"));
+      executeSql(connection, "SELECT pulse.track_table('prices', '{cents}'); COMMIT");
+      second.get();
+    }
+
+    assertThat(executeSql(connection, "SELECT column_names FROM pulse.tracked_tables"))
+        .isEqualTo("{brand,category,cents,id}");
+  }
 }

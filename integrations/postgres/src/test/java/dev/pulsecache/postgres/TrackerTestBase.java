@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -160,6 +161,17 @@ abstract class TrackerTestBase {
   static int addScript(Script script) {
     scripts.put(scripts.size(), script);
     return scripts.size() - 1;
+  }
+
+  static int addQueryScript(PostgresTracker postgres, String sql) {
+    return addScript(context -> postgres.runQuery(context, session -> executeSql(session, sql)));
+  }
+
+  /** Checks that the result of {@code script} is dropped well before a lease of 10 s could end. */
+  static void assertDropped(int script) {
+    long deadlineNs = System.nanoTime() + TimeUnit.SECONDS.toNanos(8);
+    waitUntil(() -> !cluster.isCached(READER, SCRIPT, script) || System.nanoTime() > deadlineNs);
+    assertThat(cluster.isCached(READER, SCRIPT, script)).isFalse();
   }
 
   /** Retries, because the first read after a change of the schema has a reason of its own. */

@@ -1,0 +1,157 @@
+package dev.pulsecache.postgres;
+
+import static dev.pulsecache.postgres.TestSql.executeSql;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Changes that fire no event trigger, and the poll that finds them. */
+final class CatalogChangeTest extends TrackerTestBase {
+  private static final String COUNT_SQL = "SELECT count(*) FROM prices";
+  private static final String REVOKE = "REVOKE staff FROM reader";
+
+  private final TestDataSource pool = new TestDataSource(server.getUrl());
+
+  @AutoClose
+  private final PostgresTracker readerTracker = new PostgresTracker(pool, Set.of("role"));
+
+  @BeforeEach
+  void createRoles() {
+    commitSql(
+        """
+        DROP SCHEMA IF EXISTS reader CASCADE;
+        DROP ROLE IF EXISTS reader, staff, table_owner, view_owner;
+        CREATE ROLE staff; CREATE ROLE reader IN ROLE staff; CREATE ROLE table_owner; CREATE ROLE view_owner;
+        CREATE SCHEMA reader;
+        CREATE VIEW offers AS TABLE prices;
+        ALTER VIEW offers OWNER TO view_owner;
+        ALTER TABLE prices OWNER TO table_owner;
+        GRANT USAGE ON SCHEMA public, reader TO PUBLIC;
+        GRANT SELECT ON prices TO PUBLIC;
+        CREATE FUNCTION revoke_staff() RETURNS void LANGUAGE sql AS 'REVOKE staff FROM reader'
+        """);
+    pool.setupSql = "SET ROLE reader";
+  }
+
+  private int cacheCount() {
+    int script = addQueryScript(readerTracker, COUNT_SQL);
+    cluster.callUntilCached(READER, SCRIPT, script);
+    return script;
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        REVOKE,
+        REVOKE + "; GRANT staff TO reader",
+        "ALTER ROLE reader BYPASSRLS",
+        "ALTER ROLE reader BYPASSRLS; ALTER ROLE reader NOBYPASSRLS",
+        "REASSIGN OWNED BY table_owner TO staff",
+        "REASSIGN OWNED BY view_owner TO postgres",
+        "EXPLAIN ANALYZE CREATE TABLE reader.prices AS SELECT 1",
+        "ALTER EVENT TRIGGER pulse_ddl_end DISABLE",
+        "ALTER EVENT TRIGGER pulse_ddl_end DISABLE; ALTER EVENT TRIGGER pulse_ddl_end ENABLE ALWAYS",
+        "DELETE FROM pulse.installation"
+      })
+  void pollDropsResultsAfterChange(String sql) throws SQLException {
+    int script = cacheCount();
+
+    executeSql(connection, sql);
+
+    assertDropped(script);
+  }
+
+  @Test
+  void pollThatHangsDropsResultsAndResumes() throws SQLException {
+    int script = cacheCount();
+
+    executeSql(connection, "BEGIN; LOCK pulse.tracked_tables");
+    assertDropped(script);
+
+    executeSql(connection, "ROLLBACK");
+    cluster.callUntilCached(READER, SCRIPT, script);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SET ROLE staff", "SET ROLE reader; SET search_path = reader"})
+  void pollDropsResultsWhenPoolSelectsAnotherTenant(String setupSql) {
+    int script = cacheCount();
+
+    pool.setupSql = setupSql;
+
+    assertDropped(script);
+  }
+
+  /** No poll sees a membership that is granted and revoked between two of them. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void queryChecksMemberships(boolean isFirstQuery) throws Exception {
+    var queries = new InternalQueries(connection, 0);
+    Session session = Session.fetch(queries);
+    String sql =
+        isFirstQuery
+            ? queries.addSessionCheck(COUNT_SQL, session)
+            : queries.addTransactionCheck(COUNT_SQL, session);
+    queries.execute(sql, List.of(), List.of());
+
+    executeSql(connection, "GRANT table_owner TO reader");
+
+    assertThatThrownBy(() -> queries.execute(sql, List.of(), List.of()))
+        .isInstanceOf(UncacheableException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        REVOKE,
+        "SELECT revoke_staff()",
+        "SET LOCAL track_counts = off; SELECT revoke_staff()",
+        "DO 'BEGIN ALTER ROLE reader BYPASSRLS; END'",
+        "DO 'BEGIN ALTER ROLE reader SET row_security = off; END'",
+        "DO 'BEGIN REASSIGN OWNED BY view_owner TO postgres; END'",
+        "EXPLAIN ANALYZE CREATE TABLE reader.prices AS SELECT 1"
+      })
+  void changePassesBarrierHoweverItIsMade(String sql) throws SQLException {
+    int script = cacheCount();
+    connection.setAutoCommit(false);
+    executeSql(connection, sql);
+    assertThat(executeSql(connection, "SELECT pulse.get_changes()"))
+        .endsWith(" " + Block.SCHEMA_KEY);
+    connection.rollback();
+
+    executeSql(connection, sql);
+    assertThat(tracker.prepareCommit(cluster.getInstance(WRITER), connection)).isPresent();
+
+    assertThat(cluster.isCached(READER, SCRIPT, script)).isFalse();
+  }
+
+  @Test
+  void laterTransactionOfTheSessionNeedsNoBarrier() throws SQLException {
+    executeSql(connection, REVOKE);
+    connection.setAutoCommit(false);
+    executeSql(
+        connection,
+        "CREATE TABLE log (id int); CREATE TEMP TABLE prices (id int); DROP TABLE prices");
+
+    assertThat(tracker.prepareCommit(cluster.getInstance(WRITER), connection)).isEmpty();
+  }
+
+  @Test
+  void refusesScriptThatCommitsRoleChange() throws SQLException {
+    Connection writer = tracker.wrapConnection(connection, cluster.getInstance(WRITER), () -> null);
+
+    assertThatThrownBy(() -> executeSql(writer, "BEGIN; " + REVOKE + "; COMMIT"))
+        .hasMessageContaining("remove its COMMIT");
+
+    assertThat(executeSql(writer, "SELECT pg_has_role('reader', 'staff', 'USAGE')")).isEqualTo("t");
+  }
+}
