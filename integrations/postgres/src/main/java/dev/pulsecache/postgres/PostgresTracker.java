@@ -6,6 +6,7 @@ import dev.pulsecache.api.WriteContext;
 import dev.pulsecache.postgres.PostgresDriver.TransactionState;
 import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.runtime.ServiceNode;
+import dev.pulsecache.runtime.integration.ExternalOperation;
 import dev.pulsecache.runtime.integration.IntegrationContext;
 import dev.pulsecache.store.client.StoreClient;
 import java.sql.Connection;
@@ -66,7 +67,7 @@ public final class PostgresTracker implements AutoCloseable {
   /** Runs {@code query} in auto-commit mode. The handler's result depends on what it reads. */
   public <T> T runQuery(ReadContext context, SqlFunction<T> query) throws SQLException {
     var hasConnection = new AtomicBoolean();
-    try {
+    try (var _ = startRead(context)) {
       return Connections.useConnection(
           dataSource,
           /* isAutoCommit= */ true,
@@ -114,7 +115,7 @@ public final class PostgresTracker implements AutoCloseable {
     if (!needsTracking(context)) {
       return new ExternalDeclaration.Untracked("the request does not use the cache");
     }
-    try {
+    try (var _ = startRead(context)) {
       if (!StatementKind.classify(sql).isQuery()) {
         throw new UncacheableException(
             UnsavedReason.UNTRACKED_STATEMENT, "a statement is not a single query");
@@ -199,6 +200,15 @@ public final class PostgresTracker implements AutoCloseable {
     return run.usesCache() && !run.allowsWrites();
   }
 
+  /** Registers a query with its run. Returns null if the run has ended. */
+  static @Nullable ExternalOperation startRead(ReadContext context) {
+    try {
+      return IntegrationContext.of(context).startExternalRead();
+    } catch (IllegalStateException _) {
+      return null;
+    }
+  }
+
   private static void markUnsaved(IntegrationContext run, UnsavedReason reason, String detail) {
     try {
       run.markUnsaved(reason, detail);
@@ -252,7 +262,9 @@ public final class PostgresTracker implements AutoCloseable {
   @CanIgnoreReturnValue
   public <T> T runTransaction(WriteContext context, SqlFunction<T> transaction)
       throws SQLException {
-    return commitTransaction(transaction, createCommits(context, context::markUncacheable));
+    try (var _ = IntegrationContext.of(context).startExternalWrite()) {
+      return commitTransaction(transaction, createCommits(context, context::markUncacheable));
+    }
   }
 
   /** Like {@link #runTransaction(WriteContext, SqlFunction)}, for code outside a handler. */

@@ -163,7 +163,7 @@ final class RowNarrower {
 
   /** Returns whether the casts in {@code node} give the same values in every session. */
   private boolean hasPortableCasts(TreeNode node) {
-    return node.is("RELABELTYPE") || findCastInput(node) == null
+    return (node.is("RELABELTYPE") || findCastInput(node) == null)
         ? node.listChildren().stream().allMatch(this::hasPortableCasts)
         : QueryInputs.listTypeIds(node).stream()
             .allMatch(typeId -> catalog.getType(typeId).hasPortableCasts());

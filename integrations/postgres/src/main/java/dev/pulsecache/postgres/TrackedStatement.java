@@ -170,7 +170,7 @@ final class TrackedStatement extends JdbcProxy {
   /** Returns null, without running the query, if it cannot be tracked. */
   private @Nullable Object executeTracked(
       ReadContext context, Method method, String sql, int argumentCount) throws SQLException {
-    try {
+    try (var _ = PostgresTracker.startRead(context)) {
       if (statement instanceof CallableStatement
           || statement.getResultSetConcurrency() != ResultSet.CONCUR_READ_ONLY
           || argumentCount != (preparedSql == null ? 1 : 0)) {
