@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * The results for which a write waits. A result is resolved when it is freed, or when every one of
@@ -41,6 +42,28 @@ final class AwaitedResults {
     } else {
       manager.runBeforeFlush(onResolved);
     }
+  }
+
+  /** Runs {@code onFreed} once every result that is being revoked now has been freed. */
+  void awaitRevocations(Runnable onFreed) {
+    var pendingCount = new AtomicInteger(1);
+    Runnable countDown =
+        () -> {
+          if (pendingCount.decrementAndGet() == 0) {
+            onFreed.run();
+          }
+        };
+    var tasks = new TaskSequence(manager.work);
+    tasks.add(
+        WorkQueue.createScan(
+            grantor.results.getSlotLimit(),
+            result -> {
+              if (grantor.isRevoking(result)) {
+                pendingCount.incrementAndGet();
+                revoke(result, countDown);
+              }
+            }));
+    tasks.runAfterEarlierTasks(() -> manager.runBeforeFlush(countDown));
   }
 
   /** Asks the holders of {@code result} whether their results also hold for this new content. */

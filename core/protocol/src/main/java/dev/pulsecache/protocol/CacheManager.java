@@ -283,6 +283,11 @@ public final class CacheManager extends Manager {
     runStep(() -> scheduleClear(filter, onCleared));
   }
 
+  /** Runs {@code onFreed} when no caller serves a result that has been revoked so far (R3, R7). */
+  public void awaitRevocations(Runnable onFreed) {
+    runStep(() -> grantor.awaitedResults.awaitRevocations(onFreed));
+  }
+
   private void scheduleClear(Predicate<CallKey> filter, Runnable onCleared) {
     clearCount.incrementAndGet();
     pendingClearCount++;

@@ -313,6 +313,13 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
     return cleared;
   }
 
+  /** Completes, within one lease, when no caller serves a result that has been dropped so far. */
+  public CompletableFuture<@Nullable Void> awaitRevocations() {
+    var freed = new CompletableFuture<@Nullable Void>();
+    loop.execute(() -> manager.awaitRevocations(() -> freed.complete(null)));
+    return freed;
+  }
+
   public CompletableFuture<ManagerStats> getStats() {
     return loop.submit(manager::getStats);
   }

@@ -6,8 +6,8 @@ import org.springframework.context.ApplicationEvent;
 import org.springframework.context.event.SmartApplicationListener;
 
 /**
- * Drops every result, including those being computed, after Spring Cloud has changed the
- * application's configuration.
+ * Drops every result, including those being computed and those at callers, after Spring Cloud has
+ * changed the application's configuration.
  */
 record RefreshListener(EmbeddedNode node, Credentials credentials)
     implements SmartApplicationListener {
@@ -27,7 +27,10 @@ record RefreshListener(EmbeddedNode node, Credentials credentials)
     if (node.findFailure() == null) {
       node.serviceNode
           .clearCache(_ -> true)
-          .orTimeout(node.getTimeoutNs(), TimeUnit.NANOSECONDS)
+          .thenCompose(_ -> node.serviceNode.awaitRevocations())
+          .orTimeout(
+              node.getTimeoutNs() + node.serviceNode.getConfig().lease().leaseDurationNs(),
+              TimeUnit.NANOSECONDS)
           .join();
     }
   }

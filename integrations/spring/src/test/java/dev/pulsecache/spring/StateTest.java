@@ -9,6 +9,10 @@ import static dev.pulsecache.spring.TestServices.front;
 import static dev.pulsecache.store.StoreCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -58,5 +62,34 @@ class StateTest {
     back.getBean(ContextRefresher.class).refresh();
     assertThat(getBody(back, "/discount/scope")).isEqualTo("10");
     waitUntil(() -> getBody(front, callTarget).equals("10"));
+  }
+
+  @Test
+  void returnsFromRefreshOnlyAfterCallersHaveDroppedResults() throws Exception {
+    String target = "/call?url=http://back/discount/properties";
+    String oldDiscount = waitForHit(front, target);
+    var isStalled = new CountDownLatch(1);
+    var resumption = new Semaphore(0);
+    // The filter runs on the caller's event loop, and so delays the invalidation.
+    var _ =
+        front
+            .getBean(EmbeddedNode.class)
+            .serviceNode
+            .clearCache(
+                _ -> {
+                  if (isStalled.getCount() > 0) {
+                    isStalled.countDown();
+                    resumption.acquireUninterruptibly();
+                  }
+                  return false;
+                });
+    isStalled.await();
+    CompletableFuture.delayedExecutor(1500, TimeUnit.MILLISECONDS).execute(resumption::release);
+    try {
+      back.getBean(EnvironmentManager.class).setProperty("test.discount", "77");
+      assertThat(getBody(front, target)).isEqualTo("77");
+    } finally {
+      back.getBean(EnvironmentManager.class).setProperty("test.discount", oldDiscount);
+    }
   }
 }
