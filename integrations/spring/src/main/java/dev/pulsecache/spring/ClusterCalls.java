@@ -92,18 +92,11 @@ final class ClusterCalls {
       TrackingScope scope,
       @Nullable String traceContext) {
     IntegrationContext context = scope.findCallContext();
-    long startNs = System.nanoTime();
+
     if (context != null) {
       try {
         return context.callTraced(service.readEndpoint(), request, traceContext);
-      } catch (ServiceException e) {
-        // A run's deadline must not shorten the timeout that the call has without the cache.
-        long nowNs = System.nanoTime();
-        if (nowNs - scope.startNs < node.getTimeoutNs()
-            || nowNs - startNs > node.getTimeoutNs() / 2) {
-          throw e;
-        }
-        scope.markUncacheable(MissCause.SLOW_METHOD);
+
       } catch (IllegalStateException e) {
         if (scope.findCallContext() != null) {
           throw e; // Otherwise this is a task that has just outlived its run.

@@ -78,8 +78,7 @@ record MissCause(String tag, String description, UnsavedReason reason) {
           "it called PulseCache.markUncacheable()",
           UnsavedReason.NONDETERMINISTIC);
   static final MissCause EXCEPTION = createError("error", "it threw an exception");
-  static final MissCause SLOW_METHOD =
-      createError("timeout", "it made a call after running for request_timeout");
+
   static final MissCause NEW_INPUT =
       new MissCause(
           "new_input",

@@ -39,7 +39,7 @@ final class TrackingScope {
     DETACHED.close();
   }
 
-  final long startNs = System.nanoTime();
+  private final long startNs = System.nanoTime();
 
   /** Whether the result may be saved. For a forwarded request, its controller method decides. */
   volatile boolean isCacheable;

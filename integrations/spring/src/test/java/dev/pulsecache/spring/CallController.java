@@ -140,6 +140,10 @@ class CallController {
         Thread.sleep(TestServices.cluster.getConfig().requestTimeout());
         yield readBody("http://back/price?uncached");
       }
+      case "spanning" -> {
+        Thread.sleep(TestServices.cluster.getConfig().requestTimeout().minusMillis(2700));
+        yield readBody("http://back/delayed?delayMs=3000");
+      }
       case "service-token" ->
           client
               .get()

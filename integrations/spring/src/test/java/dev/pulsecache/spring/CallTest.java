@@ -143,6 +143,11 @@ class CallTest {
   }
 
   @Test
+  void completesCallThatEndsAfterRequestTimeoutOfRun() {
+    assertThat(getBody(front, "/cluster/spanning")).isEqualTo("delayed");
+  }
+
+  @Test
   void expiresResultWithServiceToken() {
     long nowS = Instant.now().getEpochSecond();
     assertThat(waitForHit(front, "/token-call?expiry=" + (nowS + 3600))).isNotEmpty();

@@ -108,6 +108,12 @@ class ResultController {
     };
   }
 
+  @GetMapping("/delayed")
+  String respondAfterDelay(@RequestParam long delayMs) throws InterruptedException {
+    Thread.sleep(delayMs);
+    return "delayed";
+  }
+
   @GetMapping("/unannotated")
   String getRunCount() {
     return "run " + runCount.incrementAndGet();

@@ -43,6 +43,7 @@ final class Call<R> implements CallFuture<R>, Runnable, DeadlineList.Operation {
   @Nullable TraceSpan span;
 
   private final ResponseDecoder<R> decoder;
+  private final long deadlineNs;
 
   Call(
       CallScope scope,
@@ -57,6 +58,7 @@ final class Call<R> implements CallFuture<R>, Runnable, DeadlineList.Operation {
     this.routingHash = routingHash;
     this.kind = kind;
     this.decoder = decoder;
+    this.deadlineNs = scope.computeCallDeadlineNs();
   }
 
   static <R> R decode(Callee callee, Outcome outcome, ResponseDecoder<R> decoder) {
@@ -88,7 +90,7 @@ final class Call<R> implements CallFuture<R>, Runnable, DeadlineList.Operation {
 
   @Override
   public long getDeadlineNs() {
-    return scope.policy.deadlineNs();
+    return deadlineNs;
   }
 
   @Override

@@ -70,6 +70,12 @@ public final class CallScope {
   @GuardedBy("this")
   private @Nullable String callTraceContext;
 
+  /** If positive, the timeout of each call that {@link #startTraced} starts. */
+  private volatile long tracedCallTimeoutNs;
+
+  @GuardedBy("this")
+  private boolean isStartingTracedCall;
+
   public CallScope(Caller caller, @Nullable HandlerThread handlerThread, CallPolicy policy) {
     this.caller = caller;
     this.waiter = new CallWaiter(handlerThread);
@@ -88,11 +94,30 @@ public final class CallScope {
   /** Gives the calls that the non-blocking {@code starter} starts their own trace context. */
   public synchronized <T> T startTraced(@Nullable String traceContext, Supplier<T> starter) {
     callTraceContext = traceContext;
+    isStartingTracedCall = true;
     try {
       return starter.get();
     } finally {
       callTraceContext = null;
+      isStartingTracedCall = false;
     }
+  }
+
+  /** Gives each call of {@link #startTraced} its own timeout, in place of the policy's deadline. */
+  public void setTracedCallTimeout(long timeoutNs) {
+    tracedCallTimeoutNs = timeoutNs;
+  }
+
+  /** Returns the deadline of a call that starts now. */
+  long computeCallDeadlineNs() {
+    if (tracedCallTimeoutNs > 0) {
+      synchronized (this) {
+        if (isStartingTracedCall) {
+          return caller.clock.getMonotonicNs() + tracedCallTimeoutNs;
+        }
+      }
+    }
+    return policy.deadlineNs();
   }
 
   /** Starts a read: looks it up in the cache, and sends it on a miss. */

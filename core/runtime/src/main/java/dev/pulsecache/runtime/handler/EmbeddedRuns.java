@@ -15,6 +15,7 @@ import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.runtime.NodeDiagnostics;
 import dev.pulsecache.runtime.call.Auditor;
 import dev.pulsecache.runtime.call.CallPolicy;
+import dev.pulsecache.runtime.call.CallScope;
 import dev.pulsecache.runtime.call.ExecutionMode;
 import dev.pulsecache.runtime.call.ExecutionMode.CacheUse;
 import dev.pulsecache.runtime.integration.EmbeddedEndpoint;
@@ -79,7 +80,9 @@ public final class EmbeddedRuns implements EmbeddedEndpoint {
             new ExecutionMode.ReadOnly(cacheUse), clock.getMonotonicNs() + timeoutNs, null);
     CallKey key = createKey(argument);
     CachedResponse expected = isAudit || mode == CacheMode.SHADOW ? manager.peekResult(key) : null;
-    return new ScopedRun(services.createDetachedContext(policy), key, expected, isAudit);
+    var scope = new CallScope(services.caller(), null, policy);
+    scope.setTracedCallTimeout(timeoutNs);
+    return new ScopedRun(new HandlerContext(services, scope), key, expected, isAudit);
   }
 
   @Override

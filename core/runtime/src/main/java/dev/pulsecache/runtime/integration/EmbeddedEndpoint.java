@@ -47,7 +47,10 @@ public interface EmbeddedEndpoint {
   /** Counts a hit and returns true, or returns false if an audit run must replace that hit. */
   boolean admitHit(byte[] argument);
 
-  /** Starts a run, whose calls must complete within {@code timeoutNs}. */
+  /**
+   * Starts a run, whose calls must complete within {@code timeoutNs}. For {@link
+   * IntegrationContext#callTraced}, that time starts with each call.
+   */
   Run startRun(byte[] argument, boolean isAudit, long timeoutNs);
 
   /** Returns the phrase that {@code pulse explain} prints for {@code reason}. */
