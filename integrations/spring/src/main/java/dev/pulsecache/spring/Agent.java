@@ -2,6 +2,7 @@ package dev.pulsecache.spring;
 
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
+import java.lang.classfile.CodeModel;
 import java.lang.classfile.CodeTransform;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.MethodTransform;
@@ -43,6 +44,11 @@ final class Agent implements ClassFileTransformer {
   private record Target(
       Hook hook, String classPattern, String className, List<String> methodNames) {
     boolean matchesMethod(MethodModel method) {
+      if (hook == Hook.SYSTEM_TIME_READ) {
+        return method.code().stream()
+            .flatMap(CodeModel::elementStream)
+            .anyMatch(VolatileInputs::isSystemTimeCall);
+      }
       String name = method.methodName().stringValue();
       return methodNames.contains(name)
           || (method.methodTypeSymbol().parameterCount() == 0 && methodNames.contains(name + "()"));
@@ -143,11 +149,12 @@ final class Agent implements ClassFileTransformer {
       }
     }
     var _ = findTargets("", List.of());
+    var _ = VolatileInputs.mayReadSystemTime("", null, new byte[0]);
     instrumentation.addTransformer(this, true);
     instrumentation.retransformClasses(
         Stream.<Class<?>>of(instrumentation.getAllLoadedClasses())
-            .filter(this::isTarget)
             .filter(instrumentation::isModifiableClass)
+            .filter(this::isTarget)
             .toArray(Class<?>[]::new));
   }
 
@@ -156,7 +163,8 @@ final class Agent implements ClassFileTransformer {
         Stream.concat(Stream.ofNullable(type.getSuperclass()), Stream.of(type.getInterfaces()))
             .map(supertype -> supertype.getName().replace('.', '/'))
             .toList();
-    return !findTargets(type.getName().replace('.', '/'), supertypeNames).isEmpty();
+    return !findTargets(type.getName().replace('.', '/'), supertypeNames).isEmpty()
+        || VolatileInputs.mayReadSystemTime(type);
   }
 
   /** Runs for every class that loads, so it uses no lambda, which would load more. */
@@ -191,6 +199,10 @@ final class Agent implements ClassFileTransformer {
       // Parsing loads JDK classes, so it must not run for one of them.
       List<Target> matches =
           findTargets(className, loader == null ? List.of() : listSupertypes(bytes));
+      if (loader != null
+          && VolatileInputs.mayReadSystemTime(className.replace('/', '.'), domain, bytes)) {
+        matches.add(new Target(Hook.SYSTEM_TIME_READ, className, className, List.of()));
+      }
       return matches.isEmpty() ? null : insertHooks(bytes, matches);
     } catch (RuntimeException | LinkageError e) {
       recordFailure(e); // The JVM would ignore it.

@@ -89,7 +89,7 @@ final class CachedMethod {
   }
 
   /** Restricts the enclosing result as the caching headers of this method's result require. */
-  private static @Nullable Object runNested(MethodInvocation invocation, TrackingScope scope)
+  static @Nullable Object runNested(MethodInvocation invocation, TrackingScope scope)
       throws Throwable {
     Instant startTime = Instant.now();
     Object result = invocation.proceed();

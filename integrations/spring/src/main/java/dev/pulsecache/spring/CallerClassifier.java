@@ -3,10 +3,12 @@ package dev.pulsecache.spring;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadPoolExecutor;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -191,6 +193,11 @@ final class CallerClassifier {
         frames -> listCallers(frames).anyMatch(type -> type.getNestHost() == PulseCache.class));
   }
 
+  /** Returns the first caller that {@code isSkipped} does not match. */
+  static Optional<Class<?>> findCaller(Predicate<Class<?>> isSkipped) {
+    return WALKER.walk(frames -> listCallers(frames).dropWhile(isSkipped).findFirst());
+  }
+
   static boolean isCatalogLookup() {
     return WALKER.walk(
         frames -> frames.anyMatch(frame -> CATALOG_READERS.contains(frame.getClassName())));
@@ -222,7 +229,7 @@ final class CallerClassifier {
         .skip(1);
   }
 
-  private static boolean isInfrastructure(String className) {
+  static boolean isInfrastructure(String className) {
     return INFRASTRUCTURE_PREFIXES.stream().anyMatch(className::startsWith);
   }
 }

@@ -158,7 +158,7 @@ final class Credentials {
         JsonNode claims =
             JsonMapper.shared().readTree(Base64.getUrlDecoder().decode(token.group(1)));
         if (claims.has("exp")) {
-          scope.expireAt(Instant.EPOCH.plusMillis(claims.get("exp").asLong() * 1000));
+          scope.limitLifetime(Instant.EPOCH.plusMillis(claims.get("exp").asLong() * 1000));
         }
       }
       return true;

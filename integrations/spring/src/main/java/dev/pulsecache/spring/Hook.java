@@ -134,6 +134,32 @@ enum Hook {
 
   REQUEST_ACCESS("org/springframework/web/context/request/ServletRequestAttributes getRequest"),
 
+  /** Reads the wall clock or a random number. */
+  VOLATILE_READ(
+      "java/time/Clock currentInstant",
+      "java/time/Clock$SystemClock millis",
+      "java/time/Clock$SystemInstantSource millis",
+      "java/util/Date <init>()",
+      "java/util/GregorianCalendar <init>()",
+      "java/util/Calendar getInstance",
+      "java/util/Random next",
+      "java/util/SplittableRandom nextSeed",
+      "java/util/random/RandomGenerator of getDefault",
+      "java/util/concurrent/ThreadLocalRandom nextSeed",
+      "java/security/SecureRandom nextBytes"),
+
+  /** Precedes each call of the native {@code System.currentTimeMillis} outside the frameworks. */
+  SYSTEM_TIME_READ,
+
+  FILE_READ(
+      "java/io/File exists isFile isDirectory length lastModified normalizedList",
+      "java/io/FileInputStream open",
+      "java/io/RandomAccessFile open",
+      "java/nio/channels/FileChannel open",
+      "java/nio/channels/AsynchronousFileChannel open",
+      "java/nio/file/Files newInputStream newByteChannel newDirectoryStream readAttributes"
+          + " readSymbolicLink exists notExists isDirectory isRegularFile isReadable"),
+
   /** A hit in these caches replaces a query or call, and so hides its dependencies. */
   CACHE_READ(
       "org/springframework/cache/interceptor/CacheAspectSupport findInCaches executeSynchronized",

@@ -38,7 +38,10 @@ record HookInserter(ClassDesc listeners, Hook hook, MethodModel method) implemen
             .invokestatic(CD_Long, "valueOf", MethodTypeDesc.of(CD_Long, CD_long));
         callListener(code, hook);
       }
-    } else if (!isConstructor() && hook != Hook.TASK_START && hook != Hook.STATUS_CHECK) {
+    } else if (!isConstructor()
+        && hook != Hook.SYSTEM_TIME_READ
+        && hook != Hook.TASK_START
+        && hook != Hook.STATUS_CHECK) {
       loadArgument(code);
       callListener(code, hook);
     }
@@ -46,7 +49,12 @@ record HookInserter(ClassDesc listeners, Hook hook, MethodModel method) implemen
 
   @Override
   public void accept(CodeBuilder code, CodeElement element) {
-    if (hook == Hook.TIMED_WAIT_START && element instanceof ReturnInstruction) {
+    if (hook == Hook.SYSTEM_TIME_READ) {
+      if (VolatileInputs.isSystemTimeCall(element)) {
+        callListener(code.aconst_null(), hook);
+      }
+      code.with(element);
+    } else if (hook == Hook.TIMED_WAIT_START && element instanceof ReturnInstruction) {
       callListener(code.aconst_null(), Hook.TIMED_WAIT_END);
       code.with(element);
     } else if (isConstructor() && element instanceof ReturnInstruction) {
@@ -93,7 +101,8 @@ record HookInserter(ClassDesc listeners, Hook hook, MethodModel method) implemen
   /** Consumes the listener's second argument from the operand stack. */
   private void callListener(CodeBuilder code, Hook event) {
     code.getstatic(listeners, event.name(), LISTENER_TYPE).swap();
-    if (method.flags().has(AccessFlag.STATIC)) {
+    // A constructor may read the time before its receiver is initialized.
+    if (method.flags().has(AccessFlag.STATIC) || event == Hook.SYSTEM_TIME_READ) {
       code.aconst_null();
     } else {
       code.aload(0);

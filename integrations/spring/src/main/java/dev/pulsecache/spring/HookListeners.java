@@ -221,6 +221,13 @@ final class HookListeners {
                   "found a " + receiver.getClass().getName() + " unavailable"));
         }
       }
+      case VOLATILE_READ, SYSTEM_TIME_READ, FILE_READ -> {
+        if (scope.isInMethod
+            && (hook == Hook.SYSTEM_TIME_READ || VolatileInputs.isReadByApplication())) {
+          scope.recordVolatileInput(
+              hook == Hook.FILE_READ ? MissCause.FILE : MissCause.CLOCK_OR_RANDOM);
+        }
+      }
       case CACHE_READ -> scope.markUncacheable(MissCause.OTHER_CACHE);
       case EXCEPTION_CREATION -> {
         if (receiver != null && !DeterministicExceptions.contains(receiver.getClass())) {

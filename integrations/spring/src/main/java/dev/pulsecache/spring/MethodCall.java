@@ -161,12 +161,19 @@ final class MethodCall {
     scope.encodedArguments = KeyEncoder.encodeValue(invocation.getArguments());
     scope.isCacheable = true;
     scope.isInMethod = true;
+    // Spring MVC runs this callback after the rendering, and before it returns to the filters.
+    RequestContextHolder.currentRequestAttributes()
+        .registerDestructionCallback(
+            MethodCall.class.getName(),
+            () -> scope.isInMethod = false,
+            RequestAttributes.SCOPE_REQUEST);
+    applyPresetExpiry(scope);
     if (!requireNonNull(response).containsHeader(HttpHeaders.CACHE_CONTROL)) {
       // Spring Security would add no-store. The bridge replaces this value.
       response.setHeader(HttpHeaders.CACHE_CONTROL, "public");
     }
     try {
-      Object result = invocation.proceed();
+      Object result = CachedMethod.runNested(invocation, scope);
       if (!MethodValidator.isRenderedAtOnce(result)) {
         scope.markUncacheable(MissCause.NOT_RENDERED); // Another thread would produce the body.
       }
@@ -174,8 +181,6 @@ final class MethodCall {
     } catch (Throwable e) {
       scope.markUncacheable(MissCause.EXCEPTION);
       throw e;
-    } finally {
-      scope.isInMethod = false;
     }
   }
 

@@ -77,6 +77,12 @@ record MissCause(String tag, String description, UnsavedReason reason) {
           "nondeterministic",
           "it called PulseCache.markUncacheable()",
           UnsavedReason.NONDETERMINISTIC);
+  static final MissCause CLOCK_OR_RANDOM =
+      new MissCause(
+          "nondeterministic",
+          "it read the wall clock or a random number, and set no expiry; measure durations with System.nanoTime()",
+          UnsavedReason.NONDETERMINISTIC);
+  static final MissCause FILE = create("file", "it read a file, and set no expiry");
   static final MissCause EXCEPTION = createError("error", "it threw an exception");
 
   static final MissCause NEW_INPUT =

@@ -44,7 +44,7 @@ final class TrackingScope {
   /** Whether the result may be saved. For a forwarded request, its controller method decides. */
   volatile boolean isCacheable;
 
-  /** Whether the cacheable method is running, rather than the filters of a forwarded request. */
+  /** Whether the method or its rendering runs, rather than the filters of a forwarded request. */
   volatile boolean isInMethod;
 
   /** The arguments of a forwarded request's method, if they have an encoding. */
@@ -62,6 +62,8 @@ final class TrackingScope {
   private final long initialClosedSharingCount = closedSharingScopeCount.get();
   private final AtomicReference<@Nullable MissCause> cause = new AtomicReference<>();
   private volatile @Nullable IntegrationContext context;
+  private volatile @Nullable MissCause volatileInputCause;
+  private volatile boolean hasDeclaredExpiry;
   private volatile boolean usesOtherThread;
   private volatile boolean hasAwaitedResult;
   private volatile boolean isClosed;
@@ -186,7 +188,18 @@ final class TrackingScope {
     usesOtherThread = true;
   }
 
-  synchronized void expireAt(Instant instant) {
+  /** Prevents the save unless the application sets an expiry, which accounts for that input. */
+  void recordVolatileInput(MissCause inputCause) {
+    volatileInputCause = inputCause;
+  }
+
+  /** Applies an expiry that the application has chosen for this result. */
+  void expireAt(Instant instant) {
+    hasDeclaredExpiry = true;
+    limitLifetime(instant);
+  }
+
+  synchronized void limitLifetime(Instant instant) {
     if (context != null) {
       context.expireAt(instant);
     }
@@ -226,6 +239,9 @@ final class TrackingScope {
     int ownCount = usesUnknownExecutor ? 1 : 0;
     if (usesOtherThread && sharingScopeCount.get() - initialClosedSharingCount > ownCount) {
       markUncacheable(MissCause.SHARED_EXECUTOR);
+    }
+    if (volatileInputCause != null && !hasDeclaredExpiry) {
+      markUncacheable(volatileInputCause);
     }
     if (usesUnknownExecutor && !isClosed) {
       closedSharingScopeCount.incrementAndGet();

@@ -35,6 +35,7 @@ import org.springframework.data.jpa.repository.config.EnableJpaRepositories;
   BindingTest.BindingController.class,
   CallerCacheTest.TokenFilter.class,
   CallerCacheTest.CalleeController.class,
-  TaskTest.TaskController.class
+  TaskTest.TaskController.class,
+  VolatileInputTest.VolatileController.class
 })
 class BackApplication {}

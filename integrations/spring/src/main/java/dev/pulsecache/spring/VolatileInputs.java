@@ -1,0 +1,77 @@
+package dev.pulsecache.spring;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.classfile.CodeElement;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.security.ProtectionDomain;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.springframework.util.ClassUtils;
+
+/**
+ * Decides whose reads of the wall clock, of random numbers and of files can change a result. The
+ * frameworks read them for timeouts, metrics, ids and class loading. Thread-safe.
+ */
+final class VolatileInputs {
+  private static final Pattern FRAMEWORK_CLASS =
+      Pattern.compile(
+          "(com\\.github\\.benmanes|com\\.sun|feign|io\\.github\\.resilience4j|io\\.micrometer|io\\.netty"
+              + "|jakarta|javax|net\\.bytebuddy|org\\.apache\\.juli|org\\.aspectj|org\\.hibernate(?!\\.validator)"
+              + "|org\\.HdrHistogram|org\\.jboss\\.logging|org\\.springframework|reactor"
+              + "|dev\\.pulsecache\\.(bridge|config|http|postgres|protocol|runtime|store|transport))\\.");
+
+  /** These pass what they read on to their caller. */
+  private static final Pattern ACCESSOR_CLASS =
+      Pattern.compile(
+          "java\\.(io|nio|time|math|lang\\.(Math|StrictMath|invoke|reflect)|security\\.SecureRandom"
+              + "|util\\.(?!logging|Currency|ResourceBundle|ServiceLoader))"
+              + "|sun\\.nio|jdk\\.internal\\.(reflect|util\\.random)|tools\\.jackson|com\\.fasterxml"
+              + "|org\\.springframework\\.(core\\.io\\.\\w*Resource$|util\\.FileCopyUtils)");
+
+  private static final String SYSTEM_TIME_METHOD = "currentTimeMillis";
+
+  private VolatileInputs() {}
+
+  /** Must be called inside the {@link Hook} of the read. */
+  static boolean isReadByApplication() {
+    return CallerClassifier.findCaller(type -> ACCESSOR_CLASS.matcher(type.getName()).lookingAt())
+        .filter(type -> !isFrameworkClass(type.getName(), type.getProtectionDomain()))
+        .isPresent();
+  }
+
+  private static boolean isFrameworkClass(String name, @Nullable ProtectionDomain domain) {
+    return CallerClassifier.isInfrastructure(name)
+        || FRAMEWORK_CLASS.matcher(name).lookingAt()
+        || (name.startsWith("dev.pulsecache.spring.")
+            && Hook.class.getProtectionDomain().equals(domain));
+  }
+
+  /** Returns whether the class file {@code bytes} may need {@link Hook#SYSTEM_TIME_READ}. */
+  static boolean mayReadSystemTime(
+      String className, @Nullable ProtectionDomain domain, byte[] bytes) {
+    return !isFrameworkClass(className, domain)
+        && new String(bytes, ISO_8859_1).contains(SYSTEM_TIME_METHOD);
+  }
+
+  static boolean mayReadSystemTime(Class<?> type) {
+    if (type.getClassLoader() == null
+        || isFrameworkClass(type.getName(), type.getProtectionDomain())) {
+      return false;
+    }
+    try (InputStream file = type.getResourceAsStream(ClassUtils.getClassFileName(type))) {
+      return file != null
+          && mayReadSystemTime(type.getName(), type.getProtectionDomain(), file.readAllBytes());
+    } catch (IOException _) {
+      return true;
+    }
+  }
+
+  static boolean isSystemTimeCall(CodeElement element) {
+    return element instanceof InvokeInstruction call
+        && call.name().equalsString(SYSTEM_TIME_METHOD)
+        && call.owner().name().equalsString("java/lang/System");
+  }
+}

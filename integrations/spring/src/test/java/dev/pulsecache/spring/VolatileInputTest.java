@@ -1,0 +1,79 @@
+package dev.pulsecache.spring;
+
+import static dev.pulsecache.spring.Requests.getCacheStatus;
+import static dev.pulsecache.spring.Requests.isHit;
+import static dev.pulsecache.spring.Requests.sendGet;
+import static dev.pulsecache.spring.Requests.waitForHit;
+import static dev.pulsecache.spring.TestServices.back;
+import static dev.pulsecache.spring.TestServices.front;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.util.Date;
+import java.util.UUID;
+import java.util.concurrent.ThreadLocalRandom;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.springframework.core.io.FileSystemResource;
+import org.springframework.web.bind.annotation.GetMapping;
+import org.springframework.web.bind.annotation.PathVariable;
+import org.springframework.web.bind.annotation.RestController;
+
+/** A result that depends on the clock, a random number or a file is cached only with an expiry. */
+@ExtendWith(TestServices.Extension.class)
+class VolatileInputTest {
+  @RestController
+  static class VolatileController {
+    @PulseCacheable(cacheAtCallers = true)
+    @GetMapping("/volatile/{kind}/{expires}")
+    @SuppressWarnings("JavaUtilDate") // Applications use it.
+    String readInput(@PathVariable String kind, @PathVariable boolean expires) throws IOException {
+      if (expires) {
+        PulseCache.expireAt(Instant.parse("2100-01-01T00:00:00Z"));
+      }
+      Object input =
+          switch (kind) {
+            case "instant" -> Instant.now();
+            case "local-date" -> LocalDate.now(ZoneOffset.UTC);
+            case "date" -> new Date();
+            case "millis" -> System.currentTimeMillis();
+            case "uuid" -> UUID.randomUUID();
+            case "random" -> Math.random();
+            case "thread-local-random" -> ThreadLocalRandom.current().nextInt(10);
+            case "resource" -> new FileSystemResource("pom.xml").getContentAsByteArray().length;
+            default -> Files.readString(Path.of("pom.xml")).length();
+          };
+      return input.toString();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "instant",
+        "local-date",
+        "date",
+        "millis",
+        "uuid",
+        "random",
+        "thread-local-random",
+        "resource",
+        "file"
+      })
+  void cachesResultOnlyWithExpiry(String kind) {
+    String target = "/volatile/" + kind;
+    assertThat(waitForHit(back, target + "/true")).isNotEmpty();
+    assertThat(waitForHit(front, "/relay?path=" + target + "/true")).isNotEmpty();
+    for (int index = 0; index < 3; index++) {
+      assertThat(getCacheStatus(sendGet(back, target + "/false")))
+          .matches(".*detail=(nondeterministic|file)");
+      assertThat(isHit(sendGet(front, "/relay?path=" + target + "/false"))).isFalse();
+    }
+  }
+}
