@@ -8,7 +8,7 @@ import java.lang.reflect.Array;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.springframework.aop.framework.ProxyFactory;
 import org.springframework.core.MethodParameter;
@@ -17,9 +17,7 @@ import org.springframework.web.context.request.NativeWebRequest;
 import org.springframework.web.method.support.HandlerMethodReturnValueHandler;
 import org.springframework.web.method.support.HandlerMethodReturnValueHandlerComposite;
 import org.springframework.web.method.support.ModelAndViewContainer;
-import org.springframework.web.servlet.mvc.method.annotation.HttpEntityMethodProcessor;
 import org.springframework.web.servlet.mvc.method.annotation.RequestMappingHandlerAdapter;
-import org.springframework.web.servlet.mvc.method.annotation.RequestResponseBodyMethodProcessor;
 
 /**
  * Writes a rendered hit, or renders the return value of a miss as a part of its run. It takes no
@@ -28,8 +26,11 @@ import org.springframework.web.servlet.mvc.method.annotation.RequestResponseBody
  */
 record ResultHandler(RequestMappingHandlerAdapter adapter)
     implements HandlerMethodReturnValueHandler {
-  private static final Set<Class<?>> STANDARD_HANDLER_TYPES =
-      Set.of(RequestResponseBodyMethodProcessor.class, HttpEntityMethodProcessor.class);
+  /** By name, since not every version of Spring has all of them. */
+  private static final Pattern STANDARD_HANDLER_CLASS =
+      Pattern.compile(
+          "org\\.springframework\\.web\\.servlet\\.mvc\\.method\\.annotation\\."
+              + "(RequestResponseBodyMethodProcessor|HttpEntityMethodProcessor|ResponseEntityReturnValueHandler)");
 
   static ResultHandler addTo(RequestMappingHandlerAdapter adapter) {
     var handler = new ResultHandler(adapter);
@@ -63,7 +64,8 @@ record ResultHandler(RequestMappingHandlerAdapter adapter)
     int ownIndex = handlers.indexOf(this);
     for (int index = 0; ownIndex >= 0 && index < handlers.size(); index++) {
       if (index != ownIndex && handlers.get(index).supportsReturnType(type)) {
-        return index > ownIndex && STANDARD_HANDLER_TYPES.contains(handlers.get(index).getClass());
+        return index > ownIndex
+            && STANDARD_HANDLER_CLASS.matcher(handlers.get(index).getClass().getName()).matches();
       }
     }
     return false;

@@ -188,6 +188,11 @@ class DatabaseTest {
   }
 
   @Test
+  void cachesEntityInResponseEntity() {
+    assertThat(waitForHit(back, "/owners/3/response")).contains("Owner 3");
+  }
+
+  @Test
   void cachesEachPage() {
     assertThat(waitForHit(back, "/owners?size=2&sort=id")).contains("[\"Owner 1\",\"Owner 2\"]");
     assertThat(waitForHit(back, "/owners?size=2&sort=id&page=1")).contains("[\"Owner 3\"]");

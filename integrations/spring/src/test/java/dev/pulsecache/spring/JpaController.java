@@ -24,6 +24,7 @@ import org.springframework.context.annotation.Bean;
 import org.springframework.data.domain.Page;
 import org.springframework.data.domain.Pageable;
 import org.springframework.data.jpa.repository.JpaRepository;
+import org.springframework.http.ResponseEntity;
 import org.springframework.transaction.annotation.Transactional;
 import org.springframework.web.bind.annotation.GetMapping;
 import org.springframework.web.bind.annotation.ModelAttribute;
@@ -122,6 +123,12 @@ class JpaController {
   @GetMapping("/owners/{id}")
   Optional<Owner> getOwner(@PathVariable int id) {
     return owners.findById(id);
+  }
+
+  @PulseCacheable
+  @GetMapping("/owners/{id}/response")
+  ResponseEntity<Owner> getOwnerResponse(@PathVariable int id) {
+    return ResponseEntity.of(owners.findById(id));
   }
 
   @PulseCacheable
