@@ -10,13 +10,20 @@ if (cluster.isPrimary) {
   for await (const version of createInterface(process.stdin)) {
     const worker = cluster.fork({ VERSION: version });
     const [address] = await once(worker, "listening");
-    if (previousWorker) {
+    if (process.env.KEEPS_OLD_WORKER) {
+      if (previousWorker) await once(previousWorker.disconnect(), "disconnect");
+    } else if (previousWorker) {
       previousWorker.process.kill();
       await once(previousWorker, "exit");
     }
     previousWorker = worker;
+    process.once("exit", () => worker.process.kill());
     console.log(`${address.port}`);
   }
   process.exit();
+}
+if (process.env.KEEPS_OLD_WORKER) {
+  setTimeout(() => {}, 60_000); // An open handle, which outlives the disconnect.
+  await new Promise((resolve) => setTimeout(resolve, 500)); // The start-up.
 }
 createServer((_, response) => response.end(process.env.VERSION)).listen(0, "127.0.0.1");

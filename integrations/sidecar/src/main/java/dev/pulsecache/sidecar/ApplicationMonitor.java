@@ -35,6 +35,9 @@ final class ApplicationMonitor implements AutoCloseable {
 
   private static final int RELOAD_POLL_COUNT = 1500;
 
+  /** About a second, in which an application starts its workers or replaces one that exited. */
+  private static final int STABLE_POLL_COUNT = 50;
+
   private static final long PING_DELAY_NS = 500_000_000;
   private static final long PING_TIMEOUT_NS = 1_000_000_000;
   private static final long TIMER_INTERVAL_NS = 100_000_000;
@@ -56,6 +59,9 @@ final class ApplicationMonitor implements AutoCloseable {
   private Set<String> lastPids;
   private long unchangedPollCount;
 
+  /** The number of processes outside a reload, or 0 until the application has started them. */
+  private int stableProcessCount;
+
   /** When the outstanding ping was sent, or null. Confined to the event loop. */
   private @Nullable Long pingSentNs;
 
@@ -74,6 +80,7 @@ final class ApplicationMonitor implements AutoCloseable {
     lastListeners = sockets.listListeners();
     processes = new ApplicationProcesses(lastListeners);
     lastPids = processes.pollPids();
+    stableProcessCount = lastPids.size();
     isListening = !lastListeners.isEmpty();
     isObservable = !lastPids.isEmpty();
     timer = loop.scheduleWithFixedDelay(this::checkProgress, TIMER_INTERVAL_NS);
@@ -140,6 +147,9 @@ final class ApplicationMonitor implements AutoCloseable {
     if (!listeners.equals(lastListeners)) {
       lastListeners = listeners;
       processes = new ApplicationProcesses(listeners);
+      if (listeners.isEmpty()) {
+        stableProcessCount = 0;
+      }
       reportChange(Set.of()); // Before the inspection of every process, which is slow.
     }
     if (++unchangedPollCount > RELOAD_POLL_COUNT && unchangedPollCount % PROCESS_POLL_PERIOD != 0) {
@@ -148,7 +158,21 @@ final class ApplicationMonitor implements AutoCloseable {
     Set<String> pids = processes.pollPids();
     if (!pids.equals(lastPids)) {
       reportChange(pids);
+    } else if (hasAdditionalProcesses()) {
+      if (unchangedPollCount >= RELOAD_POLL_COUNT) {
+        stableProcessCount = pids.size();
+        reportChange(pids);
+      }
+    } else if (unchangedPollCount >= STABLE_POLL_COUNT) {
+      stableProcessCount = pids.size();
     }
+  }
+
+  /**
+   * An old worker may then hand over at any time and stay alive, which the kernel does not show.
+   */
+  private boolean hasAdditionalProcesses() {
+    return stableProcessCount > 0 && lastPids.size() > stableProcessCount;
   }
 
   private void reportChange(Set<String> pids) {
@@ -160,7 +184,8 @@ final class ApplicationMonitor implements AutoCloseable {
         address,
         listenerCount,
         pids);
-    loop.execute(() -> handleChange(listenerCount > 0, !pids.isEmpty()));
+    boolean hasStableProcesses = !pids.isEmpty() && !hasAdditionalProcesses();
+    loop.execute(() -> handleChange(listenerCount > 0, hasStableProcesses));
   }
 
   private Set<Listener> listListeners() {
@@ -175,9 +200,9 @@ final class ApplicationMonitor implements AutoCloseable {
   }
 
   /** A handler that starts after the clear uses a new connection, and no earlier one is saved. */
-  private void handleChange(boolean hasListener, boolean hasProcess) {
+  private void handleChange(boolean hasListener, boolean hasStableProcesses) {
     isListening = hasListener;
-    isObservable = hasProcess;
+    isObservable = hasStableProcesses;
     client.retireConnections();
     var _ = node.clearCache(_ -> true);
   }

@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,6 +45,8 @@ final class PostgresOperations {
   private static final long CONNECTION_TIMEOUT_MS = 1000;
 
   private static final String NOT_CACHED = "not_cached";
+  private static final String AMBIGUOUS_NUMBER =
+      "drivers differ in the text of a number with an exponent or a trailing zero in its fraction; send and declare it as a string";
   private static final String SESSION_MISMATCH =
       "the result of session_query matches no declaration: it names a problem, the schema has just changed, or the application's server, role or search_path is not that of postgres_url";
 
@@ -107,7 +110,13 @@ final class PostgresOperations {
     List<ExternalDeclaration> outcomes = new ArrayList<>();
     List<Dependency> dependencies = new ArrayList<>();
     for (JsonNode declaration : declarations) {
-      if (declaration.has("sql")) {
+      if (Stream.of("parameters", "values")
+          .flatMap(name -> declaration.path(name).valueStream())
+          .anyMatch(PostgresOperations::hasAmbiguousText)) {
+        tracker.markUncacheable(
+            context.handlerContext, UnsavedReason.UNTRACKED_STATEMENT, AMBIGUOUS_NUMBER);
+        outcomes.add(new ExternalDeclaration.Untracked(AMBIGUOUS_NUMBER));
+      } else if (declaration.has("sql")) {
         outcomes.add(
             tracker.declareExternalStatement(
                 context.handlerContext,
@@ -146,6 +155,15 @@ final class PostgresOperations {
     tracker.markUncacheable(
         context.handlerContext, UnsavedReason.UNTRACKED_SESSION, SESSION_MISMATCH);
     return CompletableFuture.completedFuture(Map.of(NOT_CACHED, SESSION_MISMATCH));
+  }
+
+  /** Outside this range, PostgreSQL or a driver writes a floating-point number with an exponent. */
+  private static boolean hasAmbiguousText(JsonNode value) {
+    if (!value.isFloatingPointNumber()) {
+      return false;
+    }
+    double magnitude = Math.abs(value.decimalValue().doubleValue());
+    return magnitude < 1e-4 || magnitude >= 1e15 || !value.asString().matches("-?\\d+\\.\\d*[1-9]");
   }
 
   private static List<@Nullable String> parseParameters(JsonNode parameters) {

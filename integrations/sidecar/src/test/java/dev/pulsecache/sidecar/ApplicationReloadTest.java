@@ -11,6 +11,7 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -43,6 +44,26 @@ class ApplicationReloadTest extends SidecarTestBase {
     verifyReloads(server);
   }
 
+  @Test
+  void dropsResultsOfAnOldWorkerThatStaysAlive() throws Exception {
+    Process server = startServer("node", Map.of("KEEPS_OLD_WORKER", "1"));
+    try (var versions = new PrintWriter(server.outputWriter(), true)) {
+      versions.println("1");
+      int port = Integer.parseInt(server.inputReader().readLine());
+      try (var sidecar = new TestSidecar(store, Map.of("application_port", port))) {
+        sidecar.fetchUntilHit("/constant/version");
+        versions.println("2");
+        while (!server.inputReader().ready()) {
+          sidecar.sendInbound("GET /constant/version");
+        }
+
+        await()
+            .atMost(Duration.ofSeconds(10))
+            .until(() -> sidecar.sendInbound("GET /constant/version").body(), "2"::equals);
+      }
+    }
+  }
+
   private static void verifyReloads(Process server) throws Exception {
     try (var versions = new PrintWriter(server.outputWriter(), true)) {
       versions.println("1");
@@ -70,8 +91,13 @@ class ApplicationReloadTest extends SidecarTestBase {
 
   private static Process startServer(String executable, String schedulingPolicy)
       throws IOException {
+    return startServer(executable, Map.of("NODE_CLUSTER_SCHED_POLICY", schedulingPolicy));
+  }
+
+  private static Process startServer(String executable, Map<String, String> environment)
+      throws IOException {
     var builder = new ProcessBuilder(executable, "src/test/resources/reloading-server.mjs");
-    builder.environment().put("NODE_CLUSTER_SCHED_POLICY", schedulingPolicy);
+    builder.environment().putAll(environment);
     try {
       return builder.start();
     } catch (IOException e) {

@@ -38,7 +38,7 @@ class FallbackTest extends SidecarTestBase {
     assertThat(shop.fetchUntilHit("/constant/report")).isEqualTo("report");
   }
 
-  private static String returnAfterPause(String text) {
+  static String returnAfterPause(String text) {
     return new CompletableFuture<String>()
         .completeOnTimeout(text, PAUSE_MS, TimeUnit.MILLISECONDS)
         .join();

@@ -81,6 +81,37 @@ class PostgresOperationsTest extends SidecarTestBase {
   }
 
   @Test
+  void numberWhoseTextDependsOnTheDriverIsNotTracked() throws Exception {
+    try (var server = PostgresServer.start();
+        var connection = server.openConnection();
+        var statement = connection.createStatement();
+        var sidecar = new TestSidecar(store, Map.of("postgres_url", server.getUrl()))) {
+      statement.execute("CREATE TABLE coupon (code text PRIMARY KEY)");
+      PostgresSchema.trackTable(connection, "coupon", List.of("code"));
+      var parameter = new AtomicReference<>("2.5");
+      addSqlRoute(
+          sidecar,
+          server,
+          "/cached/coupon",
+          (_, token) ->
+              sidecar
+                  .sendOutbound(
+                      "POST /postgres/dependencies",
+                      "[{\"sql\": \"SELECT 1 FROM coupon WHERE code = ?::text\", \"parameters\": [%s]}]"
+                          .formatted(parameter.get()),
+                      token)
+                  .body());
+      await()
+          .atMost(StoreCluster.TIMEOUT)
+          .until(() -> sidecar.sendInbound("GET /cached/coupon").body().contains("session_query"));
+      for (String number : List.of("1e-7", "1e16", "100.0")) {
+        parameter.set(number);
+        assertThat(sidecar.sendInbound("GET /cached/coupon").body()).contains("not_cached");
+      }
+    }
+  }
+
+  @Test
   void declarationDoesNotWaitLongForAConnection() throws Exception {
     try (var server = PostgresServer.start();
         var connection = server.openConnection();
