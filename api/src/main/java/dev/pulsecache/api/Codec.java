@@ -23,7 +23,11 @@ public interface Codec<T> {
     return BytesCodec.INSTANCE;
   }
 
-  /** Returns an array that nothing modifies afterwards. */
+  /**
+   * Returns an array that nothing modifies afterwards.
+   *
+   * @throws IllegalArgumentException if the result would not decode to {@code value}
+   */
   byte[] encode(T value);
 
   /**

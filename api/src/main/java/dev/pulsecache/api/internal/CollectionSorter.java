@@ -2,6 +2,7 @@ package dev.pulsecache.api.internal;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -100,11 +101,27 @@ final class CollectionSorter extends ValueSerializerModifier {
       }
       List<?> elements =
           set.stream()
-              .map(value -> new Element(context.valueToTree(value).toString(), value))
+              .map(value -> new Element(formatElement(value, context), value))
               .sorted(Comparator.comparing(Element::json))
               .map(Element::value)
               .toList();
       serializer.serialize(elements, generator, context);
+    }
+
+    /** Memoized per document; otherwise each level of nested sets would double the time. */
+    @SuppressWarnings({"unchecked", "IdentityHashMapUsage"})
+    private static String formatElement(@Nullable Object element, SerializationContext context) {
+      var texts = (Map<@Nullable Object, String>) context.getAttribute(SetSerializer.class);
+      if (texts == null) {
+        texts = new IdentityHashMap<>();
+        context.setAttribute(SetSerializer.class, texts);
+      }
+      String text = texts.get(element);
+      if (text == null) {
+        text = context.valueToTree(element).toString();
+        texts.put(element, text);
+      }
+      return text;
     }
   }
 

@@ -1,14 +1,18 @@
 package dev.pulsecache.api.internal;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.pulsecache.api.Codec;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
-import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
@@ -27,20 +31,49 @@ public final class JsonCodec<T> implements Codec<T> {
   private final ObjectReader reader;
   private final ObjectReader strictReader;
   private final ObjectWriter writer;
-  private final @Nullable RowSchema schema;
+  private final ValueComparator comparator;
+
+  /** The classes in encoded values, if the type has subtypes that no declaration lists. */
+  private final Set<Class<?>> observedClasses = new HashSet<>();
+
+  private volatile @Nullable RowSchema schema;
   private final @Nullable FlatRecordEncoder flatEncoder;
   private final Map<String, RecordComponent> components = new LinkedHashMap<>();
 
   /** Throws {@link IllegalArgumentException} if an encoded {@code type} would not decode. */
   public JsonCodec(Class<T> type) {
-    schema = TypeInspector.inspectType(type);
+    var inspector = new TypeInspector(type, Set.of());
+    schema = inspector.createSchema();
+    comparator =
+        new ValueComparator(
+            inspector.hasUnlistedSubtypes()
+                ? observed -> addObservedClass(type, observed)
+                : _ -> {});
     reader = CanonicalJson.MAPPER.readerFor(type);
     strictReader = MAPPER.readerFor(type);
     writer = CanonicalJson.MAPPER.writerFor(type);
     flatEncoder = FlatRecordEncoder.tryCreate(type);
     if (type.isRecord()) {
-      Arrays.stream(type.getRecordComponents())
-          .forEach(component -> components.put(component.getName(), component));
+      Map<String, String> jsonNames = new HashMap<>();
+      MAPPER
+          ._deserializationContext()
+          .introspectBeanDescription(reader.getValueType())
+          .findProperties()
+          .forEach(property -> jsonNames.put(property.getInternalName(), property.getName()));
+      for (RecordComponent component : type.getRecordComponents()) {
+        components.put(jsonNames.getOrDefault(component.getName(), component.getName()), component);
+      }
+    }
+  }
+
+  private void addObservedClass(Class<T> type, Class<?> observed) {
+    synchronized (observedClasses) {
+      if (!observedClasses.contains(observed)) {
+        Set<Class<?>> classes = new HashSet<>(observedClasses);
+        classes.add(observed);
+        schema = new TypeInspector(type, classes).createSchema();
+        observedClasses.add(observed);
+      }
     }
   }
 
@@ -52,7 +85,35 @@ public final class JsonCodec<T> implements Codec<T> {
   @Override
   public byte[] encode(T value) {
     byte[] json = flatEncoder == null || value == null ? null : flatEncoder.tryEncode(value);
-    return json != null ? json : writer.writeValueAsBytes(checkNull(value));
+    if (json != null) {
+      checkUnchanged(value, requireNonNull(flatEncoder).copyRecord(value));
+      return json;
+    }
+    json = writer.writeValueAsBytes(checkNull(value));
+    if (!(value instanceof Long || value instanceof Integer || value instanceof Boolean)) {
+      try {
+        checkUnchanged(value, reader.readValue(json));
+      } catch (JacksonException e) {
+        throw new IllegalArgumentException(
+            "a value of %s would not decode: %s"
+                .formatted(getTypeName(), JsonErrors.describeError(e, json).getMessage()),
+            e);
+      }
+    }
+    return json;
+  }
+
+  private void checkUnchanged(T value, @Nullable Object decoded) {
+    String path = comparator.findDifference(value, decoded);
+    if (path != null) {
+      throw new IllegalArgumentException(
+          ("%s%s would not read back as it was written; declare its exact type, let its getter and its setter or constructor preserve it, or mark it transient or @JsonIgnore")
+              .formatted(getTypeName(), path));
+    }
+  }
+
+  private String getTypeName() {
+    return reader.getValueType().getRawClass().getName();
   }
 
   @Override

@@ -1,13 +1,11 @@
 package dev.pulsecache.api.internal;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
+import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -17,18 +15,28 @@ import tools.jackson.core.JsonToken;
  * The JSON fields that one version of a type declares. A write changes only those: the store copies
  * every other field, which another version wrote, from the stored row into its replacement.
  *
- * <p>Objects are matched by field name or map key. An array element has no identity, so it is
- * matched with one whose declared fields are equal. If an element with unknown fields may have been
- * modified instead of removed, the write is refused. Immutable. See journal/row-evolution.md.
+ * <p>{@link RowMerger} does that. Immutable. See journal/row-evolution.md.
  */
 public final class RowSchema {
   /** The node index of a value with no fields to preserve, such as a scalar. */
   static final int OPAQUE = -1;
 
+  /** In a union with a default subtype, it stands for every id that this version lacks. */
+  static final String UNKNOWN_TYPE_ID = "*";
+
   /** One type. Nodes refer to each other by index, because types may be recursive. */
   @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
   sealed interface Node {
     record Bean(Map<String, Integer> fields) implements Node {}
+
+    /** A bean that decodes and encodes its undeclared fields itself. */
+    record OpenBean(Map<String, Integer> fields) implements Node {}
+
+    /** A subtype's value in the form <code>{id: value}</code> or {@code [id, value]}. */
+    record Wrapper(Map<String, Integer> subtypes) implements Node {}
+
+    /** Subtypes that only the names of their fields distinguish. */
+    record Deduction(List<Integer> subtypes) implements Node {}
 
     /** An array or a map. */
     record Container(int content) implements Node {}
@@ -66,8 +74,9 @@ public final class RowSchema {
       return replacement; // The table had another codec.
     }
     return JsonTrees.formatTree(
-        mergeValues(
-            document.root(), JsonTrees.parseTree(stored), JsonTrees.parseTree(replacement)));
+        new RowMerger(this)
+            .mergeRow(
+                document.root(), JsonTrees.parseTree(stored), JsonTrees.parseTree(replacement)));
   }
 
   /** Throws {@link UnknownFieldException} if decoding {@code json} would drop a field. */
@@ -84,34 +93,74 @@ public final class RowSchema {
   }
 
   /** Returns the index of the subtype of {@code value}, or else {@code index}. */
-  private int resolveIndex(int index, Object value) {
-    if (index != OPAQUE && document.nodes().get(index) instanceof Node.Union union) {
-      return value instanceof Map<?, ?> fields
-              && fields.get(union.typeProperty()) instanceof String id
-          ? union.subtypes().getOrDefault(id, OPAQUE)
-          : OPAQUE;
-    }
-    return index;
+  int resolveIndex(int index, Object value) {
+    return switch (index == OPAQUE ? null : document.nodes().get(index)) {
+      case Node.Union(String property, Map<String, Integer> subtypes) ->
+          value instanceof Map<?, ?> fields && fields.get(property) instanceof String id
+              ? subtypes.getOrDefault(id, subtypes.getOrDefault(UNKNOWN_TYPE_ID, OPAQUE))
+              : OPAQUE;
+      case Node.Deduction(List<Integer> subtypes) ->
+          value instanceof Map<?, ?> fields ? deduceSubtype(subtypes, fields.keySet()) : OPAQUE;
+      case null, default -> index;
+    };
+  }
+
+  /** Returns the smallest of the subtypes that declare the most of {@code names}. */
+  private int deduceSubtype(List<Integer> subtypes, Set<?> names) {
+    return subtypes.stream()
+        .max(
+            Comparator.<Integer>comparingLong(
+                    subtype -> getFieldNames(subtype).stream().filter(names::contains).count())
+                .thenComparingInt(subtype -> -getFieldNames(subtype).size()))
+        .orElse(OPAQUE);
+  }
+
+  private Set<String> getFieldNames(int index) {
+    return index != OPAQUE && document.nodes().get(index) instanceof Node.Bean bean
+        ? bean.fields().keySet()
+        : Set.of();
+  }
+
+  /** Returns whether this version lacks the subtype of {@code value}, and decodes a default. */
+  boolean isUnknownSubtype(int index, Object value) {
+    return index != OPAQUE
+        && document.nodes().get(index) instanceof Node.Union union
+        && Objects.equals(union.subtypes().get(UNKNOWN_TYPE_ID), resolveIndex(index, value));
   }
 
   /** Returns the node that describes {@code value}, or null if it is opaque. */
-  private @Nullable Node resolveNode(int index, Object value) {
+  @Nullable Node resolveNode(int index, Object value) {
     int resolvedIndex = resolveIndex(index, value);
     return resolvedIndex == OPAQUE ? null : document.nodes().get(resolvedIndex);
   }
 
   /** Returns the node index of a field or map entry, or null if the field is unknown. */
-  private static @Nullable Integer findChildIndex(Node node, Object name) {
-    return node instanceof Node.Bean bean
-        ? bean.fields().get((String) name)
-        : Integer.valueOf(((Node.Container) node).content());
+  static @Nullable Integer findChildIndex(Node node, Object name) {
+    if (node instanceof Node.Bean bean) {
+      return bean.fields().get(name.toString());
+    }
+    return switch (node) {
+      case Node.OpenBean bean -> bean.fields().getOrDefault(name.toString(), OPAQUE);
+      case Node.Wrapper wrapper -> wrapper.subtypes().getOrDefault(name.toString(), OPAQUE);
+      default -> ((Node.Container) node).content();
+    };
+  }
+
+  /** Returns the node index of the elements of an array. */
+  static int getElementIndex(Node node, List<?> elements) {
+    return switch (node) {
+      case Node.Container container -> container.content();
+      case Node.Wrapper wrapper when !elements.isEmpty() ->
+          wrapper.subtypes().getOrDefault(elements.getFirst().toString(), OPAQUE);
+      default -> OPAQUE;
+    };
   }
 
   /**
    * Returns the name of an unknown field at any depth. A null field holds nothing to lose. It
    * builds no tree, because the store's leader runs it for every write and it rarely finds one.
    */
-  private @Nullable String findUnknownField(int index, byte[] json) {
+  @Nullable String findUnknownField(int index, byte[] json) {
     try (JsonParser parser = CanonicalJson.MAPPER.createParser(json)) {
       parser.nextToken();
       return findUnknownField(index, parser);
@@ -122,7 +171,8 @@ public final class RowSchema {
   private @Nullable String findUnknownField(int index, JsonParser parser) {
     Node node = index == OPAQUE ? null : document.nodes().get(index);
     String unknown = null;
-    if (node instanceof Node.Union && parser.isExpectedStartObjectToken()) {
+    if ((node instanceof Node.Union || node instanceof Node.Deduction)
+        && parser.isExpectedStartObjectToken()) {
       Object tree = JsonTrees.readValue(parser); // The type id may be any of its fields.
       unknown = findUnknownField(resolveIndex(index, tree), JsonTrees.formatTree(tree));
     } else if (node != null && parser.isExpectedStartObjectToken()) {
@@ -137,98 +187,15 @@ public final class RowSchema {
       while (unknown == null && parser.nextToken() != JsonToken.END_ARRAY) {
         unknown = findUnknownField(container.content(), parser);
       }
+    } else if (node instanceof Node.Wrapper && parser.isExpectedStartArrayToken()) {
+      List<?> pair = (List<?>) JsonTrees.readValue(parser);
+      unknown =
+          pair.isEmpty()
+              ? null
+              : findUnknownField(getElementIndex(node, pair), JsonTrees.formatTree(pair.getLast()));
     } else {
       parser.skipChildren();
     }
     return unknown;
-  }
-
-  private Object removeUnknownFields(int index, Object value) {
-    Node node = resolveNode(index, value);
-    if (node != null && value instanceof Map<?, ?> fields) {
-      Map<Object, Object> known = new HashMap<>();
-      fields.forEach(
-          (name, field) -> {
-            Integer child = findChildIndex(node, name);
-            if (child != null) {
-              known.put(name, removeUnknownFields(child, field));
-            }
-          });
-      return known;
-    }
-    return node instanceof Node.Container container && value instanceof List<?> elements
-        ? elements.stream()
-            .map(element -> removeUnknownFields(container.content(), element))
-            .toList()
-        : value;
-  }
-
-  private Object mergeValues(int index, Object stored, Object replacement) {
-    Node node = resolveNode(index, replacement);
-    if (node == null || resolveIndex(index, stored) != resolveIndex(index, replacement)) {
-      return replacement;
-    }
-    if (stored instanceof Map<?, ?> storedFields && replacement instanceof Map<?, ?> newFields) {
-      return mergeObjects(node, storedFields, newFields);
-    }
-    return node instanceof Node.Container container
-            && stored instanceof List<?> storedElements
-            && replacement instanceof List<?> newElements
-        ? mergeArrays(container.content(), storedElements, newElements)
-        : replacement;
-  }
-
-  private Map<?, ?> mergeObjects(Node node, Map<?, ?> stored, Map<?, ?> replacement) {
-    Map<Object, Object> merged = new LinkedHashMap<>();
-    if (node instanceof Node.Bean) {
-      // The stored order is kept, so that a write that changes nothing gives the same bytes.
-      merged.putAll(stored);
-      merged
-          .keySet()
-          .removeIf(name -> findChildIndex(node, name) != null && !replacement.containsKey(name));
-    }
-    replacement.forEach(
-        (name, field) -> {
-          Integer child = findChildIndex(node, name);
-          Object storedField = stored.get(name);
-          merged.put(
-              name,
-              child == null || storedField == null
-                  ? field
-                  : mergeValues(child, storedField, field));
-        });
-    return merged;
-  }
-
-  private List<?> mergeArrays(int content, List<?> stored, List<?> replacement) {
-    Map<Object, Queue<Object>> unmatched = new HashMap<>();
-    for (Object element : stored) {
-      unmatched
-          .computeIfAbsent(removeUnknownFields(content, element), _ -> new ArrayDeque<>())
-          .add(element);
-    }
-    List<Object> merged = new ArrayList<>(replacement.size());
-    Map<Object, Object> matches = new HashMap<>();
-    boolean hasNewElement = false;
-    for (Object element : replacement) {
-      Queue<Object> candidates = unmatched.get(element);
-      Object match = candidates == null ? null : candidates.poll();
-      hasNewElement |= match == null;
-      if (match != null) {
-        matches.put(element, match);
-      }
-      merged.add(match != null ? match : element);
-    }
-    for (Map.Entry<Object, Queue<Object>> group : unmatched.entrySet()) {
-      for (Object removed : group.getValue()) {
-        String field = findUnknownField(content, JsonTrees.formatTree(removed));
-        // Of two elements with equal declared fields, the writer may have removed either.
-        boolean isAmbiguous = !removed.equals(matches.getOrDefault(group.getKey(), removed));
-        if (field != null && (hasNewElement || isAmbiguous)) {
-          throw new UnknownFieldException("a changed list element of the row", field);
-        }
-      }
-    }
-    return merged;
   }
 }

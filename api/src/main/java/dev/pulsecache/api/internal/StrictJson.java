@@ -57,6 +57,9 @@ final class StrictJson {
           .addModule(
               new SimpleModule("pulse-strict-json").setDeserializerModifier(new StrictScalars()))
           .addModule(
+              new SimpleModule("pulse-required-fields")
+                  .setDeserializerModifier(new RequiredFields()))
+          .addModule(
               new SimpleModule("pulse-derived-fields").setDeserializerModifier(new DerivedFields()))
           .build();
 

@@ -27,6 +27,7 @@ import tools.jackson.databind.deser.bean.BeanDeserializerBase;
 import tools.jackson.databind.introspect.AnnotatedMember;
 import tools.jackson.databind.jsontype.NamedType;
 import tools.jackson.databind.jsontype.TypeDeserializer;
+import tools.jackson.databind.jsontype.impl.AsDeductionTypeDeserializer;
 import tools.jackson.databind.ser.jdk.JDKKeySerializers;
 
 /**
@@ -47,23 +48,32 @@ final class TypeInspector {
   private final Class<?> rootType;
   private String location = "";
 
-  private TypeInspector(Class<?> rootType) {
+  private final Set<Class<?>> observedClasses;
+  private boolean hasUnlistedSubtypes;
+
+  /** {@code observedClasses} are the candidates for subtypes whose id is their class name. */
+  TypeInspector(Class<?> rootType, Set<Class<?>> observedClasses) {
+    this.observedClasses = observedClasses;
     this.rootType = rootType;
   }
 
   /**
-   * Returns the schema of {@code type}, or null if it contains no record or bean.
+   * Returns the schema of the root type, or null if it contains no record or bean.
    *
    * @throws IllegalArgumentException if the type is unusable
    */
-  static @Nullable RowSchema inspectType(Class<?> type) {
-    var inspector = new TypeInspector(type);
+  @Nullable RowSchema createSchema() {
     try {
-      int rootIndex = inspector.visitType(CanonicalJson.MAPPER.constructType(type), null, null);
-      return rootIndex == RowSchema.OPAQUE ? null : new RowSchema(rootIndex, inspector.nodes);
+      int rootIndex = visitType(CanonicalJson.MAPPER.constructType(rootType), null, null);
+      return rootIndex == RowSchema.OPAQUE ? null : new RowSchema(rootIndex, nodes);
     } catch (JacksonException e) {
-      throw inspector.createError(e.getOriginalMessage());
+      throw createError(e.getOriginalMessage());
     }
+  }
+
+  /** Returns whether the result of {@link #createSchema} depends on the observed classes. */
+  boolean hasUnlistedSubtypes() {
+    return hasUnlistedSubtypes;
   }
 
   /** Returns the index of the type's node, or {@link RowSchema#OPAQUE}. */
@@ -113,11 +123,21 @@ final class TypeInspector {
         ids.getTypeInclusion() != null && PROPERTY_INCLUSIONS.contains(ids.getTypeInclusion());
     String typeProperty = hasProperty ? ids.getPropertyName() : null;
     Map<String, Integer> indexesById = new TreeMap<>();
-    for (NamedType subtype :
-        decoding
-            .getConfig()
-            .getSubtypeResolver()
-            .collectAndResolveSubtypesByClass(decoding.getConfig(), member, type)) {
+    JsonTypeInfo.Id mechanism = ids.getTypeIdResolver().getMechanism();
+    boolean isDeduced =
+        ids.getTypeInclusion() == null || ids instanceof AsDeductionTypeDeserializer;
+    List<NamedType> subtypes =
+        new ArrayList<>(
+            decoding
+                .getConfig()
+                .getSubtypeResolver()
+                .collectAndResolveSubtypesByClass(decoding.getConfig(), member, type));
+    if (!isDeduced
+        && (mechanism == JsonTypeInfo.Id.CLASS || mechanism == JsonTypeInfo.Id.MINIMAL_CLASS)) {
+      hasUnlistedSubtypes = true;
+      observedClasses.forEach(observed -> subtypes.add(new NamedType(observed)));
+    }
+    for (NamedType subtype : subtypes) {
       Class<?> subclass = subtype.getType();
       if (!Modifier.isAbstract(subclass.getModifiers()) && type.isTypeOrSuperTypeOf(subclass)) {
         int index =
@@ -129,16 +149,22 @@ final class TypeInspector {
         indexesById.put(String.valueOf(id), index);
       }
     }
-    JsonTypeInfo.Id mechanism = ids.getTypeIdResolver().getMechanism();
     if (indexesById.isEmpty()
         && (mechanism == JsonTypeInfo.Id.NAME || mechanism == JsonTypeInfo.Id.SIMPLE_NAME)) {
       throw createError(
           "%s has no known subtype; make it sealed, or annotate it with @JsonSubTypes"
               .formatted(type.getRawClass().getName()));
     }
-    return typeProperty == null
-        ? RowSchema.OPAQUE
-        : addNode(new Node.Union(typeProperty, indexesById));
+    if (isDeduced || ids.getTypeInclusion() == JsonTypeInfo.As.EXTERNAL_PROPERTY) {
+      return addNode(new Node.Deduction(List.copyOf(indexesById.values())));
+    }
+    if (typeProperty == null) {
+      return addNode(new Node.Wrapper(indexesById));
+    }
+    if (ids.getDefaultImpl() != null) {
+      indexesById.put(RowSchema.UNKNOWN_TYPE_ID, addNode(new Node.Bean(Map.of())));
+    }
+    return addNode(new Node.Union(typeProperty, indexesById));
   }
 
   private int visitBean(BeanKey key, BeanDeserializerBase bean) {
@@ -155,16 +181,22 @@ final class TypeInspector {
     }
     BeanDescription description = encoding.introspectBeanDescription(key.type());
     ValueSerializer<?> serializer = encoding.findValueSerializer(key.type());
-    if (description.findJsonValueAccessor() != null
-        || hasCustomSerializer(description)
-        || bean.hasAnySetter()) {
+    if (hasCustomSerializer(description)) {
       return RowSchema.OPAQUE;
     }
-    if (!serializer.properties().hasNext() && hasInstanceFields(type)) {
+    AnnotatedMember valueAccessor = description.findJsonValueAccessor();
+    if (valueAccessor != null) {
+      beanIndexes.put(key, RowSchema.OPAQUE); // Ends a recursion.
+      int valueIndex = visitType(valueAccessor.getType(), valueAccessor, null);
+      beanIndexes.put(key, valueIndex);
+      return valueIndex;
+    }
+    boolean hasAnyGetter = description.findAnyGetter() != null;
+    if (!serializer.properties().hasNext() && !hasAnyGetter && hasInstanceFields(type)) {
       throw createError(type.getName() + " has fields, but no getter or public field to encode");
     }
     Map<String, Integer> fields = new TreeMap<>();
-    int index = addNode(new Node.Bean(fields));
+    int index = addNode(hasAnyGetter ? new Node.OpenBean(fields) : new Node.Bean(fields));
     beanIndexes.put(key, index);
     serializer
         .properties()
@@ -174,12 +206,22 @@ final class TypeInspector {
       fields.put(key.typeProperty(), RowSchema.OPAQUE);
     }
     bean.properties().forEachRemaining(property -> visitProperty(property, fields));
-    if (description.findProperties().stream()
-        .anyMatch(
-            property ->
-                property.getAccessor() != null
-                    && property.getAccessor().hasAnnotation(JsonUnwrapped.class))) {
-      nodes.set(index, new Node.Container(RowSchema.OPAQUE));
+    for (var property : description.findProperties()) {
+      AnnotatedMember accessor = property.getAccessor();
+      JsonUnwrapped unwrapped =
+          accessor == null ? null : accessor.getAnnotation(JsonUnwrapped.class);
+      if (unwrapped != null && unwrapped.enabled()) {
+        int innerIndex = visitType(property.getPrimaryType(), accessor, null);
+        Node inner = innerIndex == RowSchema.OPAQUE ? null : nodes.get(innerIndex);
+        if (inner instanceof Node.Bean(Map<String, Integer> innerFields)) {
+          Map.copyOf(innerFields)
+              .forEach(
+                  (name, child) ->
+                      fields.put(unwrapped.prefix() + name + unwrapped.suffix(), child));
+        } else {
+          nodes.set(index, new Node.OpenBean(fields));
+        }
+      }
     }
     return index;
   }
@@ -207,7 +249,8 @@ final class TypeInspector {
   }
 
   /** Returns the names that the type ignores on purpose, which a write removes from a row. */
-  private List<String> listDroppedNames(JavaType type) {
+  static List<String> listDroppedNames(JavaType type) {
+    DeserializationContext decoding = CanonicalJson.MAPPER._deserializationContext();
     BeanDescription description = decoding.introspectBeanDescription(type);
     var _ = description.findProperties(); // Collects the ignored names.
     List<String> names = new ArrayList<>(description.getIgnoredPropertyNames());

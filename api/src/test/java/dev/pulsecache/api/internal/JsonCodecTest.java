@@ -165,21 +165,25 @@ class JsonCodecTest {
 
   @Test
   void sortsEveryKindOfMapKey() {
-    Codec<Object> codec = Codec.json(Object.class);
+    var mapper = CanonicalJson.MAPPER;
     var reversed = new TreeMap<Integer, Integer>(Comparator.reverseOrder());
     reversed.putAll(Map.of(2, 0, 10, 0));
 
-    assertThat(codec.encode(createMap(Currency.getInstance("USD"), Currency.getInstance("EUR"))))
+    assertThat(
+            mapper.writeValueAsBytes(
+                createMap(Currency.getInstance("USD"), Currency.getInstance("EUR"))))
         .asString(UTF_8)
         .isEqualTo("{\"EUR\":0,\"USD\":0}");
-    assertThat(codec.encode(createMap(Locale.US, Locale.GERMANY)))
+    assertThat(mapper.writeValueAsBytes(createMap(Locale.US, Locale.GERMANY)))
         .asString(UTF_8)
         .isEqualTo("{\"de-DE\":0,\"en-US\":0}");
-    assertThat(codec.encode(createMap(new BigDecimal("1.00"), new BigDecimal("1.0"))))
+    assertThat(mapper.writeValueAsBytes(createMap(new BigDecimal("1.00"), new BigDecimal("1.0"))))
         .asString(UTF_8)
         .isEqualTo("{\"1.0\":0,\"1.00\":0}");
-    assertThat(codec.encode(createMap("a", 1))).asString(UTF_8).isEqualTo("{\"1\":0,\"a\":0}");
-    assertThat(codec.encode(reversed)).asString(UTF_8).isEqualTo("{\"2\":0,\"10\":0}");
+    assertThat(mapper.writeValueAsBytes(createMap("a", 1)))
+        .asString(UTF_8)
+        .isEqualTo("{\"1\":0,\"a\":0}");
+    assertThat(mapper.writeValueAsBytes(reversed)).asString(UTF_8).isEqualTo("{\"2\":0,\"10\":0}");
   }
 
   private static Map<Object, Integer> createMap(Object... keys) {

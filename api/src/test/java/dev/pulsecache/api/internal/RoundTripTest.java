@@ -1,0 +1,168 @@
+package dev.pulsecache.api.internal;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.pulsecache.api.Codec;
+import java.math.BigDecimal;
+import java.sql.Timestamp;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A value either reads back as it was written, or its encoding is refused. */
+class RoundTripTest {
+  record Stock(int available, int reserved) {
+    public int getAvailable() {
+      return available - reserved;
+    }
+  }
+
+  record Net(int cents, int tax) {
+    @Override
+    public int cents() {
+      return cents - tax;
+    }
+  }
+
+  static final class Cart {
+    private final List<String> skus = new ArrayList<>();
+
+    public List<String> getSkus() {
+      return skus;
+    }
+  }
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+  sealed interface Event {}
+
+  interface Payment {
+    record Completed(long cents) implements Event {}
+  }
+
+  interface Refund {
+    record Completed(long cents) implements Event {}
+  }
+
+  record Ledger(List<Event> events) {}
+
+  record Sku(String code) {
+    @Override
+    public String toString() {
+      return "SKU-" + code;
+    }
+  }
+
+  record Quantities(Map<Sku, Integer> bySku) {}
+
+  record Attributes(Map<String, Object> byName) {}
+
+  record Audit(Timestamp time) {}
+
+  record Slots(BitSet booked) {}
+
+  record Stocks(Set<Stock> all) {}
+
+  static final class Bean {
+    public int[] sizes = {};
+    public Collection<String> tags = List.of();
+    @JsonIgnore public int ignored;
+    transient int cachedHash;
+  }
+
+  record Beans(Set<Bean> all) {}
+
+  record Filter(String tag, Set<Filter> allOf) {}
+
+  record Search(@JsonProperty("max_cents") int maxCents) {}
+
+  static final class PriceChange {
+    public int cents;
+    public @Nullable String note;
+  }
+
+  static Stream<Arguments> listLossyValues() {
+    var cart = new Cart();
+    cart.getSkus().add("milk");
+    return Stream.of(
+        Arguments.of(new Stock(10, 3), "available"),
+        Arguments.of(new Net(10, 3), "cents"),
+        Arguments.of(cart, "skus"),
+        Arguments.of(
+            new Ledger(List.of(new Payment.Completed(9), new Refund.Completed(2))), "events"),
+        Arguments.of(new Quantities(Map.of(new Sku("17"), 2)), "bySku"),
+        Arguments.of(new Attributes(Map.of("price", new BigDecimal("19.90"))), "byName"),
+        Arguments.of(new Audit(Timestamp.from(Instant.ofEpochSecond(1, 123_456_000))), "time"),
+        Arguments.of(new Slots(BitSet.valueOf(new long[] {5})), "booked"),
+        Arguments.of(new Stocks(Set.of(new Stock(10, 3))), "all"));
+  }
+
+  @SuppressWarnings("unchecked")
+  private static byte[] encodeValue(Object value) {
+    return Codec.json((Class<Object>) value.getClass()).encode(value);
+  }
+
+  @ParameterizedTest(name = "{1}")
+  @MethodSource("listLossyValues")
+  void refusesValueThatWouldChange(Object value, String field) {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> encodeValue(value))
+        .withMessageContainingAll(value.getClass().getName(), "." + field);
+  }
+
+  @Test
+  void acceptsEquivalentValueWithoutEquals() {
+    var bean = new Bean();
+    bean.sizes = new int[] {1, 2};
+    bean.tags = new LinkedHashSet<>(List.of("b", "a"));
+    bean.ignored = 1;
+    bean.cachedHash = 1;
+
+    assertThat(encodeValue(new Beans(Set.of(bean, new Bean())))).isNotEmpty();
+    assertThat(encodeValue(new Attributes(Map.of("count", 5L, "ratio", 0.1f, "ids", List.of(1L)))))
+        .isNotEmpty();
+  }
+
+  @Test
+  @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void encodesDeeplyNestedSets() {
+    var filter = new Filter("leaf", Set.of());
+    for (int depth = 0; depth < 40; depth++) {
+      filter = new Filter("node", Set.of(filter, new Filter("other", Set.of())));
+    }
+
+    assertThat(encodeValue(filter)).isNotEmpty();
+  }
+
+  @Test
+  void queryParameterHasJsonName() {
+    assertThat(Codec.json(Search.class).decodeParameters(Map.of("max_cents", List.of("150"))))
+        .isEqualTo(new Search(150));
+  }
+
+  @Test
+  void requestClassRefusesMissingField() {
+    Codec<PriceChange> codec = Codec.json(PriceChange.class);
+
+    assertThat(codec.decodeRequestBody("{\"cents\":5}".getBytes(UTF_8)).cents).isEqualTo(5);
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> codec.decodeRequestBody("{}".getBytes(UTF_8)))
+        .withMessageContaining("cents");
+  }
+}

@@ -1,0 +1,130 @@
+package dev.pulsecache.api.internal;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.annotation.JsonAnySetter;
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import com.fasterxml.jackson.annotation.JsonValue;
+import dev.pulsecache.api.Codec;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** An old version's write keeps the field {@code x} of a new version, or is refused. */
+class RowVersionsTest {
+  record Item(int id) {}
+
+  record Lists(List<Item> a, List<Item> b, Map<String, Item> map, Item left, Item right) {}
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_OBJECT)
+  sealed interface InObject {}
+
+  record ObjectItem(int id) implements InObject {}
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
+  sealed interface InArray {}
+
+  record ArrayItem(int id) implements InArray {}
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.DEDUCTION)
+  sealed interface Deduced {}
+
+  record DeducedItem(int id) implements Deduced {}
+
+  record DeducedName(String name) implements Deduced {}
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.CLASS)
+  interface Open {}
+
+  record OpenItem(int id) implements Open {}
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "t", defaultImpl = Other.class)
+  sealed interface Defaulted {}
+
+  record Other() implements Defaulted {}
+
+  record Items(@JsonValue Map<String, Item> byName) {
+    @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+    Items {}
+  }
+
+  record Unwrapped(@JsonUnwrapped Item item) {}
+
+  static final class Lenient {
+    public int id = 1;
+
+    @JsonAnySetter
+    public void ignoreField(String name, Object value) {}
+  }
+
+  static Stream<Arguments> listRows() {
+    return Stream.of(
+        Arguments.of(InObject.class, new ObjectItem(1)),
+        Arguments.of(InArray.class, new ArrayItem(1)),
+        Arguments.of(Deduced.class, new DeducedItem(1)),
+        Arguments.of(Open.class, new OpenItem(1)),
+        Arguments.of(Items.class, new Items(Map.of("a", new Item(1)))),
+        Arguments.of(Unwrapped.class, new Unwrapped(new Item(1))),
+        Arguments.of(Lenient.class, new Lenient()));
+  }
+
+  static String mergeRows(Codec<?> codec, String stored, String replacement) {
+    RowSchema schema = JsonCodec.findSchema(codec);
+    return schema == null
+        ? replacement
+        : new String(
+            RowSchema.parse(schema.toString())
+                .mergeUnknownFields(stored.getBytes(UTF_8), replacement.getBytes(UTF_8)),
+            UTF_8);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listRows")
+  <T> void keepsUndeclaredField(Class<T> type, T value) {
+    Codec<T> codec = Codec.json(type);
+    String json = new String(codec.encode(value), UTF_8);
+
+    assertThat(mergeRows(codec, json.replace(":1", ":0,\"x\":7"), json))
+        .isEqualTo(json.replace(":1", ":1,\"x\":7"));
+  }
+
+  @Test
+  void replacesDeducedSubtype() {
+    assertThat(mergeRows(Codec.json(Deduced.class), "{\"id\":1,\"x\":1}", "{\"name\":\"a\"}"))
+        .isEqualTo("{\"name\":\"a\"}");
+  }
+
+  @Test
+  void refusesToReplaceUnknownSubtypeByDefault() {
+    assertThatThrownBy(
+            () -> mergeRows(Codec.json(Defaulted.class), "{\"t\":\"New\"}", "{\"t\":\"Other\"}"))
+        .isInstanceOf(UnknownFieldException.class);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          {"a":[{"id":1,"x":1}],"b":[]}            | {"a":[],"b":[{"id":1}]}
+          {"a":[{"id":1,"x":1},{"id":1,"x":null}]} | {"a":[{"id":1}]}
+          {"map":{"k":{"id":1,"x":1}}}             | {"map":{"l":{"id":1}}}
+          {"left":{"id":1,"x":1},"a":[]}           | {"left":null,"a":[{"id":2}]}
+          {"left":{"id":1,"x":1},"right":{"id":2}} | {"left":{"id":2},"right":{"id":1}}
+          {"left":{"id":1,"x":1},"a":[{"id":2}]}   | {"left":{"id":2},"a":[]}
+          """)
+  void refusesMoveOfObjectWithUndeclaredField(String stored, String replacement) {
+    assertThatThrownBy(() -> mergeRows(Codec.json(Lists.class), stored, replacement))
+        .isInstanceOf(UnknownFieldException.class)
+        .hasMessageContaining("field 'x'");
+  }
+}
