@@ -107,7 +107,9 @@ public final class JsonCodec<T> implements Codec<T> {
     String path = comparator.findDifference(value, decoded);
     if (path != null) {
       throw new IllegalArgumentException(
-          ("%s%s would not read back as it was written; declare its exact type, let its getter and its setter or constructor preserve it, or mark it transient or @JsonIgnore")
+          ("%s%s would not read back as it was written; declare its exact type, let its"
+                  + " getter and its setter or constructor preserve it, or"
+                  + " mark it transient or @JsonIgnore")
               .formatted(getTypeName(), path));
     }
   }

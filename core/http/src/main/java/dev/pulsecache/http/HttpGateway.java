@@ -37,6 +37,7 @@ public final class HttpGateway implements AutoCloseable {
   private final Map<String, GatewayRoute> routesByPath = new ConcurrentHashMap<>();
   private final @Nullable GatewayAuthentication authentication;
   private final OutcomeFetcher fetcher;
+  private final boolean isLoopback;
   private final HttpServer server;
 
   /**
@@ -55,6 +56,7 @@ public final class HttpGateway implements AutoCloseable {
       UnaryOperator<OutcomeFetcher> fetcherDecorator)
       throws IOException {
     this.node = node;
+    this.isLoopback = address.getAddress().isLoopbackAddress();
     this.fetcher =
         fetcherDecorator.apply(
             (endpoint, key, traceContext, responder) ->
@@ -101,6 +103,7 @@ public final class HttpGateway implements AutoCloseable {
 
   private void startCall(HttpExchange exchange) {
     try {
+      checkHost(exchange);
       RequestTarget target = RequestTarget.parse(exchange.getRequest().uri());
       GatewayRoute route = routesByPath.computeIfAbsent(target.path(), this::createRoute);
       HostedEndpoint endpoint = route.getEndpoint();
@@ -115,6 +118,20 @@ public final class HttpGateway implements AutoCloseable {
       }
     } catch (ProblemException problem) {
       throw problem.withHeader(Outcomes.CACHE_STATUS, "pulse; detail=invalid_request");
+    }
+  }
+
+  /**
+   * Defeats DNS rebinding. A page can neither add {@code Via}, with which a reverse proxy may
+   * forward any host name, nor remove the headers that identify a browser.
+   */
+  private void checkHost(HttpExchange exchange) {
+    var headers = exchange.getRequest().headers();
+    if (isLoopback
+        && !exchange.usesTls()
+        && (headers.contains("Origin") || headers.contains("Accept-Encoding"))
+        && !headers.contains("Via")) {
+      exchange.checkLoopbackHost();
     }
   }
 

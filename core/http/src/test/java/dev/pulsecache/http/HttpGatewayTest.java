@@ -126,8 +126,21 @@ class HttpGatewayTest {
   void refusesCrossOriginWrites() throws Exception {
     String write = "POST /shop/add?name=a&count=1";
     assertThat(fetchResponse(write, "Sec-Fetch-Site: cross-site").getStatusCode()).isEqualTo(403);
-    assertThat(fetchResponse(write, "Host: shop.test", "Origin: https://shop.test").getStatusCode())
+    assertThat(
+            fetchResponse(write, "Host: shop.test", "Origin: https://shop.test", "Via: 1.1 proxy")
+                .getStatusCode())
         .isEqualTo(200);
+  }
+
+  @Test
+  void refusesBrowserRequestsForReboundHostName() throws Exception {
+    String host = "Host: rebound.test";
+    assertThat(
+            fetchResponse("POST /shop/add?name=a&count=1", host, "Origin: http://rebound.test")
+                .getStatusCode())
+        .isEqualTo(403);
+    assertThat(fetchResponse("GET /shop/now", host, "Accept-Encoding: gzip").getStatusCode())
+        .isEqualTo(403);
   }
 
   private Response fetchResponse(String request, String... headers) throws IOException {

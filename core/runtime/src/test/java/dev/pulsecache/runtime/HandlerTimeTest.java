@@ -2,14 +2,19 @@ package dev.pulsecache.runtime;
 
 import static dev.pulsecache.runtime.TestCluster.waitUntil;
 import static dev.pulsecache.runtime.TestEndpoints.FRONT;
+import static dev.pulsecache.runtime.TestEndpoints.FRONT_WRITE;
 import static dev.pulsecache.runtime.TestEndpoints.LEAF;
+import static dev.pulsecache.runtime.TestEndpoints.LEAF_WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pulsecache.api.ServiceException;
 import dev.pulsecache.protocol.CachedResponse;
+import dev.pulsecache.protocol.Status;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AutoClose;
@@ -62,5 +67,27 @@ class HandlerTimeTest {
     clock.epochOffsetMs.set(0);
 
     Awaitility.await().untilAsserted(() -> assertThat(cluster.call(FRONT, 1)).isEqualTo(100));
+  }
+
+  @Test
+  void resumedInstanceDoesNotStartExpiredWrite() {
+    List<Integer> writtenValues = new CopyOnWriteArrayList<>();
+    cluster.addWrite(
+        LEAF_WRITE,
+        (_, value) -> {
+          writtenValues.add(value);
+          return value;
+        });
+    cluster.addWrite(FRONT_WRITE, (context, value) -> context.call(LEAF_WRITE, value));
+    cluster.start("front-0", "leaf-0");
+    cluster.call(FRONT_WRITE, 1);
+    Runnable resume = cluster.pause("leaf-0");
+    assertThat(cluster.invoke(FRONT_WRITE, 2, Duration.ofMillis(500)).join().status())
+        .isNotEqualTo(Status.OK);
+
+    resume.run();
+    cluster.call(FRONT_WRITE, 3);
+
+    assertThat(writtenValues).containsExactly(1, 3);
   }
 }

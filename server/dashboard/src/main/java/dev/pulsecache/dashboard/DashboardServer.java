@@ -17,6 +17,7 @@ import dev.pulsecache.transport.IoLoop;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PrintStream;
+import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -29,9 +30,9 @@ import org.slf4j.LoggerFactory;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * Serves the page at {@code /} and its data at {@code /state}, and polls the cluster until it is
- * closed. It shows store keys and has no authentication, so it listens only on loopback, and
- * refuses other origins and host names.
+ * Serves the page at {@code /TOKEN/} and its data at {@code /TOKEN/state}, and polls the cluster
+ * until it is closed. It shows store keys, so it requires that random token, listens only on
+ * loopback, and refuses other origins and host names.
  */
 public final class DashboardServer implements AutoCloseable {
   /** Supplies the current membership before each cycle of polls. It may block. */
@@ -52,6 +53,7 @@ public final class DashboardServer implements AutoCloseable {
                   + NONCE
                   + "'; connect-src 'self'; img-src data:; frame-ancestors 'none'");
 
+  private final String basePath = "/" + UUID.randomUUID() + "/";
   private final byte[] page = assemblePage();
   private final IoLoop loop = new EpollLoop("pulse-dashboard");
   private final ScheduledExecutorService pollerExecutor =
@@ -80,7 +82,7 @@ public final class DashboardServer implements AutoCloseable {
   }
 
   public String getUrl() {
-    return "http://" + Address.ofLoopback(server.getAddress().getPort()) + "/";
+    return "http://" + Address.ofLoopback(server.getAddress().getPort()) + basePath;
   }
 
   /** Prints the page's URL to {@code output}, and blocks. */
@@ -105,7 +107,13 @@ public final class DashboardServer implements AutoCloseable {
       throw new ProblemException(405, "The dashboard accepts GET").withHeader("Allow", "GET");
     }
     RequestTarget target = RequestTarget.parse(exchange.getRequest().uri());
-    String path = target.path();
+    int baseLength = Math.min(basePath.length(), target.path().length());
+    if (!MessageDigest.isEqual(
+        basePath.getBytes(UTF_8), target.path().substring(0, baseLength).getBytes(UTF_8))) {
+      throw new ProblemException(
+          403, "The path lacks the token; open the URL that the command printed");
+    }
+    String path = target.path().substring(baseLength - 1);
     String service = target.parameters().getOrDefault("service", List.of("")).getFirst();
     switch (path) {
       case "/" -> exchange.sendResponse(PAGE_HEAD, page);

@@ -139,6 +139,11 @@ public final class Caller {
     return externalReads;
   }
 
+  /** Returns how long a frame that is read at {@code nowNs} may have waited in a socket. */
+  public long getMaxReadDelayNs(long nowNs) {
+    return clockMonitor.getMaxReadDelayNs(nowNs);
+  }
+
   public long getRetryCount() {
     return retryCount;
   }

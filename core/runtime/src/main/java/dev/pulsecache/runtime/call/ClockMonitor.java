@@ -8,10 +8,19 @@ import java.util.concurrent.atomic.AtomicLong;
 final class ClockMonitor {
   private static final long MIN_PAUSE_NS = Manager.TICK_INTERVAL_NS + ConcurrentWork.MIN_TIMEOUT_NS;
 
+  /** The time in which the event loop reads what arrived during a pause. */
+  private static final long BACKLOG_DURATION_NS = 250_000_000;
+
   private final Clock clock;
   private final AtomicLong latestReadEpochMs = new AtomicLong(Long.MIN_VALUE);
   private volatile long lastTickNs;
   private volatile long lastPauseEndNs = Long.MIN_VALUE;
+
+  /** The start of the longest pause whose backlog may be unread. Event loop only. */
+  private long backlogStartNs;
+
+  private long backlogPauseNs;
+  private long backlogEndNs = Long.MIN_VALUE;
 
   ClockMonitor(Clock clock) {
     this.clock = clock;
@@ -22,8 +31,18 @@ final class ClockMonitor {
   void recordTick(long nowNs) {
     if (nowNs - lastTickNs > MIN_PAUSE_NS) {
       lastPauseEndNs = nowNs;
+      if (lastTickNs >= backlogEndNs || nowNs - lastTickNs > backlogPauseNs) {
+        backlogStartNs = lastTickNs;
+        backlogPauseNs = nowNs - lastTickNs;
+        backlogEndNs = nowNs + BACKLOG_DURATION_NS;
+      }
     }
     lastTickNs = nowNs;
+  }
+
+  /** Returns how long a frame that is read now may have waited in a socket. Event loop only. */
+  long getMaxReadDelayNs(long nowNs) {
+    return nowNs - (lastTickNs < backlogEndNs ? backlogStartNs : lastTickNs);
   }
 
   boolean hasPausedSince(long startNs) {

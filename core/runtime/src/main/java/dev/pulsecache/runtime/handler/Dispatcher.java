@@ -176,6 +176,18 @@ public final class Dispatcher {
         link.sendCongestionNotice(frame, congestionSourceId);
       }
       link.sendResponse(frame, hit);
+    } else if (endpoint.isWrite()) {
+      // The timeout is relative, and the caller may have given up during a pause of this process.
+      long timeoutNs = frame.timeoutNs() - caller.getMaxReadDelayNs(nowNs);
+      var write =
+          new Frame.Request(
+              frame.requestId(), frame.kind(), frame.key(), timeoutNs, frame.traceContext());
+      var request = new PeerRequest(endpoint, write, nowNs, link, span);
+      if (timeoutNs > 0) {
+        submit(request);
+      } else {
+        request.complete(Failures.createShed("the write may have expired during a pause"));
+      }
     } else {
       submit(new PeerRequest(endpoint, frame, nowNs, link, span));
     }
