@@ -12,11 +12,9 @@ import java.util.function.Consumer;
 /**
  * Detaches a database from its cluster, and attaches it again. While it is detached, nothing
  * derived from it is cached, and commits need no barrier. Each method needs the schema's owner, and
- * an auto-commit connection that is closed afterwards.
+ * an auto-commit connection. They keep no state in its session, which a pooler may replace.
  */
 public final class Attachment {
-  private static final String LOCK_SQL =
-      "SELECT pg_advisory_lock('pulse.binding'::regclass::oid::int, 0)";
   private static final String LOCK_TIMEOUT_STATE = "55P03";
   private static final int MAX_ATTEMPT_COUNT = 30;
 
@@ -38,10 +36,17 @@ public final class Attachment {
   public static void detachDatabase(Connection connection, Consumer<Duration> waitListener)
       throws SQLException, InterruptedException {
     PostgresSchema.checkVersion(connection);
-    Connections.executeSql(connection, LOCK_SQL);
-    if (Connections.queryBoolean(connection, "NOT (SELECT is_enforced FROM pulse.binding)")) {
-      return;
+    while (Connections.queryBoolean(connection, "(SELECT is_enforced FROM pulse.binding)")) {
+      tryDetach(connection, waitListener);
     }
+  }
+
+  /**
+   * Leaves the barrier enforced if the database is attached meanwhile, which writes the binding.
+   */
+  private static void tryDetach(Connection connection, Consumer<Duration> waitListener)
+      throws SQLException, InterruptedException {
+    long bindingVersion = Connections.queryLong(connection, "SELECT xmin FROM pulse.binding");
     String leaseMs =
         Connections.queryText(
             connection,
@@ -55,7 +60,14 @@ public final class Attachment {
     }
     Connections.executeSql(
         connection,
-        "UPDATE pulse.installation SET lease_ms = 0; UPDATE pulse.binding SET cluster_id = NULL, is_enforced = false");
+        """
+        DO $$ BEGIN
+          PERFORM FROM pulse.installation FOR UPDATE;
+          UPDATE pulse.binding SET cluster_id = NULL, is_enforced = false WHERE xmin = '%d'::xid;
+          UPDATE pulse.installation SET lease_ms = 0 WHERE FOUND;
+        END $$
+        """
+            .formatted(bindingVersion));
   }
 
   /**
@@ -67,28 +79,27 @@ public final class Attachment {
    */
   public static void attachDatabase(Connection connection, ServiceNode node) throws SQLException {
     PostgresSchema.checkVersion(connection);
-    Connections.executeSql(connection, LOCK_SQL);
     var store = new StoreAccess(StoreClient.fromNode(node));
     long clusterId =
         new SourceRegistry(store, _ -> {})
             .registerServer(
                 Connections.queryLong(connection, "SELECT source_id FROM pulse.installation"),
                 Connections.queryLong(connection, "SELECT pulse.get_server_id()"),
+                Connections.queryLong(connection, "SELECT pulse.get_start_id()"),
                 0,
                 store.getMonotonicNs() + STORE_TIMEOUT.toNanos());
     Connections.queryText(connection, "SELECT pulse.bind_cluster(?, 0)", clusterId);
-    if (Connections.queryBoolean(
-        connection, "(SELECT cluster_id = ? FROM pulse.installation)", clusterId)) {
-      return;
+    if (!isAttached(connection, clusterId)) {
+      enforceBarrier(connection, clusterId);
+      if (!isAttached(connection, clusterId)) {
+        throw new SQLException(SourceRecord.describeOtherCluster());
+      }
     }
-    // After an unfinished detach, the previous cluster may still hold results.
-    if (Connections.queryBoolean(
-        connection,
-        "(SELECT is_enforced AND cluster_id IS DISTINCT FROM ? FROM pulse.binding)",
-        clusterId)) {
-      throw new SQLException(SourceRecord.describeOtherCluster());
-    }
-    enforceBarrier(connection, clusterId);
+  }
+
+  private static boolean isAttached(Connection connection, long clusterId) throws SQLException {
+    return Connections.queryBoolean(
+        connection, "(SELECT cluster_id = ? FROM pulse.installation)", clusterId);
   }
 
   /** New commits wait behind the lock request, so each attempt is short. */
@@ -98,10 +109,16 @@ public final class Attachment {
         Connections.executeSql(
             connection,
             """
-            SELECT set_config('lock_timeout', '1s', true);
-            UPDATE pulse.installation SET cluster_id = '%1$d', is_detached = false, schema_version = pg_current_xact_id();
-            TRUNCATE pulse.binding;
-            INSERT INTO pulse.binding VALUES ('%1$d', true)
+            DO $$ BEGIN
+              SET LOCAL lock_timeout = '1s';
+              PERFORM FROM pulse.installation FOR UPDATE;
+              -- After an unfinished detach, the previous cluster may still hold results.
+              IF NOT EXISTS (SELECT FROM pulse.binding WHERE is_enforced AND cluster_id IS DISTINCT FROM '%1$d') THEN
+                UPDATE pulse.installation SET cluster_id = '%1$d', is_detached = false, schema_version = pg_current_xact_id();
+                TRUNCATE pulse.binding;
+                INSERT INTO pulse.binding VALUES ('%1$d', true);
+              END IF;
+            END $$
             """
                 .formatted(clusterId));
         return;

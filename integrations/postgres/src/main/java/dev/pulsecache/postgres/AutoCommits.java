@@ -1,6 +1,8 @@
 package dev.pulsecache.postgres;
 
 import dev.pulsecache.postgres.PostgresDriver.TransactionState;
+import dev.pulsecache.postgres.SqlLexer.Kind;
+import dev.pulsecache.postgres.SqlLexer.Token;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -10,6 +12,7 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /**
  * Decides which statements of an auto-commit connection get an explicit transaction, in which they
@@ -35,12 +38,25 @@ final class AutoCommits {
         && !(kind == StatementKind.PROCEDURE && mayEndTransaction(connection, sql));
   }
 
+  /** Returns whether a statement that gets no explicit transaction may commit by itself. */
+  static boolean mayCommit(Connection connection, StatementKind kind) throws SQLException {
+    return kind == StatementKind.SCRIPT
+        || (kind == StatementKind.PROCEDURE && connection.getAutoCommit());
+  }
+
   /** Searches {@code sql}, and the procedures that it calls at any depth. */
   private static boolean mayEndTransaction(Connection connection, String sql) throws SQLException {
     List<String> bodies = new ArrayList<>(List.of(sql));
+    List<Token> tokens = SqlLexer.listTokens(sql);
+    if (tokens.getFirst().is("DO")) {
+      tokens.stream()
+          .filter(AutoCommits::isString)
+          .map(AutoCommits::removeQuotes)
+          .forEach(bodies::add);
+    }
     Set<String> visitedNames = new HashSet<>();
     while (!bodies.isEmpty()) {
-      String body = bodies.removeLast();
+      String body = removeStringsAndComments(bodies.removeLast());
       if (TRANSACTION_END.matcher(body).find()) {
         return true;
       }
@@ -53,6 +69,27 @@ final class AutoCommits {
       }
     }
     return false;
+  }
+
+  private static String removeStringsAndComments(String sql) {
+    return SqlLexer.listTokens(sql).stream()
+        .filter(token -> !isString(token))
+        .map(token -> sql.substring(token.start(), token.end()))
+        .collect(Collectors.joining(" "))
+        .replace(" . ", ".");
+  }
+
+  private static boolean isString(Token token) {
+    return token.kind() == Kind.STRING || token.kind() == Kind.OTHER_STRING;
+  }
+
+  private static String removeQuotes(Token string) {
+    String text = string.text();
+    if (text.startsWith("$")) {
+      int tagLength = text.indexOf('$', 1) + 1;
+      return text.substring(tagLength, text.length() - tagLength);
+    }
+    return text.substring(text.indexOf('\'') + 1, text.length() - 1).replace("''", "'");
   }
 
   /** Returns whether a command such as {@code VACUUM} refused to start in a transaction. */

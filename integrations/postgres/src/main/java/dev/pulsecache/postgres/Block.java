@@ -1,5 +1,6 @@
 package dev.pulsecache.postgres;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pulsecache.api.Batch;
 import dev.pulsecache.api.Key;
 import dev.pulsecache.api.Table;
@@ -14,7 +15,7 @@ import java.util.UUID;
  *
  * @param sourceId identifies the installation of the schema {@code pulse}
  * @param blockId random, because PostgreSQL may assign a transaction id again after a crash
- * @param systemId identifies the server that assigned {@code transactionId}
+ * @param systemId identifies the start of the server that assigned {@code transactionId}
  * @param transactionId {@link #SHARED} if the block covers any transaction that joins it in time
  */
 record Block(long sourceId, String blockId, long systemId, long transactionId) {
@@ -30,22 +31,30 @@ record Block(long sourceId, String blockId, long systemId, long transactionId) {
   static final Table<Block> INDEX =
       Table.of("pulse.postgres_transactions", Block.class).withPartitionParts(1);
 
+  /**
+   * By source and {@code systemId}, the last block that was deleted without an answer from its
+   * server. If that server still runs, its transactions may still commit.
+   */
+  static final Table<Block> UNRESOLVED =
+      Table.of("pulse.postgres_unresolved", Block.class).withPartitionParts(1);
+
   private static final byte[] OPEN_GROUP = BlockValue.OPEN_GROUP.encode();
 
   static Block create(long sourceId, long systemId, long transactionId) {
     return new Block(sourceId, UUID.randomUUID().toString(), systemId, transactionId);
   }
 
-  Batch createInsertion(List<Long> keys) {
-    return createPut(BlockValue.createBlock(encodeKeys(keys)).encode());
+  @CanIgnoreReturnValue
+  Batch addInsertion(Batch batch, List<Long> keys) {
+    return addPut(batch, BlockValue.createBlock(encodeKeys(keys)).encode());
   }
 
   Batch createGroupOpening() {
-    return createPut(OPEN_GROUP);
+    return addPut(new Batch(), OPEN_GROUP);
   }
 
-  private Batch createPut(byte[] value) {
-    return new Batch().put(getRowKey(), value).put(INDEX.getKey(sourceId, blockId), this);
+  private Batch addPut(Batch batch, byte[] value) {
+    return batch.put(getRowKey(), value).put(INDEX.getKey(sourceId, blockId), this);
   }
 
   Batch createMemberInsertion(int memberId, List<Long> keys) {
@@ -80,5 +89,12 @@ record Block(long sourceId, String blockId, long systemId, long transactionId) {
 
   Batch createDeletion() {
     return new Batch().delete(getRowKey()).delete(INDEX.getKey(sourceId, blockId));
+  }
+
+  /** Applies only while {@code record}, which must name another server, is current. */
+  Batch createUnresolvedDeletion(SourceRecord record) {
+    return createDeletion()
+        .put(UNRESOLVED.getKey(sourceId, systemId), this)
+        .expect(SourceRecord.TABLE.getKey(sourceId), record);
   }
 }

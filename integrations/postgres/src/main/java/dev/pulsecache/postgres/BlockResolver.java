@@ -18,6 +18,9 @@ final class BlockResolver {
   /** A younger block costs no query. No transaction joins an older one. */
   static final long MIN_BLOCK_AGE_NS = TimeUnit.SECONDS.toNanos(1);
 
+  private static final String OTHER_SERVER_SQL =
+      "? NOT IN (pulse.get_start_id(), (pg_control_system()).system_identifier)";
+
   /** A block that a scan listed. */
   private static final class Observation {
     final long firstSeenNs;
@@ -55,10 +58,36 @@ final class BlockResolver {
     }
     observations = current;
     for (Map.Entry<Block, Observation> entry : current.entrySet()) {
-      if (nowNs - entry.getValue().firstSeenNs >= MIN_BLOCK_AGE_NS
-          && haveTransactionsEnded(entry.getKey(), entry.getValue())) {
-        deleteBlock(entry.getKey());
+      if (nowNs - entry.getValue().firstSeenNs < MIN_BLOCK_AGE_NS) {
+        continue;
       }
+      if (haveTransactionsEnded(entry.getKey(), entry.getValue())) {
+        deleteBlock(entry.getKey());
+      } else if (isFromOtherServer(entry.getKey())) {
+        deleteUnresolvedBlock(entry.getKey());
+      }
+    }
+  }
+
+  private boolean isFromOtherServer(Block block) throws SQLException {
+    return queryBoolean("to_regproc('pulse.get_start_id') IS NOT NULL")
+        && queryBoolean(OTHER_SERVER_SQL, block.systemId());
+  }
+
+  /**
+   * The block's server has stopped, or is a copy that this instance cannot ask. The deletion
+   * applies while no result of it is cached, and {@link SourceRegistry} blocks it again if it
+   * returns.
+   */
+  private void deleteUnresolvedBlock(Block block) throws SQLException {
+    StoreWriter writer = store.createBackgroundStore();
+    SourceRecord record = writer.get(SourceRecord.TABLE.getKey(block.sourceId())).orElse(null);
+    if (record != null
+        && queryBoolean(
+            OTHER_SERVER_SQL + " AND pulse.get_server_id() = ?",
+            block.systemId(),
+            record.serverId())) {
+      var _ = writer.commitAsync(block.createUnresolvedDeletion(record));
     }
   }
 
@@ -81,16 +110,15 @@ final class BlockResolver {
 
   /** Returns whether every later snapshot shows the final outcome of a transaction. */
   boolean hasEnded(long systemId, long transactionId, boolean includesEarlier) throws SQLException {
+    return queryBoolean(
+        "pulse.has_ended(?, ?::text::xid8, ?)", systemId, transactionId, includesEarlier);
+  }
+
+  private boolean queryBoolean(String sql, Object... parameters) throws SQLException {
     return Connections.useConnectionWithTimeout(
         dataSource,
         DatabaseMonitor.POLL_TIMEOUT,
-        connection ->
-            Connections.queryBoolean(
-                connection,
-                "pulse.has_ended(?, ?::text::xid8, ?)",
-                systemId,
-                transactionId,
-                includesEarlier));
+        connection -> Connections.queryBoolean(connection, sql, parameters));
   }
 
   /** Does not wait: if the deletion fails, a later scan repeats it. */

@@ -1,6 +1,7 @@
 package dev.pulsecache.postgres;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.pulsecache.api.Batch;
 import dev.pulsecache.api.ServiceException;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -113,7 +114,7 @@ final class BlockWriter {
     this.registry = registry;
     this.resolver = resolver;
     this.executor = executor;
-    this.groups = new GroupOpener(store, resolver, executor);
+    this.groups = new GroupOpener(store, registry, resolver, executor);
   }
 
   /** Returns the last registered target if it has this identity, or null. */
@@ -131,7 +132,11 @@ final class BlockWriter {
   Target registerTarget(String attachmentId, Changes changes, long deadlineNs) {
     long clusterId =
         registry.registerServer(
-            changes.sourceId(), changes.serverId(), changes.clusterId(), deadlineNs);
+            changes.sourceId(),
+            changes.serverId(),
+            changes.systemId(),
+            changes.clusterId(),
+            deadlineNs);
     if (changes.clusterId() != 0 && changes.clusterId() != clusterId) {
       throw new ServiceException(
           ServiceException.Kind.UNAVAILABLE, SourceRecord.describeOtherCluster());
@@ -164,6 +169,12 @@ final class BlockWriter {
     }
     Block block = target.createBlock(isShared ? Block.SHARED : transaction.id());
     insertBlock(block, transaction.keys(), deadlineNs);
+    try {
+      registry.checkCluster(target.sourceId, target.clusterId, deadlineNs);
+    } catch (ServiceException e) {
+      resolver.deleteBlock(block);
+      throw e;
+    }
     var heldBlock = new HeldBlock(block, target.clusterId, nowNs);
     if (isShared) {
       heldBlock.referenceCount.incrementAndGet();
@@ -183,7 +194,7 @@ final class BlockWriter {
   private void insertBlock(Block block, List<Long> keys, long deadlineNs) {
     store.runBarrier(
         keys,
-        () -> store.createStore(deadlineNs).commitAsync(block.createInsertion(keys)),
+        () -> store.createStore(deadlineNs).commitAsync(block.addInsertion(new Batch(), keys)),
         () -> resolver.deleteBlock(block));
   }
 

@@ -254,6 +254,7 @@ final class DatabaseMonitor implements AutoCloseable {
     return registry.registerServer(
         database.sourceId(),
         database.serverId(),
+        database.startId(),
         database.clusterId(),
         store.getMonotonicNs() + StoreAccess.READ_TIMEOUT_NS);
   }

@@ -1,6 +1,7 @@
 package dev.pulsecache.postgres;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.pulsecache.api.ServiceException;
 import dev.pulsecache.postgres.BlockWriter.Target;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -19,6 +20,7 @@ final class GroupOpener {
   private record Current(Target target, BlockGroup group) {}
 
   private final StoreAccess store;
+  private final SourceRegistry registry;
   private final BlockResolver resolver;
   private final ScheduledExecutorService executor;
 
@@ -31,8 +33,13 @@ final class GroupOpener {
   private volatile boolean isOpening;
   private volatile @Nullable Current current;
 
-  GroupOpener(StoreAccess store, BlockResolver resolver, ScheduledExecutorService executor) {
+  GroupOpener(
+      StoreAccess store,
+      SourceRegistry registry,
+      BlockResolver resolver,
+      ScheduledExecutorService executor) {
     this.store = store;
+    this.registry = registry;
     this.resolver = resolver;
     this.executor = executor;
     this.intervalStartNs = store.getMonotonicNs();
@@ -68,8 +75,7 @@ final class GroupOpener {
     store.commitInBackground(
         block.createGroupOpening(),
         () -> {
-          current = new Current(target, group);
-          isOpening = false;
+          Thread.startVirtualThread(() -> publishGroup(target, group));
           long remainingNs = nowNs + BlockWriter.JOIN_WINDOW_NS - store.getMonotonicNs();
           var _ = executor.schedule((Runnable) group::close, remainingNs, TimeUnit.NANOSECONDS);
         },
@@ -77,5 +83,19 @@ final class GroupOpener {
           // The opening may have applied.
           var _ = group.close().thenRun(() -> isOpening = false);
         });
+  }
+
+  private void publishGroup(Target target, BlockGroup group) {
+    try {
+      registry.checkCluster(
+          target.sourceId(),
+          target.clusterId(),
+          store.getMonotonicNs() + BlockWriter.JOIN_WINDOW_NS);
+      current = new Current(target, group);
+    } catch (ServiceException _) {
+      // Commits log their own blocks, and report the failure.
+    } finally {
+      isOpening = false;
+    }
   }
 }

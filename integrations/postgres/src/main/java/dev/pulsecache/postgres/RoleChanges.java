@@ -7,6 +7,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Commands that change privileges or default settings, for which no event trigger fires. */
 final class RoleChanges {
@@ -58,6 +59,15 @@ final class RoleChanges {
           "a script or batch that changes roles or default settings and commits by itself cannot pass the write barrier of Pulse Cache; remove its COMMIT",
           "55000");
     }
+  }
+
+  /** Returns {@code pulse.hash_catalog()}, or null if the connection cannot run it. */
+  static @Nullable String findCatalogHash(Connection connection) throws SQLException {
+    return (PostgresDriver.getTransactionState(connection) == TransactionState.IDLE
+            && connection.getAutoCommit()
+            && Connections.queryBoolean(connection, "to_regproc('pulse.hash_catalog') IS NOT NULL"))
+        ? Connections.queryText(connection, "SELECT pulse.hash_catalog()")
+        : null;
   }
 
   /** Returns the words and semicolons of {@code sql}, each followed by a space. */

@@ -45,12 +45,14 @@ record Session(
    * @param sourceId identifies the installation of the schema {@code pulse}
    * @param serverId changes when the server may have lost commits, or the catalog changed without
    *     an event trigger
+   * @param startId identifies one start of one server
    * @param clusterId the cluster that may cache, or 0
    * @param leaseMs the longest lease for which {@code pulse postgres detach} will wait
    */
   record Database(
       long sourceId,
       long serverId,
+      long startId,
       long clusterId,
       long schemaVersion,
       boolean isDetached,
@@ -59,7 +61,7 @@ record Session(
   /** Fetches it without an error in the server's log if the schema is missing. */
   static Session fetch(InternalQueries queries) throws SQLException, UncacheableException {
     queries.execute(
-        "SELECT WHERE to_regproc('pulse.hash_catalog') IS NULL",
+        "SELECT WHERE to_regproc('pulse.get_start_id') IS NULL",
         List.of(),
         List.of(
             _ -> {
@@ -67,7 +69,7 @@ record Session(
             }));
     List<Session> sessions = new ArrayList<>();
     queries.execute(
-        "SELECT *, session_user, pg_is_in_recovery(), pg_conf_load_time(), pulse.list_settings()::text, "
+        "SELECT *, session_user, pg_is_in_recovery(), pg_conf_load_time(), pulse.get_start_id(), pulse.list_settings()::text, "
             + MEMBERSHIP_COUNT_SQL
             + " AS membership_count FROM pulse.get_defaults(), pulse.get_session("
             + queries.isAutoCommit()
@@ -82,6 +84,7 @@ record Session(
         new Database(
             row.getLong("source_id"),
             row.getLong("server_id"),
+            row.getLong("get_start_id"),
             row.getLong("cluster_id"),
             row.getLong("schema_version"),
             row.getBoolean("is_detached"),

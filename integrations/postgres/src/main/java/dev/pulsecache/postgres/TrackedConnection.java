@@ -176,6 +176,22 @@ final class TrackedConnection extends JdbcProxy {
     }
   }
 
+  /**
+   * Runs a statement that commits by itself. The database cannot refuse its changes of roles, so
+   * they invalidate every result afterwards.
+   */
+  <T> T runScript(SqlAction<T> script) throws SQLException {
+    String previousHash = RoleChanges.findCatalogHash(connection);
+    T result = script.run();
+    String hash = previousHash == null ? null : RoleChanges.findCatalogHash(connection);
+    if (hash != null && !hash.equals(previousHash)) {
+      var _ =
+          runInTransaction(
+              () -> Connections.queryColumn(connection, "SELECT pulse.mark_schema_changed()"));
+    }
+    return result;
+  }
+
   /** Precedes each statement. */
   void beginStatement(StatementKind kind) throws SQLException {
     hasRunCommand |= !kind.isQuery();

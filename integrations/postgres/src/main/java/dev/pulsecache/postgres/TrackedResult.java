@@ -8,10 +8,15 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** A result set of a tracked query, or database metadata: both can still read the database. */
+/** A tracked or updatable result set, or database metadata: each can still use the database. */
 final class TrackedResult extends JdbcProxy {
+  private static final Set<String> ROW_CHANGE_METHODS =
+      Set.of("insertRow", "updateRow", "deleteRow");
+
   private final TrackedConnection connection;
   private final Object ownerProxy;
   private final Object delegate;
@@ -26,6 +31,13 @@ final class TrackedResult extends JdbcProxy {
   @Override
   @Nullable Object handleCall(Object proxy, Method method, @Nullable Object[] arguments)
       throws SQLException {
+    if (ROW_CHANGE_METHODS.contains(method.getName())
+        && AutoCommits.needsTransaction(connection.getDelegate(), StatementKind.OTHER, "")) {
+      var _ =
+          connection.runInTransaction(
+              () -> Optional.ofNullable(invokeMethod(delegate, method, arguments)));
+      return null;
+    }
     Object result = invokeMethod(delegate, method, arguments);
     if (result instanceof Statement || result instanceof Connection) {
       return ownerProxy;

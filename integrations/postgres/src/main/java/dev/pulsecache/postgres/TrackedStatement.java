@@ -72,7 +72,7 @@ final class TrackedStatement extends JdbcProxy {
     Object result =
         name.startsWith("execute") ? execute(method, arguments) : forwardCall(method, arguments);
     if (result instanceof ResultSet rows) {
-      return isResultTracked
+      return (isResultTracked || rows.getConcurrency() == ResultSet.CONCUR_UPDATABLE)
           ? createProxy(ResultSet.class, new TrackedResult(connection, proxy, rows))
           : rows;
     }
@@ -146,7 +146,9 @@ final class TrackedStatement extends JdbcProxy {
       }
     }
     if (!AutoCommits.needsTransaction(connection.getDelegate(), kind, sql)) {
-      return execution.run();
+      return AutoCommits.mayCommit(connection.getDelegate(), kind)
+          ? connection.runScript(execution)
+          : execution.run();
     }
     // The commit would close a cursor.
     int fetchSize = statement.getFetchSize();

@@ -45,6 +45,10 @@ BEGIN
       ORDER BY refobjid, objid)) AS entries(entry));
 END $$;
 
+-- Identifies one start of one server. A physical copy has the same system identifier.
+CREATE OR REPLACE FUNCTION pulse.get_start_id() RETURNS bigint LANGUAGE sql STABLE
+RETURN hashtextextended(extract(epoch FROM pg_postmaster_start_time())::text, (pg_control_system()).system_identifier);
+
 -- Changes with hash_catalog, with an upgrade, and when the server may have lost commits: after a
 -- restart, a promotion or a restore.
 CREATE OR REPLACE FUNCTION pulse.get_server_id() RETURNS bigint LANGUAGE plpgsql STABLE AS $$

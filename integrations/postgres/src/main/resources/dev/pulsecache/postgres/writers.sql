@@ -63,7 +63,7 @@ END $$;
 CREATE OR REPLACE FUNCTION pulse.format_changes() RETURNS text LANGUAGE sql
 RETURN pg_current_xact_id()::text || rtrim(current_setting('pulse.keys', true));
 
--- Returns "v2 CLUSTER_ID SERVER_ID AGE_US SOURCE_ID SYSTEM_ID TRANSACTION_ID KEY...", or NULL if no
+-- Returns "v2 CLUSTER_ID SERVER_ID AGE_US SOURCE_ID START_ID TRANSACTION_ID KEY...", or NULL if no
 -- barrier is needed. CLUSTER_ID is 0 while the database is unbound. AGE_US is the transaction's age.
 CREATE OR REPLACE FUNCTION pulse.get_changes() RETURNS text LANGUAGE plpgsql AS $$
 BEGIN
@@ -73,7 +73,7 @@ BEGIN
     RETURN (SELECT concat_ws(' ', 'v2', coalesce(cluster_id, 0), pulse.get_server_id(),
                      (extract(epoch FROM clock_timestamp() - now()) * 1000000)::bigint,
                      (SELECT source_id FROM pulse.installation),
-                     (pg_control_system()).system_identifier, pulse.format_changes())
+                     pulse.get_start_id(), pulse.format_changes())
             FROM pulse.binding WHERE is_enforced LIMIT 1);
   END IF;
   RETURN NULL;
@@ -151,16 +151,22 @@ BEGIN
 END $$;
 
 -- Returns whether new snapshots show the outcome of transaction id and, if includes_earlier, of all
--- earlier ones. It tests visibility, since a commit is recorded before it is visible. An id that the
--- server has not assigned was lost in a crash. A standby fails, as it cannot assign an id.
+-- earlier ones with tracked changes. It tests visibility, since a commit is recorded before it is
+-- visible. An id that the server has not assigned was lost in a crash. A standby fails, as it cannot
+-- assign an id. system_id is a start id or, in a block of version 2 or 3, a system identifier.
 CREATE OR REPLACE FUNCTION pulse.has_ended(system_id bigint, id xid8, includes_earlier boolean)
 RETURNS boolean LANGUAGE plpgsql AS $$
 BEGIN
   IF pg_current_xact_id_if_assigned() IS NOT NULL THEN
     RAISE EXCEPTION 'pulse.has_ended needs a new transaction, because an old id hides later ones';
   END IF;
-  RETURN (SELECT system_identifier = system_id FROM pg_control_system())
+  RETURN (SELECT system_id IN (pulse.get_start_id(), system_identifier) FROM pg_control_system())
     AND (id >= pg_current_xact_id()
-         OR CASE WHEN includes_earlier THEN id < pg_snapshot_xmin(pg_current_snapshot())
+         OR CASE WHEN includes_earlier THEN id < pg_snapshot_xmin(pg_current_snapshot()) OR NOT EXISTS (
+                   -- A transaction keeps its locks until it is visible.
+                   SELECT FROM pg_locks GROUP BY virtualtransaction
+                   HAVING bool_or(granted AND age(transactionid) >= age(xid(id)))
+                     AND bool_or(relation = 'pulse.commit_guard'::regclass
+                                 AND database = (SELECT oid FROM pg_database WHERE datname = current_database())))
                  ELSE pg_visible_in_snapshot(id, pg_current_snapshot()) END);
 END $$;

@@ -6,12 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.zaxxer.hikari.HikariDataSource;
+import dev.pulsecache.api.Batch;
 import dev.pulsecache.api.ServiceException;
 import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.runtime.ServiceNode;
 import dev.pulsecache.store.StoreCluster;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -144,5 +146,33 @@ final class AttachmentTest extends TrackerTestBase {
   private static void restartReplicas(List<String> replicaIds) {
     replicaIds.forEach(cluster::startProcess);
     replicaIds.forEach(id -> waitUntil(cluster.getReplica(id)::isReady));
+  }
+
+  /** A pooler would give the session, with its locks, to another client. */
+  @Test
+  void leavesNoLockInTheSession() throws Exception {
+    Attachment.detachDatabase(connection, _ -> {});
+    Attachment.attachDatabase(connection, cluster.getInstance(WRITER));
+
+    assertThat(executeSql(connection, "SELECT count(*) FROM pg_locks WHERE locktype = 'advisory'"))
+        .isEqualTo("0");
+  }
+
+  /** A new store, which a reload of the cluster file can name, lacks the record. */
+  @Test
+  void refusesCommitAfterStoreIsReplaced() throws SQLException {
+    commitSql(UPDATE);
+    commitSql(UPDATE);
+    long sourceId = Connections.queryLong(connection, "SELECT source_id FROM pulse.installation");
+    cluster.evaluate(
+        WRITER,
+        context ->
+            context
+                .getStore()
+                .commitAsync(new Batch().delete(SourceRecord.TABLE.getKey(sourceId)))
+                .join());
+
+    assertThatThrownBy(() -> commitSql("DELETE FROM prices"))
+        .hasMessageContaining("attached to another cluster");
   }
 }

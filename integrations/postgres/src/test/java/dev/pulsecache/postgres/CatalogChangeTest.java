@@ -154,4 +154,18 @@ final class CatalogChangeTest extends TrackerTestBase {
 
     assertThat(executeSql(writer, "SELECT pg_has_role('reader', 'staff', 'USAGE')")).isEqualTo("t");
   }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"BEGIN; SELECT revoke_staff(); COMMIT", "DO 'BEGIN " + REVOKE + "; COMMIT; END'"})
+  void invalidatesResultsAfterScriptThatHidesRoleChange(String sql) throws SQLException {
+    int script = cacheCount();
+    String versionSql = "SELECT schema_version FROM pulse.installation";
+    String version = executeSql(connection, versionSql);
+
+    executeSql(tracker.wrapConnection(connection, cluster.getInstance(WRITER), () -> null), sql);
+
+    assertThat(cluster.isCached(READER, SCRIPT, script)).isFalse();
+    assertThat(executeSql(connection, versionSql)).isNotEqualTo(version);
+  }
 }

@@ -118,4 +118,21 @@ final class StalledCommitTest extends TrackerTestBase {
                 session ->
                     executeSql(session, "UPDATE prices SET cents = cents + 1 WHERE id = " + id)));
   }
+
+  @Test
+  void rollsBackTransactionWhoseHandlerEndsDuringTheBarrier() throws Exception {
+    Future<?> transaction =
+        longLeaseCluster.evaluate(
+            WRITER,
+            context -> {
+              Future<?> started = executor.submit(() -> tracker.runTransaction(context, session -> executeSql(session, "DELETE FROM prices")));
+              StoreAccess.awaitCompletion(started, TimeUnit.MILLISECONDS.toNanos(500));
+              return started;
+            });
+
+    reconnectHolder();
+
+    assertThatThrownBy(transaction::get).hasCauseInstanceOf(IllegalStateException.class);
+    assertThat(longLeaseCluster.callUntilCached(READER, QUERY, createPriceQuery(1))).isEqualTo("100");
+  }
 }

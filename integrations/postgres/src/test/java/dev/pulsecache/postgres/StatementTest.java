@@ -8,6 +8,7 @@ import dev.pulsecache.protocol.UnsavedReason;
 import java.io.StringReader;
 import java.sql.Array;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Timestamp;
 import java.util.Collections;
@@ -152,5 +153,32 @@ final class StatementTest extends TrackerTestBase {
                 tracker.runQuery(context, session -> TestSql.queryRows(session, sql, parameters)));
 
     assertThat(cluster.call(READER, SCRIPT, script)).isEqualTo("2");
+  }
+
+  @Test
+  void ignoresCommitInStringsAndComments() throws SQLException {
+    executeSql(
+        connection,
+        "CREATE PROCEDURE note_order(note text) LANGUAGE plpgsql AS $$ BEGIN PERFORM add_order(), 'commit;'; /* COMMIT; */ END $$");
+
+    executeSql(writer, "CALL note_order('do not commit; ask')");
+    executeSql(writer, "DO $$ BEGIN CALL note_order('rollback;'); END $$");
+
+    assertThat(runQuery(new Query("TABLE orders"))).isEqualTo("1;2");
+  }
+
+  @Test
+  void updatableResultSetPassesTheBarrier() throws SQLException {
+    cacheQuery(createPriceQuery(1));
+    try (var statement =
+        writer.createStatement(ResultSet.TYPE_FORWARD_ONLY, ResultSet.CONCUR_UPDATABLE)) {
+      ResultSet rows = statement.executeQuery("SELECT * FROM prices WHERE id = 1");
+      rows.next();
+      rows.updateInt("cents", 5);
+      rows.updateRow();
+      assertThat(cacheQuery(createPriceQuery(1))).isEqualTo("5");
+      rows.deleteRow();
+      assertThat(readPrice(1)).isEqualTo("none");
+    }
   }
 }

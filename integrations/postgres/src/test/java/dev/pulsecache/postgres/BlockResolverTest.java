@@ -1,0 +1,67 @@
+package dev.pulsecache.postgres;
+
+import static dev.pulsecache.postgres.TestSql.executeSql;
+import static dev.pulsecache.store.StoreCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
+
+/** Blocks whose writers do not delete them. */
+final class BlockResolverTest extends TrackerTestBase {
+  private static final String UPDATE = "UPDATE prices SET cents = 5 WHERE id = 1";
+
+  @Test
+  void copyOfTheDatabaseCannotUnblockOpenTransaction() throws Exception {
+    cacheQuery(createPriceQuery(1));
+    try (PostgresServer copy = server.startStandby();
+        var copyTracker = new PostgresTracker(createDataSource(copy.getUrl()))) {
+      copy.promote();
+      prepareTransaction(UPDATE);
+      Block block = listBlocks().getFirst();
+      copyTracker.runTransaction(
+          cluster.getInstance(WRITER),
+          session -> executeSql(session, "DELETE FROM prices WHERE id = 2"));
+      waitUntil(() -> !listBlocks().contains(block));
+    }
+
+    for (int count = 0; count < 20; count++) {
+      assertThat(readPrice(1)).isEqualTo("100");
+    }
+    connection.commit();
+
+    assertThat(readPrice(1)).isEqualTo("5");
+    assertThat(cacheQuery(createPriceQuery(1))).isEqualTo("5");
+  }
+
+  @Test
+  void deletesBlockOfReplacedServer() throws SQLException {
+    cacheQuery(createPriceQuery(1));
+    executeSql(connection, "BEGIN; " + UPDATE);
+    String changes = executeSql(connection, "SELECT pulse.get_changes()");
+    executeSql(connection, "ROLLBACK");
+
+    var _ =
+        tracker.passBarrier(
+            cluster.getInstance(WRITER),
+            changes.replace(" " + Changes.parse(changes).systemId() + " ", " 7 "));
+
+    assertThat(isCached(createPriceQuery(1))).isFalse();
+    assertThat(cacheQuery(createPriceQuery(1))).isEqualTo("100");
+  }
+
+  @Test
+  void sharedBlockWaitsOnlyForTrackedChanges() throws SQLException {
+    try (Connection older = server.openConnection()) {
+      executeSql(older, "BEGIN; CREATE TABLE report ()");
+      String endedSql =
+          "SELECT pulse.has_ended(system_identifier, '%s', true) FROM pg_control_system()"
+              .formatted(executeSql(connection, "SELECT pg_current_xact_id()"));
+      assertThat(executeSql(connection, endedSql)).isEqualTo("t");
+
+      executeSql(older, UPDATE);
+      assertThat(executeSql(connection, endedSql)).isEqualTo("f");
+    }
+  }
+}

@@ -1,0 +1,111 @@
+package dev.pulsecache.postgres;
+
+import dev.pulsecache.api.Batch;
+import static dev.pulsecache.postgres.TestSql.executeSql;
+import static dev.pulsecache.store.StoreCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import com.zaxxer.hikari.HikariDataSource;
+import dev.pulsecache.api.ServiceException;
+import dev.pulsecache.protocol.UnsavedReason;
+import dev.pulsecache.store.StoreCluster;
+import dev.pulsecache.store.client.StoreClient;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.postgresql.ds.PGSimpleDataSource;
+
+/** Open bugs. A poll can hide the first three by chance, so each alternates between two states. */
+final class PostgresKnownIssuesTest extends TrackerTestBase {
+  private static final String SUM_SQL = "SELECT sum(cents) FROM prices";
+  private static final int CHANGE_COUNT = 20;
+
+  private final TestDataSource pool = new TestDataSource(server.getUrl());
+
+  @AutoClose
+  private final PostgresTracker readerTracker = new PostgresTracker(pool, Set.of("role", "search_path"));
+
+  @FunctionalInterface
+  private interface StateSetter {
+    void setState(boolean isChanged) throws SQLException;
+  }
+
+  private void assertFreshAfterEachChange(StateSetter setter) throws SQLException {
+    int script = addQueryScript(readerTracker, SUM_SQL);
+    for (int index = 0; index < CHANGE_COUNT; index++) {
+      String previous = cluster.callUntilCached(READER, SCRIPT, script);
+      setter.setState(index % 2 == 0);
+      assertThat(cluster.call(READER, SCRIPT, script)).isNotEqualTo(previous);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "A change of roles from psql leaves hits until the next poll", withExceptions = AssertionError.class)
+  void readIsFreshAfterRoleChangeOnPlainConnection() throws SQLException {
+    commitSql(
+        """
+        CREATE ROLE reader; GRANT USAGE ON SCHEMA public TO reader; GRANT SELECT ON prices TO reader;
+        ALTER TABLE prices ENABLE ROW LEVEL SECURITY
+        """);
+    pool.setupSql = "SET ROLE reader";
+
+    assertFreshAfterEachChange(isChanged -> executeSql(connection, "ALTER ROLE reader " + (isChanged ? "BYPASSRLS" : "NOBYPASSRLS")));
+  }
+
+  @Test
+  @ExpectedToFail(value = "A pool that selects another tenant leaves hits until the next poll", withExceptions = AssertionError.class)
+  void readIsFreshAfterPoolSelectsAnotherTenant() throws SQLException {
+    commitSql("CREATE SCHEMA tenant; CREATE TABLE tenant.prices (cents int); SELECT pulse.track_table('tenant.prices')");
+
+    assertFreshAfterEachChange(isChanged -> pool.setupSql = isChanged ? "SET search_path = tenant" : "");
+  }
+
+  @Test
+  @ExpectedToFail(value = "A commit that a promoted standby lacks stays a hit until the next poll", withExceptions = AssertionError.class)
+  void readIsFreshAfterPromotionOfLaggingStandby() throws Exception {
+    cacheQuery(createPriceQuery(1));
+    try (PostgresServer standby = server.startStandby()) {
+      standby.promote();
+      commitSql("DELETE FROM prices");
+
+      assertFreshAfterEachChange(isChanged -> pool.setUrl((isChanged ? standby : server).getUrl()));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "A copy of the store's directories passes for the original cluster", withExceptions = AssertionError.class)
+  void refusesCommitThroughCopyOfTheStore(@TempDir Path directory) throws Exception {
+    cacheQuery(createPriceQuery(1));
+    var key = SourceRecord.TABLE.getKey(Connections.queryLong(connection, "SELECT source_id FROM pulse.installation"));
+    SourceRecord record = cluster.evaluate(WRITER, context -> context.getStore().get(key).orElseThrow());
+    try (var copy = new StoreCluster(directory, 1, Map.of("app", 1), Map.of(), TrackerTestBase::registerHandlers)) {
+      copy.evaluate(READER, context -> context.getStore().commitAsync(new Batch().put(key, record)).join());
+
+      assertThatThrownBy(() -> copy.call(READER, EXECUTE, "DELETE FROM prices"));
+    }
+  }
+}
