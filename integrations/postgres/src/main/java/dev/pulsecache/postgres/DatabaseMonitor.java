@@ -167,6 +167,7 @@ final class DatabaseMonitor implements AutoCloseable {
       sourceId.compareAndSet(0, sessionSourceId);
       if (sessionSourceId == sourceId.get()) {
         if (confirmAttachment(session, startNs)) {
+          sessions.initializePolledSettings(session);
           sessions.setSession(queries.physicalConnection, session);
           return session;
         }

@@ -79,6 +79,13 @@ final class SessionCache {
     return isChanged;
   }
 
+  /** Gives the first poll the settings of the first accepted session to compare with. */
+  synchronized void initializePolledSettings(Session session) {
+    if (polledSettings == null) {
+      polledSettings = session.settings();
+    }
+  }
+
   /** Returns whether the pool gave the poll other settings than those of the cached results. */
   synchronized boolean updatePolledSettings(Session session) {
     String previous = polledSettings;

@@ -1,43 +1,19 @@
 package dev.pulsecache.postgres;
 
-import dev.pulsecache.api.Batch;
 import static dev.pulsecache.postgres.TestSql.executeSql;
-import static dev.pulsecache.store.StoreCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
-import com.zaxxer.hikari.HikariDataSource;
-import dev.pulsecache.api.ServiceException;
-import dev.pulsecache.protocol.UnsavedReason;
+import dev.pulsecache.api.Batch;
 import dev.pulsecache.store.StoreCluster;
-import dev.pulsecache.store.client.StoreClient;
 import java.nio.file.Path;
-import java.sql.Connection;
-import java.sql.DriverManager;
-import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Statement;
-import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import org.postgresql.ds.PGSimpleDataSource;
 
 /** Open bugs. A poll can hide the first three by chance, so each alternates between two states. */
 final class PostgresKnownIssuesTest extends TrackerTestBase {
@@ -47,7 +23,8 @@ final class PostgresKnownIssuesTest extends TrackerTestBase {
   private final TestDataSource pool = new TestDataSource(server.getUrl());
 
   @AutoClose
-  private final PostgresTracker readerTracker = new PostgresTracker(pool, Set.of("role", "search_path"));
+  private final PostgresTracker readerTracker =
+      new PostgresTracker(pool, Set.of("role", "search_path"));
 
   @FunctionalInterface
   private interface StateSetter {
@@ -64,7 +41,9 @@ final class PostgresKnownIssuesTest extends TrackerTestBase {
   }
 
   @Test
-  @ExpectedToFail(value = "A change of roles from psql leaves hits until the next poll", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "A change of roles from psql leaves hits until the next poll",
+      withExceptions = AssertionError.class)
   void readIsFreshAfterRoleChangeOnPlainConnection() throws SQLException {
     commitSql(
         """
@@ -73,19 +52,28 @@ final class PostgresKnownIssuesTest extends TrackerTestBase {
         """);
     pool.setupSql = "SET ROLE reader";
 
-    assertFreshAfterEachChange(isChanged -> executeSql(connection, "ALTER ROLE reader " + (isChanged ? "BYPASSRLS" : "NOBYPASSRLS")));
+    assertFreshAfterEachChange(
+        isChanged ->
+            executeSql(
+                connection, "ALTER ROLE reader " + (isChanged ? "BYPASSRLS" : "NOBYPASSRLS")));
   }
 
   @Test
-  @ExpectedToFail(value = "A pool that selects another tenant leaves hits until the next poll", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "A pool that selects another tenant leaves hits until the next poll",
+      withExceptions = AssertionError.class)
   void readIsFreshAfterPoolSelectsAnotherTenant() throws SQLException {
-    commitSql("CREATE SCHEMA tenant; CREATE TABLE tenant.prices (cents int); SELECT pulse.track_table('tenant.prices')");
+    commitSql(
+        "CREATE SCHEMA tenant; CREATE TABLE tenant.prices (cents int); SELECT pulse.track_table('tenant.prices')");
 
-    assertFreshAfterEachChange(isChanged -> pool.setupSql = isChanged ? "SET search_path = tenant" : "");
+    assertFreshAfterEachChange(
+        isChanged -> pool.setupSql = isChanged ? "SET search_path = tenant" : "");
   }
 
   @Test
-  @ExpectedToFail(value = "A commit that a promoted standby lacks stays a hit until the next poll", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "A commit that a promoted standby lacks stays a hit until the next poll",
+      withExceptions = AssertionError.class)
   void readIsFreshAfterPromotionOfLaggingStandby() throws Exception {
     cacheQuery(createPriceQuery(1));
     try (PostgresServer standby = server.startStandby()) {
@@ -97,13 +85,21 @@ final class PostgresKnownIssuesTest extends TrackerTestBase {
   }
 
   @Test
-  @ExpectedToFail(value = "A copy of the store's directories passes for the original cluster", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "A copy of the store's directories passes for the original cluster",
+      withExceptions = AssertionError.class)
   void refusesCommitThroughCopyOfTheStore(@TempDir Path directory) throws Exception {
     cacheQuery(createPriceQuery(1));
-    var key = SourceRecord.TABLE.getKey(Connections.queryLong(connection, "SELECT source_id FROM pulse.installation"));
-    SourceRecord record = cluster.evaluate(WRITER, context -> context.getStore().get(key).orElseThrow());
-    try (var copy = new StoreCluster(directory, 1, Map.of("app", 1), Map.of(), TrackerTestBase::registerHandlers)) {
-      copy.evaluate(READER, context -> context.getStore().commitAsync(new Batch().put(key, record)).join());
+    var key =
+        SourceRecord.TABLE.getKey(
+            Connections.queryLong(connection, "SELECT source_id FROM pulse.installation"));
+    SourceRecord record =
+        cluster.evaluate(WRITER, context -> context.getStore().get(key).orElseThrow());
+    try (var copy =
+        new StoreCluster(
+            directory, 1, Map.of("app", 1), Map.of(), TrackerTestBase::registerHandlers)) {
+      copy.evaluate(
+          READER, context -> context.getStore().commitAsync(new Batch().put(key, record)).join());
 
       assertThatThrownBy(() -> copy.call(READER, EXECUTE, "DELETE FROM prices"));
     }

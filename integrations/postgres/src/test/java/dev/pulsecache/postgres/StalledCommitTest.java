@@ -125,7 +125,11 @@ final class StalledCommitTest extends TrackerTestBase {
         longLeaseCluster.evaluate(
             WRITER,
             context -> {
-              Future<?> started = executor.submit(() -> tracker.runTransaction(context, session -> executeSql(session, "DELETE FROM prices")));
+              Future<?> started =
+                  executor.submit(
+                      () ->
+                          tracker.runTransaction(
+                              context, session -> executeSql(session, "DELETE FROM prices")));
               StoreAccess.awaitCompletion(started, TimeUnit.MILLISECONDS.toNanos(500));
               return started;
             });
@@ -133,6 +137,7 @@ final class StalledCommitTest extends TrackerTestBase {
     reconnectHolder();
 
     assertThatThrownBy(transaction::get).hasCauseInstanceOf(IllegalStateException.class);
-    assertThat(longLeaseCluster.callUntilCached(READER, QUERY, createPriceQuery(1))).isEqualTo("100");
+    assertThat(longLeaseCluster.callUntilCached(READER, QUERY, createPriceQuery(1)))
+        .isEqualTo("100");
   }
 }
