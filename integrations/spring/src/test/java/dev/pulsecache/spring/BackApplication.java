@@ -36,6 +36,7 @@ import org.springframework.data.jpa.repository.config.EnableJpaRepositories;
   CallerCacheTest.TokenFilter.class,
   CallerCacheTest.CalleeController.class,
   TaskTest.TaskController.class,
+  SpringKnownIssuesTest.UntrackedController.class,
   VolatileInputTest.VolatileController.class
 })
 class BackApplication {}
