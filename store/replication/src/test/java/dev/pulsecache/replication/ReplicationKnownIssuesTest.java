@@ -1,0 +1,47 @@
+package dev.pulsecache.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+class ReplicationKnownIssuesTest extends GroupTestBase {
+  @Test
+  @ExpectedToFail(
+      value = "Two disks copied since their replicas' last start lose writes undetected",
+      withExceptions = AssertionError.class)
+  void servesNoStateThatLacksAnAcknowledgedWrite() throws IOException {
+    group.startAll();
+    group.makeLeader("a");
+    group.stopReplica("c");
+    group.writeValues("first");
+    Path backupA = group.backUpDisk("a");
+    Path backupB = group.backUpDisk("b");
+    group.writeValues("acknowledged");
+    group.stopAll();
+
+    group.restoreDisk("a", backupA);
+    group.restoreDisk("b", backupB);
+    group.startAll();
+
+    assertThat(group.waitForLeader().stateMachine.getValues()).contains("acknowledged");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "With one replica down, the restart of a second stops the shard",
+      withExceptions = AssertionError.class)
+  void restartedReplicaRejoinsWhileAPeerIsDown() throws IOException {
+    group.startAll();
+    group.makeLeader("a");
+    group.stopReplica("c");
+    group.stopReplica("b");
+
+    group.startReplica("b");
+
+    assertThat(group.getReplica("a").proposeValue("value")).succeedsWithin(Duration.ofSeconds(3));
+  }
+}
