@@ -15,13 +15,21 @@ import java.util.Map;
  * <p>A link is registered in the log before it is served a read. A new leader therefore knows every
  * link on which its predecessors may still be believed. It waits until the holders have retired all
  * of them, or else until the predecessors' leases have passed.
+ *
+ * <p>A leader with another value version would contradict those leases without any write. It logs
+ * its version only after the same wait, so a successor repeats a wait that was interrupted.
  */
 final class LinkRegistry {
+  /** Stands for the links of lost entries. No holder retires it. */
+  private static final long UNKNOWN_LINK_ID = 0;
+
   private final Manager manager;
   private final OriginLog log;
   private final LongLinkedOpenHashSet inheritedLinkIds;
   private final long inheritedWaitNs;
   private final long ownWaitNs;
+  private final long inheritedValueVersion;
+  private final List<Runnable> valueVersionListeners = new ArrayList<>();
   private final long startNs;
   private final List<Runnable> waitingWrites = new ArrayList<>();
   private final Map<GrantorLink, List<Runnable>> waitingReadsByLink = new HashMap<>();
@@ -31,6 +39,7 @@ final class LinkRegistry {
   private final LongArrayList removedLinkIds = new LongArrayList();
 
   private boolean isCommitting;
+  private boolean isValueVersionLogged;
 
   LinkRegistry(Manager manager, OriginLog log) {
     OriginRecord inherited = log.getState().exportRecord();
@@ -38,8 +47,14 @@ final class LinkRegistry {
     this.manager = manager;
     this.log = log;
     this.inheritedLinkIds = new LongLinkedOpenHashSet(inherited.addedLinkIds());
-    this.inheritedWaitNs = inherited.successorWaitNs();
+    this.inheritedValueVersion = inherited.valueVersion();
+    this.isValueVersionLogged = inheritedValueVersion == log.getValueVersion();
     this.ownWaitNs = (long) Math.ceil(settings.leaseDurationNs() / (1 - settings.maxClockDrift()));
+    this.inheritedWaitNs =
+        Math.max(inherited.successorWaitNs(), log.mayHaveLostEntries() ? ownWaitNs : 0);
+    if (log.mayHaveLostEntries()) {
+      inheritedLinkIds.add(UNKNOWN_LINK_ID);
+    }
     this.startNs = manager.clock.getMonotonicNs();
   }
 
@@ -57,6 +72,18 @@ final class LinkRegistry {
       write.run();
     } else {
       waitingWrites.add(write);
+    }
+  }
+
+  boolean isValueVersionLogged() {
+    return isValueVersionLogged;
+  }
+
+  void runWhenValueVersionLogged(Runnable action) {
+    if (isValueVersionLogged) {
+      action.run();
+    } else {
+      valueVersionListeners.add(action);
     }
   }
 
@@ -116,19 +143,24 @@ final class LinkRegistry {
     var record =
         new OriginRecord(
             new StorePosition(log.getTermId(), 0),
-            log.getValueVersion(),
+            hasPredecessorLapsed() ? log.getValueVersion() : inheritedValueVersion,
             hasPredecessorLapsed() ? ownWaitNs : Math.max(inheritedWaitNs, ownWaitNs),
             links.stream().mapToLong(link -> requireNonNull(link.holderLinkId)).toArray(),
             removedLinkIds.toLongArray());
     addedLinks.clear();
     removedLinkIds.clear();
     isCommitting = true;
-    log.commitRecord(record, () -> manager.runStep(() -> handleCommit(links, onApplied)));
+    log.commitRecord(record, () -> manager.runStep(() -> handleCommit(record, links, onApplied)));
   }
 
-  private void handleCommit(List<GrantorLink> links, Runnable onApplied) {
+  private void handleCommit(OriginRecord record, List<GrantorLink> links, Runnable onApplied) {
     isCommitting = false;
     onApplied.run();
+    if (record.valueVersion() == log.getValueVersion()) {
+      isValueVersionLogged = true;
+      valueVersionListeners.forEach(Runnable::run);
+      valueVersionListeners.clear();
+    }
     for (GrantorLink link : links) {
       link.isRegistered = true;
       requireNonNull(waitingReadsByLink.remove(link)).forEach(Runnable::run);

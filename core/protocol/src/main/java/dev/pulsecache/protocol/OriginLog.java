@@ -23,4 +23,9 @@ public interface OriginLog {
 
   /** Returns this replica's {@link OriginRecord#valueVersion}. */
   long getValueVersion();
+
+  /** Returns whether the log may lack committed entries, and so links of earlier leaders. */
+  default boolean mayHaveLostEntries() {
+    return false;
+  }
 }

@@ -87,6 +87,16 @@ public final class OriginManager extends Manager {
     return !isClosed && !hasFailed() && clock.getMonotonicNs() < leaseLimits.getNs(0);
   }
 
+  /** Returns false while a holder may serve values of another {@link OriginRecord#valueVersion}. */
+  public boolean isValueVersionLogged() {
+    return registry.isValueVersionLogged();
+  }
+
+  /** Runs {@code action} once {@link #isValueVersionLogged} holds. */
+  public void runWhenValueVersionLogged(Runnable action) {
+    registry.runWhenValueVersionLogged(action);
+  }
+
   /**
    * Runs {@code action} once a {@link #read} on {@code link} need not wait for the link's
    * registration. A caller that paces its reads passes them through here first.
@@ -252,6 +262,7 @@ public final class OriginManager extends Manager {
   private long reclaimKey(GrantorLink link, StorePosition position, byte[] key) {
     return log.getState().isUnchangedSince(position, key)
             && !unloggedBarriers.mayHaveChangedKey(key)
+            && isValueVersionLogged()
             && blockedKeys.find(key).isEmpty()
             && (revokedKeys == null || !revokedKeys.test(key))
         ? addReclaimedGrant(link, position, key)

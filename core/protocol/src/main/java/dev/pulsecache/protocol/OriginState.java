@@ -56,7 +56,8 @@ public final class OriginState {
   public void applyRecord(OriginRecord record) {
     if (record.valueVersion() != valueVersion) {
       valueVersion = record.valueVersion();
-      termsById.clear();
+      // The positions in the leases of the current term stay valid.
+      termsById.keySet().retainAll(LongList.of(record.position().termId()));
     }
     termId = record.position().termId();
     term =

@@ -25,6 +25,7 @@ final class BatchEvaluation implements FunctionRunner.Task {
       WriteReply.createError(Status.UNAVAILABLE, "the deadline passed in the shard's write queue");
 
   final BatchEvaluator evaluator;
+  final PendingRows.Reservation reservation;
 
   /** The replies of the leading writes that were evaluated. */
   final List<WriteReply> replies = new ArrayList<>(1);
@@ -32,15 +33,18 @@ final class BatchEvaluation implements FunctionRunner.Task {
   private final StoreContext context;
   private final ShardState state;
   private final OwnershipCheck ownership;
+  private final PendingRows pendingRows;
   private final List<PendingWrite> writes;
   private final List<@Nullable WriteReply> knownReplies = new ArrayList<>(1);
   private final Consumer<BatchEvaluation> onEvaluated;
   private volatile @Nullable PendingWrite functionWrite;
+  private volatile @Nullable String runningFunctionName;
 
   BatchEvaluation(
       StoreContext context,
       ShardState state,
       OwnershipCheck ownership,
+      PendingRows pendingRows,
       List<PendingWrite> writes,
       Consumer<BatchEvaluation> onEvaluated) {
     this.context = context;
@@ -48,7 +52,11 @@ final class BatchEvaluation implements FunctionRunner.Task {
     this.ownership = ownership;
     this.writes = writes;
     this.onEvaluated = onEvaluated;
-    this.evaluator = new BatchEvaluator(state, context.registry(), RowTable.MAX_HEAP_BYTES);
+    this.pendingRows = pendingRows;
+    this.reservation = pendingRows.new Reservation();
+    this.evaluator =
+        new BatchEvaluator(
+            state, context.registry(), RowTable.MAX_HEAP_BYTES, reservation, this::enterFunction);
     long nowNs = context.clock().getMonotonicNs();
     for (PendingWrite write : writes) {
       WriteReply reply = findReply(write, nowNs);
@@ -64,9 +72,9 @@ final class BatchEvaluation implements FunctionRunner.Task {
     WriteReply recorded = evaluator.findRecordedReply(id);
     if (recorded != null) {
       return recorded;
-    } else if (write.hasTimedOut) {
+    } else if (write.timedOutFunctionName != null) {
       return evaluator.recordReply(
-          id, FunctionFailures.describeTimeout(requireNonNull(findFunctionName(write))));
+          id, FunctionFailures.describeTimeout(write.timedOutFunctionName));
     } else if (nowNs >= write.deadlineNs) {
       return DEADLINE_PASSED;
     }
@@ -126,7 +134,17 @@ final class BatchEvaluation implements FunctionRunner.Task {
 
   @Override
   public String getFunctionName() {
-    return requireNonNull(findFunctionName(requireNonNull(functionWrite)));
+    String running = runningFunctionName;
+    return running != null
+        ? running
+        : requireNonNull(findFunctionName(requireNonNull(functionWrite)));
+  }
+
+  private void enterFunction(String name) {
+    if (context.functions().isDisabled(name)) {
+      throw new FunctionFailures.DisabledException(name);
+    }
+    runningFunctionName = name;
   }
 
   @Override
@@ -136,7 +154,8 @@ final class BatchEvaluation implements FunctionRunner.Task {
 
   @Override
   public void handleTimeout() {
-    requireNonNull(functionWrite).hasTimedOut = true;
-    new BatchEvaluation(context, state, ownership, writes, onEvaluated).start();
+    requireNonNull(functionWrite).timedOutFunctionName = getFunctionName();
+    reservation.release();
+    new BatchEvaluation(context, state, ownership, pendingRows, writes, onEvaluated).start();
   }
 }

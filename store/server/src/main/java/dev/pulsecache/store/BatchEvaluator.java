@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,12 +37,22 @@ final class BatchEvaluator {
   private final ShardState state;
   private final ApplicationRegistry registry;
   private final long maxRowHeapBytes;
+  private final PendingRows.Reservation reservation;
+  private final Consumer<String> functionListener;
   private final Map<RowKey, KeyValue> batchRows = new HashMap<>();
   private final Map<WriteId, WriteReply> replies = new LinkedHashMap<>();
   private final Map<String, RowSchema> schemas = new HashMap<>();
   private long evaluatedBytes;
 
-  BatchEvaluator(ShardState state, ApplicationRegistry registry, long maxRowHeapBytes) {
+  /** {@code functionListener} receives the name of each function before its call, and may throw. */
+  BatchEvaluator(
+      ShardState state,
+      ApplicationRegistry registry,
+      long maxRowHeapBytes,
+      PendingRows.Reservation reservation,
+      Consumer<String> functionListener) {
+    this.reservation = reservation;
+    this.functionListener = functionListener;
     this.maxRowHeapBytes = maxRowHeapBytes;
     this.state = state;
     this.registry = registry;
@@ -90,10 +101,13 @@ final class BatchEvaluator {
   private WriteReply applyOperations(
       List<WriteOperation> operations, Map<RowKey, KeyValue> writeRows) {
     long writeBytes = 0;
+    long requestBytes = 0;
+    long growthBytes = 0;
     byte[] result = NO_BYTES;
     for (WriteOperation operation : operations) {
       KeyValue row = operation.operand();
       var key = new RowKey(row.key());
+      requestBytes += row.getEncodedBytes();
       if (operation instanceof WriteOperation.Expect) {
         if (!Arrays.equals(row.value(), readValue(key, writeRows))) {
           return EXPECTATION_FAILED;
@@ -108,9 +122,10 @@ final class BatchEvaluator {
               "update function %s is not registered; see Registry.addUpdateFunction"
                   .formatted(apply.functionName()));
         }
+        byte[] current = readValue(key, writeRows);
+        functionListener.accept(function.name());
         Update<byte[], byte[]> update =
-            function.applyEncoded(
-                readValue(key, writeRows), requireNonNull(row.value(), "argument"));
+            function.applyEncoded(current, requireNonNull(row.value(), "argument"));
         row = new KeyValue(row.key(), update.value());
         result = update.result();
         StoreLimits.checkSize("result length in bytes", result.length, StoreLimits.MAX_VALUE_BYTES);
@@ -124,8 +139,10 @@ final class BatchEvaluator {
                 row.key(), schema.mergeUnknownFields(readValue(key, writeRows), row.value()));
       }
       var _ = ExternalBlocks.getBlockedKeys(row); // Rejects a malformed block.
-      if (state.rows.getHeapBytes() > maxRowHeapBytes
-          && isGrowth(row)
+      long rowGrowthBytes = state.rows.computeGrowthBytes(row);
+      growthBytes += rowGrowthBytes;
+      if (rowGrowthBytes > 0
+          && state.rows.getHeapBytes() + reservation.getTotalGrowthBytes() > maxRowHeapBytes
           && !ShardLayout.isLayoutKey(row.key())) {
         return WriteReply.createError(
             Status.OVERLOADED,
@@ -135,6 +152,9 @@ final class BatchEvaluator {
       writeRows.put(key, row);
       writeBytes += row.getEncodedBytes();
       StoreLimits.checkSize("written length in bytes", writeBytes, StoreLimits.MAX_WRITE_BYTES);
+    }
+    if (!reservation.tryAdd(Math.max(0, writeBytes + result.length - requestBytes), growthBytes)) {
+      return WritePipeline.QUEUE_FULL;
     }
     evaluatedBytes += writeBytes;
     return new WriteReply(Status.OK, result);
@@ -146,12 +166,6 @@ final class BatchEvaluator {
         || (put.schema() != null && put.operand().value() != null);
   }
 
-  private boolean isGrowth(KeyValue row) {
-    byte[] value = row.value();
-    byte[] previous = state.rows.getValue(row.key());
-    return value != null && (previous == null || value.length > previous.length);
-  }
-
   private byte @Nullable [] readValue(RowKey key, Map<RowKey, KeyValue> writeRows) {
     KeyValue written = writeRows.getOrDefault(key, batchRows.get(key));
     byte[] value = written != null ? written.value() : state.rows.getValue(key.bytes());
@@ -159,7 +173,11 @@ final class BatchEvaluator {
       return value;
     }
     InitialValueFunction function = registry.findInitialValueFunction(key.bytes());
-    return function == null ? null : function.computeValue(key.bytes());
+    if (function == null) {
+      return null;
+    }
+    functionListener.accept(function.name());
+    return function.computeValue(key.bytes());
   }
 
   /** Returns the total size of the rows and replies produced so far. */

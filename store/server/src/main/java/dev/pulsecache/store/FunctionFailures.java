@@ -16,6 +16,15 @@ final class FunctionFailures {
   /** Limits the log to one stack trace a second. */
   private static volatile long lastLoggedSecond;
 
+  /** Ends a write that would call a disabled function, whose name is the message. */
+  static final class DisabledException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    DisabledException(String functionName) {
+      super(functionName);
+    }
+  }
+
   private FunctionFailures() {}
 
   static WriteReply describeTimeout(String functionName) {
@@ -32,6 +41,9 @@ final class FunctionFailures {
   }
 
   static WriteReply describeFailure(Throwable exception) {
+    if (exception instanceof DisabledException) {
+      return describeDisabled(String.valueOf(exception.getMessage()));
+    }
     Status status =
         switch (exception) {
           case LimitExceededException _ -> Status.LIMIT_EXCEEDED;

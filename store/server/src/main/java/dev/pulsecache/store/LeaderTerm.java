@@ -22,13 +22,20 @@ import java.util.function.ObjIntConsumer;
 final class LeaderTerm {
   private static final WriteReply NOT_LEADER = WriteReply.createError(Status.NOT_LEADER, "");
 
+  /** The longest time for which a handover refuses new writes while earlier ones finish. */
+  private static final long SLOW_WRITE_NS = 200_000_000;
+
   /** In the order of their transitions. */
   private enum State {
     SERVING,
+    /** A handover waits for slow writes. Requests are still served. */
+    AWAITING_SLOW_WRITES,
     /** A handover waits for the leases of holders that have gone. Requests are still served. */
     AWAITING_LEASES,
     /** Accepted writes finish, and new ones are refused. */
     FINISHING_WRITES,
+    /** The last entry commits. The writes that it lacks are repeated at the successor. */
+    FINISHING_ENTRY,
     TRANSFERRING
   }
 
@@ -46,6 +53,8 @@ final class LeaderTerm {
 
   private Consumer<KeyValue> rowListener = _ -> {};
   private State state = State.SERVING;
+  private long stateDeadlineNs;
+  private volatile boolean isAwaitingLostLeases;
   private String preferredSuccessorId = "";
 
   LeaderTerm(
@@ -56,6 +65,7 @@ final class LeaderTerm {
     this.context = context;
     this.shardState = shardState;
     this.log = log;
+    this.isAwaitingLostLeases = log.mayHaveLostEntries();
     this.manager =
         new OriginManager(
             context.clock(), context.config().lease(), context.config().memory(), log);
@@ -102,7 +112,12 @@ final class LeaderTerm {
 
   /** Returns whether reads and writes are accepted: the term has a quorum and is not ending. */
   boolean isServing() {
-    return (state == State.SERVING || state == State.AWAITING_LEASES) && manager.canServeReads();
+    return state.compareTo(State.FINISHING_WRITES) < 0 && manager.canServeReads();
+  }
+
+  /** Returns whether all calls wait for the leases of possibly lost entries. Thread-safe. */
+  boolean isAwaitingLostLeases() {
+    return isAwaitingLostLeases;
   }
 
   void handleWrite(Frame.Request request, Consumer<WriteReply> responder) {
@@ -172,22 +187,50 @@ final class LeaderTerm {
   boolean runPendingWork(boolean isCongested) {
     pipeline.releaseAppliedBarriers();
     boolean hasMoreWork = reads.runPendingWork(isCongested);
-    pipeline.startBatches();
+    isAwaitingLostLeases &= !manager.isValueVersionLogged();
+    if (manager.isValueVersionLogged()) {
+      pipeline.startBatches();
+    }
     hasMoreWork |= manager.runPendingWork();
-    pipeline.proposeBatches();
-    if (state == State.FINISHING_WRITES && pipeline.getPendingBytes() == 0) {
+    if (state.compareTo(State.FINISHING_ENTRY) < 0) {
+      pipeline.proposeBatches();
+    }
+    if (state != State.SERVING) {
+      continueHandover(context.clock().getMonotonicNs());
+    }
+    return hasMoreWork;
+  }
+
+  private void continueHandover(long nowNs) {
+    if (state == State.AWAITING_SLOW_WRITES
+        && (nowNs >= stateDeadlineNs || !pipeline.hasWriteFromBefore(nowNs - SLOW_WRITE_NS))) {
+      state = State.AWAITING_LEASES;
+      manager.beginHandover(() -> enterState(State.FINISHING_WRITES, SLOW_WRITE_NS));
+    }
+    if (state == State.FINISHING_WRITES
+        && (nowNs >= stateDeadlineNs || pipeline.getPendingBytes() == 0)) {
+      state = State.FINISHING_ENTRY;
+    }
+    if (state == State.FINISHING_ENTRY && !pipeline.isEntryOutstanding()) {
       state = State.TRANSFERRING;
       log.transferLeadership(preferredSuccessorId);
     }
-    return hasMoreWork;
+  }
+
+  private void enterState(State next, long timeoutNs) {
+    state = next;
+    stateDeadlineNs = context.clock().getMonotonicNs() + timeoutNs;
   }
 
   /** Ends the term when the successor would wait only for holders that answer. Idempotent. */
   void beginHandover(String preferredId) {
     if (state == State.SERVING) {
       preferredSuccessorId = preferredId;
-      state = State.AWAITING_LEASES;
-      manager.beginHandover(() -> state = State.FINISHING_WRITES);
+      enterState(
+          State.AWAITING_SLOW_WRITES,
+          Math.min(
+              context.config().lease().leaseDurationNs(),
+              context.config().requestTimeout().toNanos()));
     }
   }
 

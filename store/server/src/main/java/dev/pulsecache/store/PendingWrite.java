@@ -22,7 +22,8 @@ final class PendingWrite {
   Consumer<WriteReply> responder;
 
   boolean isInBatch;
-  boolean hasTimedOut;
+  long acceptedNs;
+  @Nullable String timedOutFunctionName;
 
   PendingWrite(
       WriteRequest request,

@@ -74,6 +74,9 @@ final class ReadPipeline {
             : new PendingGet(link, pacer, request, isSheddable);
     if (read instanceof PendingScan scan && scan.isFromTool()) {
       log.checkLeadership(() -> arrivedReads.addRead(read));
+    } else if (log.mayHaveLostEntries() && read.call.argument().length > 0) {
+      manager.runWhenRegistered(
+          link, () -> manager.runWhenValueVersionLogged(() -> arrivedReads.addRead(read)));
     } else {
       manager.runWhenRegistered(link, () -> arrivedReads.addRead(read));
     }
@@ -233,7 +236,8 @@ final class ReadPipeline {
       if (awaitedQueue == null) {
         return false;
       }
-      awaitedQueue.addGet(new RowKey(call.argument()), this);
+      InitialValueQueue queue = awaitedQueue;
+      manager.runWhenValueVersionLogged(() -> queue.addGet(new RowKey(call.argument()), this));
       return true;
     }
 

@@ -38,6 +38,7 @@ final class Replica implements StateMachine {
   private volatile @Nullable LeaderTerm leaderTerm;
   private @Nullable ReplicatedLog log;
   private @Nullable Long electedTerm;
+  private long termValueVersion;
   private @Nullable Runnable onDrained;
 
   Replica(StoreContext context, LeaderPreference preference, LayoutSync layoutSync) {
@@ -108,11 +109,12 @@ final class Replica implements StateMachine {
   private void startLeadingIfElected() {
 
     if (log != null && electedTerm != null && leaderTerm == null && layoutSync.mayServe()) {
+      termValueVersion = context.classPath().getVersion();
       var term =
           new LeaderTerm(
               context,
               state,
-              new TermLog(log, electedTerm, state.origin, context.valueVersion()),
+              new TermLog(log, electedTerm, state.origin, termValueVersion),
               layoutSync::requestPartCount);
       term.manager.setFailureListener(log::stopAfterFailure);
       layoutSync.updateTerm(term);
@@ -203,7 +205,7 @@ final class Replica implements StateMachine {
     boolean isHandoverDue = preference.pollHandover(successorIds, grantCount, nowNs);
     if (leaderTerm != null) {
       leaderTerm.manager.tick();
-      if (isHandoverDue) {
+      if (isHandoverDue || termValueVersion != context.classPath().getVersion()) {
         leaderTerm.beginHandover(preference.getPreferredId());
       }
     }

@@ -115,6 +115,18 @@ final class RowTable {
     return unpackValue(values.get(key));
   }
 
+  /** Returns the heap bytes that storing {@code row} would add, or 0. Thread-safe. */
+  long computeGrowthBytes(KeyValue row) {
+    byte[] value = row.value();
+    if (value == null) {
+      return 0;
+    }
+    Object previous = values.get(row.key());
+    return previous == null
+        ? ROW_OVERHEAD_BYTES + row.key().length + value.length
+        : Math.max(0, value.length - StoredValues.getLength(previous));
+  }
+
   boolean containsPrefix(byte[] prefix) {
     byte[] key = values.ceilingKey(prefix);
     return key != null && hasPrefix(key, prefix);

@@ -13,6 +13,6 @@ record StoreContext(
     Shard shard,
     ApplicationRegistry registry,
     FunctionRunner functions,
-    long valueVersion,
+    ClassPathMonitor classPath,
     Clock clock,
     StoreMetrics metrics) {}

@@ -136,13 +136,21 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
             shard,
             registry,
             new FunctionRunner(loop, options, config.requestTimeout()),
-            config.application() != null && !registry.getInitialValueFunctions().isEmpty()
-                ? ValueVersion.computeVersion(
-                    config.application(), Thread.currentThread().getContextClassLoader())
-                : 0,
+            new ClassPathMonitor(),
             options.clock(),
             new StoreMetrics());
-    var node = new StoreNode(loop, context, local, options, logFactory);
+    if (config.application() != null && !registry.getInitialValueFunctions().isEmpty()) {
+      context
+          .classPath()
+          .start(config.application(), Thread.currentThread().getContextClassLoader());
+    }
+    StoreNode node;
+    try {
+      node = new StoreNode(loop, context, local, options, logFactory);
+    } catch (IOException | RuntimeException e) {
+      context.classPath().close();
+      throw e;
+    }
     try {
       node.linkPort =
           node.transport
@@ -231,7 +239,9 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
 
   /** Returns whether the replica has caught up, knows a leader and is not stopping or stalled. */
   public boolean isReady() {
+    LeaderTerm term = replica.getLeaderTerm();
     return !isStopping
+        && (term == null || !term.isAwaitingLostLeases())
         && !stallDetector.isStalled()
         && !layoutSync.hasConflict()
         && !context.functions().hasDisabledFunction()
@@ -319,6 +329,7 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
   public void close() {
     isStopping = true;
     tickTimer.cancel();
+    context.classPath().close();
     loop.execute(layoutSync::closeQueries);
     transport.close();
     log.close();

@@ -22,6 +22,7 @@ final class TermLog implements OriginLog {
   private final long termId;
   private final OriginState state;
   private final long valueVersion;
+  private final boolean mayHaveLostEntries;
   private boolean isClosed;
 
   TermLog(ReplicatedLog log, long term, OriginState state, long valueVersion) {
@@ -31,7 +32,9 @@ final class TermLog implements OriginLog {
     this.termId = (term << Integer.SIZE) | Integer.toUnsignedLong(new SecureRandom().nextInt());
     this.state = state;
     // Lost entries, like new code, change values without a logged write (R17).
-    this.valueVersion = valueVersion + log.getRecoveryEpoch();
+    // The low half shows which of the two has happened.
+    this.valueVersion = (valueVersion << Integer.SIZE) + log.getRecoveryEpoch();
+    this.mayHaveLostEntries = (int) state.exportRecord().valueVersion() != (int) this.valueVersion;
   }
 
   void commitCommands(List<Command> commands, Runnable onApplied) {
@@ -65,6 +68,11 @@ final class TermLog implements OriginLog {
   @Override
   public long getValueVersion() {
     return valueVersion;
+  }
+
+  @Override
+  public boolean mayHaveLostEntries() {
+    return mayHaveLostEntries;
   }
 
   @Override

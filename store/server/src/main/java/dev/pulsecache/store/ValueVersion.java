@@ -31,24 +31,46 @@ final class ValueVersion {
   private final HashStream64 hash = Hashing.komihash5_0().hashStream();
   private final Set<Path> hashedEntries = new HashSet<>();
 
-  private ValueVersion() {}
+  private final FileHasher fileHasher;
+
+  private interface FileHasher {
+    void hashFile(Path file, HashStream64 hash) throws IOException;
+  }
+
+  private ValueVersion(FileHasher fileHasher) {
+    this.fileHasher = fileHasher;
+  }
 
   /** Returns a hash of the settings, and of every file from which {@code loader} can load. */
   static long computeVersion(ApplicationConfig config, ClassLoader loader) throws IOException {
-    var version = new ValueVersion();
+    var version = new ValueVersion((file, hash) -> hash.putByteArray(Files.readAllBytes(file)));
     version
         .hash
+        .putString(Runtime.version().toString())
         .putString(config.className())
         .putString(new TreeMap<>(config.settings()).toString());
+    return version.hashClassPath(loader);
+  }
+
+  /** Returns a hash that changes when one of those files is added, removed or written. */
+  static long hashFileAttributes(ClassLoader loader) throws IOException {
+    return new ValueVersion(
+            (file, hash) ->
+                hash.putString(
+                    new TreeMap<>(Files.readAttributes(file, "unix:size,ino,ctime")).toString()))
+        .hashClassPath(loader);
+  }
+
+  private long hashClassPath(ClassLoader loader) throws IOException {
     if (loader instanceof URLClassLoader applicationLoader) {
       for (URL url : applicationLoader.getURLs()) {
-        version.hashEntry(Path.of(URI.create(url.toString())));
+        hashEntry(Path.of(URI.create(url.toString())));
       }
     }
     for (String entry : System.getProperty("java.class.path").split(File.pathSeparator, 0)) {
-      version.hashEntry(Path.of(entry));
+      hashEntry(Path.of(entry));
     }
-    return version.hash.getAsLong();
+    return hash.getAsLong();
   }
 
   private void hashEntry(Path entry) throws IOException {
@@ -57,7 +79,8 @@ final class ValueVersion {
     }
     try (Stream<Path> paths = Files.walk(entry, FileVisitOption.FOLLOW_LINKS)) {
       for (Path file : paths.filter(Files::isRegularFile).sorted().toList()) {
-        hash.putByteArray(Files.readAllBytes(file));
+        hash.putString(entry.relativize(file).toString());
+        fileHasher.hashFile(file, hash);
       }
     }
     if (Files.isRegularFile(entry)) {

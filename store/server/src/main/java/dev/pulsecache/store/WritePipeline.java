@@ -1,5 +1,6 @@
 package dev.pulsecache.store;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.pulsecache.protocol.OriginManager;
@@ -11,11 +12,11 @@ import dev.pulsecache.store.client.KeyValue;
 import dev.pulsecache.store.client.WriteId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -45,7 +46,7 @@ final class WritePipeline {
 
   private static final int MAX_BATCH_WRITE_COUNT = 4096;
 
-  private static final WriteReply QUEUE_FULL =
+  static final WriteReply QUEUE_FULL =
       WriteReply.createError(Status.OVERLOADED, "the shard's write queue is full");
 
   private final StoreContext context;
@@ -57,7 +58,8 @@ final class WritePipeline {
   private final WriteQueues queues = new WriteQueues();
   private final Set<WriteBatch> unproposedBatches = new LinkedHashSet<>();
   private final Queue<WriteBatch> readyBatches = new ArrayDeque<>();
-  private final Map<WriteId, PendingWrite> unansweredWrites = new HashMap<>();
+  private final SequencedMap<WriteId, PendingWrite> unansweredWrites = new LinkedHashMap<>();
+  private final PendingRows pendingRows = new PendingRows();
   private final Queue<WriteBarrier> appliedBarriers = new ArrayDeque<>();
   private boolean isClosed;
   private boolean isEntryOutstanding;
@@ -76,6 +78,7 @@ final class WritePipeline {
     List<KeyValue> changedRows = List.of();
     List<Command> commands = List.of();
     @Nullable WriteBarrier barrier;
+    PendingRows.@Nullable Reservation reservation;
 
     WriteBatch(WriteQueues.LockSet locks, List<PendingWrite> writes) {
       this.locks = locks;
@@ -121,6 +124,7 @@ final class WritePipeline {
     if (original != null) {
       original.responder = original.responder.andThen(write.responder);
     } else if (queues.offerWrite(write)) {
+      write.acceptedNs = context.clock().getMonotonicNs();
       unansweredWrites.put(write.request.id(), write);
     } else {
       context.metrics().recordRefusedWrite();
@@ -171,6 +175,7 @@ final class WritePipeline {
             context,
             state,
             ownership,
+            pendingRows,
             batch.writes,
             evaluation -> finishEvaluation(batch, evaluation))
         .start();
@@ -181,6 +186,7 @@ final class WritePipeline {
       return;
     }
     batch.replies = evaluation.replies;
+    batch.reservation = evaluation.reservation;
     batch.changedRows = evaluation.evaluator.getChangedRows();
     batch.commands = evaluation.evaluator.createCommands(batch.changedRows);
     if (batch.changedRows.stream()
@@ -282,6 +288,7 @@ final class WritePipeline {
     isEntryOutstanding = false;
     context.metrics().recordCommit(context.clock().getMonotonicNs() - proposedNs);
     for (WriteBatch batch : batches) {
+      requireNonNull(batch.reservation).release();
       batch.changedRows.forEach(appliedRowListener);
       int answeredCount = batch.replies.size();
       context.metrics().recordBatch(answeredCount, batch.barrier != null);
@@ -308,6 +315,11 @@ final class WritePipeline {
   /** While paused, writes are accepted and pass their barriers, but none is proposed. */
   void setPaused(boolean paused) {
     isPaused = paused;
+  }
+
+  boolean hasWriteFromBefore(long timeNs) {
+    return !unansweredWrites.isEmpty()
+        && unansweredWrites.firstEntry().getValue().acceptedNs < timeNs;
   }
 
   boolean isEntryOutstanding() {

@@ -46,7 +46,7 @@ class FailoverTest {
             1,
             Map.of(
                 "lease",
-                Map.of("duration", "600s", "link_timeout", "200s", "interval", "100s"),
+                Map.of("duration", "9s", "link_timeout", "3s", "interval", "1500ms"),
                 "audit_sample_rate",
                 0));
     List<String> replicaIds = List.of("store-0-0", "store-0-1", "store-0-2");

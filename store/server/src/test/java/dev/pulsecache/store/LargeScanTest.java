@@ -70,7 +70,7 @@ final class LargeScanTest implements Link {
             SHARD,
             ApplicationRegistry.load(_ -> {}, Map.of()),
             new FunctionRunner(loop, NodeOptions.DEFAULT, config.requestTimeout()),
-            0,
+            new ClassPathMonitor(),
             clock,
             new StoreMetrics());
     replica =

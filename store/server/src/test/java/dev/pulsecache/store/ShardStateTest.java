@@ -179,7 +179,9 @@ final class ShardStateTest {
   /** Commits one batch and returns its last reply. */
   @CanIgnoreReturnValue
   private WriteReply commitIncrements(WriteId... ids) {
-    var evaluator = new BatchEvaluator(state, registry, maxRowHeapBytes);
+    var evaluator =
+        new BatchEvaluator(
+            state, registry, maxRowHeapBytes, new PendingRows().new Reservation(), _ -> {});
     var increment = new WriteOperation.Apply(new KeyValue(KEY, "1".getBytes(UTF_8)), "add");
     WriteReply reply = null;
     for (WriteId id : ids) {

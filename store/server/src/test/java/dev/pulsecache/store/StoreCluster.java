@@ -115,6 +115,12 @@ public final class StoreCluster implements AutoCloseable {
     return Awaitility.await().atMost(TIMEOUT).pollInterval(Duration.ofMillis(5));
   }
 
+  ClusterConfig createConfigWith(String field, Object value) {
+    Map<String, Object> changed = new HashMap<>(fields);
+    changed.put(field, value);
+    return ClusterFile.of(changed).getConfig();
+  }
+
   ClusterConfig createConfigWithAddedShard() {
     return ClusterFile.of(Map.of("store", Map.of("shards", listShards(shards.size() + 1))))
         .getConfig();

@@ -13,7 +13,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 final class StoreIdentityTest extends StoreScenario {
@@ -67,11 +66,7 @@ final class StoreIdentityTest extends StoreScenario {
     startCluster(1);
     putRows(KEYS, 7);
     Path earlierData = removeShardData(0);
-    try (Stream<Path> paths = Files.walk(earlierData).skip(1)) {
-      for (Path path : paths.toList()) {
-        Files.copy(path, directory.resolve(earlierData.relativize(path)));
-      }
-    }
+    copyShardData(0, earlierData, directory);
     startShard(0);
     growStore(2);
 

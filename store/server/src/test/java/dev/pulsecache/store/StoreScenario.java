@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -84,6 +85,16 @@ abstract class StoreScenario {
       Files.move(directory.resolve(id), target.resolve(id));
     }
     return target;
+  }
+
+  static void copyShardData(int shardIndex, Path source, Path target) throws IOException {
+    for (String id : listReplicaIds(shardIndex)) {
+      try (Stream<Path> paths = Files.walk(source.resolve(id))) {
+        for (Path path : paths.toList()) {
+          Files.copy(path, target.resolve(source.relativize(path)));
+        }
+      }
+    }
   }
 
   void startShard(int shardIndex) {

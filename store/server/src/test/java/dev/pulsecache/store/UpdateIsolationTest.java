@@ -7,9 +7,11 @@ import static dev.pulsecache.store.TestApplication.GET;
 import static dev.pulsecache.store.TestApplication.INCREMENT;
 import static dev.pulsecache.store.TestApplication.READER;
 import static dev.pulsecache.store.TestApplication.WRITER;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.pulsecache.api.Batch;
 import dev.pulsecache.api.Update;
 import dev.pulsecache.api.UpdateFunction;
 import java.nio.file.Path;
@@ -19,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -42,6 +45,15 @@ final class UpdateIsolationTest {
             }
             return new Update<>(current.orElse(0L) + 1, current.orElse(0L) + 1);
           });
+
+  private final AtomicInteger fillCount = new AtomicInteger();
+  private final UpdateFunction<byte[], Integer, Integer> fill =
+      UpdateFunction.of(
+          "fill",
+          TestApplication.BLOBS,
+          Integer.class,
+          Integer.class,
+          (_, length) -> new Update<>(new byte[length], fillCount.incrementAndGet()));
 
   @TempDir private Path directory;
   @AutoClose private StoreCluster cluster;
@@ -88,6 +100,60 @@ final class UpdateIsolationTest {
     assertThat(startUpdate("key-1", false).join()).isOne();
   }
 
+  @Test
+  void timeoutInABatchNamesTheFunctionThatRuns() {
+    startCluster("1s");
+    Batch batch =
+        new Batch()
+            .update(COUNTERS.getKey("key"), TestApplication.ADD, 1L)
+            .update(COUNTERS.getKey("key"), compute, true);
+
+    assertThatThrownBy(() -> cluster.evaluate(WRITER, context -> context.getStore().commit(batch)))
+        .hasMessageContaining("function compute has not returned");
+  }
+
+  @Test
+  void handoverDoesNotWaitForASlowFunctionWithoutServing() {
+    startCluster("60s");
+    CompletableFuture<Long> slow = startUpdate("slow", true);
+    waitUntil(() -> slowRunCount.get() > 0);
+
+    var drained = cluster.getReplica(cluster.awaitLeaderId(0)).drain();
+
+    assertThat(drained).succeedsWithin(TIMEOUT.dividedBy(2));
+    assertThat(cluster.call(WRITER, INCREMENT, "other")).isOne();
+    isReleased.set(true);
+    assertThat(slow.join()).isOne();
+  }
+
+  @Test
+  void rowsThatUpdatesProduceCountTowardTheWriteQueueLimit() {
+    startCluster("60s");
+    int valueLength = 1 << 20;
+    String leaderId = cluster.awaitLeaderId(0);
+    cluster.call(WRITER, INCREMENT, "key");
+    WritePipeline pipeline = requireNonNull(cluster.getReplica(leaderId).getLeaderTerm()).pipeline;
+    cluster.getLoop(leaderId).runUnlessStopped(() -> pipeline.setPaused(true));
+
+    var updates =
+        LongStream.rangeClosed(0, WriteQueues.MAX_TOTAL_BYTES / valueLength + 32)
+            .mapToObj(
+                index ->
+                    cluster.evaluateAsync(
+                        WRITER,
+                        TIMEOUT,
+                        context ->
+                            context
+                                .getStore()
+                                .update(TestApplication.BLOBS.getKey(index), fill, valueLength)))
+            .toList();
+    waitUntil(() -> fillCount.get() == updates.size());
+    cluster.getLoop(leaderId).runUnlessStopped(() -> pipeline.setPaused(false));
+
+    assertThatThrownBy(CompletableFuture.allOf(updates.toArray(CompletableFuture<?>[]::new))::join)
+        .hasMessageContaining("write queue is full");
+  }
+
   private void startCluster(String requestTimeout) {
     cluster =
         new StoreCluster(
@@ -98,6 +164,7 @@ final class UpdateIsolationTest {
             registry -> {
               new TestApplication().register(registry);
               registry.addUpdateFunction(compute);
+              registry.addUpdateFunction(fill);
             });
   }
 

@@ -14,6 +14,7 @@ import java.util.jar.Attributes;
 import java.util.jar.JarOutputStream;
 import java.util.jar.Manifest;
 import java.util.zip.ZipEntry;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -55,6 +56,17 @@ final class ValueVersionTest {
     try (var jar = new JarOutputStream(Files.newOutputStream(file))) {
       jar.putNextEntry(entry);
       manifest.write(jar);
+    }
+  }
+
+  @Test
+  void followsTheNamesInAClassDirectory() throws IOException {
+    Path file = Files.writeString(directory.resolve("discount.txt"), "30");
+    try (var loader = new URLClassLoader(new URL[] {directory.toUri().toURL()})) {
+      long version = ValueVersion.computeVersion(CONFIG, loader);
+      Files.move(file, directory.resolve("discount.txt.disabled"));
+
+      assertThat(ValueVersion.computeVersion(CONFIG, loader)).isNotEqualTo(version);
     }
   }
 }
