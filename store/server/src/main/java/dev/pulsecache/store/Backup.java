@@ -11,8 +11,10 @@ import dev.pulsecache.store.client.KeyValue;
 import dev.pulsecache.store.client.PartitionMap;
 import dev.pulsecache.store.client.Shard;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -50,8 +52,10 @@ public final class Backup {
     if (Files.exists(directory)) {
       throw new InvalidInputException(directory + " exists; name a new directory for the backup");
     }
-    Files.createDirectories(directory);
+    var cleanup = new Thread(() -> deleteAtExit(directory, shardCount));
+    Runtime.getRuntime().addShutdownHook(cleanup);
     try {
+      Files.createDirectories(directory);
       List<View> views = openViews(shardCount, finder);
       String time = Instant.now().toString();
       List<ShardLayout> layouts =
@@ -82,12 +86,33 @@ public final class Backup {
       }
       return manifest;
     } catch (IOException e) {
-      for (int index = 0; index < shardCount; index++) {
-        Files.deleteIfExists(BackupManifest.getShardPath(directory, index));
-      }
-      Files.deleteIfExists(directory.resolve(BackupManifest.FILE_NAME));
-      Files.delete(directory);
+      deleteBackup(directory, shardCount);
       throw new IOException("No backup was made: " + e.getMessage(), e);
+    } finally {
+      Runtime.getRuntime().removeShutdownHook(cleanup);
+    }
+  }
+
+  private static void deleteBackup(Path directory, int shardCount) throws IOException {
+    for (int index = 0; index < shardCount; index++) {
+      Files.deleteIfExists(BackupManifest.getShardPath(directory, index));
+    }
+    Files.deleteIfExists(directory.resolve(BackupManifest.FILE_NAME));
+    Files.deleteIfExists(directory);
+  }
+
+  private static void deleteAtExit(Path directory, int shardCount) {
+    try {
+      deleteBackup(directory, shardCount);
+    } catch (DirectoryNotEmptyException e) {
+      // The backup's threads still run, and may have created another file.
+      if (IntStream.range(0, shardCount)
+              .anyMatch(index -> Files.exists(BackupManifest.getShardPath(directory, index)))
+          || Files.exists(directory.resolve(BackupManifest.FILE_NAME))) {
+        deleteAtExit(directory, shardCount);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

@@ -53,6 +53,7 @@ final class LeaderTerm {
 
   private Consumer<KeyValue> rowListener = _ -> {};
   private State state = State.SERVING;
+  private long stateStartNs;
   private long stateDeadlineNs;
   private volatile boolean isAwaitingLostLeases;
   private String preferredSuccessorId = "";
@@ -203,7 +204,8 @@ final class LeaderTerm {
 
   private void continueHandover(long nowNs) {
     if (state == State.AWAITING_SLOW_WRITES
-        && (nowNs >= stateDeadlineNs || !pipeline.hasWriteFromBefore(nowNs - SLOW_WRITE_NS))) {
+        && (nowNs >= stateDeadlineNs
+            || !pipeline.hasWriteFromBefore(Math.max(stateStartNs, nowNs - SLOW_WRITE_NS)))) {
       state = State.AWAITING_LEASES;
       manager.beginHandover(() -> enterState(State.FINISHING_WRITES, SLOW_WRITE_NS));
     }
@@ -219,7 +221,8 @@ final class LeaderTerm {
 
   private void enterState(State next, long timeoutNs) {
     state = next;
-    stateDeadlineNs = context.clock().getMonotonicNs() + timeoutNs;
+    stateStartNs = context.clock().getMonotonicNs();
+    stateDeadlineNs = stateStartNs + timeoutNs;
   }
 
   /** Ends the term when the successor would wait only for holders that answer. Idempotent. */

@@ -213,7 +213,8 @@ final class OwnershipCheck {
       PartitionRange range = layout.getMap().findRange(partition);
       if (rangeVersion > range.version()) {
         return createRetryRequest(); // The client's map is no proof: it may be of another store.
-      } else if (range.shardIndex() != layout.shardIndex) {
+      } else if (range.shardIndex() != layout.shardIndex || rangeVersion < range.version()) {
+        // An outdated map may name a removed shard, which can be listed again before it runs.
         // The session table keeps the reply to a write, so that one is small.
         return isWrite ? createRedirect(List.of(range)) : createRedirect();
       }

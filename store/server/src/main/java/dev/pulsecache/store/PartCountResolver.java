@@ -35,6 +35,9 @@ final class PartCountResolver {
   private final Map<String, SortedSet<Integer>> recordedCounts = new TreeMap<>();
   private final Map<String, Evidence> evidenceByTable = new TreeMap<>();
 
+  /** The count that was added last, which in a restore is that of the store. */
+  private final Map<String, Integer> latestCounts = new TreeMap<>();
+
   private static final class Evidence {
     final Table<byte[]> table;
     final BitSet excludedCounts = new BitSet();
@@ -79,6 +82,7 @@ final class PartCountResolver {
     if (layout.shardIndex != 0 && !layout.ownsPartitions()) {
       return;
     }
+    latestCounts.putAll(layout.getPartCounts());
     layout
         .getPartCounts()
         .forEach(
@@ -121,13 +125,10 @@ final class PartCountResolver {
    */
   Map<String, Integer> resolveCounts(boolean needsEveryCount) {
     Map<String, Integer> resolved = new TreeMap<>();
-    recordedCounts.forEach(
-        (table, counts) ->
+    latestCounts.forEach(
+        (table, count) ->
             resolved.put(
-                table,
-                mayRepartition
-                    ? declaredCounts.getOrDefault(table, counts.first())
-                    : counts.first()));
+                table, mayRepartition ? declaredCounts.getOrDefault(table, count) : count));
     List<String> problems = new ArrayList<>();
     evidenceByTable.forEach(
         (table, evidence) -> {
@@ -151,7 +152,9 @@ final class PartCountResolver {
                   .toList();
           if ((declared != null && mayRepartition)
               || (effective.size() == 1 && possible.containsAll(effective))) {
-            resolved.put(table, requireNonNullElse(declared, claimed.first()));
+            resolved.put(
+                table,
+                requireNonNullElse(declared, latestCounts.getOrDefault(table, claimed.first())));
           } else if (claimed.isEmpty()
               && needsEveryCount
               && possible.size() == 1

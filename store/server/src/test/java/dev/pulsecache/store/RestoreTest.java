@@ -1,6 +1,7 @@
 package dev.pulsecache.store;
 
 import static dev.pulsecache.store.StoreCluster.waitUntil;
+import static dev.pulsecache.store.TestApplication.ACCOUNTS;
 import static dev.pulsecache.store.TestApplication.COUNTERS;
 import static dev.pulsecache.store.TestApplication.GET;
 import static dev.pulsecache.store.TestApplication.INCREMENT;
@@ -112,5 +113,20 @@ final class RestoreTest extends StoreScenario {
     write.join();
 
     assertThat(cluster.call(WRITER, GET, "key")).isOne();
+  }
+
+  @Test
+  void restoreKeepsTheCountOfATableThatIsEmptyInTheBackup() throws Exception {
+    startCluster(1);
+    Key<Long> key = ACCOUNTS.getKey("a", 1);
+    putRows(List.of(key), 7);
+    cluster.evaluate(WRITER, context -> context.getStore().deleteAsync(key).join());
+    Path backup = writeBackup("backup");
+    restoreBackup(WRITER, backup, Map.of("accounts", 2));
+
+    restoreBackup(WRITER, backup, Map.of());
+
+    assertThat(ShardLayout.fetchLayout(cluster.listShardClients(WRITER).getFirst()).getPartCounts())
+        .containsEntry("accounts", 2);
   }
 }
