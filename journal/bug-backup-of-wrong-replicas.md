@@ -6,6 +6,6 @@
 
 **Fix.** Each replica checks them, and a majority must report the leader's store id.
 
-**Test.** The testers' scripts, rerun. No JUnit test yet.
+**Test.** `StoreBackupTest`.
 
 **Cost.** Backups have format 3.
