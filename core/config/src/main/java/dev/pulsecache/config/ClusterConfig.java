@@ -4,6 +4,7 @@ import dev.pulsecache.protocol.LeaseSettings;
 import dev.pulsecache.protocol.MemoryLimits;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -71,16 +72,14 @@ public record ClusterConfig(
         return process;
       }
     }
-    InstanceConfig longestMatch = null;
-    for (ServiceConfig service : services.values()) {
-      if (service.dns() != null
-          && id.replace('_', '-').startsWith(service.name().replace('_', '-') + "-")
-          && (longestMatch == null || service.name().length() > longestMatch.service().length())) {
-        longestMatch = service.dns().createInstance(id, service.name(), "0.0.0.0");
-      }
-    }
-    if (longestMatch != null) {
-      return longestMatch;
+    ServiceConfig longestMatch =
+        services.values().stream()
+            .filter(
+                service -> id.replace('_', '-').startsWith(service.name().replace('_', '-') + "-"))
+            .max(Comparator.comparingInt(service -> service.name().length()))
+            .orElse(null);
+    if (longestMatch != null && longestMatch.dns() != null) {
+      return longestMatch.dns().createInstance(id, longestMatch.name(), "0.0.0.0");
     }
     String knownIds =
         processes.stream()

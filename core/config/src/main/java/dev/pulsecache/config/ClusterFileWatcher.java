@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,16 +19,23 @@ public final class ClusterFileWatcher {
   private static final Logger logger = LoggerFactory.getLogger(ClusterFileWatcher.class);
 
   private final Path file;
+  private final Function<Path, ClusterFile> reader;
   private final String stateDirectoryId;
   private ClusterConfig config;
   private String loadedVersion;
   private String polledVersion;
+  private String unreadableVersion = "";
 
   public ClusterFileWatcher(Path file) {
+    this(file, ClusterFile::readResolved);
+  }
+
+  ClusterFileWatcher(Path file, Function<Path, ClusterFile> reader) {
+    this.reader = reader;
     this.file = file;
     this.polledVersion = readVersion(file);
     this.loadedVersion = polledVersion;
-    this.config = ClusterFile.readResolved(file).getConfig();
+    this.config = reader.apply(file).getConfig();
     this.stateDirectoryId = config.stateDirectoryId();
   }
 
@@ -47,7 +55,7 @@ public final class ClusterFileWatcher {
       return;
     }
     try {
-      ClusterConfig changed = ClusterFile.readResolved(file).getConfig();
+      ClusterConfig changed = reader.apply(file).getConfig();
       checkUnchanged("name", config.name(), changed.name());
       if (!StateDirectoryId.areCompatible(stateDirectoryId, changed.stateDirectoryId())) {
         throw new InvalidInputException(file + " now belongs to another state directory");
@@ -60,6 +68,13 @@ public final class ClusterFileWatcher {
       config = changed;
       logger.info("Reloaded {}", file);
     } catch (InvalidInputException e) {
+      if (e.getCause() instanceof IOException) {
+        if (!polledVersion.equals(unreadableVersion)) {
+          logger.warn("Retrying the reload: {}", e.getMessage());
+        }
+        unreadableVersion = polledVersion;
+        return;
+      }
       logger.error("Keeping the previous configuration: {}", e.getMessage());
     }
     loadedVersion = polledVersion;

@@ -148,6 +148,15 @@ final class MembershipCodec {
         int maxFirstPort = Address.MAX_PORT + 1 - localInstanceCount;
         localHttpPort = node.get("http_port").orDefault(0).asInt(0, maxFirstPort);
       }
+      for (int index = 0; index < localInstanceCount; index++) {
+        String id = name + "-" + index;
+        if (!ids.add(id)) {
+          instancesNode.reportError("another process has the id " + id);
+        }
+        if (localHttpPort != 0) {
+          claimResource(node.get("http_port"), Address.ofLoopback(localHttpPort + index), id);
+        }
+      }
     }
     YamlNode sidecar = node.get("sidecar");
     return new ServiceConfig(

@@ -61,6 +61,7 @@ class ClusterFileTest {
           application: {classpath: [a.jar]}    | application.class: required field is missing
           store: {shards: [{replicas: []}]}    | expected 3 replicas, found 0
           services: {../a: {}}                 | services.../a: expected a name
+          services: {a: {entry: yes, instances: 2, http_port: 80}, b: {entry: yes, http_port: 81}} | already used by a-1
           services: [a]                        | services: expected a mapping
           services: {a: {instances: [{id: a, link: "10.0.0.1:1", admin: "localhost:2"}]}} | needs security.tls
           services: {a: {instances: [{id: a, link: "[::1]:1", admin: "[::1]:1"}]}}        | already used by a
@@ -82,10 +83,12 @@ class ClusterFileTest {
                 services:
                   cart: {dns: {name: cart.invalid, link_port: 1, admin_port: 2}}
                   cart_view: {dns: {name: cart-view.invalid, link_port: 3, admin_port: 4}}
+                  cart_total: {instances: []}
                 """)
             .getConfig();
 
     assertThat(config.getProcess("cart-view-5d8f").linkAddress()).hasToString("0.0.0.0:3");
+    assertThatThrownBy(() -> config.getProcess("cart_total-1")).hasMessageContaining("no process");
     assertThatThrownBy(() -> config.getProcess("stock-0")).hasMessageContaining("\"stock-0\"");
   }
 
@@ -95,7 +98,7 @@ class ClusterFileTest {
     Files.writeString(
         source,
         """
-        application: {class: Shop, classpath: [shop.jar], settings: {empty: "", word: "null"}}
+        application: {class: Shop, classpath: [shop.jar], settings: {empty: "", word: "null", tilde: "~", upper: "NULL"}}
         services: {stock: {instances: 2}}
         """);
     List<ProcessConfig> processes = new ArrayList<>();

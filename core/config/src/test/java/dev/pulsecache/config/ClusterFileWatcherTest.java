@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -36,5 +37,22 @@ class ClusterFileWatcherTest {
     var hasChanged = new AtomicBoolean();
     watcher.pollChange(_ -> hasChanged.set(true));
     return hasChanged.get();
+  }
+
+  @Test
+  void loadsAVersionWhoseFirstReadFailed(@TempDir Path directory) throws IOException {
+    Path file = Files.writeString(directory.resolve("cluster.yaml"), NO_STORE);
+    var isReadable = new AtomicBoolean(true);
+    var watcher =
+        new ClusterFileWatcher(
+            file,
+            path -> ClusterFile.readResolved(isReadable.get() ? path : path.resolve("unreadable")));
+    Files.writeString(file, NO_STORE + "caching: false");
+
+    isReadable.set(false);
+    assertThat(List.of(pollChange(watcher), pollChange(watcher))).containsOnly(false);
+    isReadable.set(true);
+
+    assertThat(pollChange(watcher)).isTrue();
   }
 }

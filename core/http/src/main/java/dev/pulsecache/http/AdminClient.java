@@ -6,7 +6,9 @@ import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.config.TlsConfig;
 import dev.pulsecache.transport.TlsCredentials;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.URI;
+import java.net.UnknownHostException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -99,6 +101,15 @@ public final class AdminClient implements AutoCloseable {
   private CompletableFuture<String> sendRequest(
       HttpRequest.Builder request, Address address, String target) {
     URI uri = URI.create(scheme + "://" + address + target);
+    if (uri.getHost() == null) {
+      // A URI cannot hold every name that DNS can, such as one with an underscore.
+      try {
+        String literal = InetAddress.getByName(address.host()).getHostAddress();
+        return sendRequest(request, new Address(literal, address.port()), target);
+      } catch (UnknownHostException e) {
+        return CompletableFuture.failedFuture(e);
+      }
+    }
     request.header(STATE_DIRECTORY_HEADER, stateDirectoryId);
     return getClient()
         .sendAsync(request.uri(uri).timeout(timeout).build(), HttpResponse.BodyHandlers.ofString())

@@ -1,5 +1,8 @@
 package dev.pulsecache.http;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.pulsecache.config.CacheMode;
 import dev.pulsecache.http.server.ProblemException;
 import dev.pulsecache.http.server.RequestTarget;
@@ -9,6 +12,7 @@ import dev.pulsecache.runtime.ServiceNode;
 import dev.pulsecache.runtime.diagnostics.CallExplanation;
 import dev.pulsecache.runtime.handler.HostedEndpoint;
 import java.util.Base64;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -92,8 +96,11 @@ public final class CacheRoutes {
     CallKey key =
         request.argument() != null
             ? new CallKey(endpoint.getName(), Base64.getDecoder().decode(request.argument()))
-            : endpoint.createKey(
-                RequestTarget.parse("/?" + requireField("query", request.query())).parameters());
+            : endpoint.createKey(parseQuery(requireField("query", request.query())));
     return new NodeDiagnostics(node).explainCall(endpoint, key);
+  }
+
+  private static Map<String, List<String>> parseQuery(String query) {
+    return RequestTarget.parse("/?" + new String(query.getBytes(UTF_8), ISO_8859_1)).parameters();
   }
 }

@@ -61,7 +61,7 @@ public final class NodeDiagnostics {
             .distinct()
             .toList();
     String requestText =
-        request instanceof byte[] bytes ? "(" + bytes.length + " bytes)" : request.toString();
+        request instanceof byte[] bytes ? "(" + bytes.length + " bytes)" : String.valueOf(request);
     return new CallExplanation(endpoint.getName() + " " + requestText, state, dependencies);
   }
 

@@ -1,5 +1,8 @@
 package dev.pulsecache.transport;
 
+import static java.util.Objects.requireNonNullElse;
+
+import com.sun.management.UnixOperatingSystemMXBean;
 import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.config.TlsConfig;
 import dev.pulsecache.config.TlsConfig.GatewayTlsMode;
@@ -23,13 +26,13 @@ import io.netty.handler.ssl.ClientAuth;
 import io.netty.util.AttributeKey;
 import io.netty.util.NetUtil;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -50,8 +53,7 @@ public final class ChannelFactory implements TransportFactory {
   public static final AttributeKey<String> PEER_ID = AttributeKey.valueOf("pulse.peerId");
 
   private static final Logger logger = LoggerFactory.getLogger(ChannelFactory.class);
-  private static final Executor RESOLVER =
-      Executors.newCachedThreadPool(Thread.ofPlatform().name("pulse-resolver").daemon().factory());
+  private static final HostResolver RESOLVER = new HostResolver(SystemResolver::resolveHost);
 
   // A read that fills its buffer is followed by another system call, so buffers stay large.
   private static final int MIN_READ_BYTES = 8 * 1024;
@@ -61,6 +63,13 @@ public final class ChannelFactory implements TransportFactory {
 
   /** Netty's default of one makes new connections wait for seconds behind a busy loop. */
   private static final int MAX_ACCEPTS_PER_ITERATION = 1024;
+
+  /** Accepted connections leave a quarter of the descriptors for files and outbound links. */
+  private static final Semaphore DESCRIPTOR_PERMITS =
+      new Semaphore(Math.clamp(readDescriptorLimit() / 4 * 3, 1, Integer.MAX_VALUE));
+
+  /** A listener with at most this limit, such as for Raft or admin requests, needs no permits. */
+  private static final int MAX_EXEMPT_CONNECTION_COUNT = 256;
 
   private final @Nullable TlsCredentials credentials;
   private final ClientAuth clientAuth;
@@ -250,16 +259,29 @@ public final class ChannelFactory implements TransportFactory {
     boolean needsLookup =
         address.isUnresolved()
             && NetUtil.createByteArrayFromIpAddressString(address.getHostString()) == null;
-    (needsLookup ? RESOLVER : loop)
-        .execute(
-            () -> {
-              try {
-                channel.connect(resolveAddress(address), connection);
-              } catch (IOException e) {
-                connection.tryFailure(e);
-              }
-            });
+    if (needsLookup) {
+      RESOLVER
+          .resolveHost(address.getHostString())
+          .whenComplete(
+              (host, failure) -> {
+                if (failure == null) {
+                  connectChannel(new InetSocketAddress(host, address.getPort()), connection);
+                } else {
+                  connection.tryFailure(requireNonNullElse(failure.getCause(), failure));
+                }
+              });
+    } else {
+      loop.execute(() -> connectChannel(address, connection));
+    }
     return connection;
+  }
+
+  private void connectChannel(InetSocketAddress address, ChannelPromise connection) {
+    try {
+      connection.channel().connect(resolveAddress(address), connection);
+    } catch (IOException e) {
+      connection.tryFailure(e);
+    }
   }
 
   /**
@@ -308,6 +330,11 @@ public final class ChannelFactory implements TransportFactory {
     return new InetSocketAddress(host, address.getPort());
   }
 
+  private static long readDescriptorLimit() {
+    return ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
+        .getMaxFileDescriptorCount();
+  }
+
   private static RecvByteBufAllocator createAcceptPolicy() {
     var policy = new ServerChannelRecvByteBufAllocator();
     policy.maxMessagesPerRead(MAX_ACCEPTS_PER_ITERATION);
@@ -337,20 +364,28 @@ public final class ChannelFactory implements TransportFactory {
 
     @Override
     protected void initChannel(Channel channel) {
-      if (connectionCount.get() == maxConnectionCount) {
+      int permitCount = maxConnectionCount > MAX_EXEMPT_CONNECTION_COUNT ? 1 : 0;
+      if (connectionCount.get() == maxConnectionCount
+          || !DESCRIPTOR_PERMITS.tryAcquire(permitCount)) {
         // Logging only at powers of two keeps a connection flood out of the log.
         if (Long.bitCount(++refusedCount) == 1) {
           logger.warn(
               "{} is at its limit of {} connections; {} refused so far",
               channel.localAddress(),
-              maxConnectionCount,
+              connectionCount.get(),
               refusedCount);
         }
         channel.close();
         return;
       }
       connectionCount.incrementAndGet();
-      channel.closeFuture().addListener(_ -> connectionCount.decrementAndGet());
+      channel
+          .closeFuture()
+          .addListener(
+              _ -> {
+                connectionCount.decrementAndGet();
+                DESCRIPTOR_PERMITS.release(permitCount);
+              });
       configureChannel(channel);
       if (credentials != null) {
         channel

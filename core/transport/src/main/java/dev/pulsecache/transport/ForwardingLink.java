@@ -54,4 +54,9 @@ public abstract class ForwardingLink implements Link {
   public long getQueuedBytes() {
     return delegate.getQueuedBytes();
   }
+
+  @Override
+  public void closeIfPathFailed() {
+    delegate.closeIfPathFailed();
+  }
 }

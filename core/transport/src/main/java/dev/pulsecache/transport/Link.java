@@ -26,6 +26,13 @@ public interface Link extends FrameSink {
     return 0;
   }
 
+  /**
+   * Closes this outbound link if it stays silent although its address answers a new connection, as
+   * in TCP's retransmission backoff or after a host name has moved. Call it while a reply is
+   * overdue.
+   */
+  default void closeIfPathFailed() {}
+
   /** Returns whether the link is a Unix socket, which sends no packets. */
   default boolean isUnixSocket() {
     return false;

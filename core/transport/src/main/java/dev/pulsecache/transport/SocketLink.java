@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import dev.pulsecache.config.StateDirectoryId;
 import dev.pulsecache.protocol.Frame;
 import io.netty.buffer.ByteBuf;
+import io.netty.util.NetUtil;
+import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +17,9 @@ import org.slf4j.LoggerFactory;
 final class SocketLink extends FramedConnection<Frame> implements Link {
   private static final Logger logger = LoggerFactory.getLogger(SocketLink.class);
 
+  /** The time between two probes, and for which the link may stay silent after an answer to one. */
+  private static final long PROBE_INTERVAL_NS = 1_000_000_000;
+
   private final SocketTransport transport;
   private final @Nullable String expectedPeerId;
   private final FrameEncoder encoder = new FrameEncoder();
@@ -23,6 +28,9 @@ final class SocketLink extends FramedConnection<Frame> implements Link {
 
   private @Nullable Function<Link, LinkListener> acceptor;
   private @Nullable LinkListener listener;
+  private @Nullable InetSocketAddress peerAddress;
+  private boolean isProbeDue = true;
+  private long readCount;
 
   private SocketLink(
       SocketTransport transport, String address, @Nullable String expectedPeerId, long timeoutNs) {
@@ -40,13 +48,17 @@ final class SocketLink extends FramedConnection<Frame> implements Link {
 
   static SocketLink createOutbound(
       SocketTransport transport,
-      String address,
+      InetSocketAddress address,
       @Nullable String expectedPeerId,
       LinkListener listener) {
     var link =
         new SocketLink(
-            transport, address, expectedPeerId, transport.getSettings().connectTimeoutNs());
+            transport,
+            NetUtil.toSocketAddressString(address),
+            expectedPeerId,
+            transport.getSettings().connectTimeoutNs());
     link.listener = listener;
+    link.peerAddress = address;
     return link;
   }
 
@@ -71,6 +83,24 @@ final class SocketLink extends FramedConnection<Frame> implements Link {
   @Override
   public boolean isWritable() {
     return isOpen() && getQueuedBytes() < transport.getSettings().maxQueuedBytes() / 4;
+  }
+
+  @Override
+  public void closeIfPathFailed() {
+    if (peerAddress == null || !isProbeDue || !wasEstablished() || isUnixSocket()) {
+      return;
+    }
+    isProbeDue = false;
+    loop.schedule(() -> isProbeDue = true, PROBE_INTERVAL_NS);
+    long initialReadCount = readCount;
+    Runnable closeIfSilent =
+        () -> {
+          if (readCount == initialReadCount) {
+            close("the link is silent, but its address answers a new connection");
+          }
+        };
+    transport.probeAddress(
+        peerAddress, getPeerId(), () -> loop.schedule(closeIfSilent, PROBE_INTERVAL_NS));
   }
 
   @Override
@@ -115,6 +145,7 @@ final class SocketLink extends FramedConnection<Frame> implements Link {
 
   @Override
   protected void readFrame(ByteBuf input) {
+    readCount++;
     Frame frame = decoder.decode(input);
     if (frame != null) {
       requireNonNull(listener).onFrame(frame);

@@ -1,7 +1,10 @@
 package dev.pulsecache.transport;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
-import io.netty.util.NetUtil;
+import io.netty.channel.ChannelException;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Collections;
@@ -62,9 +65,7 @@ final class SocketTransport implements Transport {
   public Link connect(
       InetSocketAddress address, @Nullable String expectedPeerId, LinkListener listener) {
     loop.checkInEventLoop();
-    var link =
-        SocketLink.createOutbound(
-            this, NetUtil.toSocketAddressString(address), expectedPeerId, listener);
+    var link = SocketLink.createOutbound(this, address, expectedPeerId, listener);
     addLink(link);
     try {
       channelFactory
@@ -86,6 +87,38 @@ final class SocketTransport implements Transport {
       link.closeOnFailure(e);
     }
     return link;
+  }
+
+  @Override
+  public void probeAddress(InetSocketAddress address, String peerId, Runnable onAnswer) {
+    var handler =
+        new SimpleChannelInboundHandler<ByteBuf>() {
+          @Override
+          protected void channelRead0(ChannelHandlerContext context, ByteBuf peerHandshake) {
+            context.close();
+            onAnswer.run();
+          }
+
+          @Override
+          public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            context.close();
+          }
+        };
+    try {
+      Channel probe =
+          channelFactory
+              .connectToPeer(
+                  loop,
+                  address,
+                  channel -> {
+                    channel.attr(ChannelFactory.PEER_ID).set(peerId);
+                    channel.pipeline().addLast(handler);
+                  })
+              .channel();
+      loop.schedule(probe::close, settings.connectTimeoutNs());
+    } catch (ChannelException _) {
+      // Without a free file descriptor, the probe gets no answer.
+    }
   }
 
   @Override

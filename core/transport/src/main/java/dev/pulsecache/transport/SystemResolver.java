@@ -3,6 +3,7 @@ package dev.pulsecache.transport;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.netty.resolver.HostsFileEntriesProvider;
 import io.netty.util.NetUtil;
@@ -15,10 +16,13 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -28,9 +32,12 @@ import java.util.stream.Stream;
  * outage.
  */
 public final class SystemResolver {
+  private static final Pattern SEARCH_LINE = Pattern.compile("(?m)^(?:search|domain)[ \\t](.*)");
   private static final int EAI_NONAME = -2;
   private static final int EAI_NODATA = -5;
+  private static final int AF_UNSPEC = 0;
   private static final int AF_INET = 2;
+  private static final int AF_INET6 = 10;
   private static final int SOCK_STREAM = 1;
 
   // struct addrinfo, sockaddr_in and sockaddr_in6 on 64-bit Linux.
@@ -41,6 +48,11 @@ public final class SystemResolver {
   private static final int NEXT_OFFSET = 40;
   private static final int IPV4_OFFSET = 4;
   private static final int IPV6_OFFSET = 8;
+
+  /** One call of {@code getaddrinfo}. */
+  interface Query {
+    List<InetAddress> listAddresses(String name, int family) throws IOException;
+  }
 
   private SystemResolver() {}
 
@@ -69,8 +81,53 @@ public final class SystemResolver {
                   addresses.getOrDefault(name.toLowerCase(Locale.ROOT), List.of()).stream())
           .toList();
     }
+    return resolveName(name, SystemResolver::listAddresses, readSearchDomains());
+  }
+
+  /**
+   * glibc reports a missing name even if only one of its queries says so, and another failed. An
+   * empty answer therefore counts only if each search domain and address family confirms it.
+   */
+  static List<InetAddress> resolveName(String name, Query query, List<String> searchDomains)
+      throws IOException {
+    List<InetAddress> addresses = query.listAddresses(name, AF_UNSPEC);
+    if (!addresses.isEmpty()) {
+      return addresses;
+    }
+    List<String> absoluteNames =
+        name.endsWith(".")
+            ? List.of(name)
+            : Stream.concat(
+                    Stream.of(name), searchDomains.stream().map(domain -> name + "." + domain))
+                .map(full -> full.replaceFirst("\\.*$", "."))
+                .toList();
+    for (String absoluteName : absoluteNames) {
+      for (int family : List.of(AF_INET, AF_INET6)) {
+        if (!query.listAddresses(absoluteName, family).isEmpty()) {
+          throw new IOException("The answers for " + name + " and " + absoluteName + " differ");
+        }
+      }
+    }
+    return addresses;
+  }
+
+  private static List<String> readSearchDomains() throws IOException {
+    Path file = Path.of("/etc/resolv.conf");
+    String domains = System.getenv("LOCALDOMAIN");
+    if (domains == null) {
+      domains =
+          SEARCH_LINE
+              .matcher(Files.isReadable(file) ? Files.readString(file, ISO_8859_1) : "")
+              .results()
+              .map(line -> line.group(1))
+              .reduce("", (_, last) -> last);
+    }
+    return Stream.of(domains.split("\\s+", -1)).filter(domain -> !domain.isEmpty()).toList();
+  }
+
+  private static List<InetAddress> listAddresses(String name, int family) throws IOException {
     try (var arena = Arena.ofConfined()) {
-      return callGetaddrinfo(arena, name);
+      return callGetaddrinfo(arena, name, family);
     } catch (IOException e) {
       throw e;
     } catch (Throwable e) {
@@ -78,8 +135,10 @@ public final class SystemResolver {
     }
   }
 
-  private static List<InetAddress> callGetaddrinfo(Arena arena, String name) throws Throwable {
+  private static List<InetAddress> callGetaddrinfo(Arena arena, String name, int family)
+      throws Throwable {
     MemorySegment hints = arena.allocate(ADDRINFO_BYTES, Long.BYTES);
+    hints.set(JAVA_INT, FAMILY_OFFSET, family);
     hints.set(JAVA_INT, SOCKET_TYPE_OFFSET, SOCK_STREAM);
     MemorySegment output = arena.allocate(ADDRESS);
     int returnCode =

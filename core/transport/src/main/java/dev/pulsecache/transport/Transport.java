@@ -32,6 +32,14 @@ public interface Transport extends AutoCloseable {
    */
   default void setStoreId(long storeId) {}
 
+  /**
+   * Runs {@code onAnswer} on the loop if a new connection to {@code address} is answered. It opens
+   * no link. Without a network, every address answers. Event loop only.
+   */
+  default void probeAddress(InetSocketAddress address, String peerId, Runnable onAnswer) {
+    onAnswer.run();
+  }
+
   IoLoop getLoop();
 
   LinkStatistics getStatistics();

@@ -85,6 +85,17 @@ class LinkTest {
     }
   }
 
+  @Test
+  void closesASilentLinkWhoseAddressAnswersANewConnection() throws Exception {
+    var outbound = connectByName(grantor);
+    takeNext(takeNext(grantor.acceptedLinks).frames);
+
+    holder.loop.execute(outbound.link::closeIfPathFailed);
+
+    assertThat(takeNext(outbound.closeReasons)).contains("answers a new connection");
+    assertThat(grantor.acceptedLinks).isEmpty();
+  }
+
   private TestProcess.RecordedLink connectByName(TestProcess peer) {
     return holder.connect(
         InetSocketAddress.createUnresolved("localhost", peer.address.getPort()), null, SAMPLE);

@@ -1,13 +1,17 @@
 package dev.pulsecache.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SystemResolverTest {
   @Test
@@ -33,5 +37,21 @@ class SystemResolverTest {
     } finally {
       System.clearProperty("jdk.net.hosts.file");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"prices.shop.", "prices.shop.test."})
+  void reportsAnOutageIfAnyQueryOfAMissingNameFails(String failingName) throws IOException {
+    SystemResolver.Query query =
+        (name, _) -> {
+          if (name.equals(failingName)) {
+            throw new IOException("SERVFAIL");
+          }
+          return List.of();
+        };
+
+    assertThatThrownBy(() -> SystemResolver.resolveName("prices.shop", query, List.of("test")))
+        .hasMessage("SERVFAIL");
+    assertThat(SystemResolver.resolveName("stock.shop", query, List.of("test"))).isEmpty();
   }
 }

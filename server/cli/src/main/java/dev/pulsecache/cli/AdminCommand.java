@@ -11,10 +11,12 @@ import dev.pulsecache.http.AdminClient;
 import dev.pulsecache.launcher.local.LocalCluster;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.UnknownHostException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -61,7 +63,7 @@ abstract class AdminCommand implements Callable<Integer> {
   }
 
   /** Returns every service instance and store replica. */
-  static List<ProcessConfig> resolveProcesses(ClusterConfig config) throws IOException {
+  static List<ProcessConfig> resolveProcesses(ClusterConfig config) {
     List<ProcessConfig> processes = new ArrayList<>();
     config.store().shards().forEach(shard -> processes.addAll(shard.replicas()));
     processes.addAll(resolveInstances(config, ""));
@@ -69,16 +71,14 @@ abstract class AdminCommand implements Callable<Integer> {
   }
 
   /** Returns the instances of one service, or of all if {@code serviceName} is empty. */
-  static List<InstanceConfig> resolveInstances(ClusterConfig config, String serviceName)
-      throws IOException {
+  static List<InstanceConfig> resolveInstances(ClusterConfig config, String serviceName) {
     List<InstanceConfig> instances = new ArrayList<>();
     for (ServiceConfig service : config.services().values()) {
       if (serviceName.isEmpty() || serviceName.equals(service.name())) {
         instances.addAll(service.instances());
         DnsConfig dns = service.dns();
         if (dns != null) {
-          for (InetAddress address : InetAddress.getAllByName(dns.name())) {
-            String host = address.getHostAddress();
+          for (String host : resolveHosts(dns.name())) {
             instances.add(dns.createInstance(host + ":" + dns.linkPort(), service.name(), host));
           }
         }
@@ -90,5 +90,14 @@ abstract class AdminCommand implements Callable<Integer> {
               .formatted(config.name(), serviceName, config.services().keySet()));
     }
     return instances;
+  }
+
+  /** A name without an address stands for itself, and shows as an instance that does not answer. */
+  private static List<String> resolveHosts(String name) {
+    try {
+      return Stream.of(InetAddress.getAllByName(name)).map(InetAddress::getHostAddress).toList();
+    } catch (UnknownHostException e) {
+      return List.of(name);
+    }
   }
 }

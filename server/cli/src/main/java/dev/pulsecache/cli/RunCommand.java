@@ -5,16 +5,21 @@ import dev.pulsecache.config.ClusterFile;
 import dev.pulsecache.launcher.ProcessMain;
 import dev.pulsecache.launcher.local.JvmCommand;
 import dev.pulsecache.launcher.local.LaunchOptions;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
 
 @Command(
     name = "run",
     aliases = "sidecar",
     description = "Runs one instance, sidecar or replica in the foreground. SIGTERM drains it.")
-final class RunCommand implements Runnable {
+final class RunCommand implements Callable<Integer> {
   @Option(
       names = "--config",
       required = true,
@@ -30,19 +35,28 @@ final class RunCommand implements Runnable {
       description = "Prints the java command line instead of running it.")
   private boolean printCommand;
 
+  @Option(names = "--command-file", hidden = true)
+  private @Nullable Path commandFile;
+
   @Override
-  public void run() {
+  public Integer call() throws IOException {
     if (!printCommand) {
       ProcessMain.main(new String[] {"--config", configFile.toString(), "--id", id});
-      return;
+      return ExitCode.OK;
     }
     ClusterConfig config = ClusterFile.readResolved(configFile).getConfig();
-    System.out.println(
+    String command =
         JvmCommand.build(
                 configFile.toAbsolutePath(), config, config.getProcess(id), LaunchOptions.DEFAULT)
             .stream()
             .map(RunCommand::quoteForShell)
-            .collect(Collectors.joining(" ")));
+            .collect(Collectors.joining(" "));
+    if (commandFile == null) {
+      System.out.println(command);
+    } else {
+      Files.writeString(commandFile, command);
+    }
+    return ExitCode.OK;
   }
 
   private static String quoteForShell(String word) {

@@ -10,6 +10,7 @@ import dev.pulsecache.config.ReplicaConfig;
 import dev.pulsecache.launcher.heap.ProcessHeap;
 import dev.pulsecache.launcher.local.ReplicaHistory;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandleProxies;
 import java.lang.invoke.MethodHandles;
@@ -29,6 +30,8 @@ public final class ProcessRunner {
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(25);
   private static final Duration FAILURE_POLL_INTERVAL = Duration.ofMillis(250);
 
+  private static final Duration LOG_FLUSH_TIMEOUT = Duration.ofSeconds(2);
+
   private ProcessRunner() {}
 
   /**
@@ -39,7 +42,7 @@ public final class ProcessRunner {
    */
   public static void runMain(
       String[] arguments, BiFunction<ClusterConfig, ProcessConfig, ProcessOptions> optionsFactory) {
-    System.setErr(new SingleLineStream(System.err));
+    redirectStandardError();
     int exitStatus = 1;
     try {
       runProcess(arguments, optionsFactory);
@@ -55,6 +58,13 @@ public final class ProcessRunner {
       logger.error("The process failed", e);
     }
     System.exit(exitStatus);
+  }
+
+  private static void redirectStandardError() {
+    var output = new NonBlockingStream(System.err);
+    System.setErr(new SingleLineStream(new PrintStream(output, true, System.err.charset())));
+    Runtime.getRuntime()
+        .addShutdownHook(new Thread(() -> output.waitUntilWritten(LOG_FLUSH_TIMEOUT)));
   }
 
   private static void runProcess(

@@ -93,6 +93,9 @@ public interface ReplicatedLog extends AutoCloseable {
    */
   List<String> getReadyFollowerIds();
 
+  /** Makes this follower stand for election, because clients cannot reach the leader. */
+  default void challengeLeader() {}
+
   /** Returns whether a silent or slow leader was replaced within about the last minute. */
   default boolean hasRecentLeaderTimeout() {
     return false;

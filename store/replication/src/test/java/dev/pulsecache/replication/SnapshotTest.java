@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -36,6 +37,69 @@ class SnapshotTest extends GroupTestBase {
       group.stopAll();
       group.startAll();
       writer.verifyReplicas();
+    }
+  }
+
+  @Test
+  void slowTransferEndsAlthoughSnapshotsKeepFallingDue() throws IOException {
+    group.snapshotThresholdBytes = 64 << 10;
+    group.maxLogHeapBytes = Long.MAX_VALUE;
+    for (String id : List.of("a", "b", "c")) {
+      group.startReplica(id, new FixedSizeStateMachine());
+    }
+    group.startAll();
+    group.makeLeader("a");
+    group.isolateReplica("c");
+    String value = "x".repeat(200 << 10);
+    group.writeValues(value, value);
+    waitUntil(() -> isFirstSegmentDeleted("a"));
+
+    group.delayReplica("c", Duration.ofMillis(250));
+    group.healPartition();
+
+    createWait()
+        .pollInterval(Duration.ofMillis(20))
+        .until(
+            () -> {
+              group.writeValues(value);
+              return group.getReplica("c").stateMachine.getRestoreCount() > 0;
+            });
+  }
+
+  @Test
+  void followerIsNotReadyWhileItLacksASnapshot() throws IOException {
+    group.snapshotThresholdBytes = 64 << 10;
+    group.startAll();
+    group.makeLeader("a");
+    group.writeValues("first");
+    group.waitForValues("first");
+    TestReplica follower = group.getReplica("c");
+    group.delayReplica("c", Duration.ofMillis(400));
+
+    group.writeValues("x".repeat(2 << 20), "y".repeat(2 << 20), "z".repeat(2 << 20), "last");
+
+    Path download = group.getDataDirectory("c").resolve("snapshot-download.tmp");
+    createWait()
+        .failFast(
+            () ->
+                follower
+                    .callLog(
+                        log ->
+                            CompletableFuture.completedFuture(
+                                Files.exists(download) && log.isReady()))
+                    .join())
+        .until(() -> follower.stateMachine.getValues().contains("last"));
+    waitUntil(follower.log::isReady);
+  }
+
+  /** Keeps no value, and has a snapshot of several chunks. */
+  private static final class FixedSizeStateMachine extends RecordingStateMachine {
+    @Override
+    public synchronized void applyEntry(long term, long index, byte[] data) {}
+
+    @Override
+    public Snapshot captureSnapshot() {
+      return output -> output.write(new byte[4 << 20]);
     }
   }
 

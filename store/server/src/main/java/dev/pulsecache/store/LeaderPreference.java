@@ -30,6 +30,12 @@ final class LeaderPreference {
     return preferredId;
   }
 
+  String chooseSuccessor(List<String> reachableIds) {
+    return reachableIds.isEmpty() || reachableIds.contains(preferredId)
+        ? preferredId
+        : reachableIds.getFirst();
+  }
+
   /** Call it on every tick. {@code readyFollowerIds} is empty on a follower. */
   boolean pollHandover(List<String> readyFollowerIds, long grantCount, long nowNs) {
     if (!isOnAnotherHost

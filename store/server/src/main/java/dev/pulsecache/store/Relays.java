@@ -2,8 +2,6 @@ package dev.pulsecache.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.pulsecache.config.Address;
-import dev.pulsecache.config.ReplicaConfig;
 import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Frame;
 import dev.pulsecache.protocol.Status;
@@ -29,20 +27,13 @@ import org.jspecify.annotations.Nullable;
 final class Relays {
   private final Transport transport;
   private final Replica replica;
-  private final String localId;
+  private final PeerReachability peers;
   private final List<Relay> openRelays = new ArrayList<>();
-  private final Map<String, Address> peerAddresses = new LinkedHashMap<>();
 
-  Relays(Transport transport, Replica replica, String localId, List<ReplicaConfig> members) {
+  Relays(Transport transport, Replica replica, PeerReachability peers) {
     this.transport = transport;
     this.replica = replica;
-    this.localId = localId;
-    updateMembers(members);
-  }
-
-  void updateMembers(List<ReplicaConfig> members) {
-    members.forEach(member -> peerAddresses.put(member.id(), member.linkAddress()));
-    peerAddresses.remove(localId);
+    this.peers = peers;
   }
 
   LinkListener acceptLink(Link link) {
@@ -110,7 +101,7 @@ final class Relays {
     private void relayRequest(Frame.Request request) {
       if (relay == null) {
         String leaderId = replica.getLeaderHint();
-        Address address = peerAddresses.get(leaderId);
+        InetSocketAddress address = peers.findAddress(leaderId);
         if (address == null || replica.isLeader()) {
           local.onFrame(request);
           return;
@@ -139,12 +130,10 @@ final class Relays {
     final Link leaderLink;
     private final Link clientLink;
 
-    Relay(String leaderId, Address address, Link clientLink) {
+    Relay(String leaderId, InetSocketAddress address, Link clientLink) {
       this.leaderId = leaderId;
       this.clientLink = clientLink;
-      this.leaderLink =
-          transport.connect(
-              InetSocketAddress.createUnresolved(address.host(), address.port()), leaderId, this);
+      this.leaderLink = transport.connect(address, leaderId, this);
     }
 
     @Override
@@ -155,6 +144,13 @@ final class Relays {
     @Override
     public void onClosed(String reason) {
       openRelays.remove(this);
+      if (leaderLink.wasEstablished()) {
+        peers.recordRelaySuccess(leaderId);
+      } else if (clientLink.isOpen()
+          && leaderId.equals(replica.getRedirectHint())
+          && peers.recordRelayFailure(leaderId)) {
+        replica.challengeLeader();
+      }
       clientLink.close("the relay to " + leaderId + " closed: " + reason);
     }
   }

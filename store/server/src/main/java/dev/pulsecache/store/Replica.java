@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 final class Replica implements StateMachine {
   private final StoreContext context;
   private final LeaderPreference preference;
+  private final PeerReachability peers;
   private final LayoutSync layoutSync;
   final QueueDelayMonitor queueDelay;
   private final Set<ClientLink> links = new LinkedHashSet<>();
@@ -41,10 +42,15 @@ final class Replica implements StateMachine {
   private long termValueVersion;
   private @Nullable Runnable onDrained;
 
-  Replica(StoreContext context, LeaderPreference preference, LayoutSync layoutSync) {
+  Replica(
+      StoreContext context,
+      LeaderPreference preference,
+      PeerReachability peers,
+      LayoutSync layoutSync) {
     this.layoutSync = layoutSync;
     this.context = context;
     this.preference = preference;
+    this.peers = peers;
     this.queueDelay =
         new QueueDelayMonitor(
             context.clock().getMonotonicNs(), context.config().requestTimeout().toNanos());
@@ -147,7 +153,9 @@ final class Replica implements StateMachine {
       if (leaderTerm == null) {
         onDrained.run();
       } else {
-        leaderTerm.beginHandover(preference.getPreferredId());
+        leaderTerm.beginHandover(
+            preference.chooseSuccessor(
+                peers.selectReachableIds(requireNonNull(log).getReadyFollowerIds())));
       }
     }
   }
@@ -200,8 +208,8 @@ final class Replica implements StateMachine {
     if (log == null) {
       return;
     }
-    List<String> successorIds =
-        log.hasRecentLeaderTimeout() ? List.of() : log.getReadyFollowerIds();
+    List<String> reachableIds = peers.selectReachableIds(log.getReadyFollowerIds());
+    List<String> successorIds = log.hasRecentLeaderTimeout() ? List.of() : reachableIds;
     boolean isHandoverDue = preference.pollHandover(successorIds, grantCount, nowNs);
     if (leaderTerm != null) {
       leaderTerm.manager.tick();
@@ -227,6 +235,13 @@ final class Replica implements StateMachine {
   /** Names no leader that is late for this replica too, so that clients do not ask for a relay. */
   String getRedirectHint() {
     return log != null && log.isLeaderDelayed() ? "" : getLeaderHint();
+  }
+
+  /** See {@link ReplicatedLog#challengeLeader}. */
+  void challengeLeader() {
+    if (log != null && onDrained == null) {
+      log.challengeLeader();
+    }
   }
 
   List<AwaitedHolder> listAwaitedHolders() {

@@ -40,6 +40,7 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
   private final Replica replica;
   private final ReplicatedLog log;
   final Transport transport;
+  private final PeerReachability peers;
   private final Relays relays;
   private final BackupViews backupViews;
   private final ElectionWait electionWait;
@@ -50,6 +51,9 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
   private final CompletableFuture<@Nullable Void> drained = new CompletableFuture<>();
   private volatile boolean isStopping;
   private volatile int linkPort;
+
+  /** Confined to the event loop. */
+  private long reportedStoreId;
 
   private StoreNode(
       IoLoop loop,
@@ -68,11 +72,18 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
             .transportFactory()
             .createTransport(loop, config.name(), local.id(), LinkSettings.DEFAULT);
     this.layoutSync = new LayoutSync(transport, context.shard(), config.store());
+    this.peers =
+        new PeerReachability(
+            transport,
+            options.clock(),
+            local.id(),
+            config.store().shards().get(shardIndex).replicas());
     this.replica =
         new Replica(
             context,
             new LeaderPreference(
                 config.store().shards().get(shardIndex), local, options.clock().getMonotonicNs()),
+            peers,
             layoutSync);
     // The data directory records the group id, so it refuses another cluster or shard count.
     String groupId = context.shard() + " of cluster " + config.name();
@@ -87,9 +98,7 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
 
     this.electionWait = new ElectionWait(options.clock());
     this.backupViews = new BackupViews(loop, options.clock(), replica, log);
-    this.relays =
-        new Relays(
-            transport, replica, local.id(), config.store().shards().get(shardIndex).replicas());
+    this.relays = new Relays(transport, replica, peers);
     this.moveDriver = new MoveDriver(context, options, local.id());
     this.stallDetector = new StallDetector(options.clock());
     this.tickTimer =
@@ -206,6 +215,10 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
   }
 
   private void finishIteration() {
+    if (reportedStoreId == 0) {
+      reportedStoreId = getStoreId();
+      transport.setStoreId(reportedStoreId);
+    }
     electionWait.releaseProbes(replica.isServing());
     context.functions().finishIteration();
     backupViews.runPendingWork();
@@ -234,7 +247,7 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
       return;
     }
     log.updateMembers(getMembers(config));
-    loop.execute(() -> relays.updateMembers(config.store().shards().get(shardIndex).replicas()));
+    loop.execute(() -> peers.updateMembers(config.store().shards().get(shardIndex).replicas()));
   }
 
   /** Returns whether the replica has caught up, knows a leader and is not stopping or stalled. */

@@ -73,16 +73,16 @@ final class LargeScanTest implements Link {
             new ClassPathMonitor(),
             clock,
             new StoreMetrics());
+    var transport =
+        NodeOptions.DEFAULT
+            .transportFactory()
+            .createTransport(loop, config.name(), local.id(), LinkSettings.DEFAULT);
     replica =
         new Replica(
             context,
             new LeaderPreference(new ShardConfig(0, List.of(local)), local, 0),
-            new LayoutSync(
-                NodeOptions.DEFAULT
-                    .transportFactory()
-                    .createTransport(loop, config.name(), local.id(), LinkSettings.DEFAULT),
-                SHARD,
-                config.store()));
+            new PeerReachability(transport, clock, local.id(), List.of(local)),
+            new LayoutSync(transport, SHARD, config.store()));
     loop.runUnlessStopped(
         () -> {
           putRow(LARGE_ROW, LARGE_ROW_BYTES);

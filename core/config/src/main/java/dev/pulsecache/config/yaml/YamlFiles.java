@@ -21,6 +21,10 @@ import org.jspecify.annotations.Nullable;
 import org.snakeyaml.engine.v2.api.Dump;
 import org.snakeyaml.engine.v2.api.DumpSettings;
 import org.snakeyaml.engine.v2.api.YamlUnicodeReader;
+import org.snakeyaml.engine.v2.common.ScalarStyle;
+import org.snakeyaml.engine.v2.nodes.Node;
+import org.snakeyaml.engine.v2.nodes.Tag;
+import org.snakeyaml.engine.v2.representer.StandardRepresenter;
 
 /**
  * Reads YAML strictly. A decoder function converts the root {@link YamlNode} to a model. Every
@@ -49,8 +53,17 @@ public final class YamlFiles {
 
   /** Returns the YAML text of a tree of maps, lists, strings, paths, numbers and booleans. */
   public static String format(Object document) {
-    return new Dump(DumpSettings.builder().setSplitLines(false).build())
-        .dumpToString(mapPaths(document, Path::toString));
+    DumpSettings settings = DumpSettings.builder().setSplitLines(false).build();
+    var representer =
+        new StandardRepresenter(settings) {
+          @Override
+          protected Node representScalar(Tag tag, String value, ScalarStyle style) {
+            boolean needsQuotes = tag.equals(Tag.STR) && YamlParser.isNullText(value);
+            return super.representScalar(
+                tag, value, needsQuotes ? ScalarStyle.SINGLE_QUOTED : style);
+          }
+        };
+    return new Dump(settings, representer).dumpToString(mapPaths(document, Path::toString));
   }
 
   /** Replaces {@code file} atomically, so that no reader sees a part of it. */
@@ -87,9 +100,9 @@ public final class YamlFiles {
       }
       return YamlParser.parseDocument(file.toString(), reader, errors);
     } catch (NoSuchFileException e) {
-      throw new InvalidInputException(file + ": no such file");
+      throw new InvalidInputException(file + ": no such file", e);
     } catch (IOException e) {
-      throw new InvalidInputException(file + ": cannot read the file: " + e);
+      throw new InvalidInputException(file + ": cannot read the file: " + e, e);
     }
   }
 

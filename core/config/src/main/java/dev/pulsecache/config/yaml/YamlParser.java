@@ -2,6 +2,7 @@ package dev.pulsecache.config.yaml;
 
 import dev.pulsecache.config.InvalidInputException;
 import dev.pulsecache.config.yaml.YamlValue.Located;
+import java.io.IOException;
 import java.io.Reader;
 import java.nio.charset.CharacterCodingException;
 import java.util.ArrayList;
@@ -71,6 +72,10 @@ final class YamlParser {
       throw new InvalidInputException(
           "%s:%d: invalid YAML: %s%s%s".formatted(sourceName, line, e.getProblem(), context, hint));
     } catch (YamlEngineException e) {
+      if (e.getCause() instanceof IOException failure
+          && !(failure instanceof CharacterCodingException)) {
+        throw new InvalidInputException(sourceName + ": cannot read the file: " + failure, failure);
+      }
       String cause =
           e.getCause() instanceof CharacterCodingException ? "not UTF-8 text" : e.getMessage();
       throw new InvalidInputException(sourceName + ": invalid YAML: " + cause);
@@ -134,8 +139,11 @@ final class YamlParser {
 
   private static YamlValue parseScalar(ScalarEvent scalar) {
     String text = scalar.getValue();
-    boolean isNull = text.isEmpty() || text.equals("~") || text.equalsIgnoreCase("null");
-    return scalar.isPlain() && isNull ? new YamlValue.Null() : new YamlValue.Scalar(text);
+    return scalar.isPlain() && isNullText(text) ? new YamlValue.Null() : new YamlValue.Scalar(text);
+  }
+
+  static boolean isNullText(String text) {
+    return text.isEmpty() || text.equals("~") || text.equalsIgnoreCase("null");
   }
 
   private YamlValue parseSequence(int depth) {

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class Connection implements LinkListener {
   private static final long PING_DELAY_NS = 100_000_000;
   private static final long STALL_TIMEOUT_NS = 300_000_000;
+  private static final long PATH_CHECK_DELAY_NS = 3_000_000_000L;
   private static final long IDLE_TIMEOUT_NS = 60_000_000_000L;
 
   /** Both ping times grow by this multiple of the process's mean transit time. */
@@ -314,6 +315,9 @@ final class Connection implements LinkListener {
     if (!isPingDelayed && pingAgeNs >= extendTimeout(PING_DELAY_NS)) {
       isPingDelayed = true;
       listExchanges().forEach(this::reportCongestion);
+    }
+    if (pingAgeNs >= extendTimeout(PATH_CHECK_DELAY_NS)) {
+      link.closeIfPathFailed();
     }
     if (pingAgeNs >= caller.manager.getSettings().getRetentionNs()) {
       link.close("no response for " + TimeUnit.NANOSECONDS.toMillis(pingAgeNs) + " ms");

@@ -216,6 +216,10 @@ final class ServiceRouter implements Router {
         peer.recordApplicationDown();
         return hasAlternative(peer) ? 0 : NO_RETRY;
       }
+      if (status == Status.UNKNOWN_ENDPOINT) {
+        // No handler ran. The address may have passed to an instance of another service.
+        return hasAlternative(peer) ? 0 : NO_RETRY;
+      }
       if (wasShed || !Failures.isShed(status, body)) {
         return NO_RETRY;
       }

@@ -64,6 +64,15 @@ class ServiceRouterTest {
   }
 
   @Test
+  void callFailsOverFromAnInstanceWithoutItsEndpoint() {
+    var route = createRouter("a", 2, 8).createRoute(1, RequestKind.READ);
+    Peer foreign = route.selectPeer();
+
+    assertThat(route.handleFailedResponse(foreign, Status.UNKNOWN_ENDPOINT, new byte[0])).isZero();
+    assertThat(route.selectPeer()).isNotEqualTo(foreign);
+  }
+
+  @Test
   void callersAgreeOnOwnersWhenTheSubsetCoversTheService() {
     assertThat(getOwners(createRouter("a", 8, 8))).isEqualTo(getOwners(createRouter("b", 8, 8)));
   }

@@ -236,27 +236,32 @@ public final class LocalCluster implements AutoCloseable {
    */
   @CanIgnoreReturnValue
   public List<String> startProcess(String id) throws IOException, InterruptedException {
-    startProcesses(() -> List.of(config.getProcess(checkLocal(id))));
-    return controller.listStoppedPeerIds(config, config.getProcess(id));
+    ProcessConfig process =
+        prepareStart(() -> List.of(config.getProcess(checkLocal(id)))).getFirst();
+    return controller.startOne(config, process);
+  }
+
+  private void startProcesses(Supplier<List<ProcessConfig>> selection)
+      throws IOException, InterruptedException {
+    List<ProcessConfig> processes = prepareStart(selection);
+    controller.startAll(config, processes);
   }
 
   /** Reads the cluster file again, and checks the data directories before anything starts. */
-  private void startProcesses(Supplier<List<ProcessConfig>> selection)
-      throws IOException, InterruptedException {
-    List<ProcessConfig> processes =
-        state.runLocked(
-            _ -> {
-              DataLocations locations = DataLocations.load(state);
-              state.prepareId(options);
-              config = ClusterFile.read(state.getClusterFile()).getConfig();
-              List<ProcessConfig> selected = selection.get();
-              checkRunningAddresses(selected);
+  private List<ProcessConfig> prepareStart(Supplier<List<ProcessConfig>> selection)
+      throws IOException {
+    return state.runLocked(
+        _ -> {
+          DataLocations locations = DataLocations.load(state);
+          state.prepareId(options);
+          config = ClusterFile.read(state.getClusterFile()).getConfig();
+          List<ProcessConfig> selected = selection.get();
+          checkRunningAddresses(selected);
 
-              notices.addAll(new DataCheck(state, locations, null).checkStart(config, selected));
-              locations.write();
-              return selected;
-            });
-    controller.startAll(config, processes);
+          notices.addAll(new DataCheck(state, locations, null).checkStart(config, selected));
+          locations.write();
+          return selected;
+        });
   }
 
   /** A process keeps the addresses at which it started, so it never becomes ready at new ones. */

@@ -14,6 +14,7 @@ import java.io.InputStream;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -61,6 +62,31 @@ final class ProcessController {
    */
   void startAll(ClusterConfig config, List<? extends ProcessConfig> processes)
       throws IOException, InterruptedException {
+    startAll(config, processes, /* waitsForPeers= */ true);
+  }
+
+  /**
+   * Starts one process and waits until it is ready, unless it is a replica with stopped peers.
+   *
+   * @return the ids of those peers, on any host
+   */
+  List<String> startOne(ClusterConfig config, ProcessConfig process)
+      throws IOException, InterruptedException {
+
+    List<String> stoppedIds = new ArrayList<>();
+    for (ReplicaConfig peer : listPeers(config, process)) {
+      if (!options.isLocal(peer) && isSilent(peer)) {
+        stoppedIds.add(peer.id());
+      }
+    }
+    startAll(config, List.of(process), stoppedIds.isEmpty());
+    stoppedIds.addAll(listStoppedPeerIds(config, process));
+    return stoppedIds;
+  }
+
+  private void startAll(
+      ClusterConfig config, List<? extends ProcessConfig> processes, boolean waitsForPeers)
+      throws IOException, InterruptedException {
     Queue<String> startedIds = new ConcurrentLinkedQueue<>();
     try {
       List<Startup> startups =
@@ -74,6 +100,7 @@ final class ProcessController {
                   startup,
                   report ->
                       report.ready()
+                          || !waitsForPeers
                           || Sidecar.isSidecar(config, startup.process)
                           || !listStoppedPeerIds(config, startup.process).isEmpty()));
     } catch (IOException | InterruptedException | RuntimeException e) {
@@ -83,11 +110,17 @@ final class ProcessController {
   }
 
   /** Returns the replicas of this machine that must start before {@code process} can be ready. */
-  List<String> listStoppedPeerIds(ClusterConfig config, ProcessConfig process) {
+  private List<String> listStoppedPeerIds(ClusterConfig config, ProcessConfig process) {
+    return listPeers(config, process).stream()
+        .filter(peer -> options.isLocal(peer) && state.findProcess(peer.id()).isEmpty())
+        .map(ReplicaConfig::id)
+        .toList();
+  }
+
+  private static List<ReplicaConfig> listPeers(ClusterConfig config, ProcessConfig process) {
     return process instanceof ReplicaConfig replica
         ? config.store().shards().get(replica.shardIndex()).replicas().stream()
-            .filter(peer -> options.isLocal(peer) && state.findProcess(peer.id()).isEmpty())
-            .map(ReplicaConfig::id)
+            .filter(peer -> !peer.equals(replica))
             .toList()
         : List.of();
   }
@@ -125,6 +158,16 @@ final class ProcessController {
     } catch (ExecutionException e) {
       return Optional.empty();
     }
+  }
+
+  /** Asks several times, because the first request of a JVM can exceed {@link #PROBE_TIMEOUT}. */
+  private boolean isSilent(ProcessConfig process) throws InterruptedException {
+    for (int attempt = 0; attempt < 3; attempt++) {
+      if (fetchReport(process).isPresent()) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private List<OsProcess> findProcesses(Collection<String> ids) {

@@ -164,6 +164,24 @@ final class StateDirectoryTest {
     }
   }
 
+  @Test
+  void leavesAReplicaRunningWhoseRemotePeersAreStopped() throws Exception {
+    Path file = writeProject(directory);
+    Files.writeString(
+        file, Files.readString(file).replaceFirst("link: '[\\d.]+", "link: 'localhost"));
+    StateDirectory state = StateDirectory.create(prepareStateDirectory(".pulse", file).getParent());
+    state.writeLaunchOptions(OPTIONS.withHosts(List.of("localhost")));
+
+    try (LocalCluster cluster = LocalCluster.open(state.root())) {
+      try {
+        assertThat(cluster.startProcess("a")).containsExactly("b", "c");
+        assertThat(cluster.getPid("a")).isPresent();
+      } finally {
+        cluster.killProcess("a");
+      }
+    }
+  }
+
   private Path prepareStateDirectory(String name, Path file) throws IOException {
     StateDirectory state = StateDirectory.create(directory.resolve(name));
     DataLocations.load(state).write();

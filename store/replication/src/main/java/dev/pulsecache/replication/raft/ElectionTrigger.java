@@ -86,6 +86,16 @@ final class ElectionTrigger {
     }
   }
 
+  /** Starts an election that the leader does not prevent, as at the end of a transfer. */
+  void challengeLeader() {
+    RaftNodeImpl raft = node.get();
+    if (raft.state().role() == RaftRole.FOLLOWER) {
+      logger.warn("{} starts an election: the leader's link address is unreachable", localId);
+      raft.leader(null);
+      raft.toCandidate(/* sticky= */ false);
+    }
+  }
+
   /** The kernel accepts the probe for a live leader, however busy that is. */
   void handleDisconnection(String peerId) {
     if (isLeader(peerId)) {
@@ -114,6 +124,14 @@ final class ElectionTrigger {
         && response.isGranted()
         && policy.isLeaderSlow()) {
       raft.leader(null);
+    } else if (message instanceof PreVoteResponse
+        && raft.getLeaderEndpoint() == null
+        && message.getTerm() > raft.state().term() + 1) {
+      // MicroRaft would repeat its outdated request forever, although it may have the only full
+      // log.
+      raft.toFollower(message.getTerm());
+      raft.runPreVote();
+      return false;
     } else if (message instanceof VoteRequest && raft.state().role() != RaftRole.LEADER) {
       // The candidate's term ends the leader's in any case, so a refusal only prolongs the
       // election.

@@ -40,6 +40,7 @@ final class LogCompactor {
   private final long maxHeapBytes;
   private long appliedBytes;
   private boolean saving;
+  private boolean isSnapshotInUse;
   private @Nullable SnapshotFile damagedSnapshot;
 
   LogCompactor(
@@ -81,6 +82,11 @@ final class LogCompactor {
     return saving && appliedBytes >= maxHeapBytes / 3 && byteCount > MAX_EXEMPT_BYTES;
   }
 
+  /** A new snapshot would restart a follower's transfer, so it waits until the heap needs it. */
+  void setSnapshotInUse(boolean isInUse) {
+    isSnapshotInUse = isInUse;
+  }
+
   /** Makes a new snapshot due. Returns false if {@code snapshot} was already reported. */
   boolean markDamaged(SnapshotFile snapshot) {
     boolean isFirstReport = !snapshot.equals(damagedSnapshot);
@@ -94,7 +100,8 @@ final class LogCompactor {
     long snapshotIndex = snapshot == null ? 0 : snapshot.index();
     long limitBytes = Math.max(thresholdBytes, snapshot == null ? 0 : snapshot.sizeBytes() / 2);
     boolean due =
-        appliedBytes >= Math.min(limitBytes, maxHeapBytes / 3 * 2)
+        (appliedBytes >= limitBytes && !isSnapshotInUse)
+            || appliedBytes >= maxHeapBytes / 3 * 2
             || snapshotIndex < log.snapshotIndex()
             || (damagedSnapshot != null && damagedSnapshot.index() == snapshotIndex);
     if (saving || !due || lastApplied.index() <= snapshotIndex) {

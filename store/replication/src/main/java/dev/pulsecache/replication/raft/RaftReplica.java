@@ -48,6 +48,9 @@ public final class RaftReplica implements ReplicatedLog {
   private static final Logger logger = LoggerFactory.getLogger(RaftReplica.class);
   private static final int MAX_UNCOMMITTED_ENTRY_COUNT = 8192;
 
+  /** A leader whose sync takes this long hands over, before its full log blocks all writes. */
+  private static final int MAX_SYNC_TICKS = 50;
+
   private final ReplicaSettings settings;
   private final IoLoop loop;
   private final DataDirectory directory;
@@ -69,6 +72,7 @@ public final class RaftReplica implements ReplicatedLog {
   private volatile RaftNodeImpl node;
 
   private boolean syncing;
+  private int syncTickCount;
   private long commitIndexAtTick;
   private volatile boolean hasQuorum;
 
@@ -212,6 +216,11 @@ public final class RaftReplica implements ReplicatedLog {
   }
 
   @Override
+  public void challengeLeader() {
+    loop.executeBeforeFlush(() -> runner.runTask(transport::challengeLeader));
+  }
+
+  @Override
   public List<String> getReadyFollowerIds() {
     LeaderState leader = node.state().leaderState();
     return driver.getLeadershipTerm() == 0 || leader == null
@@ -259,6 +268,7 @@ public final class RaftReplica implements ReplicatedLog {
     return transport.getGate().isRecovered()
         && hasQuorum
         && getLeaderId() != null
+        && (transport.isCaughtUp() || settings.localId().equals(getLeaderId()))
         && driver.getLastApplied().term() == node.getTerm().getTerm();
   }
 
@@ -318,11 +328,27 @@ public final class RaftReplica implements ReplicatedLog {
   }
 
   private void handleTick() throws IOException {
+    compactor.setSnapshotInUse(transport.isSnapshotInUse(commitIndexAtTick));
     commitIndexAtTick = node.state().commitIndex();
     transport.handleTick();
     hasQuorum = policy.hasQuorum();
     compactor.compactIfDue(node.state().log(), driver.getLastApplied());
     admitProposals();
+    if (syncing && ++syncTickCount >= MAX_SYNC_TICKS) {
+      handOverFromStalledDisk();
+    }
+  }
+
+  private void handOverFromStalledDisk() {
+    List<String> followerIds = getReadyFollowerIds();
+    if (!followerIds.isEmpty() && settings.getPeerIds().stream().allMatch(policy::isResponsive)) {
+      syncTickCount = 0;
+      logger.warn(
+          "{} hands over its leadership, because a sync in {} has stalled",
+          settings.localId(),
+          directory);
+      transferLeadership(followerIds.getFirst());
+    }
   }
 
   private CompletableFuture<?> enqueueProposal(byte[] data) {
@@ -410,6 +436,7 @@ public final class RaftReplica implements ReplicatedLog {
     long lastIndex = node.state().log().lastLogOrSnapshotIndex();
     if (lastIndex > leader.flushedLogIndex()) {
       syncing = true;
+      syncTickCount = 0;
       storage.syncInBackground(
           () -> {
             syncing = false;

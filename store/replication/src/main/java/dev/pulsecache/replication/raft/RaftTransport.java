@@ -47,6 +47,9 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
     long requestTick;
     long chunkSequenceNumber;
     int chunkTerm;
+
+    /** From the first chunk of a snapshot until the peer has the later entries too. */
+    boolean isCatchingUp;
   }
 
   private final Supplier<RaftNodeImpl> node;
@@ -59,6 +62,7 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
   private final PeerNetwork network;
   private final RecoveryGate gate;
   private final ElectionTrigger elections;
+  private final FollowerLag lag = new FollowerLag();
   private final Map<String, SendState> sendStates = new HashMap<>();
 
   RaftTransport(
@@ -97,10 +101,36 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
     return gate;
   }
 
+  /** See {@link FollowerLag}. Thread-safe. */
+  boolean isCaughtUp() {
+    return lag.isCaughtUp();
+  }
+
+  void challengeLeader() {
+    if (gate.isRecovered() && lag.isCaughtUp()) {
+      elections.challengeLeader();
+    }
+  }
+
+  /** Returns whether a follower has started to load the snapshot, and lacks {@code commitIndex}. */
+  boolean isSnapshotInUse(long commitIndex) {
+    sendStates.forEach(
+        (peerId, sent) -> {
+          FollowerState follower = findFollower(new MemberEndpoint(peerId));
+          sent.isCatchingUp &= follower != null && follower.matchIndex() < commitIndex;
+        });
+    return sendStates.values().stream().anyMatch(sent -> sent.isCatchingUp);
+  }
+
   void handleTick() throws IOException {
     network.connectPeers();
     gate.handleTick();
     var ping = new PeerMessage.Ping(policy.advanceTick());
+    if (node.get().state().leaderState() == null) {
+      lag.recordPing(ping.tick());
+    } else {
+      lag.recordLeadership();
+    }
     elections.handleTick();
     for (String peerId : sendStates.keySet()) {
       sendMessage(peerId, ping);
@@ -171,6 +201,7 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
 
   @Override
   public void onDisconnected(String peerId) {
+    getSendState(peerId).isCatchingUp = false;
     elections.handleDisconnection(peerId);
   }
 
@@ -188,7 +219,7 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
             case PeerMessage.Pong _, PeerMessage.Raft _
                 when !gate.getRegistration().isCurrent(peerId) -> {}
             case PeerMessage.Ping(long tick) -> answerPing(peerId, tick);
-            case PeerMessage.Pong(long tick) -> policy.recordPong(peerId, tick);
+            case PeerMessage.Pong pong -> handlePong(peerId, pong);
             case PeerMessage.Raft raft -> handleRaftMessage(raft.message(), raft.lastLogIndex());
             case PeerMessage.StatusRequest request -> gate.handleStatusRequest(peerId, request);
             case PeerMessage.StatusResponse response -> gate.handleStatusResponse(peerId, response);
@@ -199,7 +230,15 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
   /** Until its node has started, a replica is part of no majority. */
   private void answerPing(String peerId, long tick) {
     if (node.get().getStatus() != RaftNodeStatus.INITIAL) {
-      sendMessage(peerId, new PeerMessage.Pong(tick));
+      sendMessage(peerId, new PeerMessage.Pong(tick, node.get().state().commitIndex()));
+    }
+  }
+
+  private void handlePong(String peerId, PeerMessage.Pong pong) {
+    policy.recordPong(peerId, pong.tick());
+    if (new MemberEndpoint(peerId).equals(node.get().getLeaderEndpoint())) {
+      lag.recordLeaderPong(pong.tick(), pong.commitIndex());
+      lag.recordLastIndex(getLastLogIndex());
     }
   }
 
@@ -227,6 +266,10 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
     }
     if (message instanceof AppendEntriesRequest || message instanceof InstallSnapshotRequest) {
       elections.recordHeartbeat(MemberEndpoint.getIdOf(message.getSender()));
+    }
+    if (message instanceof InstallSnapshotRequest request
+        && request.getSnapshotIndex() > getLastLogIndex()) {
+      lag.recordMissingSnapshot();
     }
     if (!runner.isStopped()) {
       if (follower != null && message instanceof AppendEntriesSuccessResponse) {
@@ -299,6 +342,8 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
     if (chunk == null) {
       sendRaftMessage(peerId, request, NO_CHUNK);
     } else {
+      sent.isCatchingUp = true;
+      compactor.setSnapshotInUse(true);
       sent.chunkTerm = request.getTerm();
       sent.chunkSequenceNumber = request.getFlowControlSequenceNumber();
       try {

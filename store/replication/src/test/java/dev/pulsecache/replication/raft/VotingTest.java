@@ -9,6 +9,7 @@ import dev.pulsecache.replication.network.PeerNetwork;
 import dev.pulsecache.transport.ChannelFactory;
 import dev.pulsecache.transport.EpollLoop;
 import dev.pulsecache.transport.IoLoop;
+import io.microraft.model.message.PreVoteRequest;
 import io.microraft.model.message.VoteRequest;
 import io.microraft.model.message.VoteResponse;
 import io.netty.buffer.ByteBuf;
@@ -79,12 +80,22 @@ class VotingTest {
     assertThat(vote).succeedsWithin(TestGroup.TIMEOUT).isEqualTo(true);
   }
 
+  @Test
+  void adoptsTheTermOfAPeerThatRefusesItsPreVote() throws IOException {
+    peerA.preVoteRefusalTerm = 9;
+    group.startReplica("b");
+
+    TestGroup.waitUntil(() -> peerA.lastPreVoteTerm == 10);
+  }
+
   private final class ScriptedPeer implements PeerNetwork.Listener {
     private final ReplicaSettings settings;
     private final PeerNetwork network;
     private final Map<Integer, CompletableFuture<Boolean>> votes = new ConcurrentHashMap<>();
     private StartIds startIds = new StartIds(List.of(UUID.randomUUID()), Map.of());
     private volatile int term;
+    private volatile int preVoteRefusalTerm;
+    private volatile int lastPreVoteTerm;
     private volatile LogPosition lastEntry = new LogPosition(0, 0);
 
     ScriptedPeer(ReplicaSettings settings) throws IOException {
@@ -136,6 +147,19 @@ class VotingTest {
                     ReplicaStatus.Creation.REFUSED)));
       } else if (message instanceof PeerMessage.Raft(_, _, VoteResponse response)) {
         votes.get(response.getTerm()).complete(response.isGranted());
+      } else if (message instanceof PeerMessage.Raft(_, _, PreVoteRequest request)) {
+        lastPreVoteTerm = request.getTerm();
+        if (request.getTerm() < preVoteRefusalTerm) {
+          sendMessage(
+              new PeerMessage.Raft(
+                  0,
+                  new byte[0],
+                  RaftModels.FACTORY
+                      .createPreVoteResponseBuilder()
+                      .setTerm(preVoteRefusalTerm)
+                      .setGranted(false)
+                      .build()));
+        }
       }
     }
 

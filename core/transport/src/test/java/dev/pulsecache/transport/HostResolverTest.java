@@ -1,0 +1,40 @@
+package dev.pulsecache.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class HostResolverTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+  private static final InetAddress FIRST = InetAddress.ofLiteral("127.0.0.2");
+  private static final InetAddress SECOND = InetAddress.ofLiteral("127.0.0.3");
+
+  private volatile HostResolver.Lookup nameServer = _ -> FIRST;
+  private final HostResolver resolver = new HostResolver(host -> nameServer.resolveHost(host));
+
+  @Test
+  void usesTheLastAnswerWhileLookupsAreSlowOrFail() {
+    assertAnswer(FIRST);
+    var lateAnswer = new CompletableFuture<InetAddress>();
+    nameServer = _ -> lateAnswer.join();
+    assertAnswer(FIRST);
+
+    lateAnswer.complete(SECOND);
+    while (!resolver.resolveHost("store.test").join().equals(SECOND)) {
+      Thread.onSpinWait();
+    }
+    nameServer =
+        _ -> {
+          throw new IOException("SERVFAIL");
+        };
+    assertAnswer(SECOND);
+  }
+
+  private void assertAnswer(InetAddress expected) {
+    assertThat(resolver.resolveHost("store.test")).succeedsWithin(TIMEOUT).isEqualTo(expected);
+  }
+}
