@@ -65,13 +65,20 @@ record GatewayAuthentication(
       return;
     }
     String traceContext = exchange.getTraceparent();
+    long timeoutNs = node.getConfig().requestTimeout().toNanos();
+    long deadlineNs = System.nanoTime() + timeoutNs;
     Consumer<Outcome> continuation =
         identity -> {
           if (identity.status() == Status.OK) {
             byte[] argument =
                 new IdentifiedRequest(identity.body(), request.getArgument()).encode();
             Outcomes.fetchOutcome(
-                node, endpoint, new CallKey(endpoint.getName(), argument), traceContext, responder);
+                node,
+                endpoint,
+                new CallKey(endpoint.getName(), argument),
+                Math.max(0, deadlineNs - System.nanoTime()),
+                traceContext,
+                responder);
           } else if (identity.status() == Status.OUTCOME_UNKNOWN) {
             // The request itself has not run.
             responder.accept(
@@ -89,7 +96,7 @@ record GatewayAuthentication(
       node.invoke(
           authenticator,
           key,
-          node.getConfig().requestTimeout().toNanos(),
+          timeoutNs,
           traceContext,
           identity -> loop.execute(() -> continuation.accept(identity)));
     }

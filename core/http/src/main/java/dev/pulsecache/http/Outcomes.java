@@ -30,6 +30,17 @@ public final class Outcomes {
       CallKey key,
       @Nullable String traceContext,
       BiConsumer<Outcome, String> responder) {
+    fetchOutcome(
+        node, endpoint, key, node.getConfig().requestTimeout().toNanos(), traceContext, responder);
+  }
+
+  static void fetchOutcome(
+      ServiceNode node,
+      HostedEndpoint endpoint,
+      CallKey key,
+      long timeoutNs,
+      @Nullable String traceContext,
+      BiConsumer<Outcome, String> responder) {
     TraceSpan span = TraceSpan.startRequest(endpoint.getName(), traceContext);
     Outcome hit = endpoint.isWrite() ? null : node.findHit(endpoint, key);
     if (hit != null) {
@@ -41,7 +52,7 @@ public final class Outcomes {
       node.invoke(
           endpoint,
           key,
-          node.getConfig().requestTimeout().toNanos(),
+          timeoutNs,
           span == null ? traceContext : span.getTraceContext(),
           outcome -> {
             if (span != null) {

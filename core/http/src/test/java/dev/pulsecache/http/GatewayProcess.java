@@ -1,5 +1,6 @@
 package dev.pulsecache.http;
 
+import dev.pulsecache.api.Application;
 import dev.pulsecache.api.Codec;
 import dev.pulsecache.api.Identity;
 import dev.pulsecache.api.InvalidRequestException;
@@ -44,6 +45,10 @@ final class GatewayProcess implements AutoCloseable {
   final AdminServer admin;
 
   GatewayProcess(String extraYaml) throws IOException {
+    this(extraYaml, GatewayProcess::registerEndpoints);
+  }
+
+  GatewayProcess(String extraYaml, Application application) throws IOException {
     Address link = findFreeAddress();
     config =
         ClusterFile.parse(
@@ -51,7 +56,7 @@ final class GatewayProcess implements AutoCloseable {
                     .formatted(link, extraYaml))
             .getConfig();
     var factory = ChannelFactory.create(config, ChannelCustomizer.NONE);
-    var registry = ApplicationRegistry.load(GatewayProcess::registerEndpoints, Map.of());
+    var registry = ApplicationRegistry.load(application, Map.of());
     node =
         ServiceNode.start(
             loop,

@@ -1,15 +1,18 @@
 package dev.pulsecache.http;
 
+import static dev.pulsecache.http.server.RawHttpClient.formatRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import dev.pulsecache.config.TlsConfig;
+import dev.pulsecache.http.server.RawHttpClient;
 import dev.pulsecache.transport.DevelopmentCertificates;
 import dev.pulsecache.transport.TlsCredentials;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -67,6 +70,23 @@ class HttpsTest {
     for (String mode : List.of("server", "plaintext")) {
       try (GatewayProcess process = startProcess(", gateway: " + mode)) {
         assertGatewayServes(process, anonymousContext);
+      }
+    }
+  }
+
+  @Test
+  void answersPipelinedWritesWithoutFurtherInput() throws Exception {
+    try (GatewayProcess process = startProcess("");
+        var client =
+            new RawHttpClient(
+                memberContext
+                    .getSocketFactory()
+                    .createSocket(
+                        InetAddress.getLoopbackAddress(),
+                        process.gateway.getAddress().getPort()))) {
+      client.sendText(formatRequest("POST /shop/sleep?value=1").repeat(5));
+      for (int index = 0; index < 5; index++) {
+        assertThat(client.readResponse().body()).isEqualTo("1");
       }
     }
   }

@@ -35,15 +35,18 @@ class MemoryCapTest {
 
   @BeforeEach
   void startProcess() throws IOException {
+    process = startCappedJvm(GatewayProcess.class, directory);
+    address =
+        Address.ofLoopback(Integer.parseInt(process.inputReader().readLine())).toSocketAddress();
+  }
+
+  static Process startCappedJvm(Class<?> mainClass, Path directory) throws IOException {
     List<String> command = new ArrayList<>();
     command.add(ProcessHandle.current().info().command().orElseThrow());
     command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
     command.addAll(List.of("-Xmx64m", "-XX:+UseSerialGC", "-XX:+ExitOnOutOfMemoryError"));
-    command.addAll(
-        List.of("-cp", System.getProperty("java.class.path"), GatewayProcess.class.getName()));
-    process = new ProcessBuilder(command).redirectError(directory.resolve("log").toFile()).start();
-    address =
-        Address.ofLoopback(Integer.parseInt(process.inputReader().readLine())).toSocketAddress();
+    command.addAll(List.of("-cp", System.getProperty("java.class.path"), mainClass.getName()));
+    return new ProcessBuilder(command).redirectError(directory.resolve("log").toFile()).start();
   }
 
   @AfterEach

@@ -26,7 +26,8 @@ public final class Coalescer<R> {
   /** An execution of a key that races writes will probably not be saved, so reads wait less. */
   private static final long WRITTEN_KEY_DELAY_NS = 5_000_000;
 
-  private static final int MAX_DELAY_DOUBLINGS = 10;
+  /** Executions may never end, so the delay must stay below the request timeout: 1.6 s. */
+  private static final int MAX_DELAY_DOUBLINGS = 5;
 
   /** Executes and answers reads. Both methods may call back into the coalescer. */
   public interface Driver<R> {

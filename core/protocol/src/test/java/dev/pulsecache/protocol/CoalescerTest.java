@@ -71,6 +71,17 @@ class CoalescerTest implements Coalescer.Driver<String> {
     assertThat(executions).hasSize(4);
   }
 
+  @Test
+  void startsExecutionWithinTwoSecondsHoweverManyAreStalled() {
+    for (int stalledCount = 1; stalledCount < 12; stalledCount++) {
+      coalescer.submit(KEY, "d");
+      chain.advanceMs(2000);
+      coalescer.tick();
+
+      assertThat(executions).hasSize(stalledCount + 1);
+    }
+  }
+
   private void submitTwoReads10MsApart() {
     coalescer.submit(KEY, "d");
     chain.advanceMs(10);

@@ -8,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -23,10 +24,12 @@ final class NettyLoop extends SingleThreadIoEventLoop {
   private static final long TASK_QUANTUM_MS = 1;
   private static final long TASK_QUANTUM_NS = TimeUnit.MILLISECONDS.toNanos(TASK_QUANTUM_MS);
   private static final long PREEMPTIBLE_QUANTUM_NS = 20_000_000;
+  private static final long THREAD_RETRY_DELAY_NS = 50_000_000;
 
   final PollThrottle throttle = new PollThrottle();
 
   private final String threadName;
+  private final ThreadFactory threadFactory;
   private final Runnable iterationFinisher;
   private final Consumer<Runnable> taskRunner;
   private volatile @Nullable Thread owner;
@@ -44,14 +47,23 @@ final class NettyLoop extends SingleThreadIoEventLoop {
    * @param taskRunner runs a task and handles its exception
    */
   NettyLoop(String threadName, Runnable iterationFinisher, Consumer<Runnable> taskRunner) {
+    this(threadName, task -> new LoopThread(task, threadName), iterationFinisher, taskRunner);
+  }
+
+  NettyLoop(
+      String threadName,
+      ThreadFactory threadFactory,
+      Runnable iterationFinisher,
+      Consumer<Runnable> taskRunner) {
     super(
         null,
-        (ThreadFactory) task -> new LoopThread(task, threadName),
+        threadFactory,
         executor -> new NonEmptyMaskIoHandler(EpollIoHandler.newFactory().newHandler(executor)),
         Integer.MAX_VALUE,
         RejectedExecutionHandlers.reject(),
         TASK_QUANTUM_MS);
     this.threadName = threadName;
+    this.threadFactory = threadFactory;
     this.iterationFinisher = iterationFinisher;
     this.taskRunner = taskRunner;
   }
@@ -99,12 +111,23 @@ final class NettyLoop extends SingleThreadIoEventLoop {
     Thread.currentThread().setName("watchdog-" + threadName);
     var watchdog = new LoopWatchdog();
     do {
-      var thread =
-          new LoopThread(ThreadExecutorMap.apply(new OwnerTerm(watchdog), this), threadName);
-      owner = thread;
-      thread.start();
+      while (!tryStartOwner(watchdog)) {
+        LockSupport.parkNanos(THREAD_RETRY_DELAY_NS);
+      }
     } while (watchdog.awaitOverrun());
     owner = Thread.currentThread();
+  }
+
+  /** Returns false if the process is at its thread limit, which the JVM logs. */
+  private boolean tryStartOwner(LoopWatchdog watchdog) {
+    Thread thread = threadFactory.newThread(ThreadExecutorMap.apply(new OwnerTerm(watchdog), this));
+    owner = thread;
+    try {
+      thread.start();
+      return true;
+    } catch (OutOfMemoryError _) {
+      return false;
+    }
   }
 
   /** One thread's period as the owner. */

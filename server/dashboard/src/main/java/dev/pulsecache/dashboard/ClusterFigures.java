@@ -1,6 +1,7 @@
 package dev.pulsecache.dashboard;
 
 import dev.pulsecache.config.CacheModes;
+import dev.pulsecache.runtime.handler.Authenticator;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -48,6 +49,22 @@ final class ClusterFigures {
   /** Returns the endpoints of {@code service}, with their figures. */
   Map<String, Figures> getEndpoints(String service) {
     return selectEndpoints(byEndpoint, service);
+  }
+
+  /** Like {@link #getEndpoints}, but counts an authentication only if its request ends with it. */
+  Map<String, Figures> getRequestedEndpoints(String service) {
+    Map<String, Figures> endpoints = getEndpoints(service);
+    endpoints.computeIfPresent(
+        Authenticator.getEndpointName(service), (_, figures) -> selectFailures(figures));
+    return endpoints;
+  }
+
+  private static Figures selectFailures(Figures figures) {
+    Map<String, Double> ratesByStatus = figures.getByQualifier("request_misses_total");
+    ratesByStatus.remove("ok");
+    var failures = new Figures();
+    ratesByStatus.forEach((status, rate) -> failures.add("request_misses_total:" + status, rate));
+    return failures;
   }
 
   static Map<String, Figures> selectEndpoints(Map<String, Figures> endpoints, String service) {

@@ -75,7 +75,7 @@ final class ClusterView {
         (name, monitors) -> {
           if (isEntry(monitors.getFirst())) {
             entryMonitors.addAll(monitors);
-            entryEndpoints.putAll(figures.getEndpoints(name));
+            entryEndpoints.putAll(figures.getRequestedEndpoints(name));
           }
         });
     Traffic traffic =
@@ -179,7 +179,7 @@ final class ClusterView {
     // Only callers count the requests to the store, and to a service that does not answer.
     return service.equals(Figure.STORE) || !latestFigures.byService.containsKey(service)
         ? Traffic.ofCalls(figures.getEndpoints(service), figures::isWrite)
-        : Traffic.ofRequests(figures.getEndpoints(service), figures::isWrite);
+        : Traffic.ofRequests(figures.getRequestedEndpoints(service), figures::isWrite);
   }
 
   /** Clients reach the entry services, and those that nothing in the cluster calls. */

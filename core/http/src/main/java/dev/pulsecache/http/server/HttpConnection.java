@@ -133,14 +133,17 @@ final class HttpConnection {
     boolean awaitsHandler = !activeExchanges.isEmpty() && writer.isWritable();
     idleMs = awaitsHandler ? 0 : idleMs + elapsedMs;
     long timeoutMs =
-        (isIdle() && writer.isWritable()) || isOutputShutdown()
+        (isIdle() && writer.isWritable() && !reader.isReadingBody()) || isOutputShutdown()
             ? server.getKeepAliveTimeoutMs()
-            : server.getLimits().idleTimeout().toMillis();
+            : server.getTransferTimeoutMs();
     boolean isSlowReader =
         idleMs > SLOW_READER_TIMEOUT_MS
             && !writer.isWritable()
             && server.getResponseBodies().isAboveHalfOfLimit();
-    if (idleMs > timeoutMs || isSlowReader || (isOutputShutdown() && idleMs > LINGER_TIMEOUT_MS)) {
+    if (idleMs > timeoutMs
+        || isSlowReader
+        || (!awaitsHandler && server.isDrainOverdue())
+        || (isOutputShutdown() && idleMs > LINGER_TIMEOUT_MS)) {
       channel.close();
     }
   }

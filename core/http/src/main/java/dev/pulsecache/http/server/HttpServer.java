@@ -30,6 +30,12 @@ public final class HttpServer implements AutoCloseable {
   private static final long DRAINING_KEEP_ALIVE_MS = 500;
   private static final long MAX_DRAIN_EXTENSION_MS = 4000;
 
+  /** Later input is discarded, so that no pipeline or upload prolongs a drain. */
+  private static final long DRAIN_INPUT_TIMEOUT_MS = 8000;
+
+  /** Leaves the node time to release its entries before the process's drain times out. */
+  private static final long DRAIN_OUTPUT_TIMEOUT_MS = 18_000;
+
   private final IoLoop loop;
   private final HttpLimits limits;
   private final Consumer<HttpExchange> handler;
@@ -169,9 +175,26 @@ public final class HttpServer implements AutoCloseable {
 
   /** Keeps idle connections open while a client still takes one from its pool for each request. */
   void extendDrain() {
-    drainExtensionMs =
-        Math.min(
-            Duration.ofNanos(System.nanoTime() - drainStartNs).toMillis(), MAX_DRAIN_EXTENSION_MS);
+    drainExtensionMs = Math.min(getDrainElapsedMs(), MAX_DRAIN_EXTENSION_MS);
+  }
+
+  /** Returns the timeout of a client that stalls within a request body or a response. */
+  long getTransferTimeoutMs() {
+    return draining
+        ? DRAINING_KEEP_ALIVE_MS + MAX_DRAIN_EXTENSION_MS
+        : limits.idleTimeout().toMillis();
+  }
+
+  boolean acceptsInput() {
+    return getDrainElapsedMs() < DRAIN_INPUT_TIMEOUT_MS;
+  }
+
+  boolean isDrainOverdue() {
+    return getDrainElapsedMs() >= DRAIN_OUTPUT_TIMEOUT_MS;
+  }
+
+  private long getDrainElapsedMs() {
+    return draining ? Duration.ofNanos(System.nanoTime() - drainStartNs).toMillis() : 0;
   }
 
   void reserveBodyBytes(int byteCount) {

@@ -59,7 +59,12 @@ final class RequestReader extends HttpRequestDecoder {
 
   void resumeInput() {
     paused = false;
-    connection.getChannel().pipeline().fireChannelRead(Unpooled.EMPTY_BUFFER);
+    try {
+      // Not through the pipeline, whose TLS handler would consume the empty buffer.
+      super.channelRead(connection.getChannel().pipeline().context(this), Unpooled.EMPTY_BUFFER);
+    } catch (Exception | Error e) {
+      connection.closeOnFailure(e);
+    }
     connection.getChannel().config().setAutoRead(!paused);
   }
 
@@ -72,6 +77,20 @@ final class RequestReader extends HttpRequestDecoder {
 
   boolean isDiscarding() {
     return discarding;
+  }
+
+  /** Returns whether a request's head has arrived, but not all of its body. */
+  boolean isReadingBody() {
+    return request != null;
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object input) throws Exception {
+    if (server.acceptsInput()) {
+      super.channelRead(context, input);
+    } else {
+      ReferenceCountUtil.release(input);
+    }
   }
 
   @Override
@@ -177,6 +196,9 @@ final class RequestReader extends HttpRequestDecoder {
               body, Math.clamp(2L * body.length, bodyLength, server.getLimits().maxBodyBytes()));
     }
     content.readBytes(body, offset, length);
+    if (server.isDraining()) {
+      connection.resetIdleTime();
+    }
   }
 
   private void resetRequest() {

@@ -288,6 +288,36 @@ class HttpServerTest {
     }
   }
 
+  @Test
+  void drainAnswersAnUploadButEndsStalledAndPipeliningClients() throws Exception {
+    try (var stalledClient = new RawHttpClient(server.getAddress());
+        var pipeliningClient = new RawHttpClient(server.getAddress());
+        var idleClient = new RawHttpClient(server.getAddress())) {
+      stalledClient.sendText(formatRequest("GET /large").repeat(8));
+      String write = formatRequest("POST /deferred");
+      pipeliningClient.sendText(write.repeat(4));
+      client.sendText(formatRequest("POST /", "Expect: 100-continue", "Content-Length: 2"));
+      client.readResponse();
+
+      var drained = server.drain();
+
+      assertThat(idleClient.isAtEndOfStream()).isTrue();
+      client.sendText("ab");
+      assertNextBodies("/ab");
+      await()
+          .atMost(Duration.ofSeconds(25))
+          .until(
+              () -> {
+                pipeliningClient.sendText(write);
+                sendEcho(deferredExchanges.take());
+                return pipeliningClient.readResponse().head().contains("Connection: close");
+              });
+      pipeliningClient.shutdownOutput();
+      await().atMost(Duration.ofSeconds(15)).until(drained::isDone);
+      assertThat(deferredExchanges).isEmpty();
+    }
+  }
+
   private HttpServer startServer(Duration idleTimeout) throws IOException {
     return new HttpServer(
         loop,

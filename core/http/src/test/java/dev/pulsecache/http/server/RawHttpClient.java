@@ -27,7 +27,11 @@ public final class RawHttpClient implements AutoCloseable {
   }
 
   public RawHttpClient(InetSocketAddress address) throws IOException {
-    socket = new Socket(address.getAddress(), address.getPort());
+    this(new Socket(address.getAddress(), address.getPort()));
+  }
+
+  public RawHttpClient(Socket socket) throws IOException {
+    this.socket = socket;
     socket.setSoTimeout(60_000);
     input = new BufferedInputStream(socket.getInputStream());
   }

@@ -10,7 +10,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The attempts to get one response, for one call or several coalesced ones. Event loop only. */
 final class Exchange implements Route.DeferredCall {
-  final CallKey key;
   final RequestKind kind;
   final CallPolicy policy;
   final @Nullable String traceContext;
@@ -19,7 +18,10 @@ final class Exchange implements Route.DeferredCall {
   private final long routingHash;
   private final Route route;
   private final long deadlineNs;
-  private final Consumer<Outcome> onDone;
+
+  // Cleared at completion, because a link retains the exchange until its peer responds.
+  private CallKey key;
+  private Consumer<Outcome> onDone;
 
   /** The connection of the newest attempt while it is outstanding. Older ones can only succeed. */
   private @Nullable Connection connection;
@@ -183,6 +185,10 @@ final class Exchange implements Route.DeferredCall {
       route.handleCompletion();
       boolean isFailedWrite = kind == RequestKind.WRITE && !Failures.isAnswer(outcome.status());
       onDone.accept(isFailedWrite ? classifyFailedWrite(outcome) : outcome);
+      onDone = _ -> {};
+      if (outstandingAttemptCount > 0) {
+        key = new CallKey(key.getEndpoint(), new byte[0]);
+      }
     }
   }
 

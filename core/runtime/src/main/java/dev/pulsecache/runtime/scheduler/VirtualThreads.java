@@ -22,6 +22,16 @@ final class VirtualThreads {
           MethodType.methodType(
               Thread.class, Executor.class, String.class, int.class, Runnable.class));
 
+  static {
+    // The JDK's socket pollers are virtual threads that inherit the scheduler of the thread that
+    // initializes this class. A handler's scheduler would queue them behind its endpoint's slices.
+    try {
+      Class.forName("sun.nio.ch.Poller");
+    } catch (ClassNotFoundException e) {
+      throw new LinkageError("this JDK lacks sun.nio.ch.Poller; use JDK 25", e);
+    }
+  }
+
   private VirtualThreads() {}
 
   static Thread createThread(Executor scheduler, String name, Runnable task) {

@@ -30,6 +30,7 @@ final class WorkerQueue {
   private record Slice(Runnable continuation, long submitNs) {}
 
   private final SliceProfile profile;
+  private final Executor executor;
 
   @GuardedBy("this")
   private final Queue<Slice> slices = new ArrayDeque<>();
@@ -41,6 +42,11 @@ final class WorkerQueue {
   private volatile boolean hasSlices;
 
   WorkerQueue(SliceProfile profile) {
+    this(profile, THREADS);
+  }
+
+  WorkerQueue(SliceProfile profile, Executor executor) {
+    this.executor = executor;
     this.profile = profile;
   }
 
@@ -53,7 +59,7 @@ final class WorkerQueue {
       worker = addWorkerIfAllowed(nowNs);
     }
     if (worker != null) {
-      THREADS.execute(worker);
+      startWorker(worker);
     }
   }
 
@@ -70,9 +76,20 @@ final class WorkerQueue {
       worker = addWorkerIfAllowed(nowNs);
     }
     if (worker != null) {
-      THREADS.execute(worker);
+      startWorker(worker);
     }
     return delayNs;
+  }
+
+  private void startWorker(Worker worker) {
+    try {
+      executor.execute(worker);
+    } catch (OutOfMemoryError _) {
+      // The process is at its thread limit. The next checkDelayNs retries.
+      synchronized (this) {
+        workers.remove(worker);
+      }
+    }
   }
 
   @GuardedBy("this")
