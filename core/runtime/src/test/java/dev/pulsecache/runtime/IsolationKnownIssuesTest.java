@@ -1,0 +1,146 @@
+package dev.pulsecache.runtime;
+
+import static dev.pulsecache.runtime.TestCluster.waitUntil;
+import static dev.pulsecache.runtime.TestEndpoints.FRONT;
+import static dev.pulsecache.runtime.TestEndpoints.FRONT_WRITE;
+import static dev.pulsecache.runtime.TestEndpoints.LEAF;
+import static dev.pulsecache.runtime.TestEndpoints.LEAF_WRITE;
+import static dev.pulsecache.runtime.TestEndpoints.MIDDLE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pulsecache.api.Codec;
+import dev.pulsecache.api.Endpoint;
+import dev.pulsecache.api.ReadEndpoint;
+import dev.pulsecache.protocol.CachedResponse;
+import dev.pulsecache.protocol.Outcome;
+import dev.pulsecache.protocol.Status;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+@Timeout(180)
+class IsolationKnownIssuesTest {
+  @AutoClose private final TestCluster cluster = new TestCluster();
+
+  private static List<Integer> listKeys(int firstKey, int count) {
+    return IntStream.range(firstKey, firstKey + count).boxed().toList();
+  }
+
+  private List<Status> invokeConcurrently(Endpoint<Integer, ?> endpoint, int count) {
+    var responses =
+        listKeys(1, count).stream()
+            .map(key -> cluster.invoke(endpoint, key, Duration.ofSeconds(2)))
+            .toList();
+    return responses.stream().map(response -> response.join().status()).toList();
+  }
+
+  private void startTwoLeaves() {
+    cluster.addRead(
+        FRONT, (context, key) -> context.callAll(LEAF, listKeys(100 * key, 100)).size());
+    cluster.addRead(LEAF, (_, key) -> key);
+    cluster.addWrite(FRONT_WRITE, (context, key) -> context.call(LEAF_WRITE, key));
+    cluster.addWrite(LEAF_WRITE, (_, key) -> key);
+    cluster.start("front-0", "leaf-0", "leaf-1");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Reads stay on a paused instance once the retry budget is used",
+      withExceptions = AssertionError.class)
+  void movesBulkReadsFromPausedInstance() {
+    startTwoLeaves();
+    cluster.invoke(FRONT, 0).join();
+    var _ = cluster.pause("leaf-0");
+
+    assertThat(invokeConcurrently(FRONT, 40)).containsOnly(Status.OK);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A write stays on a link that was never established",
+      withExceptions = AssertionError.class)
+  void movesUnsentWritesFromSilentInstance() {
+    startTwoLeaves();
+    var _ = cluster.pause("leaf-0");
+
+    assertThat(invokeConcurrently(FRONT_WRITE, 30)).containsOnly(Status.OK);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A caller closes the link to a removed instance without releases",
+      withExceptions = AssertionError.class)
+  void drainsRemovedInstanceWithoutWaitingForLease() {
+    startTwoLeaves();
+    var nextKey = new AtomicInteger();
+    waitUntil(
+        () -> {
+          cluster.invoke(FRONT, nextKey.getAndIncrement()).join();
+          return cluster.getNode("leaf-0").getStats().join().grantCount() > 0;
+        });
+
+    cluster.removeMember("leaf-0");
+
+    assertThat(cluster.getNode("leaf-0").drain()).succeedsWithin(Duration.ofSeconds(2));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "An audit runs a shared call once per path",
+      withExceptions = AssertionError.class)
+  void auditsEachCallOfDiamondOnce() {
+    cluster.addRead(FRONT, (context, _) -> context.callAll(MIDDLE, listKeys(0, 8)).size());
+    cluster.addRead(MIDDLE, (context, _) -> context.callAll(LEAF, listKeys(0, 8)).size());
+    cluster.addRead(LEAF, (_, key) -> key);
+    cluster.start("front-0", "middle-0", "leaf-0");
+    waitUntil(() -> cluster.invoke(FRONT, 0).join() instanceof CachedResponse);
+    long initialCount = cluster.getRunCount(LEAF);
+    cluster.setField("audit_sample_rate", 1);
+
+    cluster.invoke(FRONT, 0).join();
+    waitUntil(() -> cluster.getNode("front-0").caller.getAuditor().getComparisonCount() > 0);
+
+    assertThat(cluster.getRunCount(LEAF) - initialCount).isLessThanOrEqualTo(8);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Responses below 32 KiB overflow the send queue of a link",
+      withExceptions = AssertionError.class)
+  void keepsLinkOpenDuringBurstOfMediumResponses() {
+    var blob = ReadEndpoint.of("leaf.blob", Codec.json(Integer.class), Codec.bytes());
+    var blobResponse = new CompletableFuture<byte[]>();
+    var writeResponse = new CompletableFuture<Integer>();
+    cluster.addRead(FRONT, (context, key) -> context.callAll(blob, listKeys(60 * key, 60)).size());
+    cluster.addRead(blob, (_, _) -> blobResponse.join());
+    cluster.addWrite(FRONT_WRITE, (context, key) -> context.call(LEAF_WRITE, key));
+    cluster.addWrite(LEAF_WRITE, (_, _) -> writeResponse.join());
+    cluster.start("front-0", "leaf-0");
+    CompletableFuture<Outcome> write = cluster.invoke(FRONT_WRITE, 0);
+    for (int key : listKeys(1, 50)) {
+      var _ = cluster.invoke(FRONT, key);
+      waitUntil(() -> cluster.getRunCount(blob) >= 60L * key);
+    }
+
+    Runnable resumption = cluster.pause("front-0");
+    blobResponse.complete(new byte[30_000]);
+    waitUntil(
+        () ->
+            cluster
+                    .getLoop("leaf-0")
+                    .submit(
+                        cluster.getNode("leaf-0").dispatcher.getAdmission()::getRunningHandlerCount)
+                    .join()
+                == 1);
+    resumption.run();
+    writeResponse.complete(0);
+
+    assertThat(write.join().status()).isEqualTo(Status.OK);
+  }
+}

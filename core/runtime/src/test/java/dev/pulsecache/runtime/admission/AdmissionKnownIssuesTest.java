@@ -1,0 +1,88 @@
+package dev.pulsecache.runtime.admission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pulsecache.protocol.Manager;
+import dev.pulsecache.protocol.ManualClock;
+import dev.pulsecache.protocol.Status;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Open bugs of admission control, in simulated time. */
+class AdmissionKnownIssuesTest {
+  private static final long MILLISECOND_NS = 1_000_000;
+
+  private record Completion(long dueNs, Runnable task) {}
+
+  private final ManualClock clock = new ManualClock(0);
+  private final AdmissionController admission = new AdmissionController(clock);
+  private final Queue<Completion> completions =
+      new PriorityQueue<>(Comparator.comparingLong(Completion::dueNs));
+  private final Set<String> refusedEndpoints = new HashSet<>();
+
+  @Test
+  @ExpectedToFail(
+      value = "The refusals of one endpoint's callee lower the limit of all endpoints",
+      withExceptions = AssertionError.class)
+  void admitsUnrelatedEndpointWhileCalleeRefuses() {
+    for (int timeMs = 0; timeMs < 30_000; timeMs++) {
+      advanceOneMillisecond();
+      if (timeMs % 2 == 0) {
+        offerRequest("front.refused", 1, Status.OVERLOADED);
+      }
+      if (timeMs % 10 == 0) {
+        offerRequest("front.unrelated", 200, Status.OK);
+      }
+    }
+
+    assertThat(refusedEndpoints).doesNotContain("front.unrelated");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "An overload that no queue reports is not shed",
+      withExceptions = AssertionError.class)
+  void limitsBacklogAtTwiceTheCapacityWithoutCongestionReports() {
+    for (int timeMs = 0; timeMs < 4000; timeMs++) {
+      advanceOneMillisecond();
+      // The callee completes one request per millisecond.
+      offerRequest("front.get", completions.size() + 1, Status.OK);
+      offerRequest("front.get", completions.size() + 1, Status.OK);
+    }
+
+    assertThat(completions.size()).as("the callee's backlog in milliseconds").isLessThan(2500);
+  }
+
+  private void advanceOneMillisecond() {
+    clock.nowNs += MILLISECOND_NS;
+    while (!completions.isEmpty() && completions.element().dueNs <= clock.nowNs) {
+      completions.remove().task.run();
+    }
+    if (clock.nowNs % Manager.TICK_INTERVAL_NS == 0) {
+      admission.tick(clock.nowNs);
+    }
+  }
+
+  private void offerRequest(String endpoint, int latencyMs, Status status) {
+    var request =
+        new AdmissionController.Request() {
+          @Override
+          public void startWork(AdmissionController.Permit permit) {
+            completions.add(
+                new Completion(
+                    clock.nowNs + latencyMs * MILLISECOND_NS, () -> permit.finishRequest(status)));
+          }
+
+          @Override
+          public void refuseWork() {
+            refusedEndpoints.add(endpoint);
+          }
+        };
+    admission.admitRequest(request, endpoint, clock.nowNs, 5000 * MILLISECOND_NS);
+  }
+}
