@@ -1,6 +1,8 @@
 package dev.pulsecache.api;
 
+import dev.pulsecache.api.internal.CustomFields;
 import dev.pulsecache.api.internal.JsonCodec;
+import dev.pulsecache.api.internal.MissingArgumentFields;
 import dev.pulsecache.api.internal.RowSchema;
 import java.util.Optional;
 import java.util.function.BiFunction;
@@ -41,7 +43,11 @@ public record UpdateFunction<V, A, R>(
   public Update<byte[], byte[]> applyEncoded(byte @Nullable [] currentValue, byte[] argument) {
     RowSchema argumentSchema = JsonCodec.findSchema(argumentCodec);
     if (argumentSchema != null) {
-      argumentSchema.checkNoUnknownField(argument, "the argument of update function " + name);
+      String description = "the argument of update function " + name;
+      argumentSchema.checkNoUnknownField(argument, description);
+      if (argumentSchema.hasCustomMapping()) {
+        CustomFields.checkNoIgnoredField(argumentSchema, argumentCodec, argument, description);
+      }
     }
     Codec<V> codec = table.getCodec();
     Update<V, R> update =
@@ -50,8 +56,17 @@ public record UpdateFunction<V, A, R>(
     V value = update.value();
     byte[] encoded = value == null ? null : codec.encode(value);
     RowSchema schema = JsonCodec.findSchema(codec);
-    if (schema != null && encoded != null) {
+    if (schema != null && encoded != null && currentValue != null) {
+      if (schema.hasCustomMapping()) {
+        schema =
+            CustomFields.permitRemovals(
+                schema, codec, currentValue, encoded, "the row of table " + table);
+      }
       encoded = schema.mergeUnknownFields(currentValue, encoded);
+    }
+    if (argumentSchema != null && currentValue != null) {
+      MissingArgumentFields.checkNoValueErased(
+          name, argumentCodec, argument, currentValue, encoded);
     }
     return new Update<>(encoded, resultCodec.encode(update.result()));
   }

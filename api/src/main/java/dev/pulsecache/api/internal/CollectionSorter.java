@@ -1,6 +1,7 @@
 package dev.pulsecache.api.internal;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
@@ -13,6 +14,7 @@ import tools.jackson.core.JsonParser;
 import tools.jackson.databind.BeanDescription;
 import tools.jackson.databind.BeanProperty;
 import tools.jackson.databind.JavaType;
+import tools.jackson.databind.ObjectWriter;
 import tools.jackson.databind.SerializationConfig;
 import tools.jackson.databind.SerializationContext;
 import tools.jackson.databind.ValueSerializer;
@@ -30,6 +32,16 @@ import tools.jackson.databind.util.TokenBuffer;
  * comparable, trusts a {@code SortedMap}'s comparator, and drops keys that compare as equal.
  */
 final class CollectionSorter extends ValueSerializerModifier {
+  /** Returns a writer that keeps the iteration order of {@code collections}, an identity set. */
+  static ObjectWriter preserveOrder(ObjectWriter writer, Set<Object> collections) {
+    return writer.withAttribute(CollectionSorter.class, collections);
+  }
+
+  private static boolean isOrderPreserved(Object collection, SerializationContext context) {
+    return context.getAttribute(CollectionSorter.class) instanceof Set<?> collections
+        && collections.contains(collection);
+  }
+
   @Override
   public ValueSerializer<?> modifyCollectionSerializer(
       SerializationConfig config,
@@ -99,6 +111,10 @@ final class CollectionSorter extends ValueSerializerModifier {
                 context.findPrimaryPropertySerializer(type, property), property, context);
         listSerializer = serializer;
       }
+      if (isOrderPreserved(set, context)) {
+        serializer.serialize(new ArrayList<>(set), generator, context);
+        return;
+      }
       List<?> elements =
           set.stream()
               .map(value -> new Element(formatElement(value, context), value))
@@ -155,7 +171,7 @@ final class CollectionSorter extends ValueSerializerModifier {
 
     @SuppressWarnings("unchecked") // Only keys of one comparable class are compared naturally.
     private static Map<?, ?> sortEntries(Map<?, ?> map, SerializationContext context) {
-      if (map.size() < 2) {
+      if (map.size() < 2 || isOrderPreserved(map, context)) {
         return map;
       }
       Map<Object, String> names = new LinkedHashMap<>();

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
@@ -31,7 +32,7 @@ public final class JsonCodec<T> implements Codec<T> {
   private final ObjectReader reader;
   private final ObjectReader strictReader;
   private final ObjectWriter writer;
-  private final ValueComparator comparator;
+  private final Consumer<Class<?>> classListener;
 
   /** The classes in encoded values, if the type has subtypes that no declaration lists. */
   private final Set<Class<?>> observedClasses = new HashSet<>();
@@ -44,11 +45,8 @@ public final class JsonCodec<T> implements Codec<T> {
   public JsonCodec(Class<T> type) {
     var inspector = new TypeInspector(type, Set.of());
     schema = inspector.createSchema();
-    comparator =
-        new ValueComparator(
-            inspector.hasUnlistedSubtypes()
-                ? observed -> addObservedClass(type, observed)
-                : _ -> {});
+    classListener =
+        inspector.hasUnlistedSubtypes() ? observed -> addObservedClass(type, observed) : _ -> {};
     reader = CanonicalJson.MAPPER.readerFor(type);
     strictReader = MAPPER.readerFor(type);
     writer = CanonicalJson.MAPPER.writerFor(type);
@@ -77,22 +75,37 @@ public final class JsonCodec<T> implements Codec<T> {
     }
   }
 
-  /** Returns the fields that {@code codec} knows, or null if it encodes no JSON record. */
+  /** Returns the fields that {@code codec} knows, or null if a write replaces all of its value. */
   public static @Nullable RowSchema findSchema(Codec<?> codec) {
-    return codec instanceof JsonCodec<?> json ? json.schema : null;
+    if (codec instanceof JsonCodec<?> json) {
+      return json.schema;
+    }
+    return codec.equals(Codec.bytes()) ? null : RowSchema.CUSTOM;
   }
 
   @Override
   public byte[] encode(T value) {
+    var comparator = new ValueComparator(classListener);
     byte[] json = flatEncoder == null || value == null ? null : flatEncoder.tryEncode(value);
     if (json != null) {
-      checkUnchanged(value, requireNonNull(flatEncoder).copyRecord(value));
+      checkUnchanged(value, requireNonNull(flatEncoder).copyRecord(value), comparator);
       return json;
     }
-    json = writer.writeValueAsBytes(checkNull(value));
+    json = encodeAndCompare(checkNull(value), writer, comparator);
+    // Jackson's serializers see only run-time classes, so the comparison finds the declared types.
+    Set<Object> sequenced = comparator.getSequencedCollections();
+    if (sequenced == null) {
+      return json;
+    }
+    comparator.enableOrderChecks();
+    return encodeAndCompare(value, CollectionSorter.preserveOrder(writer, sequenced), comparator);
+  }
+
+  private byte[] encodeAndCompare(T value, ObjectWriter valueWriter, ValueComparator comparator) {
+    byte[] json = valueWriter.writeValueAsBytes(value);
     if (!(value instanceof Long || value instanceof Integer || value instanceof Boolean)) {
       try {
-        checkUnchanged(value, reader.readValue(json));
+        checkUnchanged(value, reader.readValue(json), comparator);
       } catch (JacksonException e) {
         throw new IllegalArgumentException(
             "a value of %s would not decode: %s"
@@ -103,8 +116,8 @@ public final class JsonCodec<T> implements Codec<T> {
     return json;
   }
 
-  private void checkUnchanged(T value, @Nullable Object decoded) {
-    String path = comparator.findDifference(value, decoded);
+  private void checkUnchanged(T value, @Nullable Object decoded, ValueComparator comparator) {
+    String path = comparator.findDifference(value, decoded, reader.getValueType());
     if (path != null) {
       throw new IllegalArgumentException(
           ("%s%s would not read back as it was written; declare its exact type, let its"

@@ -1,7 +1,11 @@
 package dev.pulsecache.api.internal;
 
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -15,7 +19,9 @@ import tools.jackson.core.JsonToken;
  * The JSON fields that one version of a type declares. A write changes only those: the store copies
  * every other field, which another version wrote, from the stored row into its replacement.
  *
- * <p>{@link RowMerger} does that. Immutable. See journal/row-evolution.md.
+ * <p>{@link RowMerger} does that. The fields of a custom codec or serializer are not known, so
+ * there a write that removes a field is refused until {@link CustomFields} has shown that its
+ * writer reads that field. Immutable. See journal/row-evolution.md.
  */
 public final class RowSchema {
   /** The node index of a value with no fields to preserve, such as a scalar. */
@@ -44,20 +50,45 @@ public final class RowSchema {
     record Union(String typeProperty, Map<String, Integer> subtypes) implements Node {}
   }
 
-  private record Document(int root, List<Node> nodes) {}
+  /**
+   * @param removablePaths null if {@code nodes} describe every field; otherwise the other fields
+   *     that a write may remove
+   */
+  private record Document(
+      int root,
+      List<Node> nodes,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Set<String> removablePaths) {}
+
+  /** The schema of a custom codec. */
+  static final RowSchema CUSTOM = new RowSchema(OPAQUE, List.of(), Set.of());
 
   private final Document document;
   private final String text;
 
-  RowSchema(int rootIndex, List<Node> nodes) {
-    document = new Document(rootIndex, List.copyOf(nodes));
+  RowSchema(int rootIndex, List<Node> nodes, @Nullable Set<String> removablePaths) {
+    document = new Document(rootIndex, List.copyOf(nodes), removablePaths);
     text = CanonicalJson.MAPPER.writeValueAsString(document);
   }
 
   /** Parses the result of {@link #toString}. */
   public static RowSchema parse(String text) {
     Document document = CanonicalJson.MAPPER.readValue(text, Document.class);
-    return new RowSchema(document.root(), document.nodes());
+    return new RowSchema(document.root(), document.nodes(), document.removablePaths());
+  }
+
+  /** Returns whether a codec, serializer or deserializer of the application maps some fields. */
+  public boolean hasCustomMapping() {
+    return document.removablePaths() != null;
+  }
+
+  int getRootIndex() {
+    return document.root();
+  }
+
+  RowSchema withRemovablePaths(Set<String> paths) {
+    Set<String> union = new HashSet<>(requireNonNull(document.removablePaths()));
+    union.addAll(paths);
+    return new RowSchema(document.root(), document.nodes(), union);
   }
 
   /**
@@ -66,8 +97,17 @@ public final class RowSchema {
    * @throws UnknownFieldException if a field cannot be preserved
    */
   public byte[] mergeUnknownFields(byte @Nullable [] stored, byte[] replacement) {
+    if (stored != null && document.removablePaths() != null) {
+      for (String path : CustomFields.listRemovedPaths(this, stored, replacement)) {
+        if (!document.removablePaths().contains(path)) {
+          throw UnknownFieldException.createForRemoval(path);
+        }
+      }
+    }
     try {
-      if (stored == null || findUnknownField(document.root(), stored) == null) {
+      if (stored == null
+          || document.root() == OPAQUE
+          || findUnknownField(document.root(), stored) == null) {
         return replacement;
       }
     } catch (JacksonException e) {
@@ -81,7 +121,7 @@ public final class RowSchema {
 
   /** Throws {@link UnknownFieldException} if decoding {@code json} would drop a field. */
   public void checkNoUnknownField(byte[] json, String description) {
-    String field = findUnknownField(document.root(), json);
+    String field = document.root() == OPAQUE ? null : findUnknownField(document.root(), json);
     if (field != null) {
       throw new UnknownFieldException(description, field);
     }

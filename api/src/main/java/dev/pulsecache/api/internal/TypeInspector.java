@@ -7,6 +7,7 @@ import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -18,6 +19,7 @@ import tools.jackson.databind.AnnotationIntrospector;
 import tools.jackson.databind.BeanDescription;
 import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.JavaType;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.SerializationContext;
 import tools.jackson.databind.ValueDeserializer;
 import tools.jackson.databind.ValueSerializer;
@@ -50,6 +52,7 @@ final class TypeInspector {
 
   private final Set<Class<?>> observedClasses;
   private boolean hasUnlistedSubtypes;
+  private boolean hasCustomMapping;
 
   /** {@code observedClasses} are the candidates for subtypes whose id is their class name. */
   TypeInspector(Class<?> rootType, Set<Class<?>> observedClasses) {
@@ -58,14 +61,16 @@ final class TypeInspector {
   }
 
   /**
-   * Returns the schema of the root type, or null if it contains no record or bean.
+   * Returns the schema of the root type, or null if it contains no record, bean or custom mapping.
    *
    * @throws IllegalArgumentException if the type is unusable
    */
   @Nullable RowSchema createSchema() {
     try {
       int rootIndex = visitType(CanonicalJson.MAPPER.constructType(rootType), null, null);
-      return rootIndex == RowSchema.OPAQUE ? null : new RowSchema(rootIndex, nodes);
+      return rootIndex == RowSchema.OPAQUE && !hasCustomMapping
+          ? null
+          : new RowSchema(rootIndex, nodes, hasCustomMapping ? Set.of() : null);
     } catch (JacksonException e) {
       throw createError(e.getOriginalMessage());
     }
@@ -82,7 +87,7 @@ final class TypeInspector {
       @Nullable AnnotatedMember member,
       @Nullable TypeDeserializer declaredSubtypes) {
     if (type.getValueHandler() != null) {
-      return RowSchema.OPAQUE;
+      return visitCustomMapping();
     }
     TypeDeserializer subtypes =
         declaredSubtypes != null ? declaredSubtypes : decoding.findTypeDeserializer(type);
@@ -106,7 +111,10 @@ final class TypeInspector {
       return visitBean(new BeanKey(type, typeProperty), bean);
     }
     JavaType content = type.getContentType();
-    if (content == null || hasCustomDeserializer(type)) {
+    if (hasCustomDeserializer(type)) {
+      return visitCustomMapping();
+    }
+    if (content == null) {
       return RowSchema.OPAQUE;
     }
     if (type.isMapLikeType()) {
@@ -116,6 +124,11 @@ final class TypeInspector {
     return contentIndex == RowSchema.OPAQUE || type.isReferenceType()
         ? contentIndex
         : addNode(new Node.Container(contentIndex));
+  }
+
+  private int visitCustomMapping() {
+    hasCustomMapping = true;
+    return RowSchema.OPAQUE;
   }
 
   private int visitSubtypes(JavaType type, @Nullable AnnotatedMember member, TypeDeserializer ids) {
@@ -182,12 +195,18 @@ final class TypeInspector {
     BeanDescription description = encoding.introspectBeanDescription(key.type());
     ValueSerializer<?> serializer = encoding.findValueSerializer(key.type());
     if (hasCustomSerializer(description)) {
-      return RowSchema.OPAQUE;
+      return visitCustomMapping();
     }
     AnnotatedMember valueAccessor = description.findJsonValueAccessor();
     if (valueAccessor != null) {
+      JavaType valueType = valueAccessor.getType();
+      // The accessor may build its map or tree from a fixed set of fields.
+      hasCustomMapping |=
+          valueType.isContainerType()
+              || valueType.isJavaLangObject()
+              || valueType.isTypeOrSubTypeOf(JsonNode.class);
       beanIndexes.put(key, RowSchema.OPAQUE); // Ends a recursion.
-      int valueIndex = visitType(valueAccessor.getType(), valueAccessor, null);
+      int valueIndex = visitType(valueType, valueAccessor, null);
       beanIndexes.put(key, valueIndex);
       return valueIndex;
     }
@@ -195,6 +214,7 @@ final class TypeInspector {
     if (!serializer.properties().hasNext() && !hasAnyGetter && hasInstanceFields(type)) {
       throw createError(type.getName() + " has fields, but no getter or public field to encode");
     }
+    hasCustomMapping |= hasAnyGetter;
     Map<String, Integer> fields = new TreeMap<>();
     int index = addNode(hasAnyGetter ? new Node.OpenBean(fields) : new Node.Bean(fields));
     beanIndexes.put(key, index);
@@ -219,6 +239,7 @@ final class TypeInspector {
                   (name, child) ->
                       fields.put(unwrapped.prefix() + name + unwrapped.suffix(), child));
         } else {
+          hasCustomMapping = true;
           nodes.set(index, new Node.OpenBean(fields));
         }
       }
@@ -235,6 +256,7 @@ final class TypeInspector {
             || annotations.findDeserializationConverter(config, member) != null
             || annotations.findDeserializationContentConverter(config, member) != null;
     member.annotations().forEach(annotation -> checkJacksonVersion(annotation.annotationType()));
+    hasCustomMapping |= isCustom;
     String outerLocation = location;
     location = member.getDeclaringClass().getSimpleName() + "." + property.getName();
     fields.put(
@@ -248,8 +270,25 @@ final class TypeInspector {
         .forEach(alias -> fields.put(alias.getSimpleName(), RowSchema.OPAQUE));
   }
 
+  /** Returns the ignored names without those that are still encoded, such as read-only ones. */
+  static List<String> listUnencodedNames(JavaType type) {
+    List<String> names = listDroppedNames(type);
+    if (!names.isEmpty()) {
+      SerializationContext encoding = CanonicalJson.MAPPER._serializationContext();
+      Set<String> encodedNames = new HashSet<>();
+      encoding
+          .findValueSerializer(type)
+          .properties()
+          .forEachRemaining(property -> encodedNames.add(property.getName()));
+      encoding.introspectBeanDescription(type).findProperties().stream()
+          .filter(property -> encodedNames.contains(property.getName()))
+          .forEach(property -> names.removeIf(property.getInternalName()::equals));
+    }
+    return names;
+  }
+
   /** Returns the names that the type ignores on purpose, which a write removes from a row. */
-  static List<String> listDroppedNames(JavaType type) {
+  private static List<String> listDroppedNames(JavaType type) {
     DeserializationContext decoding = CanonicalJson.MAPPER._deserializationContext();
     BeanDescription description = decoding.introspectBeanDescription(type);
     var _ = description.findProperties(); // Collects the ignored names.
@@ -307,8 +346,9 @@ final class TypeInspector {
 
   private boolean hasCustomDeserializer(JavaType type) {
     var classInfo = decoding.introspectBeanDescription(type).getClassInfo();
-    return decoding.getAnnotationIntrospector().findDeserializer(decoding.getConfig(), classInfo)
-        != null;
+    AnnotationIntrospector annotations = decoding.getAnnotationIntrospector();
+    return annotations.findDeserializer(decoding.getConfig(), classInfo) != null
+        || annotations.findDeserializationConverter(decoding.getConfig(), classInfo) != null;
   }
 
   private boolean hasCustomSerializer(BeanDescription description) {

@@ -1,49 +1,54 @@
 package dev.pulsecache.api.internal;
 
+import static dev.pulsecache.api.internal.UpdateVersionsTest.applyUpdate;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.pulsecache.api.Codec;
-import dev.pulsecache.api.Table;
-import dev.pulsecache.api.Update;
-import dev.pulsecache.api.UpdateFunction;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CodecKnownIssuesTest {
-  record History(SequencedSet<String> skus) {}
-
+  @JsonInclude(JsonInclude.Include.NON_NULL)
   record Product(String name, @Nullable String allergens) {}
 
-  @Test
-  @ExpectedToFail(value = "A SequencedSet loses its order", withExceptions = AssertionError.class)
-  void keepsOrderOfSequencedSet() {
-    Codec<History> codec = Codec.json(History.class);
-    var history = new History(new LinkedHashSet<>(List.of("tea", "caviar")));
+  /** Reads the first of the comma-separated fields. */
+  static final class NameCodec implements Codec<String> {
+    @Override
+    public byte[] encode(String name) {
+      return name.getBytes(UTF_8);
+    }
 
-    assertThat(codec.decode(codec.encode(history)).skus()).containsExactly("tea", "caviar");
+    @Override
+    public String decode(byte[] bytes) {
+      return new String(bytes, UTF_8).split(",", -1)[0];
+    }
   }
 
   @Test
   @ExpectedToFail(
-      value = "An old caller's argument erases a new field",
+      value = "An old version of a codec that is not JSON erases a new field",
       withExceptions = AssertionError.class)
-  void updateKeepsFieldThatItsCallerLacks() {
-    var function =
-        UpdateFunction.of(
-            "set",
-            Table.of("products", Product.class),
-            Product.class,
-            Boolean.class,
-            (_, product) -> new Update<>(product, true));
-    byte[] stored = Codec.json(Product.class).encode(new Product("cake", "nuts"));
+  void refusesRowWithFieldThatBinaryCodecIgnores() {
+    assertThatThrownBy(
+            () ->
+                applyUpdate(
+                    new NameCodec(), "cake,nuts", Codec.json(Long.class), "1", (row, _) -> row))
+        .isInstanceOf(UnknownFieldException.class);
+  }
 
-    assertThat(function.applyEncoded(stored, "{\"name\":\"pie\"}".getBytes(UTF_8)).value())
-        .asString(UTF_8)
-        .contains("nuts");
+  @Test
+  @ExpectedToFail(
+      value = "An old caller's argument equals a new one whose null field is omitted",
+      withExceptions = AssertionError.class)
+  void refusesOldArgumentOfTypeThatOmitsNulls() {
+    Codec<Product> codec = Codec.json(Product.class);
+    String stored = "{\"name\":\"cake\",\"allergens\":\"nuts\"}";
+
+    assertThatThrownBy(
+            () -> applyUpdate(codec, stored, codec, "{\"name\":\"pie\"}", (_, value) -> value))
+        .isInstanceOf(UnknownFieldException.class);
   }
 }

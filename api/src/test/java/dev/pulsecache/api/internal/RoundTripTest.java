@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonProperty.Access;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.pulsecache.api.Codec;
 import java.math.BigDecimal;
@@ -14,9 +16,12 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -97,13 +102,38 @@ class RoundTripTest {
     public @Nullable String note;
   }
 
+  record Order(@JsonProperty(value = "order_id", access = Access.READ_ONLY) long id) {}
+
+  record Account(@JsonProperty(access = Access.WRITE_ONLY) String password, int age) {}
+
+  @JsonIgnoreProperties(value = "total", allowGetters = true)
+  record Invoice(int total) {}
+
+  static final class Ticket {
+    @JsonProperty(access = Access.READ_ONLY)
+    public long number;
+  }
+
+  record Box<T>(T content) {}
+
+  record History(
+      SequencedSet<String> viewed,
+      List<SequencedMap<String, Set<String>>> rankings,
+      Box<LinkedHashSet<String>> boxed) {}
+
   static Stream<Arguments> listLossyValues() {
+    var ticket = new Ticket();
+    ticket.number = 7;
     var cart = new Cart();
     cart.getSkus().add("milk");
     return Stream.of(
         Arguments.of(new Stock(10, 3), "available"),
         Arguments.of(new Net(10, 3), "cents"),
         Arguments.of(cart, "skus"),
+        Arguments.of(new Order(7), "id"),
+        Arguments.of(new Account("secret", 30), "password"),
+        Arguments.of(new Invoice(7), "total"),
+        Arguments.of(ticket, "number"),
         Arguments.of(
             new Ledger(List.of(new Payment.Completed(9), new Refund.Completed(2))), "events"),
         Arguments.of(new Quantities(Map.of(new Sku("17"), 2)), "bySku"),
@@ -137,6 +167,28 @@ class RoundTripTest {
     assertThat(encodeValue(new Beans(Set.of(bean, new Bean())))).isNotEmpty();
     assertThat(encodeValue(new Attributes(Map.of("count", 5L, "ratio", 0.1f, "ids", List.of(1L)))))
         .isNotEmpty();
+  }
+
+  @Test
+  void keepsOrderOnlyOfDeclaredSequencedTypes() {
+    SequencedMap<String, Set<String>> ranking = new LinkedHashMap<>();
+    ranking.put("z", new LinkedHashSet<>(List.of("d", "c")));
+    ranking.put("y", Set.of());
+    var history =
+        new History(
+            new LinkedHashSet<>(List.of("tea", "caviar")),
+            List.of(ranking),
+            new Box<>(new LinkedHashSet<>(List.of("b", "a"))));
+    Codec<History> codec = Codec.json(History.class);
+
+    byte[] json = codec.encode(history);
+
+    assertThat(json)
+        .asString(UTF_8)
+        .isEqualTo(
+            "{\"viewed\":[\"tea\",\"caviar\"],\"rankings\":[{\"z\":[\"c\",\"d\"],\"y\":[]}],"
+                + "\"boxed\":{\"content\":[\"b\",\"a\"]}}");
+    assertThat(codec.decode(json).viewed()).containsExactly("tea", "caviar");
   }
 
   @Test

@@ -41,6 +41,19 @@ final class RowEvolutionTest {
 
   record Prices(Map<Currency, Integer> cents) {}
 
+  /** A custom codec, whose fields the store cannot list. */
+  record WrappedCodec<T>(Codec<T> delegate) implements Codec<T> {
+    @Override
+    public byte[] encode(T value) {
+      return delegate.encode(value);
+    }
+
+    @Override
+    public T decode(byte[] bytes) {
+      return delegate.decode(bytes);
+    }
+  }
+
   private static final Table<OldUser> OLD_USERS = Table.of("users", OldUser.class);
   private static final Table<NewUser> NEW_USERS = Table.of("users", NewUser.class);
   private static final UpdateFunction<OldUser, OldUser, Integer> ADD_VISITS =
@@ -85,6 +98,43 @@ final class RowEvolutionTest {
           store.commit(new Batch().delete(oldKey).put(oldKey, new OldUser(6)));
           assertThat(store.get(newKey)).hasValue(new NewUser(6, "none"));
         });
+  }
+
+  @Test
+  void oldCustomCodecCannotEraseNewField() {
+    Key<OldUser> oldKey =
+        Table.of("users", new WrappedCodec<>(OLD_USERS.getCodec())).getKey("custom");
+    Key<NewUser> newKey = NEW_USERS.getKey("custom");
+    runWithStore(
+        store -> {
+          store.put(newKey, new NewUser(1, "a@example.com"));
+          assertThatThrownBy(() -> store.put(oldKey, new OldUser(2)))
+              .isInstanceOfSatisfying(
+                  ServiceException.class,
+                  e -> assertThat(e.getKind()).isEqualTo(ServiceException.Kind.UNAVAILABLE))
+              .hasMessageContainingAll("users", "/email");
+          assertThatThrownBy(() -> store.compareAndSet(oldKey, new OldUser(1), new OldUser(2)))
+              .hasMessageContaining("/email");
+          assertThat(store.get(newKey)).hasValue(new NewUser(1, "a@example.com"));
+          store.commit(new Batch().delete(oldKey).put(oldKey, new OldUser(6)));
+          assertThat(store.get(newKey)).hasValue(new NewUser(6, "none"));
+        });
+  }
+
+  @Test
+  void customCodecRemovesFieldThatItReads() {
+    Key<Prices> key = Table.of("prices", new WrappedCodec<>(Codec.json(Prices.class))).getKey(2);
+    var dollars = new Prices(Map.of(Currency.getInstance("USD"), 1));
+    var euros = new Prices(Map.of(Currency.getInstance("EUR"), 2));
+    runWithStore(
+        store -> {
+          store.put(key, dollars);
+          assertThat(store.compareAndSet(key, dollars, euros)).isTrue();
+          store.commit(new Batch().put(key, dollars).put(key, euros));
+          var _ = store.putAsync(key, dollars);
+        });
+
+    runWithStore(store -> assertThat(store.get(key)).hasValue(dollars));
   }
 
   @Test

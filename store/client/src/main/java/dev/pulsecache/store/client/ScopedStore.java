@@ -11,6 +11,7 @@ import dev.pulsecache.api.ServiceException;
 import dev.pulsecache.api.StoreWriter;
 import dev.pulsecache.api.Table;
 import dev.pulsecache.api.UpdateFunction;
+import dev.pulsecache.api.internal.CustomFields;
 import dev.pulsecache.api.internal.JsonCodec;
 import dev.pulsecache.api.internal.RowSchema;
 import dev.pulsecache.runtime.call.CallScope;
@@ -22,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Translates one handler run's store operations into calls of its scope. Thread-safe. */
 final class ScopedStore implements StoreWriter {
@@ -145,6 +147,18 @@ final class ScopedStore implements StoreWriter {
   }
 
   CallFuture<Boolean> startCommit(List<Batch.Operation> operations) {
+    CallFuture<Boolean> attempt = sendCommit(operations, Map.of());
+    if (operations.stream().noneMatch(CustomCodecCommit::putsCustomFields)) {
+      return attempt;
+    }
+    var commit = new CustomCodecCommit(this, operations, attempt);
+    scope.addDeferredCall(commit::finish);
+    return commit;
+  }
+
+  /** {@code schemas} replace those that their codecs have by default. */
+  CallFuture<Boolean> sendCommit(
+      List<Batch.Operation> operations, Map<Codec<?>, RowSchema> schemas) {
     Key<?> firstKey = operations.getFirst().key();
     Map<String, Integer> partCounts = new HashMap<>();
     for (Batch.Operation operation : operations) {
@@ -155,7 +169,7 @@ final class ScopedStore implements StoreWriter {
     }
     return startWrite(
         firstKey,
-        operations.stream().map(ScopedStore::encodeOperation).toList(),
+        operations.stream().map(operation -> encodeOperation(operation, schemas)).toList(),
         partCounts,
         new CommitDecoder());
   }
@@ -187,12 +201,23 @@ final class ScopedStore implements StoreWriter {
         new CommitDecoder());
   }
 
-  private static WriteOperation encodeOperation(Batch.Operation operation) {
+  /** Returns null if {@code put} replaces the row entirely. */
+  static @Nullable RowSchema findSchema(Batch.Put put) {
+    return put.value() != null && CustomFields.mayHaveFields(put.value())
+        ? JsonCodec.findSchema(put.key().getTable().getCodec())
+        : null;
+  }
+
+  private static WriteOperation encodeOperation(
+      Batch.Operation operation, Map<Codec<?>, RowSchema> schemas) {
     byte[] key = operation.key().toBytes();
     return switch (operation) {
       case Batch.Expect expect -> new WriteOperation.Expect(new KeyValue(key, expect.value()));
       case Batch.Put put -> {
-        RowSchema schema = JsonCodec.findSchema(put.key().getTable().getCodec());
+        RowSchema schema = findSchema(put);
+        if (schema != null) {
+          schema = schemas.getOrDefault(put.key().getTable().getCodec(), schema);
+        }
         yield new WriteOperation.Put(
             new KeyValue(key, put.value()), schema == null ? null : schema.toString());
       }

@@ -1,0 +1,199 @@
+package dev.pulsecache.api.internal;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.annotation.JsonAlias;
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
+import dev.pulsecache.api.Codec;
+import dev.pulsecache.api.Table;
+import dev.pulsecache.api.Update;
+import dev.pulsecache.api.UpdateFunction;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import tools.jackson.core.JsonParser;
+import tools.jackson.databind.DeserializationContext;
+import tools.jackson.databind.ValueDeserializer;
+import tools.jackson.databind.annotation.JsonDeserialize;
+
+/** An update function loses no field, whichever of its caller, itself and the row is older. */
+class UpdateVersionsTest {
+  record Product(String name, @Nullable String allergens) {}
+
+  record Change(String name, @Nullable String warning) {}
+
+  record Label(String name, String allergens) {
+    Label {
+      allergens = allergens == null ? "unknown" : allergens;
+    }
+  }
+
+  record Shelf(List<Product> products) {}
+
+  record Price(@JsonAlias("amount") int cents) {}
+
+  record MappedPrice(int cents) {
+    @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+    static MappedPrice parseFields(Map<String, Integer> fields) {
+      return new MappedPrice(fields.getOrDefault("cents", 0));
+    }
+
+    @JsonValue
+    Map<String, Integer> formatFields() {
+      return Map.of("cents", cents);
+    }
+  }
+
+  @JsonDeserialize(using = PriceDeserializer.class)
+  record ParsedPrice(int cents) {}
+
+  static final class PriceDeserializer extends ValueDeserializer<ParsedPrice> {
+    @Override
+    public ParsedPrice deserialize(JsonParser parser, DeserializationContext context) {
+      return new ParsedPrice(context.readTree(parser).path("cents").asInt());
+    }
+  }
+
+  record Offer(ParsedPrice price) {}
+
+  /** A custom codec, whose fields the store cannot list. */
+  record WrappedCodec<T>(Codec<T> delegate) implements Codec<T> {
+    @Override
+    public byte[] encode(T value) {
+      return delegate.encode(value);
+    }
+
+    @Override
+    public T decode(byte[] bytes) {
+      return delegate.decode(bytes);
+    }
+  }
+
+  private static final String CAKE = "{\"name\":\"cake\",\"allergens\":\"nuts\"}";
+  private static final String OLD_ARGUMENT = "{\"name\":\"pie\"}";
+
+  static <V, A> String applyUpdate(
+      Codec<V> codec,
+      String stored,
+      Codec<A> argumentCodec,
+      String argument,
+      BiFunction<V, A, V> body) {
+    var function =
+        new UpdateFunction<>(
+            "change",
+            Table.of("rows", codec),
+            argumentCodec,
+            Codec.json(Boolean.class),
+            (row, value) -> new Update<>(body.apply(row.orElseThrow(), value), true));
+    return new String(
+        function.applyEncoded(stored.getBytes(UTF_8), argument.getBytes(UTF_8)).value(), UTF_8);
+  }
+
+  private static <V> String rewriteRow(Codec<V> codec, String stored) {
+    return applyUpdate(codec, stored, Codec.json(Integer.class), "1", (row, _) -> row);
+  }
+
+  @Test
+  void refusesOldArgumentThatErasesField() {
+    Codec<Product> products = Codec.json(Product.class);
+    Codec<Change> changes = Codec.json(Change.class);
+
+    assertThatThrownBy(
+            () -> applyUpdate(products, CAKE, products, OLD_ARGUMENT, (_, value) -> value))
+        .isInstanceOf(UnknownFieldException.class)
+        .hasMessageContainingAll("change", "/allergens");
+    assertThatThrownBy(
+            () ->
+                applyUpdate(
+                    products,
+                    CAKE,
+                    changes,
+                    OLD_ARGUMENT,
+                    (_, change) -> new Product(change.name(), change.warning())))
+        .hasMessageContainingAll("/warning", "/allergens");
+    assertThatThrownBy(
+            () ->
+                applyUpdate(
+                    Codec.json(Label.class),
+                    CAKE,
+                    products,
+                    OLD_ARGUMENT,
+                    (_, product) -> new Label(product.name(), product.allergens())))
+        .hasMessageContaining("/allergens");
+  }
+
+  @Test
+  void acceptsOldArgumentThatErasesNothing() {
+    Codec<Product> products = Codec.json(Product.class);
+
+    assertThat(
+            applyUpdate(
+                products,
+                CAKE,
+                products,
+                OLD_ARGUMENT,
+                (row, value) -> new Product(value.name(), row.allergens())))
+        .isEqualTo(CAKE.replace("cake", "pie"));
+    assertThat(
+            applyUpdate(
+                Codec.json(Shelf.class),
+                "{\"products\":[" + CAKE + "]}",
+                products,
+                OLD_ARGUMENT,
+                (row, value) -> new Shelf(List.of(value, row.products().getFirst()))))
+        .contains("pie", CAKE);
+  }
+
+  @Test
+  void currentArgumentClearsField() {
+    Codec<Product> products = Codec.json(Product.class);
+    String argument = "{\"name\":\"pie\",\"allergens\":null}";
+
+    assertThat(applyUpdate(products, CAKE, products, argument, (_, value) -> value))
+        .isEqualTo(argument);
+  }
+
+  static Stream<Codec<?>> listCustomCodecs() {
+    return Stream.of(
+        new WrappedCodec<>(Codec.json(Price.class)),
+        Codec.json(MappedPrice.class),
+        Codec.json(ParsedPrice.class));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listCustomCodecs")
+  void refusesRowOrArgumentWithFieldThatCustomCodecIgnores(Codec<?> codec) {
+    String newJson = "{\"cents\":1,\"discount\":30}";
+
+    assertThatThrownBy(() -> rewriteRow(codec, newJson))
+        .isInstanceOf(UnknownFieldException.class)
+        .hasMessageContainingAll("rows", "/discount");
+    assertThatThrownBy(() -> applyUpdate(Codec.json(Long.class), "1", codec, newJson, (_, _) -> 2L))
+        .hasMessageContainingAll("change", "/discount");
+    assertThat(rewriteRow(codec, "{\"cents\":1,\"discount\":null}")).isEqualTo("{\"cents\":1}");
+  }
+
+  @Test
+  void mergesFieldsBesideCustomDeserializer() {
+    Codec<Offer> codec = Codec.json(Offer.class);
+    String stored = "{\"price\":{\"cents\":1},\"x\":7}";
+
+    assertThat(rewriteRow(codec, stored)).isEqualTo(stored);
+    assertThatThrownBy(() -> rewriteRow(codec, "{\"price\":{\"cents\":1,\"x\":7}}"))
+        .hasMessageContaining("/price/x");
+  }
+
+  @Test
+  void customCodecRenamesFieldThatItReads() {
+    assertThat(rewriteRow(new WrappedCodec<>(Codec.json(Price.class)), "{\"amount\":0}"))
+        .isEqualTo("{\"cents\":0}");
+  }
+}
