@@ -40,12 +40,17 @@ public final class PostgresTracker implements AutoCloseable {
 
   private final DataSource dataSource;
   private final Set<String> poolSettings;
+  private final boolean isPoolTrusted;
   private final QueryAnalyzer analyzer = new QueryAnalyzer();
   private final Map<StoreClient, DatabaseMonitor> monitors = new ConcurrentHashMap<>();
   private final Set<String> loggedDetails = ConcurrentHashMap.newKeySet();
   private volatile boolean isClosed;
 
-  /** Opens no connection. {@code dataSource} should be a pool of connections to the primary. */
+  /**
+   * Opens no connection. {@code dataSource} should be a pool of connections to the primary. Queries
+   * are cached only if it is HikariCP or a data source of the driver; see {@link
+   * #createForTrustedPool} for others.
+   */
   public PostgresTracker(DataSource dataSource) {
     this(dataSource, Set.of());
   }
@@ -57,7 +62,21 @@ public final class PostgresTracker implements AutoCloseable {
    *     must be constant, or be determined by the request, under which the result is cached.
    */
   public PostgresTracker(DataSource dataSource, Set<String> poolSettings) {
+    this(dataSource, poolSettings, DataSources.isUniform(dataSource));
+  }
+
+  /**
+   * Like {@link #PostgresTracker(DataSource, Set)}, for a data source of any class. The caller
+   * declares that equal requests get sessions with the same database, role and settings.
+   */
+  public static PostgresTracker createForTrustedPool(
+      DataSource dataSource, Set<String> poolSettings) {
+    return new PostgresTracker(dataSource, poolSettings, /* isPoolTrusted= */ true);
+  }
+
+  private PostgresTracker(DataSource dataSource, Set<String> poolSettings, boolean isPoolTrusted) {
     this.dataSource = dataSource;
+    this.isPoolTrusted = isPoolTrusted;
     this.poolSettings =
         poolSettings.stream()
             .map(name -> name.toLowerCase(Locale.ROOT))
@@ -219,6 +238,13 @@ public final class PostgresTracker implements AutoCloseable {
 
   QueryTracker createQueryTracker(ReadContext context, InternalQueries queries, QueryText query)
       throws UncacheableException {
+    if (!isPoolTrusted) {
+      throw new UncacheableException(
+          UnsavedReason.UNTRACKED_SESSION,
+          "data source "
+              + dataSource.getClass().getName()
+              + " may select a tenant; if equal requests get equal sessions, use PostgresTracker.createForTrustedPool");
+    }
     try {
       return new QueryTracker(
           getMonitor(StoreClient.fromContext(context)),

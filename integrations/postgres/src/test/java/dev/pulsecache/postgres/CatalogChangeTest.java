@@ -22,7 +22,8 @@ final class CatalogChangeTest extends TrackerTestBase {
   private final TestDataSource pool = new TestDataSource(server.getUrl());
 
   @AutoClose
-  private final PostgresTracker readerTracker = new PostgresTracker(pool, Set.of("role"));
+  private final PostgresTracker readerTracker =
+      PostgresTracker.createForTrustedPool(pool, Set.of("role"));
 
   @BeforeEach
   void createRoles() {

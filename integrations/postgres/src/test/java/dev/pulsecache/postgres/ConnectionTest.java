@@ -17,6 +17,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import javax.sql.DataSource;
@@ -229,7 +230,8 @@ final class ConnectionTest extends TrackerTestBase {
     var url = new AtomicReference<>(server.getUrl());
     try (PostgresServer standby = server.startStandby();
         var failoverTracker =
-            new PostgresTracker(createPool(() -> DriverManager.getConnection(url.get())))) {
+            PostgresTracker.createForTrustedPool(
+                createPool(() -> DriverManager.getConnection(url.get())), Set.of())) {
       standby.promote();
       commitSql(UPDATE);
       int script = addFallbackScript(failoverTracker, session -> executeSql(session, SELECT));

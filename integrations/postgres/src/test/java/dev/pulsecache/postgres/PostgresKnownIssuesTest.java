@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Open bugs. A poll can hide the first three by chance, so each alternates between two states. */
+/** Open bugs. A poll can hide the first two by chance, so each alternates between two states. */
 final class PostgresKnownIssuesTest extends TrackerTestBase {
   private static final String SUM_SQL = "SELECT sum(cents) FROM prices";
   private static final int CHANGE_COUNT = 20;
@@ -24,7 +24,7 @@ final class PostgresKnownIssuesTest extends TrackerTestBase {
 
   @AutoClose
   private final PostgresTracker readerTracker =
-      new PostgresTracker(pool, Set.of("role", "search_path"));
+      PostgresTracker.createForTrustedPool(pool, Set.of("role"));
 
   @FunctionalInterface
   private interface StateSetter {
@@ -56,18 +56,6 @@ final class PostgresKnownIssuesTest extends TrackerTestBase {
         isChanged ->
             executeSql(
                 connection, "ALTER ROLE reader " + (isChanged ? "BYPASSRLS" : "NOBYPASSRLS")));
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "A pool that selects another tenant leaves hits until the next poll",
-      withExceptions = AssertionError.class)
-  void readIsFreshAfterPoolSelectsAnotherTenant() throws SQLException {
-    commitSql(
-        "CREATE SCHEMA tenant; CREATE TABLE tenant.prices (cents int); SELECT pulse.track_table('tenant.prices')");
-
-    assertFreshAfterEachChange(
-        isChanged -> pool.setupSql = isChanged ? "SET search_path = tenant" : "");
   }
 
   @Test

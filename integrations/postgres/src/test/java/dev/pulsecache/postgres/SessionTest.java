@@ -12,6 +12,7 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -65,6 +66,34 @@ final class SessionTest extends TrackerTestBase {
       assertUncacheable(SCRIPT, script, UnsavedReason.UNTRACKED_SESSION);
     }
     assertThat(executeSql(connection, stateSql)).isEqualTo(state);
+  }
+
+  @Test
+  void readIsFreshAfterPoolSelectsAnotherTenant() {
+    commitSql(
+        "CREATE SCHEMA tenant; CREATE TABLE tenant.prices (cents int); SELECT pulse.track_table('tenant.prices')");
+    var tenantPool = new TestDataSource(server.getUrl());
+    try (var tenantTracker = new PostgresTracker(tenantPool, Set.of("search_path"))) {
+      int script = addQueryScript(tenantTracker, "SELECT count(*) FROM prices");
+      for (int index = 0; index < 20; index++) {
+        boolean isDefaultTenant = index % 2 == 0;
+        tenantPool.setupSql = isDefaultTenant ? "" : "SET search_path = tenant";
+        assertThat(cluster.call(READER, SCRIPT, script)).isEqualTo(isDefaultTenant ? "2" : "0");
+      }
+      assertUncacheable(SCRIPT, script, UnsavedReason.UNTRACKED_SESSION);
+    } finally {
+      commitSql("DROP SCHEMA tenant CASCADE");
+    }
+  }
+
+  @Test
+  void cachesForSubclassOfPoolThatOverridesNothing() {
+    try (var subclassPool = new HikariDataSource() {};
+        var subclassTracker = new PostgresTracker(subclassPool)) {
+      subclassPool.setJdbcUrl(server.getUrl());
+
+      cluster.callUntilCached(READER, SCRIPT, addQueryScript(subclassTracker, "TABLE prices"));
+    }
   }
 
   @ParameterizedTest

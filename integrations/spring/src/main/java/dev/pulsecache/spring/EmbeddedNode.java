@@ -74,7 +74,8 @@ final class EmbeddedNode implements MeterBinder, AutoCloseable {
 
   /** Returns the tracker of the application's database, which is closed with this node. */
   PostgresTracker createTracker(DataSource dataSource, Set<String> poolSettings) {
-    var newTracker = new PostgresTracker(dataSource, poolSettings);
+    // The thread-bound values that the pool reads are part of the key.
+    var newTracker = PostgresTracker.createForTrustedPool(dataSource, poolSettings);
     host.addCloseAction(newTracker::close);
     tracker = newTracker;
     return newTracker;
