@@ -10,10 +10,10 @@ lease.
 memberships, since a `GRANT` that is revoked leaves no row. A failed poll drops the results, and so do 2 s without a successful one.
 Borrowers poll while the pool is exhausted.
 
-**Open.** A change from psql, or a promotion, leaves hits until the poll: 250 ms, or 2 s if no connection returns to the pool.
-PostgreSQL fires no trigger for roles, so only a query per hit could close that.
+**Open.** Changes still take effect before the poll; see [role changes from psql](bug-postgres-psql-roles.md) and
+[lost commits](bug-postgres-lost-commit.md).
 
-**Tests.** `CatalogChangeTest`; the open part in `PostgresKnownIssuesTest`.
+**Tests.** `CatalogChangeTest`.
 
 **Cost.** Schema version 4. Any change of a role invalidates every result. Hits outlast an outage of the database by 2 s instead of 10
 s. Speed was not measured.

@@ -150,9 +150,34 @@ final class Catalog {
       WHERE oid = ANY (?::oid[])
       """;
 
+  /**
+   * A role's attributes, memberships and ownerships select the policies of a table. They also
+   * decide whether a schema of the {@code search_path} is usable, and so which of two namesakes is
+   * read.
+   */
+  private static final String ROLE_DEPENDENCE_SQL =
+      """
+      WITH path AS (
+        SELECT pg_namespace.oid, position, entry[1] !~ '[$]user' AND EXISTS (
+            SELECT FROM aclexplode(nspacl) WHERE privilege_type = 'USAGE' AND grantee <> nspowner
+              AND (grantee = 0 OR pg_get_userbyid(grantee) = current_user)) AS is_granted
+        FROM regexp_matches(current_setting('search_path'), '(?:"[^"]*")+|[^,[:space:]]+', 'g')
+            WITH ORDINALITY AS entries(entry, position),
+          pg_catalog.pg_namespace
+        WHERE CASE WHEN entry[1] IN ('$user', '"$user"') THEN nspname = current_user
+          ELSE entry[1] = '"' || replace(nspname, '"', '""') || '"' OR lower(entry[1] COLLATE "C") = nspname END)
+      SELECT format(CASE WHEN relrowsecurity THEN 'table %s has row security'
+        ELSE 'privileges on a schema decide which relation named %s is read' END, relname)
+      FROM pg_catalog.pg_class used WHERE oid = ANY (?::oid[]) AND (relrowsecurity OR (
+        SELECT count(DISTINCT path.oid) > 1 AND NOT (array_agg(is_granted ORDER BY position))[1]
+        FROM path JOIN pg_catalog.pg_class namesake ON namesake.relnamespace = path.oid
+        WHERE namesake.relname = used.relname))
+      """;
+
   private final Map<Long, Relation> relations = new HashMap<>();
   private final Map<Long, Equality> equalities = new HashMap<>();
   private final Map<Long, Type> types = new HashMap<>();
+  private @Nullable String roleDependence;
 
   /** Throws {@link UncacheableException} if one of {@code inputs} is not tracked. */
   Catalog(InternalQueries queries, QueryInputs inputs, Session session)
@@ -161,7 +186,13 @@ final class Catalog {
     Parameter relationIds =
         formatArray(inputs.occurrences.stream().map(occurrence -> occurrence.getLong("relid")));
     queries.execute(
-        Stream.of(UNTRACKED_FUNCTION_SQL, TYPES_SQL, EQUALITIES_SQL, RELATIONS_SQL, COLUMNS_SQL)
+        Stream.of(
+                UNTRACKED_FUNCTION_SQL,
+                TYPES_SQL,
+                EQUALITIES_SQL,
+                RELATIONS_SQL,
+                COLUMNS_SQL,
+                ROLE_DEPENDENCE_SQL)
             .map(sql -> queries.addSessionCheck(sql, session))
             .collect(Collectors.joining(";", DISABLE_JIT_SQL, "")),
         List.of(
@@ -172,14 +203,16 @@ final class Catalog {
             formatArray(inputs.typeIds.stream()),
             operatorIds,
             relationIds,
-            relationIds),
+            relationIds,
+            formatArray(inputs.relationIds.stream())),
         List.of(
             _ -> {},
             Catalog::rejectFunction,
             this::addType,
             this::addEquality,
             this::addRelation,
-            this::addColumn));
+            this::addColumn,
+            row -> roleDependence = row.getString(1)));
   }
 
   private static Parameter formatArray(Stream<Long> ids) {
@@ -242,6 +275,11 @@ final class Catalog {
             row.getBoolean(10),
             row.getLong(11) == KeyHash.hashText(row.getString(3), row.getLong(4)));
     getEntry(relations, row.getLong(1)).columnsByNumber().put(row.getLong(2), column);
+  }
+
+  /** Returns how a change of roles could change the query's rows, or null. */
+  @Nullable String findRoleDependence() {
+    return roleDependence;
   }
 
   Relation getRelation(TreeNode occurrence) {

@@ -142,7 +142,8 @@ final class QueryAnalyzer {
                     Optional.ofNullable(inputs.typeIdsByParameterIndex.get(index))
                         .map(canBeRelativeTime::test)
                         .orElse(hasTimeConstant))
-            .toList());
+            .toList(),
+        catalog.findRoleDependence());
   }
 
   /** The server infers one type for {@code $1}, but one for each of its uses in the template. */

@@ -47,6 +47,9 @@ final class QueryInputs {
   /** Each mention of a relation other than a view. */
   final List<TreeNode> occurrences = new ArrayList<>();
 
+  /** The tables and views. */
+  final Set<Long> relationIds = new HashSet<>();
+
   final List<QueryLevel> levels = new ArrayList<>();
   final Set<Long> functionIds = new HashSet<>();
   final Set<Long> operatorIds = new HashSet<>();
@@ -97,6 +100,7 @@ final class QueryInputs {
     } else if (findParameterIndex(node) >= 0) {
       typeIdsByParameterIndex.put(findParameterIndex(node), node.getLong("paramtype"));
     }
+    collectIds(node, List.of("relid"), relationIds);
     collectIds(node, FUNCTION_FIELDS, functionIds);
     collectIds(node, OPERATOR_FIELDS, operatorIds);
     collectIds(node, TYPE_FIELDS, typeIds);

@@ -198,6 +198,12 @@ final class QueryTracker {
       throw new UncacheableException(
           UnsavedReason.UNTRACKED_FUNCTION, "the query may contain a relative time such as 'now'");
     }
+    if (plan.roleDependence() != null && !session.trustsRoleChanges()) {
+      throw new UncacheableException(
+          UnsavedReason.UNTRACKED_TABLE,
+          plan.roleDependence()
+              + ", and a change of roles can skip the write barrier; if none does, set pulse.trust_role_changes");
+    }
     Map<Long, Supplier<String>> labelsByKey = new LinkedHashMap<>();
     plan.wholeTables().forEach(table -> addWholeTable(labelsByKey, table));
     long sourceId = session.database().sourceId();

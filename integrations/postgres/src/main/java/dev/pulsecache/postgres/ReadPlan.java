@@ -20,13 +20,15 @@ sealed interface ReadPlan {
    * @param keyQueries by stage
    * @param hasTimeConstant whether a constant has a type that might accept {@code 'now'}
    * @param timeParameterIndexes the parameters of such types
+   * @param roleDependence how a change of roles could change the rows, or null
    */
   record Tracked(
       Set<TableKey> wholeTables,
       List<RowSet> rowSets,
       List<Fragment> keyQueries,
       boolean hasTimeConstant,
-      List<Integer> timeParameterIndexes)
+      List<Integer> timeParameterIndexes,
+      @Nullable String roleDependence)
       implements ReadPlan {}
 
   record TableKey(String name, long key) {}

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param settings the values of the settings on which a result can depend
  * @param changedSettings the names of the settings that differ from their defaults
  * @param defaults "NAME=VALUE" for each setting
+ * @param trustsRoleChanges whether the user has declared that every change of roles passes the
+ *     barrier
  * @param problem why grants would not protect the next query, or null
  */
 record Session(
@@ -32,6 +34,7 @@ record Session(
     List<String> changedSettings,
     List<String> defaults,
     boolean isStandby,
+    boolean trustsRoleChanges,
     @Nullable String problem) {
   static final String INSTALLATION_HINT =
       "the schema pulse is missing or outdated; run \"pulse postgres install\"";
@@ -70,6 +73,7 @@ record Session(
     List<Session> sessions = new ArrayList<>();
     queries.execute(
         "SELECT *, session_user, pg_is_in_recovery(), pg_conf_load_time(), pulse.get_start_id(), pulse.list_settings()::text, "
+            + "lower(current_setting('pulse.trust_role_changes', true)) IN ('on', 'true') AS trusts_role_changes, "
             + MEMBERSHIP_COUNT_SQL
             + " AS membership_count FROM pulse.get_defaults(), pulse.get_session("
             + queries.isAutoCommit()
@@ -98,6 +102,7 @@ record Session(
         List.of((String[]) row.getArray("changed_settings").getArray()),
         List.of((String[]) row.getArray("defaults").getArray()),
         row.getBoolean("pg_is_in_recovery"),
+        row.getBoolean("trusts_role_changes"),
         row.getString("problem"));
   }
 }

@@ -4,6 +4,7 @@ import static dev.pulsecache.postgres.TestSql.executeSql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.pulsecache.protocol.UnsavedReason;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -12,6 +13,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Changes that fire no event trigger, and the poll that finds them. */
@@ -29,7 +31,7 @@ final class CatalogChangeTest extends TrackerTestBase {
   void createRoles() {
     commitSql(
         """
-        DROP SCHEMA IF EXISTS reader CASCADE;
+        DROP SCHEMA IF EXISTS reader, first CASCADE;
         DROP ROLE IF EXISTS reader, staff, table_owner, view_owner;
         CREATE ROLE staff; CREATE ROLE reader IN ROLE staff; CREATE ROLE table_owner; CREATE ROLE view_owner;
         CREATE SCHEMA reader;
@@ -69,6 +71,61 @@ final class CatalogChangeTest extends TrackerTestBase {
     executeSql(connection, sql);
 
     assertDropped(script);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "GRANT staff TO reader, " + REVOKE,
+    "ALTER ROLE reader BYPASSRLS, ALTER ROLE reader NOBYPASSRLS",
+    "ALTER ROLE reader SUPERUSER, ALTER ROLE reader NOSUPERUSER",
+    "REASSIGN OWNED BY table_owner TO reader, REASSIGN OWNED BY reader TO table_owner"
+  })
+  void rowSecurityFollowsRoleChangeOnPlainConnection(String grantSql, String revokeSql)
+      throws SQLException {
+    commitSql(
+        "ALTER TABLE prices ENABLE ROW LEVEL SECURITY; CREATE POLICY visible ON prices TO staff USING (true);"
+            + REVOKE);
+
+    assertCountFollowsRoleChanges(COUNT_SQL, grantSql, revokeSql);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"prices, 'first, public'", "offers, '\"first\",PUBLIC'"})
+  void searchPathFollowsRoleChangeOnPlainConnection(String relation, String searchPath)
+      throws SQLException {
+    commitSql(
+        "CREATE SCHEMA first; CREATE VIEW first.%s AS TABLE prices LIMIT 0; GRANT SELECT ON first.%1$s, offers TO PUBLIC; GRANT USAGE ON SCHEMA first TO staff"
+            .formatted(relation));
+    pool.setupSql = "SET ROLE reader; SET search_path = " + searchPath;
+    String sql = "SELECT count(*) FROM " + relation;
+
+    assertCountFollowsRoleChanges(sql, REVOKE, "GRANT staff TO reader");
+
+    commitSql("GRANT USAGE ON SCHEMA first TO reader");
+    try (var pathTracker = createPathTracker()) {
+      assertThat(cluster.callUntilCached(READER, SCRIPT, addQueryScript(pathTracker, sql)))
+          .isEqualTo("0");
+    }
+  }
+
+  private PostgresTracker createPathTracker() {
+    return PostgresTracker.createForTrustedPool(pool, Set.of("role", "search_path"));
+  }
+
+  /** A poll can hide one stale hit by chance, so the changes alternate. */
+  private void assertCountFollowsRoleChanges(String sql, String showSql, String hideSql)
+      throws SQLException {
+    try (var pathTracker = createPathTracker()) {
+      int script = addQueryScript(pathTracker, sql);
+      for (int index = 0; index < 6; index++) {
+        boolean isShown = index % 2 == 0;
+        executeSql(connection, isShown ? showSql : hideSql);
+        for (int count = 0; count < 3; count++) {
+          assertThat(cluster.call(READER, SCRIPT, script)).isEqualTo(isShown ? "2" : "0");
+        }
+      }
+      assertUncacheable(SCRIPT, script, UnsavedReason.UNTRACKED_TABLE);
+    }
   }
 
   @Test

@@ -129,14 +129,15 @@ final class DerivationTest extends TrackerTestBase {
         ALTER TABLE prices ENABLE ROW LEVEL SECURITY;
         CREATE POLICY visible ON prices USING (EXISTS (SELECT FROM brands WHERE name = 'acme'))
         """);
-    assertThat(cacheQuery(createPriceQuery(1))).isEqualTo("100");
+    assertThat(cacheQuery(createPriceQuery(1).withSetup(TRUST_ROLE_CHANGES))).isEqualTo("100");
     assertFresh(
-        createPriceQuery(1).withSetup("SET ROLE shopper"),
+        createPriceQuery(1).withSetup(TRUST_ROLE_CHANGES + "SET ROLE shopper"),
         "100",
         "UPDATE brands SET name = 'z'",
         "none");
     Query throughView =
-        new Query("SELECT name FROM offers WHERE id = 11").withSetup("SET ROLE shopper");
+        new Query("SELECT name FROM offers WHERE id = 11")
+            .withSetup(TRUST_ROLE_CHANGES + "SET ROLE shopper");
     assertFresh(throughView, "z", "UPDATE brands SET name = 'y' WHERE id = 21", "y");
   }
 
@@ -149,7 +150,7 @@ final class DerivationTest extends TrackerTestBase {
         ALTER TABLE prices ENABLE ROW LEVEL SECURITY;
         CREATE POLICY visible ON prices TO staff USING (true)
         """);
-    Query query = createPriceQuery(1).withSetup("SET ROLE clerk");
+    Query query = createPriceQuery(1).withSetup(TRUST_ROLE_CHANGES + "SET ROLE clerk");
     assertThat(cacheQuery(query)).isEqualTo("100");
     executeSql(connection, "REVOKE staff FROM clerk");
     waitUntil(() -> runQuery(query).equals("none"));

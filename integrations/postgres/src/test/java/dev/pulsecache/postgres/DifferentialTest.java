@@ -91,7 +91,7 @@ final class DifferentialTest extends TrackerTestBase {
       sessions.add(
           DriverManager.getConnection(
               server.getUrl() + (settings.isEmpty() ? "&preferQueryMode=simple" : "")));
-      executeSql(sessions.getLast(), settings);
+      executeSql(sessions.getLast(), TRUST_ROLE_CHANGES + settings);
     }
     List<Case> cases = new ArrayList<>();
     for (int index = 0; index < QUERY_COUNT; index++) {

@@ -26,36 +26,22 @@ final class PostgresKnownIssuesTest extends TrackerTestBase {
   private final PostgresTracker readerTracker =
       PostgresTracker.createForTrustedPool(pool, Set.of("role"));
 
-  @FunctionalInterface
-  private interface StateSetter {
-    void setState(boolean isChanged) throws SQLException;
-  }
-
-  private void assertFreshAfterEachChange(StateSetter setter) throws SQLException {
-    int script = addQueryScript(readerTracker, SUM_SQL);
-    for (int index = 0; index < CHANGE_COUNT; index++) {
-      String previous = cluster.callUntilCached(READER, SCRIPT, script);
-      setter.setState(index % 2 == 0);
-      assertThat(cluster.call(READER, SCRIPT, script)).isNotEqualTo(previous);
-    }
-  }
-
   @Test
   @ExpectedToFail(
-      value = "A change of roles from psql leaves hits until the next poll",
+      value = "A role that psql denies all access gets hits, not errors, until the next poll",
       withExceptions = AssertionError.class)
-  void readIsFreshAfterRoleChangeOnPlainConnection() throws SQLException {
+  void readFailsAfterRoleChangeOnPlainConnection() throws SQLException {
     commitSql(
-        """
-        CREATE ROLE reader; GRANT USAGE ON SCHEMA public TO reader; GRANT SELECT ON prices TO reader;
-        ALTER TABLE prices ENABLE ROW LEVEL SECURITY
-        """);
+        "CREATE ROLE staff; CREATE ROLE reader; GRANT USAGE ON SCHEMA public TO reader; GRANT SELECT ON prices TO staff");
     pool.setupSql = "SET ROLE reader";
+    int script = addQueryScript(readerTracker, SUM_SQL);
 
-    assertFreshAfterEachChange(
-        isChanged ->
-            executeSql(
-                connection, "ALTER ROLE reader " + (isChanged ? "BYPASSRLS" : "NOBYPASSRLS")));
+    for (int index = 0; index < CHANGE_COUNT; index++) {
+      executeSql(connection, "GRANT staff TO reader");
+      cluster.callUntilCached(READER, SCRIPT, script);
+      executeSql(connection, "REVOKE staff FROM reader");
+      assertThatThrownBy(() -> cluster.call(READER, SCRIPT, script));
+    }
   }
 
   @Test
@@ -68,7 +54,12 @@ final class PostgresKnownIssuesTest extends TrackerTestBase {
       standby.promote();
       commitSql("DELETE FROM prices");
 
-      assertFreshAfterEachChange(isChanged -> pool.setUrl((isChanged ? standby : server).getUrl()));
+      int script = addQueryScript(readerTracker, SUM_SQL);
+      for (int index = 0; index < CHANGE_COUNT; index++) {
+        String previous = cluster.callUntilCached(READER, SCRIPT, script);
+        pool.setUrl((index % 2 == 0 ? standby : server).getUrl());
+        assertThat(cluster.call(READER, SCRIPT, script)).isNotEqualTo(previous);
+      }
     }
   }
 

@@ -127,7 +127,10 @@ final class SchemaMigrationTest extends TrackerTestBase {
         """);
 
     assertFresh(
-        createPriceQuery(1).withSetup("SET ROLE auditor"), "100", "DROP OWNED BY auditors", "none");
+        createPriceQuery(1).withSetup(TRUST_ROLE_CHANGES + "SET ROLE auditor"),
+        "100",
+        "DROP OWNED BY auditors",
+        "none");
   }
 
   @Test

@@ -123,6 +123,7 @@ final class SessionTest extends TrackerTestBase {
   @Test
   void checksSessionOfQueryThatIsProvablyEmpty() throws SQLException {
     commitSql("ALTER TABLE prices ENABLE ROW LEVEL SECURITY");
+    executeSql(connection, TRUST_ROLE_CHANGES);
     cluster.callUntilCached(
         READER, SCRIPT, addSessionScript("SELECT cents FROM prices WHERE id = 1"));
     executeSql(connection, "SET ROLE app");
