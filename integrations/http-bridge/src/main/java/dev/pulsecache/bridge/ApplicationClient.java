@@ -1,6 +1,7 @@
 package dev.pulsecache.bridge;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
 
 import dev.pulsecache.http.client.ConnectionPool;
 import dev.pulsecache.http.client.PooledRequest;
@@ -48,7 +49,7 @@ public final class ApplicationClient {
           "OPTIONS * HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n"
               .getBytes(ISO_8859_1));
 
-  /** One request. The consumer of {@code response} releases its buffer, and may read the rest. */
+  /** One request. The consumer of {@code response} calls {@link #releaseResponse}. */
   static final class Exchange {
     final CompletableFuture<FullHttpResponse> response = new CompletableFuture<>();
 
@@ -79,6 +80,7 @@ public final class ApplicationClient {
   private final long timeoutNs;
   private final boolean trustsFraming;
   private final IoLoop.Timer timer;
+  private final ResponseBuffers buffers = new ResponseBuffers();
 
   /** In deadline order, because all have the same timeout. */
   private final SequencedSet<Exchange> exchanges = new LinkedHashSet<>();
@@ -132,10 +134,20 @@ public final class ApplicationClient {
     return exchange.response.handle(
         (response, failure) -> {
           if (response != null) {
-            response.release();
+            releaseResponse(exchange);
           }
           return !(failure instanceof TimeoutException);
         });
+  }
+
+  /** Frees the buffer of the response that {@code exchange} has received. Thread-safe. */
+  void releaseResponse(Exchange exchange) {
+    FullHttpResponse response = exchange.response.resultNow();
+    boolean isCounted = response.content().writerIndex() >= ResponseBuffers.MIN_BODY_BYTES;
+    response.release();
+    if (isCounted) {
+      loop.runUnlessStopped(() -> buffers.releaseBody(requireNonNull(exchange.attempt)));
+    }
   }
 
   /** Returns for how long the application has had requests and answered none. */
@@ -184,6 +196,7 @@ public final class ApplicationClient {
     exchanges.remove(exchange);
     if (exchange.attempt != null) {
       exchange.attempt.cancel();
+      buffers.releaseBody(exchange.attempt);
     }
     exchange.response.completeExceptionally(cause);
   }
@@ -228,9 +241,15 @@ public final class ApplicationClient {
     }
 
     @Override
+    protected void handleBodySize(int bodyBytes) {
+      buffers.recordBodySize(this, bodyBytes);
+    }
+
+    @Override
     protected void handleResponse(FullHttpResponse response, boolean isFramingExact) {
       lastProgressNs = System.nanoTime();
       if (wasConnectionReused() && !permitsConnectionReuse(response)) {
+        buffers.releaseBody(this);
         startAttempt(exchange); // The response may belong to the connection's previous request.
         return;
       }
@@ -245,6 +264,7 @@ public final class ApplicationClient {
      */
     @Override
     protected void handleFailure(Throwable cause) {
+      buffers.releaseBody(this);
       boolean mayRetrySucceed = wasConnectionReused() || !(cause instanceof ProtocolException);
       if (exchange.attemptCount > 2 || !wasSent() || !exchange.isRepeatable || !mayRetrySucceed) {
         failExchange(exchange, cause);

@@ -30,7 +30,9 @@ public record ApplicationHandler(IoLoop loop, ApplicationClient client, RequestC
           ServiceException.Kind.FAILED,
           "the read endpoint takes GET or HEAD, not " + request.getMethod());
     }
-    FullHttpResponse response = fetchResponse(context, request);
+    var exchange =
+        new ApplicationClient.Exchange(request, /* isRepeatable= */ !context.allowsWrites);
+    FullHttpResponse response = fetchResponse(context, request, exchange);
     try {
       filter.accept(response);
       return Messages.createResponse(
@@ -39,14 +41,13 @@ public record ApplicationHandler(IoLoop loop, ApplicationClient client, RequestC
           response.headers(),
           response.content().nioBuffers());
     } finally {
-      response.release();
+      client.releaseResponse(exchange);
     }
   }
 
-  private FullHttpResponse fetchResponse(RequestContext context, HttpMessage request) {
+  private FullHttpResponse fetchResponse(
+      RequestContext context, HttpMessage request, ApplicationClient.Exchange exchange) {
     context.handlerContext.disableThreadChecks();
-    var exchange =
-        new ApplicationClient.Exchange(request, /* isRepeatable= */ !context.allowsWrites);
     loop.execute(
         () -> {
           String token = contexts.openContext(context);

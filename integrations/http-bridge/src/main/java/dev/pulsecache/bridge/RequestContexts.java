@@ -32,6 +32,7 @@ public final class RequestContexts {
     public final List<Runnable> closeActions = new ArrayList<>();
 
     public int pendingOperationCount;
+    private boolean hasToken;
 
     /** The expected database session of each declaration whose queries are not yet confirmed. */
     public final List<String> unconfirmedSessions = new ArrayList<>();
@@ -45,6 +46,11 @@ public final class RequestContexts {
     public RequestContext(IntegrationContext handlerContext, boolean allowsWrites) {
       this.handlerContext = handlerContext;
       this.allowsWrites = allowsWrites;
+    }
+
+    /** Returns whether the operations belong to no request. */
+    public boolean isDetached() {
+      return !hasToken;
     }
 
     /** Records that the application may substitute a fallback for an operation's result. */
@@ -71,6 +77,7 @@ public final class RequestContexts {
   /** Returns the token of {@code context}. */
   String openContext(RequestContext context) {
     String token = tokenPrefix + nextSequence++;
+    context.hasToken = true;
     contextsByToken.put(token, context);
     return token;
   }

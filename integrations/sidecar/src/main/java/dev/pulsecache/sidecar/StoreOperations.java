@@ -25,11 +25,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonParser;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.cfg.JsonNodeFeature;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.util.RawValue;
 
 /** The store's operations as HTTP requests. Keys are JSON arrays, and values are JSON. */
 record StoreOperations(Map<String, Integer> partitionPartCounts) {
@@ -42,7 +45,11 @@ record StoreOperations(Map<String, Integer> partitionPartCounts) {
   private static final Set<String> PAGE_PARAMETERS =
       Set.of("limit", "cursor", "start", "end", "order");
 
-  private record JsonRow(List<Object> key, JsonNode value) {}
+  /** No handler run accounts for the memory of these scans, so few run at once. */
+  private static final Semaphore DETACHED_SCAN_PERMITS =
+      new Semaphore(Math.clamp(Runtime.getRuntime().maxMemory() >> 27, 1, 1024), /* fair= */ true);
+
+  private record JsonRow(List<Object> key, RawValue value) {}
 
   private record JsonPage(
       List<JsonRow> rows, @JsonProperty("next_cursor") @Nullable String nextCursor) {}
@@ -83,17 +90,24 @@ record StoreOperations(Map<String, Integer> partitionPartCounts) {
   private CompletableFuture<byte[]> scanRows(
       RequestContext context, String table, RequestTarget target) {
     StoreReader store = context.handlerContext.getStore();
-    Supplier<Object> body;
-    if (Collections.disjoint(PAGE_PARAMETERS, target.parameters().keySet())) {
-      var rows = store.scanAsync(parseKey(table, target, "prefix"));
-      body = () -> convertRows(rows.join());
-    } else {
-      var page = store.scanPageAsync(parseScan(table, target));
-      body = () -> convertPage(page.join());
-    }
+    Supplier<byte[]> scan =
+        () ->
+            MAPPER.writeValueAsBytes(
+                Collections.disjoint(PAGE_PARAMETERS, target.parameters().keySet())
+                    ? convertRows(store.scan(parseKey(table, target, "prefix")))
+                    : convertPage(store.scanPage(parseScan(table, target))));
     // A scan may consist of one call per shard, so a thread waits for it.
     return CompletableFuture.supplyAsync(
-        () -> MAPPER.writeValueAsBytes(body.get()), Thread::startVirtualThread);
+        context.isDetached() ? () -> runDetachedScan(scan) : scan, Thread::startVirtualThread);
+  }
+
+  private static byte[] runDetachedScan(Supplier<byte[]> scan) {
+    DETACHED_SCAN_PERMITS.acquireUninterruptibly(); // Each holder has a deadline.
+    try {
+      return scan.get();
+    } finally {
+      DETACHED_SCAN_PERMITS.release();
+    }
   }
 
   private Scan<byte[]> parseScan(String table, RequestTarget target) {
@@ -139,8 +153,20 @@ record StoreOperations(Map<String, Integer> partitionPartCounts) {
 
   private static List<JsonRow> convertRows(List<Row<byte[]>> rows) {
     return rows.stream()
-        .map(row -> new JsonRow(row.key().getParts(), MAPPER.readTree(row.value())))
+        .map(row -> new JsonRow(row.key().getParts(), convertValue(row.value())))
         .toList();
+  }
+
+  /** Checks the syntax without building a tree, which is many times larger than its text. */
+  private static RawValue convertValue(byte[] json) {
+    try (JsonParser parser = MAPPER.createParser(json)) {
+      boolean isEmpty = parser.nextToken() == null;
+      parser.skipChildren();
+      if (isEmpty || parser.nextToken() != null) {
+        throw new IllegalArgumentException("A row of the table is not one JSON value");
+      }
+    }
+    return new RawValue(new String(json, UTF_8));
   }
 
   private static CompletableFuture<byte[]> commitBatch(RequestContext context, Batch batch) {

@@ -63,6 +63,10 @@ final class ClientConnection extends SimpleChannelInboundHandler<HttpObject> {
     channel.writeAndFlush(newRequest.encodeMessage(channel.alloc()));
   }
 
+  void setReading(boolean isReading) {
+    channel.config().setAutoRead(isReading);
+  }
+
   void close() {
     channel.close();
   }
@@ -89,6 +93,9 @@ final class ClientConnection extends SimpleChannelInboundHandler<HttpObject> {
           "the response is above the limit of " + pool.maxBodyBytes + " bytes");
     }
     body.addComponent(true, content.content().retain());
+    if (!request.isDone) {
+      request.handleBodySize(body.readableBytes());
+    }
     if (part instanceof LastHttpContent) {
       finishResponse(request, head, body);
     }
@@ -119,6 +126,7 @@ final class ClientConnection extends SimpleChannelInboundHandler<HttpObject> {
     request = null;
     head = null;
     body = null;
+    setReading(true);
     boolean isFramingExact = !isCloseDelimited && !decoder.hasBufferedInput();
     // Some servers send a prohibited body all the same, in a later packet.
     boolean mayBodyFollow =

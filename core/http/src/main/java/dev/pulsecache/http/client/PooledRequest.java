@@ -26,6 +26,9 @@ public abstract class PooledRequest {
     return true;
   }
 
+  /** Receives the size of the response's body so far, after each of its parts. */
+  protected void handleBodySize(int bodyBytes) {}
+
   /**
    * Receives the final response, whose buffer is released when this method returns.
    *
@@ -48,6 +51,13 @@ public abstract class PooledRequest {
   /** Returns whether an earlier exchange on the connection may have caused a failure. */
   public final boolean wasConnectionReused() {
     return connection != null && connection.requestCount > 1;
+  }
+
+  /** Suspends or resumes the reading of an incomplete response. */
+  public final void setReading(boolean isReading) {
+    if (!isDone && connection != null) {
+      connection.setReading(isReading);
+    }
   }
 
   /** Abandons the request, and closes its connection if it has one. */

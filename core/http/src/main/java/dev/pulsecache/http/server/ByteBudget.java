@@ -3,11 +3,11 @@ package dev.pulsecache.http.server;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Counts reserved bytes. Thread-safe. */
-final class ByteBudget {
+public final class ByteBudget {
   private final AtomicLong reservedBytes = new AtomicLong();
 
   /** Reserves {@code byteCount} unless the total would exceed {@code limitBytes}. */
-  boolean tryReserve(int byteCount, long limitBytes) {
+  public boolean tryReserve(int byteCount, long limitBytes) {
     boolean fits = reservedBytes.addAndGet(byteCount) <= limitBytes;
     if (!fits) {
       releaseBytes(byteCount);
@@ -15,7 +15,7 @@ final class ByteBudget {
     return fits;
   }
 
-  void releaseBytes(int byteCount) {
+  public void releaseBytes(int byteCount) {
     if (byteCount > 0) {
       reservedBytes.addAndGet(-byteCount);
     }

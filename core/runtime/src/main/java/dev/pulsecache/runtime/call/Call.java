@@ -101,6 +101,9 @@ final class Call<R> implements CallFuture<R>, Runnable, DeadlineList.Operation {
   @Override
   public void complete(Outcome newOutcome) {
     if (outcome == null) {
+      if (!callee.isRegistered && Failures.isAnswer(newOutcome.status())) {
+        scope.caller.registerCallee(callee);
+      }
       callee.counters.recordMiss(newOutcome);
       if (isSaveOptional) {
         callee.reuseFilter.observeOutcome(newOutcome);

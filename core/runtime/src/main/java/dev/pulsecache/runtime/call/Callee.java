@@ -7,6 +7,9 @@ public final class Callee {
   final CallCounters counters = new CallCounters();
   final ReuseFilter reuseFilter = new ReuseFilter(counters);
 
+  /** Whether the caller lists it. */
+  volatile boolean isRegistered;
+
   Callee(String name, Router router) {
     this.name = name;
     this.router = router;

@@ -1,7 +1,6 @@
 package dev.pulsecache.runtime.call;
 
-import static java.util.Objects.requireNonNull;
-
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pulsecache.protocol.CacheManager;
 import dev.pulsecache.protocol.CachedResponse;
 import dev.pulsecache.protocol.CallKey;
@@ -31,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Caller {
   private static final long IDLE_SCAN_INTERVAL_NS = 5_000_000_000L;
+
+  /** Names can come from clients, so further ones are retained only once they have answered. */
+  private static final int MAX_UNANSWERED_CALLEE_COUNT = 1024;
 
   final IoLoop loop;
   final Transport transport;
@@ -79,13 +81,17 @@ public final class Caller {
 
   /** Returns the callee with this endpoint name; a new one gets {@code router}. Thread-safe. */
   public Callee addCallee(String name, Router router) {
-    return callees.computeIfAbsent(
-        name,
-        _ -> {
-          var callee = new Callee(name, router);
-          initializeFilter(callee.reuseFilter);
-          return callee;
-        });
+    var callee = new Callee(name, router);
+    initializeFilter(callee.reuseFilter);
+    return callees.size() < MAX_UNANSWERED_CALLEE_COUNT
+        ? registerCallee(callee)
+        : callees.getOrDefault(name, callee);
+  }
+
+  @CanIgnoreReturnValue
+  Callee registerCallee(Callee callee) {
+    callee.isRegistered = true;
+    return callees.computeIfAbsent(callee.name, _ -> callee);
   }
 
   /**
@@ -214,7 +220,11 @@ public final class Caller {
             deadlineNs,
             null,
             _ -> resend.congestionListener().run());
-    Callee callee = requireNonNull(callees.get(key.getEndpoint()));
+    Callee callee = callees.get(key.getEndpoint());
+    if (callee == null) {
+      loop.execute(() -> resend.listener().accept(Failures.TIMEOUT));
+      return;
+    }
     startExchange(
         new Exchange(
             this,
