@@ -85,6 +85,7 @@ class Cluster:
         self.state_directory = directory / "state"
         self.tls_directory = directory / "tls" if uses_tls else None
         self.start_arguments = ()
+        self.crashes = []  # The id of each killed process, and the times before and after its death.
         self.installation_directory = ROOT_DIRECTORY
         config = config | {"name": CLUSTER_NAME}
         if uses_tls:
@@ -147,12 +148,14 @@ class Cluster:
                 for line in path.read_text().splitlines() if re.search(pattern, line)]
 
     def kill_processes(self, processes, signal_number=signal.SIGKILL):
-        descriptors = [os.pidfd_open(process["pid"]) for process in processes]
+        descriptors, start_s = [os.pidfd_open(process["pid"]) for process in processes], time.monotonic()
         for descriptor in descriptors:
             signal.pidfd_send_signal(descriptor, signal_number)
         for descriptor in descriptors:
             select.select([descriptor], [], [])
             os.close(descriptor)
+        if signal_number == signal.SIGKILL:
+            self.crashes += [(process["id"], start_s, time.monotonic()) for process in processes]
 
     def crash_process(self, **fields):
         """Kills a process while paused followers keep many writes in flight, then restarts it."""

@@ -15,6 +15,7 @@ Operation = collections.namedtuple(
 Phase = collections.namedtuple("Phase", "name start_s end_s allows_errors")
 
 NOT_SENT, LOST = "not_sent", "lost"  # The statuses of requests without an HTTP response.
+CLOSE_DETECTION_S = 1  # A client may send on a connection whose close it has not read yet.
 BUCKET_WIDTH = 8
 NON_COUNTER_ENDPOINTS = ("get_expiry", "get_nonce", "get_apply_count", "create_row")
 
@@ -141,6 +142,15 @@ def check_availability(operations, phases):
                     yield "failed_request", f"during '{phase.name}': {operation}"
             if {operation.is_write for operation in selected if operation.status == 200} != {False, True}:
                 yield "no_progress", f"'{phase.name}' lacks a successful read or write"
+
+
+def check_answers(operations, crashes):
+    """Every request that was sent gets a response, in every phase, unless its own gateway is killed."""
+    for operation in operations:
+        if operation.status == LOST and not any(
+                process_id == operation.gateway and start_s <= operation.end_s
+                and operation.start_s <= end_s + CLOSE_DETECTION_S for process_id, start_s, end_s in crashes):
+            yield "no_response", str(operation)
 
 
 def group_violations(*sources):

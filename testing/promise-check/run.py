@@ -14,7 +14,7 @@ from functools import partial
 from authentication import check_authentication
 from client import HOT_KEYS, FAN_OUT_KEYS, STREAMS, read_final_state
 from cluster import LEASE_S, TOOL_DIRECTORY, Cluster, compile_sources, find_library_classpath
-from history import check_history, group_violations, select_operations
+from history import check_answers, check_history, group_violations, select_operations
 from recording import format_hit_rate, print_phases, record_history, report_violations
 
 WORKER_COUNT = 4
@@ -144,7 +144,8 @@ def main():
         cluster.run_pulse("cache", "off")
         final_reads = read_final_state(gateways[0], cluster.tls_directory, operations)
         authentication_errors = [] if options.plaintext else list(check_authentication(cluster))
-    violations = group_violations(step_errors, check_history(operations, final_reads, phases))
+    violations = group_violations(step_errors, check_history(operations, final_reads, phases),
+                                  check_answers(operations, cluster.crashes))
     violations["authentication"] = authentication_errors
     # An audit alarm is such an error.
     violations["logged_error"] = cluster.search_logs(" ERROR (?!HandlerRun - Handler counters.throw_after_batch)")

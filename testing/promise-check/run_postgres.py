@@ -13,7 +13,8 @@ from functools import partial
 
 from client import Client
 from cluster import wait_until
-from history import check_apply_counts, check_availability, check_freshness, group_violations, select_operations
+from history import (check_answers, check_apply_counts, check_availability, check_freshness, group_violations,
+                     select_operations)
 from postgres.database import Database
 from postgres.faults import INCREMENT_ALL, Faults
 from postgres.integrations import CLUSTER_CLASSES
@@ -110,7 +111,8 @@ def main():
             if not errors:
                 errors += check_detection(cluster, database, operations)
     violations = group_violations(errors, check_freshness(operations), check_apply_counts(operations, apply_counts),
-                                  check_availability(load, phases), check_hit_rates(load, phases[1]))
+                                  check_availability(load, phases), check_hit_rates(load, phases[1]),
+                                  check_answers(load, cluster.crashes))
     return report_violations(violations, directory, (operations, phases))
 
 

@@ -62,7 +62,7 @@ class ExternalCluster(Cluster):
         super().__exit__()
 
     def find_application(self, instance_id):
-        return {"pid": self.applications[instance_id].pid}
+        return {"id": instance_id, "pid": self.applications[instance_id].pid}
 
     def start_stopped_processes(self):
         for instance_id, arguments in self.java_arguments.items():

@@ -26,7 +26,7 @@ class SimulationTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"DEFAULT_LEASE_FAULTS, 300", "DEFAULT_LEASE_OUTAGES, 150"})
+  @CsvSource({"DEFAULT_LEASE_FAULTS, 1500", "DEFAULT_LEASE_OUTAGES, 400"})
   void seedsKeepEveryInvariantWithTheDefaultLease(Scenario scenario, int seedCount) {
     assertThat(SeedRange.runSeeds(scenario, 0, seedCount, 2).failuresBySeed).isEmpty();
   }
