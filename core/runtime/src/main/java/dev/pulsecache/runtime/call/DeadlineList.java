@@ -22,6 +22,9 @@ public final class DeadlineList {
     void complete(Outcome outcome);
   }
 
+  /** A full sweep is due after this long per operation, which bounds its share of the CPU. */
+  private static final long SWEEP_INTERVAL_PER_OPERATION_NS = 10_000;
+
   private final List<Operation> operations = new ArrayList<>();
   private final Queue<Operation> overdueOperations = new ArrayDeque<>();
 
@@ -30,6 +33,7 @@ public final class DeadlineList {
 
   private long earliestOldDeadlineNs = Long.MAX_VALUE;
   private int fullSweepOldCount;
+  private long fullSweepDueNs = Long.MIN_VALUE;
 
   /** Returns the latest deadline of the operations that share one execution. */
   public static long getLatestDeadlineNs(List<? extends Operation> sharers) {
@@ -46,12 +50,15 @@ public final class DeadlineList {
 
   /** Completes each operation whose deadline is not after {@code nowNs} with a timeout. */
   public void expireOverdue(long nowNs) {
-    if (oldCount >= fullSweepOldCount || nowNs >= earliestOldDeadlineNs) {
+    if (oldCount >= fullSweepOldCount
+        || nowNs >= fullSweepDueNs
+        || nowNs >= earliestOldDeadlineNs) {
       oldCount = 0;
       earliestOldDeadlineNs = Long.MAX_VALUE;
       sweepNewOperations(nowNs);
       // Bounds the completed operations, and thus the responses, that the list retains.
       fullSweepOldCount = oldCount + oldCount / 4;
+      fullSweepDueNs = nowNs + oldCount * SWEEP_INTERVAL_PER_OPERATION_NS;
     } else {
       sweepNewOperations(nowNs);
     }
