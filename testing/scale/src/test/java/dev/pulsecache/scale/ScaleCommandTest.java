@@ -98,7 +98,7 @@ class ScaleCommandTest {
         .as("every instance has keys")
         .isGreaterThan(55);
     // Routed by the shop's number, each of the 12 instances links to all 10 shards.
-    assertThat(links.get("stock -> store").asInt()).isLessThanOrEqualTo(12 * 10 / 2);
+    assertThat(links.get("stock -> store").asInt()).isLessThanOrEqualTo(57);
   }
 
   @Test

@@ -95,17 +95,19 @@ final class RecoveryCheck {
 
   /** A cascade of releases removes a grant per level, so a count that stops falling is a leak. */
   private void checkGrantsAgree() {
+    long deadlineNs = cluster.scheduler.getNowNs() + MAX_HEIGHT * SECOND_NS;
     for (int formerCount = Integer.MAX_VALUE; ; ) {
       int grantCount = sumGauge(ManagerStats::grantCount);
       int entryCount = sumGauge(ManagerStats::entryCount);
       if (grantCount == entryCount) {
         return;
-      } else if (grantCount >= formerCount) {
+      } else if (grantCount >= formerCount || cluster.scheduler.getNowNs() >= deadlineNs) {
         throw new InvariantViolation(
             LEAK, "the idle cluster has %d grants but %d entries", grantCount, entryCount);
       }
       formerCount = grantCount;
-      cluster.scheduler.runFor(MAX_RELEASE_DELAY_NS);
+      cluster.scheduler.runFor(
+          Math.min(MAX_RELEASE_DELAY_NS, deadlineNs - cluster.scheduler.getNowNs()));
     }
   }
 

@@ -33,10 +33,7 @@ final class SurvivalCheck {
 
     injector.injectOutage(outage, durationNs);
     // A successor that has restored a snapshot taken after a write may refuse every key (R17).
-    // A holder that delays a write and then keeps answering slowly loses its grants (R21).
-    if (outage != Outage.LOST_MAJORITY
-        && outage != Outage.INTERMITTENT_PARTITION
-        && cluster.random.nextBoolean()) {
+    if (outage != Outage.LOST_MAJORITY && cluster.random.nextBoolean()) {
       StoreRead row = cluster.random.nextElement(cluster.graph.getRows());
       var update = new RowUpdate(row, cluster.freshness.getCommittedState().getValue(row) + 1);
       cluster.scheduler.schedule(
@@ -47,14 +44,8 @@ final class SurvivalCheck {
     cluster.scheduler.runFor(durationNs + RecoveryCheck.getRecoveryTimeNs(cluster));
 
     cluster.coverage.add(Coverage.Path.SURVIVING_RESULT, unchangedCalls.size());
-    // Closed links are replaced level by level, each after the new link's lease has caught up (R6).
-    int levelCount =
-        outage == Outage.PARTITION_WITH_RESET
-            ? unchangedCalls.stream().mapToInt(CallNode::height).max().orElse(1)
-            : 1;
     // A result that is too high for its lease is servable for only a part of each round.
-    if (!cluster.scheduler.runUntil(
-        () -> removeHits(unchangedCalls), levelCount * (2 * SECOND_NS))) {
+    if (!cluster.scheduler.runUntil(() -> removeHits(unchangedCalls), 2 * SECOND_NS)) {
       ServiceCall call = unchangedCalls.getFirst();
       throw new InvariantViolation(
           SURVIVAL,

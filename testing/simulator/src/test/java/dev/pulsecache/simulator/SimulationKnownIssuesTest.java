@@ -1,0 +1,32 @@
+package dev.pulsecache.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Seeds that miss a time limit of the recovery. None has a stale read. */
+class SimulationKnownIssuesTest {
+  static final long LATE_SURVIVAL_SEED = 121;
+
+  @Test
+  @ExpectedToFail(
+      value = "After a reset of many links, results return one level at a time",
+      withExceptions = AssertionError.class)
+  void resultsHitSoonAfterAPartitionWithReset() {
+    assertNoViolation(LATE_SURVIVAL_SEED, "after PARTITION_WITH_RESET");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A release can wait 2 s per level of a deep graph",
+      withExceptions = AssertionError.class)
+  void unusedGrantsAreReleasedSoon() {
+    assertNoViolation(1596, "grants but");
+  }
+
+  private static void assertNoViolation(long seed, String message) {
+    assertThat(SeedRange.runSeeds(Scenario.OUTAGES, seed, 1, 1).failuresBySeed.toString())
+        .doesNotContain(message);
+  }
+}
