@@ -27,6 +27,7 @@ final class FrameHeader {
   static final int SUSPEND = 25;
   static final int RESUME = 26;
   static final int HOLDER_PONG = 27;
+  static final int TIMESTAMP = 28;
 
   private FrameHeader() {}
 

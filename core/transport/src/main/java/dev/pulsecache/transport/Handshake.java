@@ -10,9 +10,15 @@ import org.jspecify.annotations.Nullable;
  * @param stateDirectoryId empty unless the sender belongs to a local cluster
  * @param storeId 0 unless the sender is a replica that knows the id of its store
  * @param wireVersion the highest version that both the sender and this process support
+ * @param timestampNs the sender's monotonic clock; null unless it supports {@link LinkTimestamps}
  */
 record Handshake(
-    String clusterName, String instanceId, String stateDirectoryId, long storeId, int wireVersion) {
+    String clusterName,
+    String instanceId,
+    String stateDirectoryId,
+    long storeId,
+    int wireVersion,
+    @Nullable Long timestampNs) {
   /** "PULS" in ASCII. */
   private static final int MAGIC = 0x50554C53;
 
@@ -27,7 +33,11 @@ record Handshake(
   }
 
   Handshake(String clusterName, String instanceId, String stateDirectoryId, long storeId) {
-    this(clusterName, instanceId, stateDirectoryId, storeId, MAX_VERSION);
+    this(clusterName, instanceId, stateDirectoryId, storeId, MAX_VERSION, null);
+  }
+
+  Handshake withTimestamp(long nowNs) {
+    return new Handshake(clusterName, instanceId, stateDirectoryId, storeId, wireVersion, nowNs);
   }
 
   void encode(ByteBuf output) {
@@ -35,9 +45,12 @@ record Handshake(
     int startIndex = output.writerIndex();
     WirePrimitives.writeString(output, clusterName);
     WirePrimitives.writeString(output, instanceId);
-    if (!stateDirectoryId.isEmpty() || storeId != 0) {
+    if (!stateDirectoryId.isEmpty() || storeId != 0 || timestampNs != null) {
       WirePrimitives.writeString(output, stateDirectoryId);
       output.writeLong(storeId);
+    }
+    if (timestampNs != null) {
+      output.writeLong(timestampNs);
     }
     output.setShort(startIndex - Short.BYTES, output.writerIndex() - startIndex);
   }
@@ -77,7 +90,8 @@ record Handshake(
           instanceId,
           hasIds ? readName(fields) : "",
           hasIds ? fields.readLong() : 0,
-          Math.min(maxVersion, MAX_VERSION));
+          Math.min(maxVersion, MAX_VERSION),
+          fields.isReadable() ? fields.readLong() : null);
     } catch (IndexOutOfBoundsException _) {
       throw new WireFormatException("handshake is truncated at " + length + " bytes");
     }

@@ -29,6 +29,10 @@ final class SocketLink extends FramedConnection<Frame> implements Link {
   private @Nullable Function<Link, LinkListener> acceptor;
   private @Nullable LinkListener listener;
   private @Nullable InetSocketAddress peerAddress;
+
+  /** Null until the handshake, and if the peer runs a release without timestamps. */
+  private @Nullable LinkTimestamps timestamps;
+
   private boolean isProbeDue = true;
   private long readCount;
 
@@ -105,7 +109,7 @@ final class SocketLink extends FramedConnection<Frame> implements Link {
 
   @Override
   protected void writeHandshake(ByteBuf output) {
-    transport.getHandshake().encode(output);
+    transport.getHandshake().withTimestamp(SystemClock.INSTANCE.getMonotonicNs()).encode(output);
   }
 
   @Override
@@ -127,6 +131,9 @@ final class SocketLink extends FramedConnection<Frame> implements Link {
       return null;
     }
     encoder.wireVersion = peer.wireVersion();
+    if (peer.timestampNs() != null) {
+      timestamps = new LinkTimestamps(SystemClock.INSTANCE, peer.timestampNs());
+    }
     return peer.instanceId();
   }
 
@@ -139,6 +146,9 @@ final class SocketLink extends FramedConnection<Frame> implements Link {
 
   @Override
   protected void writeFrame(Frame frame, ByteBuf output) {
+    if (timestamps != null && !isInbound()) {
+      timestamps.writeTimestamp(frame, output);
+    }
     encoder.encode(frame, output);
     transport.getStatistics().recordFrame(frame);
   }
@@ -146,9 +156,13 @@ final class SocketLink extends FramedConnection<Frame> implements Link {
   @Override
   protected void readFrame(ByteBuf input) {
     readCount++;
+    if (timestamps != null && timestamps.readTimestamp(input)) {
+      return;
+    }
     Frame frame = decoder.decode(input);
     if (frame != null) {
-      requireNonNull(listener).onFrame(frame);
+      requireNonNull(listener)
+          .onFrame(timestamps == null ? frame : timestamps.subtractDelay(frame));
     }
   }
 

@@ -2,6 +2,7 @@ package dev.pulsecache.runtime.call;
 
 import dev.pulsecache.protocol.Clock;
 import dev.pulsecache.protocol.Frame;
+import dev.pulsecache.protocol.RequestKind;
 import dev.pulsecache.transport.ForwardingLink;
 import dev.pulsecache.transport.IoLoop;
 import dev.pulsecache.transport.Link;
@@ -57,16 +58,18 @@ final class BatchingLink extends ForwardingLink {
     }
     heldFrames.add(frame);
     long delayNs = nextWriteNs - clock.getMonotonicNs();
-    if (delayNs <= 0 || heldFrames.size() == MAX_HELD_FRAME_COUNT || isLarge(frame)) {
+    if (delayNs <= 0 || heldFrames.size() == MAX_HELD_FRAME_COUNT || mustSendNow(frame)) {
       sendHeldFrames();
     } else if (heldFrames.size() == 1) {
       loop.schedule(this::sendHeldFrames, delayNs);
     }
   }
 
-  private static boolean isLarge(Frame frame) {
+  /** The timeout of a held write would not include a pause of this process. */
+  private static boolean mustSendNow(Frame frame) {
     return frame instanceof Frame.Request request
-        && request.key().getArgument().length > MAX_HELD_ARGUMENT_BYTES;
+        && (request.kind() == RequestKind.WRITE
+            || request.key().getArgument().length > MAX_HELD_ARGUMENT_BYTES);
   }
 
   private void sendHeldFrames() {
