@@ -65,6 +65,7 @@ final class MembershipCodec {
     return new StoreConfig(
         shardCount,
         initialNode.isPresent() ? initialNode.asInt(1, MAX_SHARD_COUNT) : shardCount,
+        initialNode.isPresent(),
         shards,
         decodeCreation(node.get("allow_creation")));
   }

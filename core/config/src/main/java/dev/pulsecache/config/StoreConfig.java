@@ -7,11 +7,16 @@ import java.util.List;
  *
  * @param shardCount zero if the cluster has no store
  * @param initialShardCount the count with which the store was created; it numbers the partitions
+ * @param mayBeResharded whether the file states {@code initial_shards}, as it must for a reshard
  * @param shards empty if the file gives only a count; the local launcher replaces each count by a
  *     list before it starts a process
  */
 public record StoreConfig(
-    int shardCount, int initialShardCount, List<ShardConfig> shards, ShardCreation creation) {
+    int shardCount,
+    int initialShardCount,
+    boolean mayBeResharded,
+    List<ShardConfig> shards,
+    ShardCreation creation) {
   /**
    * What creates a shard, other than {@code pulse store init}, if it is not known to have existed.
    */

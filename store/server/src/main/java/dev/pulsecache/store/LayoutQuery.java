@@ -36,6 +36,7 @@ final class LayoutQuery {
   private final Shard shard;
   private final Supplier<List<KeyValue>> requestRows;
   private final Consumer<ShardLayout> layoutListener;
+  private final Runnable mismatchListener;
   private final List<ReplicaQuery> queries;
   private boolean isClosed;
   private boolean hasLoggedMismatch;
@@ -45,7 +46,9 @@ final class LayoutQuery {
       Shard shard,
       List<ReplicaConfig> replicas,
       Supplier<List<KeyValue>> requestRows,
-      Consumer<ShardLayout> layoutListener) {
+      Consumer<ShardLayout> layoutListener,
+      Runnable mismatchListener) {
+    this.mismatchListener = mismatchListener;
     this.transport = transport;
     this.shard = shard;
     this.requestRows = requestRows;
@@ -112,7 +115,14 @@ final class LayoutQuery {
           this::sendRequest, response.status() == Status.OK ? retryDelayNs : MAX_RETRY_DELAY_NS);
       if (response.status() == Status.OK) {
         layoutListener.accept(ShardLayout.fromRows(shard, KeyValue.decodeList(response.body())));
-      } else if (response.status() == Status.UNKNOWN_ENDPOINT && !hasLoggedMismatch) {
+      } else if (response.status() == Status.UNKNOWN_ENDPOINT) {
+        logMismatch();
+        mismatchListener.run();
+      }
+    }
+
+    private void logMismatch() {
+      if (!hasLoggedMismatch) {
         hasLoggedMismatch = true;
         logger.error(
             "{} does not answer for {}: it runs an earlier release, or has another store.initial_shards, by default the shard count",

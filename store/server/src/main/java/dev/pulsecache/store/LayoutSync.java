@@ -12,8 +12,10 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -25,11 +27,14 @@ import org.slf4j.LoggerFactory;
  * Keeps a shard's layout consistent with those of the other shards. Event loop only.
  *
  * <ul>
- *   <li>A leader whose shard has no store id adopts the id, the map and the partition part counts
- *       of the others. An empty shard could claim their partitions, so it serves only afterwards.
- *       If no shard has an id, shard 0 generates one.
+ *   <li>A leader whose shard has no store id adopts the id, the map, the partition part counts and
+ *       the {@link PartCountEvidence} of the others. An empty shard could claim their partitions,
+ *       so it serves only afterwards. If no shard has an id, shard 0 generates one.
  *   <li>Each starting replica of shard 0 fetches the other layouts, and every other replica that of
  *       shard 0. It does not lead while one shows that its data is of another store, or outdated.
+ *   <li>Only the other shards can tell that a shard's disks are from before a reshard. In a
+ *       resharded store, a shard that may have lost entries therefore serves only after all have
+ *       answered.
  *   <li>Shard 0 decides the partition part count of a new table.
  * </ul>
  */
@@ -41,6 +46,11 @@ final class LayoutSync {
   private final Map<Integer, LayoutQuery> queries = new HashMap<>();
   private final Map<Integer, ShardLayout> peerLayouts = new TreeMap<>();
   private final Map<String, Integer> requestedPartCounts = new TreeMap<>();
+
+  /** The shards that have answered since this replica was elected. */
+  private final Set<Integer> answeredIndexes = new HashSet<>();
+
+  private final Set<Integer> earlierReleaseIndexes = new HashSet<>();
   private StoreConfig config;
   private Runnable changeListener = () -> {};
 
@@ -48,7 +58,12 @@ final class LayoutSync {
   private @Nullable RowTable rows;
 
   private @Nullable LeaderTerm term;
+
+  /** That of this shard's own rows. Empty if it has an id, and null while it is being computed. */
+  private @Nullable Map<String, PartCountEvidence> ownEvidence;
+
   private volatile boolean hasConflict;
+  private volatile boolean isAwaitingPeers;
 
   LayoutSync(Transport transport, Shard shard, StoreConfig config) {
     this.transport = transport;
@@ -67,26 +82,50 @@ final class LayoutSync {
     List<Integer> indexes = List.copyOf(queries.keySet());
     closeQueries();
     peerLayouts.keySet().removeIf(index -> index >= next.shards().size());
+    earlierReleaseIndexes.removeIf(index -> index >= next.shards().size());
     indexes.forEach(this::startQuery);
     changeListener.run();
   }
 
   void beginLeadership(RowTable currentRows) {
     rows = currentRows;
-    if (ShardLayout.readStoreId(currentRows) == 0) {
+    answeredIndexes.clear();
+    ownEvidence = Map.of();
+    ShardLayout own = readOwnLayout();
+    if (own.getStoreId() == 0) {
       peerLayouts.clear(); // An adoption needs current layouts.
+      if (!currentRows.isEmpty() && !own.getMap().isOwnedByFirstShard()) {
+        ownEvidence = null;
+        Thread.ofVirtual().name("pulse-upgrade").start(() -> computeEvidence(own, currentRows));
+      }
     }
+  }
+
+  private void computeEvidence(ShardLayout own, RowTable scannedRows) {
+    Map<String, PartCountEvidence> evidence = PartCountEvidence.scanRows(own, scannedRows);
+    transport
+        .getLoop()
+        .execute(
+            () -> {
+              ownEvidence = evidence;
+              changeListener.run();
+            });
   }
 
   void endLeadership() {
     rows = null;
     term = null;
     hasConflict = false;
+    isAwaitingPeers = false;
     requestedPartCounts.clear();
   }
 
-  /** Returns whether the elected replica may serve, and starts the queries that it lacks. */
-  boolean mayServe() {
+  /**
+   * Returns whether the elected replica may serve, and starts the queries that it lacks.
+   *
+   * @param mayHaveLostEntries whether no term has served since two replicas restarted together
+   */
+  boolean mayServe(boolean mayHaveLostEntries) {
     ShardLayout own = readOwnLayout();
     List<ShardLayout> conflicts = peerLayouts.values().stream().filter(this::isInConflict).toList();
     if (!conflicts.isEmpty() && !hasConflict) {
@@ -99,7 +138,27 @@ final class LayoutSync {
     conflicts.forEach(peer -> startQuery(peer.shardIndex));
     List<Integer> missingIndexes = own.getStoreId() == 0 ? listMissingIndexes() : List.of();
     missingIndexes.forEach(this::startQuery);
-    return !hasConflict && (missingIndexes.isEmpty() || !requireNonNull(rows).isEmpty());
+    if (requireNonNull(rows).isEmpty()) {
+      return !hasConflict && missingIndexes.isEmpty();
+    }
+    boolean needsAnswers =
+        mayHaveLostEntries && (config.mayBeResharded() || own.mayHaveMovedRows());
+    List<Integer> silentIndexes =
+        listPeerIndexes(true).filter(index -> !answeredIndexes.contains(index)).toList();
+    if (needsAnswers || own.getStoreId() == 0) {
+      silentIndexes.forEach(this::startQuery);
+    }
+    if (needsAnswers && !silentIndexes.isEmpty() && !isAwaitingPeers) {
+      logger.info(
+          "{} serves once the shards {} have confirmed its partitions", shard, silentIndexes);
+    }
+    isAwaitingPeers = needsAnswers && !silentIndexes.isEmpty();
+    return !hasConflict && !isAwaitingPeers;
+  }
+
+  /** Thread-safe. */
+  boolean isAwaitingPeers() {
+    return isAwaitingPeers;
   }
 
   /** Thread-safe. */
@@ -111,7 +170,8 @@ final class LayoutSync {
   void updateTerm(LeaderTerm current) {
     term = current;
     ShardLayout own = current.ownership.layout;
-    if (own.getStoreId() == 0 && listMissingIndexes().isEmpty()) {
+    current.ownership.setEarlierReleasePeer(!earlierReleaseIndexes.isEmpty());
+    if (own.getStoreId() == 0 && ownEvidence != null && listMissingIndexes().isEmpty()) {
       current.adoptRows(createAdoptedRows(own));
       for (ShardLayout peer : peerLayouts.values()) {
         if (peer.shardIndex == 0 || (shard.getIndex() == 0 && peer.ownsPartitions())) {
@@ -135,7 +195,7 @@ final class LayoutSync {
 
   /** Returns the answer to another shard's {@link LayoutQuery}, which holds only committed rows. */
   WriteReply answerQuery(byte[] argument) {
-    if (rows == null) {
+    if (rows == null || ownEvidence == null) {
       return WriteReply.createError(Status.NOT_LEADER, "");
     }
     ShardLayout request;
@@ -147,7 +207,11 @@ final class LayoutSync {
     if (term != null && request.getStoreId() == ShardLayout.readStoreId(rows)) {
       request.getPartCounts().forEach(term.ownership::recordPartCount);
     }
-    return new WriteReply(Status.OK, KeyValue.encodeList(ShardLayout.listRows(rows)));
+    List<KeyValue> answer = new ArrayList<>(ShardLayout.listRows(rows));
+    if (ShardLayout.readStoreId(rows) == 0) {
+      answer.addAll(createEvidenceRows(List.of()));
+    }
+    return new WriteReply(Status.OK, KeyValue.encodeList(answer));
   }
 
   void closeQueries() {
@@ -169,7 +233,28 @@ final class LayoutSync {
   private List<Integer> listMissingIndexes() {
     ShardLayout first = peerLayouts.get(0);
     return listPeerIndexes(shard.getIndex() == 0 || (first != null && first.mayHaveMovedRows()))
-        .filter(index -> !peerLayouts.containsKey(index))
+        .filter(index -> !peerLayouts.containsKey(index) || lacksId(peerLayouts.get(index)))
+        .toList();
+  }
+
+  /** Returns whether {@code peer} is a shard 0 that has yet to adopt or generate the id. */
+  private static boolean lacksId(ShardLayout peer) {
+    return peer.shardIndex == 0 && peer.getStoreId() == 0;
+  }
+
+  private List<KeyValue> createEvidenceRows(Collection<ShardLayout> peers) {
+    Map<String, PartCountEvidence> merged = new TreeMap<>();
+    Stream.concat(
+            Stream.of(requireNonNull(ownEvidence)),
+            peers.stream().map(ShardLayout::getEvidenceByTable))
+        .flatMap(evidenceByTable -> evidenceByTable.entrySet().stream())
+        .forEach(
+            entry ->
+                merged
+                    .computeIfAbsent(entry.getKey(), _ -> new PartCountEvidence())
+                    .addEvidence(entry.getValue()));
+    return merged.entrySet().stream()
+        .map(entry -> ShardLayout.createEvidenceRow(entry.getKey(), entry.getValue()))
         .toList();
   }
 
@@ -204,6 +289,7 @@ final class LayoutSync {
             .findFirst()
             .orElseGet(() -> new SecureRandom().nextLong() | 1);
     List<KeyValue> adopted = new ArrayList<>(List.of(ShardLayout.createIdentityRow(storeId)));
+    adopted.addAll(createEvidenceRows(peers));
     if (!requireNonNull(rows).isEmpty()
         || peers.stream().noneMatch(ShardLayout::mayHaveMovedRows)) {
       return adopted;
@@ -229,7 +315,8 @@ final class LayoutSync {
               new Shard(index, config.initialShardCount()),
               config.shards().get(index).replicas(),
               this::createRequestRows,
-              this::handleLayout);
+              this::handleLayout,
+              () -> handleEarlierRelease(index));
       queries.put(index, query);
       query.start();
     }
@@ -244,12 +331,21 @@ final class LayoutSync {
     return request;
   }
 
+  private void handleEarlierRelease(int index) {
+    answeredIndexes.add(index);
+    earlierReleaseIndexes.add(index);
+    changeListener.run();
+  }
+
   private void handleLayout(ShardLayout peer) {
-    if (peer.shardIndex == 0 && peer.getStoreId() == 0) {
-      return;
+    if (earlierReleaseIndexes.remove(peer.shardIndex)
+        && rows != null
+        && ShardLayout.readStoreId(rows) == 0) {
+      peerLayouts.clear(); // The other shards have recorded counts of their own meanwhile.
     }
+    answeredIndexes.add(peer.shardIndex);
     peerLayouts.put(peer.shardIndex, peer);
-    if (!isInConflict(peer)) {
+    if (!lacksId(peer) && !isInConflict(peer)) {
       if (peer.shardIndex == 0 && term != null) {
         peer.getPartCounts().forEach(term.ownership::recordPartCount);
         requestedPartCounts.keySet().removeAll(peer.getPartCounts().keySet());

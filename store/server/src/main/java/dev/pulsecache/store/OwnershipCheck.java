@@ -67,6 +67,7 @@ final class OwnershipCheck {
   private final Set<String> recordingTables = new HashSet<>();
   private Freeze freeze = Freeze.NONE;
   private boolean isRestoring;
+  private boolean hasEarlierReleasePeer;
 
   OwnershipCheck(
       Shard shard,
@@ -115,6 +116,10 @@ final class OwnershipCheck {
   /** A call of wire version 2 assumes the initial placement of every row. */
   RoutedArgument decodeArgument(Frame.Request request) {
     return RoutedArgument.decode(request.key().getArgument(), UNROUTED_EXTENT);
+  }
+
+  void setEarlierReleasePeer(boolean exists) {
+    hasEarlierReleasePeer = exists;
   }
 
   void setFreeze(Freeze next) {
@@ -229,24 +234,28 @@ final class OwnershipCheck {
 
   /**
    * Returns whether another shard could record another count. That of a reserved table is constant,
-   * and a shard without an id waits for the upgrade of the others.
+   * and no id can be adopted while a shard runs an earlier release.
    */
   private boolean needsStoreWideCount(String table) {
-    return layout.getStoreId() != 0
+    return (layout.getStoreId() != 0 || !hasEarlierReleasePeer)
         && !Restore.isReserved(table)
         && !layout.getMap().isOwnedByFirstShard();
   }
 
   /** The rows of an earlier release, which recorded no counts, may disprove {@code declared}. */
   private WriteReply requestPartCount(String table, int declared) {
-    if (rows.streamKeys(KeyRange.ofPrefix((table + "\0").getBytes(US_ASCII)), SAMPLED_ROW_COUNT)
-        .anyMatch(key -> layout.getMap().findShardIndex(key, declared) != layout.shardIndex)) {
+    PartCountEvidence evidence = layout.getEvidenceByTable().get(table);
+    if ((evidence != null && !evidence.allowsCount(declared))
+        || rows.streamKeys(KeyRange.ofPrefix((table + "\0").getBytes(US_ASCII)), SAMPLED_ROW_COUNT)
+            .anyMatch(key -> layout.getMap().findShardIndex(key, declared) != layout.shardIndex)) {
       return WriteReply.createError(
           Status.FAILED,
           "the partition part count of table %s is %s, but its rows were placed by another; see Table.withPartitionParts"
               .formatted(table, ShardLayout.formatPartCount(declared)));
     }
-    partCountRequester.accept(table, declared);
+    if (layout.getStoreId() != 0) { // The counts and the evidence of other shards come with the id.
+      partCountRequester.accept(table, declared);
+    }
     return createRetryRequest();
   }
 

@@ -1,23 +1,16 @@
 package dev.pulsecache.store;
 
-import static java.util.Objects.requireNonNullElse;
-
-import dev.pulsecache.api.Codec;
 import dev.pulsecache.api.Key;
 import dev.pulsecache.api.Table;
 import dev.pulsecache.config.InvalidInputException;
 import dev.pulsecache.store.client.ExternalKeys;
-import dev.pulsecache.store.client.KeyValue;
 import dev.pulsecache.store.client.PartitionMap;
-import dev.pulsecache.store.client.ShardClient;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.IntStream;
 
 /**
  * Determines each table's {@link Table#withPartitionParts partition part count}, which is needed to
@@ -33,48 +26,16 @@ final class PartCountResolver {
   private final Map<String, Integer> declaredCounts;
   private final boolean mayRepartition;
   private final Map<String, SortedSet<Integer>> recordedCounts = new TreeMap<>();
-  private final Map<String, Evidence> evidenceByTable = new TreeMap<>();
+  private final Map<String, PartCountEvidence> evidenceByTable = new TreeMap<>();
 
   /** The count that was added last, which in a restore is that of the store. */
   private final Map<String, Integer> latestCounts = new TreeMap<>();
-
-  private static final class Evidence {
-    final Table<byte[]> table;
-    final BitSet excludedCounts = new BitSet();
-
-    /** This count and all higher ones are ruled out. */
-    int countLimit = Integer.MAX_VALUE;
-
-    /** The part count of the longest key. Every higher count places the rows as this one does. */
-    int maxPartCount;
-
-    Evidence(String tableName) {
-      this.table = Table.of(tableName, Codec.bytes());
-    }
-
-    List<Integer> listPossibleCounts() {
-      return IntStream.rangeClosed(0, maxPartCount)
-          .filter(count -> count < countLimit && !excludedCounts.get(count))
-          .boxed()
-          .toList();
-    }
-  }
 
   /** If {@code mayRepartition}, the {@code declaredCounts} override all other knowledge. */
   PartCountResolver(PartitionMap map, Map<String, Integer> declaredCounts, boolean mayRepartition) {
     this.map = map;
     this.declaredCounts = declaredCounts;
     this.mayRepartition = mayRepartition;
-  }
-
-  static void writeCounts(
-      List<ShardClient> shards, Map<String, Integer> partCounts, KeyValue expectedRestoreRow) {
-    for (ShardClient shard : shards) {
-      var writer = new BulkWriter(shard, expectedRestoreRow);
-      partCounts.forEach(
-          (table, count) -> writer.writeRow(ShardLayout.createTableRow(table, count)));
-      writer.flushRows();
-    }
   }
 
   /** Ignores a shard that was removed, which has missed any later repartition. */
@@ -100,20 +61,19 @@ final class PartCountResolver {
 
   void addRow(byte[] key, int shardIndex) {
     String table = Key.decodeTableName(key);
-    if (isKnown(table)) {
-      return;
+    if (!isKnown(table)) {
+      evidenceByTable
+          .computeIfAbsent(table, _ -> new PartCountEvidence())
+          .addRow(key, map, shardIndex);
     }
-    Evidence evidence = evidenceByTable.computeIfAbsent(table, Evidence::new);
-    int partCount = Key.decode(evidence.table, key).getParts().size();
-    evidence.maxPartCount = Math.max(evidence.maxPartCount, partCount);
-    for (int count = evidence.excludedCounts.nextClearBit(0);
-        count < partCount;
-        count = evidence.excludedCounts.nextClearBit(count + 1)) {
-      evidence.excludedCounts.set(count, map.findShardIndex(key, count) != shardIndex);
-    }
-    if (map.findShardIndex(key, partCount) != shardIndex) {
-      evidence.countLimit = Math.min(evidence.countLimit, partCount);
-    }
+  }
+
+  /** Returns the evidence of the tables that have no recorded or declared count. */
+  Map<String, PartCountEvidence> getUnresolvedEvidence() {
+    Map<String, PartCountEvidence> unresolved = new TreeMap<>(evidenceByTable);
+    unresolved.keySet().removeAll(recordedCounts.keySet());
+    unresolved.keySet().removeAll(declaredCounts.keySet());
+    return unresolved;
   }
 
   /**
@@ -147,18 +107,22 @@ final class PartCountResolver {
           List<Integer> possible = evidence.listPossibleCounts();
           List<Integer> effective =
               claimed.stream()
-                  .map(count -> Math.min(count, evidence.maxPartCount))
+                  .map(count -> Math.min(count, evidence.getMaxPartCount()))
                   .distinct()
                   .toList();
-          if ((declared != null && mayRepartition)
-              || (effective.size() == 1 && possible.containsAll(effective))) {
+          if (declared != null && mayRepartition) {
+            resolved.put(table, declared);
+          } else if (effective.size() == 1 && possible.containsAll(effective)) {
+            // Cached absence depends on a recorded count, even if no row does.
             resolved.put(
                 table,
-                requireNonNullElse(declared, latestCounts.getOrDefault(table, claimed.first())));
+                declared != null && recordedCounts.getOrDefault(table, claimed).contains(declared)
+                    ? declared
+                    : latestCounts.getOrDefault(table, claimed.first()));
           } else if (claimed.isEmpty()
               && needsEveryCount
               && possible.size() == 1
-              && possible.getFirst() < evidence.maxPartCount) {
+              && possible.getFirst() < evidence.getMaxPartCount()) {
             resolved.put(table, possible.getFirst());
           } else if (needsEveryCount || !claimed.isEmpty()) {
             problems.add(

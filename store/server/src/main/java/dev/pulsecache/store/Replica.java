@@ -81,7 +81,7 @@ final class Replica implements StateMachine {
   void handlePeerLayouts() {
     if (leaderTerm == null) {
       startLeadingIfElected();
-    } else if (layoutSync.mayServe()) {
+    } else if (layoutSync.mayServe(/* mayHaveLostEntries= */ false)) {
       layoutSync.updateTerm(leaderTerm);
     } else {
       requireNonNull(log).stepDown(requireNonNull(electedTerm));
@@ -114,7 +114,10 @@ final class Replica implements StateMachine {
 
   private void startLeadingIfElected() {
 
-    if (log != null && electedTerm != null && leaderTerm == null && layoutSync.mayServe()) {
+    if (log != null
+        && electedTerm != null
+        && leaderTerm == null
+        && layoutSync.mayServe(TermLog.mayHaveLostEntries(log, state.origin))) {
       termValueVersion = context.classPath().getVersion();
       var term =
           new LeaderTerm(

@@ -103,8 +103,32 @@ public final class Reshard {
         }
       }
     }
-    PartCountResolver.writeCounts(
-        shards, resolver.resolveCounts(true), ShardLayout.createRestoreRow(null));
+    layouts = fetchLayouts(); // Tables may have got their first rows during the scans.
+    layouts.forEach(resolver::addRecordedCounts);
+    Map<String, Integer> counts = resolver.resolveCounts(true);
+    for (ShardLayout layout : layouts) {
+      for (var entry : counts.entrySet()) {
+        writePartCount(layout, entry.getKey(), entry.getValue());
+      }
+    }
+  }
+
+  /** Never overwrites a count that a call or a restore has recorded since {@code layout}. */
+  private void writePartCount(ShardLayout layout, String table, Integer count) throws IOException {
+    Integer previous = layout.getPartCounts().get(table);
+    ShardClient shard = shards.get(layout.shardIndex);
+    List<WriteOperation> operations =
+        List.of(
+            new WriteOperation.Expect(ShardLayout.createRestoreRow(null)),
+            new WriteOperation.Expect(ShardLayout.createTableRow(table, previous)),
+            new WriteOperation.Put(ShardLayout.createTableRow(table, count)));
+    if (!count.equals(previous)
+        && !shard.commitAsync(operations).join()
+        && !count.equals(ShardLayout.fetchLayout(shard).getPartCounts().get(table))) {
+      throw new IOException(
+          "A restore has begun, or table %s has got another partition part count."
+              .formatted(table));
+    }
   }
 
   /** Returns a move from the shard with the largest surplus, or null if the map is balanced. */

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * Makes a running store hold exactly the rows of a backup. Each shard first logs a marker, which
@@ -37,24 +38,37 @@ public final class Restore {
   static final String UNFINISHED_MESSAGE =
       "the store is being restored; if that was interrupted, run pulse store restore --replace";
 
+  private static final String NOT_EMPTY_MESSAGE =
+      "the store is not empty; --replace overwrites or deletes all of its rows";
+
   private final BackupReader backup;
   private final List<ShardClient> shards;
   private final PartitionMap map;
   private final List<ShardLayout> layouts;
   private final KeyValue marker = ShardLayout.createRestoreRow(new SecureRandom().nextLong());
   private final Map<String, Integer> partCounts;
+  private final Map<String, PartCountEvidence> evidenceByTable;
 
   private Restore(Path directory, List<ShardClient> shards, Options options) throws IOException {
     this.backup = new BackupReader(directory);
-    this.shards = shards;
-    this.layouts = ShardLayout.fetchLayouts(shards);
-    this.map = ShardLayout.mergeMaps(layouts);
+    List<ShardLayout> allLayouts = ShardLayout.fetchLayouts(shards);
+    this.map = ShardLayout.mergeMaps(allLayouts);
+    int shardCount = shards.size();
+    // A reshard may be about to stop the last shards.
+    while (!options.mayRepartition
+        && shardCount > map.listOwners().getLast() + 1
+        && isIdle(allLayouts.get(shardCount - 1))) {
+      shardCount--;
+    }
+    this.shards = shards.subList(0, shardCount);
+    this.layouts = allLayouts.subList(0, shardCount);
     PartitionMap sourceMap = ShardLayout.mergeMaps(backup.layouts);
     var resolver = new PartCountResolver(sourceMap, options.partCounts, options.mayRepartition);
     backup.layouts.forEach(resolver::addRecordedCounts);
     layouts.forEach(resolver::addRecordedCounts);
     backup.readRows((row, shardIndex) -> resolver.addRow(row.key(), shardIndex));
     this.partCounts = resolver.resolveCounts(!sourceMap.equals(map));
+    this.evidenceByTable = resolver.getUnresolvedEvidence();
     for (String table : options.partCounts.keySet()) {
       if (options.mayRepartition && !partCounts.containsKey(table)) {
         throw new InvalidInputException(
@@ -75,12 +89,8 @@ public final class Restore {
       Path directory, List<ShardClient> shards, List<ShardUsage> usages, Options options)
       throws IOException {
     var restore = new Restore(directory, shards, options);
-    boolean hasRows =
-        ShardTasks.runAll(shards.size(), index -> scanRows(shards.get(index)).hasNext())
-            .contains(true);
-    if (hasRows && !options.mayReplace) {
-      throw new InvalidInputException(
-          "the store is not empty; --replace overwrites or deletes all of its rows");
+    if (!options.mayReplace && restore.hasRows()) {
+      throw new InvalidInputException(NOT_EMPTY_MESSAGE);
     }
     restore.checkCapacity(usages);
     if (restore.layouts.stream().anyMatch(layout -> layout.getMove() != null)) {
@@ -88,12 +98,17 @@ public final class Restore {
     }
     try {
       restore.writeMarkers(options.mayRepartition);
-      PartCountResolver.writeCounts(shards, restore.partCounts, restore.marker);
+      boolean hasRows = restore.hasRows(); // The application could write until now.
+      if (hasRows && !options.mayReplace) {
+        restore.revertMarkers(restore.layouts);
+        throw new InvalidInputException(NOT_EMPTY_MESSAGE);
+      }
+      restore.writePartCounts();
       if (hasRows) {
         restore.mergeRows(false); // So that no shard holds more than it does before or afterwards.
       }
       restore.mergeRows(true);
-      for (ShardClient shard : shards) {
+      for (ShardClient shard : restore.shards) {
         restore.replaceMarker(shard, ShardLayout.createRestoreRow(null));
       }
     } catch (IOException | ServiceException | IllegalStateException e) {
@@ -106,6 +121,17 @@ public final class Restore {
   /** Such a table describes transactions and settings of one running cluster. */
   static boolean isReserved(String table) {
     return table.startsWith("pulse.");
+  }
+
+  private static boolean isIdle(ShardLayout layout) {
+    return layout.getMove() == null
+        && layout.getRestoreRow().value() == null
+        && !layout.ownsPartitions();
+  }
+
+  private boolean hasRows() throws IOException {
+    return ShardTasks.runAll(shards.size(), index -> scanRows(shards.get(index)).hasNext())
+        .contains(true);
   }
 
   private static RowScan scanRows(ShardClient shard) {
@@ -146,11 +172,31 @@ public final class Restore {
       operations.add(new WriteOperation.Expect(ShardLayout.createMoveRow(null)));
       operations.add(new WriteOperation.Put(marker));
       if (!shards.get(layout.shardIndex).commitAsync(operations).join()) {
-        for (ShardLayout marked : layouts.subList(0, layout.shardIndex)) {
-          replaceMarker(shards.get(marked.shardIndex), marked.getRestoreRow());
-        }
+        revertMarkers(layouts.subList(0, layout.shardIndex));
         throw new IOException("The store is being resharded.");
       }
+    }
+  }
+
+  private void revertMarkers(List<ShardLayout> markedLayouts) {
+    for (ShardLayout marked : markedLayouts) {
+      replaceMarker(shards.get(marked.shardIndex), marked.getRestoreRow());
+    }
+  }
+
+  private void writePartCounts() {
+    for (ShardLayout layout : layouts) {
+      var writer = new BulkWriter(shards.get(layout.shardIndex), marker);
+      partCounts.forEach(
+          (table, count) -> writer.writeRow(ShardLayout.createTableRow(table, count)));
+      Stream.concat(
+              layout.getEvidenceByTable().keySet().stream(), evidenceByTable.keySet().stream())
+          .distinct()
+          .forEach(
+              table ->
+                  writer.writeRow(
+                      ShardLayout.createEvidenceRow(table, evidenceByTable.get(table))));
+      writer.flushRows();
     }
   }
 

@@ -38,6 +38,7 @@ final class ShardLayout {
   private static final String MOVE = "$move";
   private static final String IMPORT_PREFIX = "$import-";
   private static final String TABLE_PREFIX = "$table-";
+  private static final String EVIDENCE_PREFIX = "$evidence-";
 
   /**
    * One attempt to copy a range to this shard. Each batch of rows expects it, so a later attempt
@@ -64,6 +65,7 @@ final class ShardLayout {
   final int shardIndex;
 
   private final Map<String, Integer> partCounts = new ConcurrentHashMap<>();
+  private final Map<String, PartCountEvidence> evidenceByTable = new HashMap<>();
   private final Map<Integer, Import> importsBySource = new HashMap<>();
   private volatile PartitionMap map;
   private KeyValue mapRow = new KeyValue(encodeKey(MAP), null);
@@ -166,7 +168,9 @@ final class ShardLayout {
       return false;
     }
     String name = Key.decodeTableName(key);
-    return name.equals(IDENTITY) || name.startsWith(TABLE_PREFIX);
+    return name.equals(IDENTITY)
+        || name.startsWith(TABLE_PREFIX)
+        || name.startsWith(EVIDENCE_PREFIX);
   }
 
   static boolean isRestoreKey(byte[] key) {
@@ -194,10 +198,15 @@ final class ShardLayout {
         encodeKey(MOVE), range == null ? null : FieldCodec.encodeMessage(range::writeTo));
   }
 
-  static KeyValue createTableRow(String table, int partCount) {
+  static KeyValue createTableRow(String table, @Nullable Integer partCount) {
     return new KeyValue(
         encodeKey(TABLE_PREFIX + table),
-        FieldCodec.encodeMessage(output -> output.writeInt(partCount)));
+        partCount == null ? null : FieldCodec.encodeMessage(output -> output.writeInt(partCount)));
+  }
+
+  static KeyValue createEvidenceRow(String table, @Nullable PartCountEvidence evidence) {
+    return new KeyValue(
+        encodeKey(EVIDENCE_PREFIX + table), evidence == null ? null : evidence.encode());
   }
 
   /**
@@ -215,6 +224,10 @@ final class ShardLayout {
       importsBySource.compute(
           Integer.valueOf(name.substring(IMPORT_PREFIX.length())),
           (_, _) -> value == null ? null : Import.decode(value));
+    } else if (name.startsWith(EVIDENCE_PREFIX)) {
+      evidenceByTable.compute(
+          name.substring(EVIDENCE_PREFIX.length()),
+          (_, _) -> value == null ? null : PartCountEvidence.decode(value));
     } else if (name.equals(RESTORE)) {
       restoreRow = row;
     } else if (value == null) {
@@ -284,6 +297,11 @@ final class ShardLayout {
    */
   Map<String, Integer> getPartCounts() {
     return partCounts;
+  }
+
+  /** Returns what the rows of all shards say about the tables of an earlier release. */
+  Map<String, PartCountEvidence> getEvidenceByTable() {
+    return evidenceByTable;
   }
 
   /** Returns whether {@code key} is of a range that has not yet arrived, or has already left. */

@@ -257,6 +257,7 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
         && (term == null || !term.isAwaitingLostLeases())
         && !stallDetector.isStalled()
         && !layoutSync.hasConflict()
+        && !layoutSync.isAwaitingPeers()
         && !context.functions().hasDisabledFunction()
         && log.isReady();
   }

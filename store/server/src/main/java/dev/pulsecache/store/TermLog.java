@@ -34,7 +34,11 @@ final class TermLog implements OriginLog {
     // Lost entries, like new code, change values without a logged write (R17).
     // The low half shows which of the two has happened.
     this.valueVersion = (valueVersion << Integer.SIZE) + log.getRecoveryEpoch();
-    this.mayHaveLostEntries = (int) state.exportRecord().valueVersion() != (int) this.valueVersion;
+    this.mayHaveLostEntries = mayHaveLostEntries(log, state);
+  }
+
+  static boolean mayHaveLostEntries(ReplicatedLog log, OriginState state) {
+    return (int) state.exportRecord().valueVersion() != (int) log.getRecoveryEpoch();
   }
 
   void commitCommands(List<Command> commands, Runnable onApplied) {

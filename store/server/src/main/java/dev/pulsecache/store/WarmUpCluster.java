@@ -119,7 +119,11 @@ record WarmUpCluster(VolatileLog log, ServiceNode client) {
         null,
         Map.of(),
         new StoreConfig(
-            1, 1, List.of(new ShardConfig(0, List.of(replica))), StoreConfig.ShardCreation.NEVER),
+            1,
+            1,
+            /* mayBeResharded= */ false,
+            List.of(new ShardConfig(0, List.of(replica))),
+            StoreConfig.ShardCreation.NEVER),
         defaults.cacheModes(),
         0,
         defaults.earlyCutoffEnabled(),

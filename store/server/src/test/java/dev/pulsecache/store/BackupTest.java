@@ -110,7 +110,7 @@ final class BackupTest {
   @Test
   void movesAReleasedStoreToAnotherShardCount() throws Exception {
     cluster.close();
-    ReleasedStoreTest.extractStore(Files.createDirectory(directory.resolve("released")));
+    ReleasedStoreTest.extractStore("1cdd00b", Files.createDirectory(directory.resolve("released")));
     cluster = TestApplication.startCluster(directory.resolve("released"), SHARD_COUNT, Map.of());
     cluster.evaluate(
         WRITER, context -> context.getStore().putAsync(ACCOUNTS.getKey("a", 1), 7L).join());

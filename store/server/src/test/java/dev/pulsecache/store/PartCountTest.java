@@ -15,10 +15,12 @@ import dev.pulsecache.api.Table;
 import dev.pulsecache.store.client.KeyValue;
 import dev.pulsecache.store.client.PartitionMap;
 import dev.pulsecache.store.client.WriteOperation;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -99,7 +101,7 @@ final class PartCountTest extends StoreScenario {
 
   @Test
   void reshardDoesNotGuessACountFromTheLongestKey() throws Exception {
-    ReleasedStoreTest.extractStore(directory);
+    ReleasedStoreTest.extractStore("1cdd00b", directory);
     startCluster(2);
 
     assertThatThrownBy(() -> cluster.reshardStore(WRITER, 1, Map.of("blobs", Integer.MAX_VALUE)))
@@ -138,5 +140,70 @@ final class PartCountTest extends StoreScenario {
             () -> cluster.listShardClients(WRITER).getFirst().commitAsync(List.of(deletion)).join())
         .hasMessageContaining("cannot be deleted");
     assertThat(cluster.call(WRITER, INCREMENT, "key")).isEqualTo(2);
+  }
+
+  @Test
+  void reshardAcceptsTablesThatGetTheirFirstRowsMeanwhile() throws Exception {
+    startCluster(1);
+    cluster.getNetwork().delayTraffic(cluster.awaitLeaderId(0), WRITER, Duration.ofMillis(100));
+    var reshard =
+        new FutureTask<>(
+            () -> {
+              cluster.reshardStore(WRITER, 1, Map.of());
+              return true;
+            });
+    Thread.startVirtualThread(reshard);
+
+    for (int index = 0; !reshard.isDone(); index++) {
+      Key<Long> key = Table.of("table" + index, Long.class).getKey(0);
+      cluster.evaluate(READER, context -> context.getStore().putAsync(key, 7L).join());
+    }
+
+    assertThat(reshard.get()).isTrue();
+  }
+
+  @Test
+  void firstReadAfterAnUpgradeIsCheckedAgainstTheRowsOfAllShards() throws Exception {
+    ReleasedStoreTest.extractStore("e747cd8", directory);
+    startCluster(2);
+
+    assertOrdersRefuseAnotherCount();
+  }
+
+  @Test
+  void firstReadAfterARestoreWithoutCountsIsCheckedAgainstTheRowsOfAllShards() throws Exception {
+    ReleasedStoreTest.extractStore("e747cd8", directory.resolve("released"));
+    startCluster(2);
+    restoreBackup(WRITER, directory.resolve("released/backup"), Map.of());
+
+    assertOrdersRefuseAnotherCount();
+  }
+
+  /** All orders are on one shard, and the first read goes to the other. */
+  private void assertOrdersRefuseAnotherCount() {
+    PartitionMap map = PartitionMap.createInitial(2);
+    Key<Long> misplaced =
+        IntStream.range(0, 10)
+            .mapToObj(index -> ReleasedStoreTest.ORDERS.withPartitionParts(2).getKey("shop", index))
+            .filter(
+                key -> map.findShardIndex(key.toBytes(), 1) != map.findShardIndex(key.toBytes(), 2))
+            .findFirst()
+            .orElseThrow();
+
+    assertThatThrownBy(() -> getRows(READER, List.of(misplaced)))
+        .hasMessageContaining("placed by another");
+    assertThat(getRows(READER, List.of(ReleasedStoreTest.ORDERS.getKey("shop", 3))))
+        .containsExactly(Optional.of(3L));
+  }
+
+  @Test
+  void reshardKeepsARecordedCountThatNoRowDependsOn() throws Exception {
+    startCluster(2);
+    putRows(List.of(ACCOUNTS.getKey("shop")), 7);
+
+    cluster.reshardStore(WRITER, 2, Map.of("accounts", 2));
+
+    assertThat(ShardLayout.fetchLayouts(cluster.listShardClients(WRITER)))
+        .allSatisfy(layout -> assertThat(layout.getPartCounts()).containsEntry("accounts", 1));
   }
 }

@@ -16,24 +16,30 @@ import java.util.List;
 import java.util.Map;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Opens the six data directories of a two-shard store that release 0.1.0 wrote. Each snapshot holds
- * counters 0 to 99, the items and the blobs. Each log then deletes temporary blobs and every tenth
- * counter, adds 1000 to that counter's successor, and inserts counters 100 to 119.
+ * Opens the six data directories of a two-shard store, and its backup, as the release with each
+ * commit wrote them. The first release had no backups or orders, and the last has resharded to
+ * three and back. Each snapshot holds counters 0 to 99, the items and the blobs. Each log then
+ * deletes temporary blobs and every tenth counter, adds 1000 to that counter's successor, and
+ * inserts counters 100 to 119.
  */
 final class ReleasedStoreTest {
+  static final Table<Long> ORDERS = Table.of("orders", Long.class).withPartitionParts(1);
   private static final Table<Item> ITEMS = Table.of("items", Item.class).withPartitionParts(1);
 
   @TempDir private Path directory;
 
   record Item(String name, int cents, List<String> tags) {}
 
-  @Test
-  void findsEveryRowBeforeAndAfterARestart() throws IOException {
-    extractStore(directory);
+  @ParameterizedTest
+  @ValueSource(strings = {"1cdd00b", "e747cd8", "b98583b"})
+  void findsEveryRowBeforeAndAfterARestart(String commit) throws IOException {
+    extractStore(commit, directory);
 
     for (long run = 1; run <= 2; run++) {
       try (StoreCluster cluster = TestApplication.startCluster(directory, 2, Map.of())) {
@@ -51,10 +57,34 @@ final class ReleasedStoreTest {
     }
   }
 
-  static void extractStore(Path directory) throws IOException {
+  @ParameterizedTest
+  @CsvSource({"e747cd8, 2", "e747cd8, 3", "b98583b, 1", "b98583b, 2"})
+  void restoresEveryRowOfABackup(String commit, int shardCount) throws IOException {
+    extractStore(commit, directory);
+    Map<String, Integer> partCounts =
+        shardCount == 3
+            ? Map.of("blobs", Integer.MAX_VALUE, "counters", Integer.MAX_VALUE, "orders", 1)
+            : Map.of();
+
+    try (StoreCluster cluster =
+        TestApplication.startCluster(directory.resolve("new"), shardCount, Map.of())) {
+      Restore.restoreBackup(
+          directory.resolve("backup"),
+          cluster.listShardClients(READER),
+          cluster.listUsages(),
+          new Restore.Options(false, partCounts, false));
+
+      cluster.evaluate(READER, context -> assertReleasedRows(context.getStore()));
+      List<Row<Long>> orders =
+          cluster.evaluate(READER, context -> context.getStore().scan(ORDERS.getKey("shop")));
+      assertThat(orders).hasSize(10);
+    }
+  }
+
+  static void extractStore(String commit, Path directory) throws IOException {
     try (var archive =
         new ZipInputStream(
-            ReleasedStoreTest.class.getResourceAsStream("/release-0.1.0-store.zip"))) {
+            ReleasedStoreTest.class.getResourceAsStream("/store-" + commit + ".zip"))) {
       for (ZipEntry entry; (entry = archive.getNextEntry()) != null; ) {
         if (entry.isDirectory()) {
           Files.createDirectories(directory.resolve(entry.getName()));

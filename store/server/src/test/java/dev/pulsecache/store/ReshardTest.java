@@ -43,13 +43,25 @@ final class ReshardTest {
 
   @Test
   void growsAndShrinksAReleasedStoreUnderLoad() throws Exception {
-    ReleasedStoreTest.extractStore(directory);
+    ReleasedStoreTest.extractStore("1cdd00b", directory);
     startCluster(2);
 
     try (var load = new ReshardLoad(cluster)) {
       cluster.resizeStore(3);
-      cluster.reshardStore(
-          WRITER, 3, Map.of("blobs", Integer.MAX_VALUE, "counters", Integer.MAX_VALUE));
+      // The rows prove the count of "items". Those of "counters" allow every count from 1.
+      Map<String, Integer> declaredCounts = Map.of("blobs", Integer.MAX_VALUE);
+      assertThatThrownBy(() -> cluster.reshardStore(WRITER, 3, declaredCounts))
+          .hasMessageContaining("counters: not declared")
+          .hasMessageNotContaining("items");
+      assertThat(countRows(2)).isZero();
+      cluster.call(READER, GET, "absent");
+      cluster.reshardStore(WRITER, 3, declaredCounts);
+      assertThat(ShardLayout.fetchLayouts(cluster.listShardClients(WRITER)))
+          .allSatisfy(
+              layout ->
+                  assertThat(layout.getPartCounts())
+                      .containsEntry("items", 1)
+                      .containsEntry("counters", Integer.MAX_VALUE));
       load.awaitProgress();
       assertThat(countRows(2)).isGreaterThan(40);
       cluster.evaluate(READER, context -> ReleasedStoreTest.assertReleasedRows(context.getStore()));

@@ -14,11 +14,13 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import dev.pulsecache.api.Key;
 import dev.pulsecache.protocol.Frame;
 import dev.pulsecache.protocol.RequestKind;
+import dev.pulsecache.protocol.Status;
 import dev.pulsecache.store.client.Shard;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -128,5 +130,53 @@ final class RestoreTest extends StoreScenario {
 
     assertThat(ShardLayout.fetchLayout(cluster.listShardClients(WRITER).getFirst()).getPartCounts())
         .containsEntry("accounts", 2);
+  }
+
+  @Test
+  void restoreWithoutReplaceKeepsARowThatIsWrittenAfterItsCheck() throws Exception {
+    startCluster(1);
+    Path backup = writeBackup("backup");
+    cluster.callUntilCached(READER, GET, "key");
+    cluster.getNetwork().isolateProcess(READER);
+    var write = cluster.invoke(WRITER, INCREMENT, "key", StoreCluster.TIMEOUT);
+    StoreNode leader = cluster.getReplica(cluster.awaitLeaderId(0));
+    waitUntil(() -> write.isDone() || !leader.listAwaitedHolders().join().isEmpty());
+
+    assertThatThrownBy(
+            () ->
+                Restore.restoreBackup(
+                    backup,
+                    cluster.listShardClients(WRITER),
+                    cluster.listUsages(),
+                    new Restore.Options(false, Map.of(), false)))
+        .hasMessageContaining("not empty");
+
+    assertThat(write.join().status()).isEqualTo(Status.OK);
+    assertThat(cluster.call(WRITER, GET, "key")).isOne();
+  }
+
+  @Test
+  void restoreOutlastsTheRemovalOfAShardWithoutPartitions() throws Exception {
+    startCluster(2);
+    putRows(KEYS, 7);
+    Path backup = writeBackup("backup");
+    cluster.reshardStore(WRITER, 1, Map.of());
+    putRows(KEYS, 8);
+    Set<String> removedIds = Set.copyOf(listReplicaIds(1));
+    runOnLeader(
+        0,
+        term ->
+            term.setRowListener(
+                _ ->
+                    cluster
+                        .getNetwork()
+                        .blockTraffic((_, receiver) -> removedIds.contains(receiver))));
+
+    restoreBackup(WRITER, backup, Map.of());
+
+    runOnLeader(0, term -> term.setRowListener(_ -> {}));
+    cluster.getNetwork().unblockTraffic();
+
+    assertThat(getRows(READER, KEYS)).containsOnly(Optional.of(7L));
   }
 }

@@ -5,6 +5,7 @@ import static dev.pulsecache.store.TestApplication.COUNTERS;
 import static dev.pulsecache.store.TestApplication.READER;
 import static dev.pulsecache.store.TestApplication.WRITER;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pulsecache.api.Key;
 import java.io.IOException;
@@ -73,12 +74,45 @@ final class StoreIdentityTest extends StoreScenario {
     assertRefusesData(0, earlierData);
   }
 
-  private void assertRefusesData(int shardIndex, Path data) throws IOException {
+  @Test
+  void shardWhoseDataIsFromBeforeAReshardServesNothingWhileAnotherIsSilent() throws Exception {
+    startCluster(1);
+    putRows(KEYS, 7);
+    Path earlierData = removeShardData(0);
+    copyShardData(0, earlierData, directory);
+    startShard(0);
+    growStore(2);
+    putRows(KEYS, 8);
+    listReplicaIds(1).forEach(cluster::stopProcess);
+
+    replaceShardData(0, earlierData);
+    restartProcess(READER);
+
+    assertThatThrownBy(() -> getRows(READER, KEYS)).hasMessageContaining("no leader of shard 0");
+  }
+
+  @Test
+  void restartedShardOfAReshardedStoreServesOnceTheOthersAnswer() throws Exception {
+    startCluster(1);
+    growStore(2);
+    putRows(KEYS, 7);
+    List.of(0, 1).forEach(index -> listReplicaIds(index).forEach(cluster::stopProcess));
+
+    List.of(0, 1).forEach(this::startShard);
+
+    assertThat(getRows(READER, KEYS)).containsOnly(Optional.of(7L));
+  }
+
+  private void replaceShardData(int shardIndex, Path data) throws IOException {
     var _ = removeShardData(shardIndex);
     for (String id : listReplicaIds(shardIndex)) {
       Files.move(data.resolve(id), directory.resolve(id));
     }
     startShard(shardIndex);
+  }
+
+  private void assertRefusesData(int shardIndex, Path data) throws IOException {
+    replaceShardData(shardIndex, data);
     List<StoreNode> replicas =
         listReplicaIds(shardIndex).stream().map(cluster::getReplica).toList();
 

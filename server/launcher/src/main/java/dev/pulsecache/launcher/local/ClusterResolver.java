@@ -45,8 +45,7 @@ final class ClusterResolver {
       }
     }
     StoreConfig store = requireNonNullElse(previousConfig, config).store();
-    boolean isResharded = store.initialShardCount() != store.shardCount();
-    return (isResharded ? file.withInitialShardCount(store.initialShardCount()) : file)
+    return (store.mayBeResharded() ? file.withInitialShardCount(store.initialShardCount()) : file)
         .withProcesses(processes);
   }
 

@@ -1,0 +1,13 @@
+# Disks from before a reshard served while other shards were silent
+
+**Found by** a model tester, as a lead. Shard 0 returned old rows of partitions that it had given away.
+
+**Cause.** A shard compared its layout with the others' in the background, and served until one disagreed.
+
+**Fix.** When a shard may have lost entries, and the cluster file or its own map shows a reshard, it serves only after all other shards have
+answered. Asking only shard 0 is not enough: its disks may be old too, and it learns of a move last. Old disks that differ in rows alone
+leave no trace in any other shard, so they cannot be detected.
+
+**Test.** `StoreIdentityTest.shardWhoseDataIsFromBeforeAReshardServesNothingWhileAnotherIsSilent`.
+
+**Cost.** In a resharded store, a shard of which two replicas restart together stays down while any other shard has no leader.
