@@ -1,13 +1,18 @@
 package dev.pulsecache.config;
 
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Cache modes by target: {@link #CLUSTER}, a service name or an endpoint name. */
 public record CacheModes(Map<String, CacheMode> modesByTarget) {
   public static final String CLUSTER = "";
   public static final CacheModes EMPTY = new CacheModes(Map.of());
+  public static final CacheModes ALL_OFF = new CacheModes(Map.of(CLUSTER, CacheMode.OFF));
 
   /** Returns the mode of the most specific target that covers {@code endpoint}, or null. */
   public @Nullable CacheMode findMode(String endpoint) {
@@ -21,6 +26,20 @@ public record CacheModes(Map<String, CacheMode> modesByTarget) {
     modes.keySet().removeIf(name -> covers(target, name));
     if (mode != null) {
       modes.put(target, mode);
+    }
+    return new CacheModes(Map.copyOf(modes));
+  }
+
+  /** Returns, for each target of either operand, the mode that caches less. */
+  public CacheModes combineWith(CacheModes other) {
+    Map<String, CacheMode> modes = new HashMap<>();
+    for (CacheModes operand : List.of(this, other)) {
+      for (String target : operand.modesByTarget.keySet()) {
+        Stream.of(findMode(target), other.findMode(target))
+            .filter(Objects::nonNull)
+            .max(Comparator.naturalOrder())
+            .ifPresent(mode -> modes.put(target, mode));
+      }
     }
     return new CacheModes(Map.copyOf(modes));
   }

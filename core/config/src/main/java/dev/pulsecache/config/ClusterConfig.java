@@ -42,6 +42,24 @@ public record ClusterConfig(
     List<String> jvmOptions) {
   private static final int MAX_SUGGESTED_ID_COUNT = 20;
 
+  public ClusterConfig withCacheModes(CacheModes modes) {
+    return new ClusterConfig(
+        name,
+        stateDirectoryId,
+        application,
+        services,
+        store,
+        modes,
+        auditSampleRate,
+        earlyCutoffEnabled,
+        lease,
+        memory,
+        routingSubsetSize,
+        requestTimeout,
+        security,
+        jvmOptions);
+  }
+
   /** Returns the listed store replicas, then the listed service instances. */
   public List<ProcessConfig> getProcesses() {
     List<ProcessConfig> processes = new ArrayList<>();

@@ -1,6 +1,9 @@
 package dev.pulsecache.config;
 
+import java.net.InetAddress;
+import java.net.UnknownHostException;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,4 +23,25 @@ public record ServiceConfig(
     int localHttpPort,
     List<InstanceConfig> instances,
     @Nullable DnsConfig dns,
-    @Nullable SidecarConfig sidecar) {}
+    @Nullable SidecarConfig sidecar) {
+  /**
+   * Returns the listed instances, or looks them up, which blocks. A name without an address stands
+   * for itself, and shows as an instance that does not answer.
+   */
+  public List<InstanceConfig> resolveInstances() {
+    DnsConfig dnsConfig = dns;
+    return dnsConfig == null
+        ? instances
+        : resolveHosts(dnsConfig.name()).stream()
+            .map(host -> dnsConfig.createInstance(host + ":" + dnsConfig.linkPort(), name, host))
+            .toList();
+  }
+
+  private static List<String> resolveHosts(String name) {
+    try {
+      return Stream.of(InetAddress.getAllByName(name)).map(InetAddress::getHostAddress).toList();
+    } catch (UnknownHostException e) {
+      return List.of(name);
+    }
+  }
+}

@@ -3,7 +3,9 @@ package dev.pulsecache.http;
 import dev.pulsecache.config.Address;
 import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.config.ClusterFileWatcher;
+import dev.pulsecache.config.InstanceConfig;
 import dev.pulsecache.runtime.NodeOptions;
+import dev.pulsecache.runtime.ServiceNode;
 import dev.pulsecache.transport.ChannelCustomizer;
 import dev.pulsecache.transport.ChannelFactory;
 import dev.pulsecache.transport.EpollLoop;
@@ -74,6 +76,11 @@ public final class ProcessHost implements MeterBinder, AutoCloseable {
         new AdminServer(channelFactory, address.toSocketAddress(), meterRegistry, readiness);
     addCloseAction(server::close);
     return server;
+  }
+
+  /** Copies the cache overrides and audit failures of other instances, and shares this one's. */
+  public void replicateCacheState(AdminServer server, ServiceNode node, InstanceConfig instance) {
+    addCloseAction(CacheStateReplicator.start(server, node, instance)::close);
   }
 
   /** Passes each valid change of the cluster file to {@code listener}, on a background thread. */

@@ -20,6 +20,7 @@ import dev.pulsecache.protocol.ManagerStats;
 import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.RequestKind;
 import dev.pulsecache.runtime.admission.TimedLink;
+import dev.pulsecache.runtime.call.Auditor;
 import dev.pulsecache.runtime.call.CallPolicy;
 import dev.pulsecache.runtime.call.Caller;
 import dev.pulsecache.runtime.call.ExecutionMode;
@@ -300,6 +301,28 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
     loop.execute(
         () -> dispatcher.getCacheSwitch().setOverride(target, mode, () -> applied.complete(null)));
     return applied;
+  }
+
+  public CacheState getCacheState() {
+    return new CacheState(
+        dispatcher.getCacheSwitch().getOverrides(), caller.getAuditor().getFailedEndpoints());
+  }
+
+  /** Adds the restrictions of another instance, and revokes the results that they forbid. */
+  public CompletableFuture<@Nullable Void> mergeCacheState(CacheState state) {
+    var applied = new CompletableFuture<@Nullable Void>();
+    loop.execute(
+        () -> {
+          caller.getAuditor().addFailures(state.failedEndpoints());
+          dispatcher
+              .getCacheSwitch()
+              .mergeOverrides(state.overrides(), () -> applied.complete(null));
+        });
+    return applied;
+  }
+
+  public Auditor getAuditor() {
+    return caller.getAuditor();
   }
 
   public boolean hasFailedAudit(String endpoint) {

@@ -5,6 +5,7 @@ import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.config.ClusterFileWatcher;
 import dev.pulsecache.config.InstanceConfig;
 import dev.pulsecache.config.InvalidInputException;
+import dev.pulsecache.http.AdminServer;
 import dev.pulsecache.http.CacheRoutes;
 import dev.pulsecache.http.ProcessHost;
 import dev.pulsecache.postgres.PostgresTracker;
@@ -48,8 +49,10 @@ final class EmbeddedNode implements MeterBinder, AutoCloseable {
           ServiceNode.startClient(host.getLoop(), config, instance.id(), host.createNodeOptions());
       host.addCloseAction(serviceNode::close);
       bindTo(host.getMeterRegistry());
-      CacheRoutes.addRoutes(
-          host.startAdminServer(instance.adminAddress(), serviceNode::isReady), serviceNode);
+      AdminServer adminServer =
+          host.startAdminServer(instance.adminAddress(), serviceNode::isReady);
+      CacheRoutes.addRoutes(adminServer, serviceNode);
+      host.replicateCacheState(adminServer, serviceNode, instance);
       host.watchClusterFile(watcher, serviceNode::updateConfig);
     } catch (IOException | RuntimeException e) {
       host.close();

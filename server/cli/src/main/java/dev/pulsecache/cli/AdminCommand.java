@@ -2,7 +2,6 @@ package dev.pulsecache.cli;
 
 import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.config.ClusterFile;
-import dev.pulsecache.config.DnsConfig;
 import dev.pulsecache.config.InstanceConfig;
 import dev.pulsecache.config.InvalidInputException;
 import dev.pulsecache.config.ProcessConfig;
@@ -10,13 +9,10 @@ import dev.pulsecache.config.ServiceConfig;
 import dev.pulsecache.http.AdminClient;
 import dev.pulsecache.launcher.local.LocalCluster;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.UnknownHostException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -75,13 +71,7 @@ abstract class AdminCommand implements Callable<Integer> {
     List<InstanceConfig> instances = new ArrayList<>();
     for (ServiceConfig service : config.services().values()) {
       if (serviceName.isEmpty() || serviceName.equals(service.name())) {
-        instances.addAll(service.instances());
-        DnsConfig dns = service.dns();
-        if (dns != null) {
-          for (String host : resolveHosts(dns.name())) {
-            instances.add(dns.createInstance(host + ":" + dns.linkPort(), service.name(), host));
-          }
-        }
+        instances.addAll(service.resolveInstances());
       }
     }
     if (instances.isEmpty()) {
@@ -90,14 +80,5 @@ abstract class AdminCommand implements Callable<Integer> {
               .formatted(config.name(), serviceName, config.services().keySet()));
     }
     return instances;
-  }
-
-  /** A name without an address stands for itself, and shows as an instance that does not answer. */
-  private static List<String> resolveHosts(String name) {
-    try {
-      return Stream.of(InetAddress.getAllByName(name)).map(InetAddress::getHostAddress).toList();
-    } catch (UnknownHostException e) {
-      return List.of(name);
-    }
   }
 }

@@ -8,6 +8,7 @@ import dev.pulsecache.config.InvalidInputException;
 import dev.pulsecache.http.AdminClient;
 import dev.pulsecache.http.CacheRoutes;
 import dev.pulsecache.http.CacheRoutes.EndpointStates;
+import dev.pulsecache.http.CacheStateReplicator;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
@@ -35,7 +36,7 @@ final class CacheCommand extends AdminCommand {
       index = "0",
       paramLabel = "ACTION",
       description =
-          "status; on, shadow or off, until an instance restarts; or reset, which returns to the"
+          "status; on, shadow or off, until the cluster stops; or reset, which returns to the"
               + " cluster file's modes and clears audit failures.")
   private Action action = Action.STATUS;
 
@@ -50,6 +51,14 @@ final class CacheCommand extends AdminCommand {
   int execute(ClusterConfig config, AdminClient client) throws IOException {
     List<InstanceConfig> instances = resolveInstances(config, CacheModes.getService(target));
     var responses = instances.stream().map(instance -> sendRequest(client, instance)).toList();
+    if (action != Action.STATUS) {
+      // These only remember the change for a restart, so it has taken effect without their answer.
+      CacheStateReplicator.listBackups(config).stream()
+          .filter(backup -> !instances.contains(backup))
+          .map(backup -> sendRequest(client, backup).handle((_, _) -> true))
+          .toList()
+          .forEach(CompletableFuture::join);
+    }
     Map<String, Integer> instanceCountsByState = new TreeMap<>();
     int exitStatus = ExitCode.OK;
     for (int index = 0; index < instances.size(); index++) {

@@ -1,6 +1,7 @@
 package dev.pulsecache.launcher;
 
 import dev.pulsecache.config.Address;
+import dev.pulsecache.config.CacheModes;
 import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.config.ClusterFileWatcher;
 import dev.pulsecache.config.InstanceConfig;
@@ -73,13 +74,20 @@ public final class PulseProcess implements AutoCloseable {
       if (processConfig instanceof InstanceConfig) {
         WriteWarmUp.linkCode(warmUpOptions);
       }
+      // An instance caches nothing until it has its peers' overrides and audit failures.
+      ClusterConfig uncachedConfig = config.withCacheModes(CacheModes.ALL_OFF);
       ProcessRole role =
           switch (processConfig) {
             case InstanceConfig instance when isSidecar ->
-                new SidecarRole(new Sidecar(loop, config, instance, nodeOptions));
+                new SidecarRole(new Sidecar(loop, uncachedConfig, instance, nodeOptions));
             case InstanceConfig instance ->
                 ServiceRole.start(
-                    loop, config, instance, application, nodeOptions, options.fetcherDecorator());
+                    loop,
+                    uncachedConfig,
+                    instance,
+                    application,
+                    nodeOptions,
+                    options.fetcherDecorator());
             case ReplicaConfig replica ->
                 new ReplicaRole(StoreNode.start(loop, config, replica, application, nodeOptions));
           };
@@ -94,6 +102,12 @@ public final class PulseProcess implements AutoCloseable {
         host.addCloseAction(LeaderWarmUp.startInBackground(warmUpOptions)::interrupt);
       }
       var process = new PulseProcess(host, role, processConfig.adminAddress(), history);
+      if (processConfig instanceof InstanceConfig instance) {
+        ServiceNode node = process.findServiceNode().orElseThrow();
+        host.replicateCacheState(process.adminServer, node, instance);
+        node.updateConfig(config);
+        loop.submit(() -> true).join();
+      }
       options.startListener().accept(process);
       long pid = ProcessHandle.current().pid();
       process.adminServer.addQuery(

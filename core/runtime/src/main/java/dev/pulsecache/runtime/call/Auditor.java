@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +19,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Finds handlers with untracked inputs. A cached response that stays valid throughout a fresh
  * execution of its call must equal that execution's output, whatever is written meanwhile. If it
- * does not, this instance stops caching the endpoint.
+ * does not, this instance stops caching the endpoint, and notifies a listener.
  */
 public final class Auditor {
   private static final Logger logger = LoggerFactory.getLogger(Auditor.class);
@@ -35,6 +36,7 @@ public final class Auditor {
   private final Set<String> failedEndpoints = ConcurrentHashMap.newKeySet();
   private final AtomicLong nextSampleNs = new AtomicLong(Long.MIN_VALUE);
   private volatile double sampleRate;
+  private volatile Consumer<String> failureListener = _ -> {};
   private long comparisonCount;
   private long mismatchCount;
 
@@ -67,6 +69,26 @@ public final class Auditor {
     return failedEndpoints.contains(endpoint);
   }
 
+  /** Thread-safe. */
+  public Set<String> getFailedEndpoints() {
+    return Set.copyOf(failedEndpoints);
+  }
+
+  /**
+   * {@code listener} gets each endpoint that this instance's own audit fails, on the event loop.
+   */
+  public void setFailureListener(Consumer<String> listener) {
+    failureListener = listener;
+  }
+
+  /** Adopts another instance's failures, and revokes their results. Event loop only. */
+  public void addFailures(Set<String> endpoints) {
+    if (failedEndpoints.addAll(endpoints)) {
+      logger.warn("The audit of another instance failed {}, which is no longer cached", endpoints);
+      manager.clear(key -> endpoints.contains(key.getEndpoint()), () -> {});
+    }
+  }
+
   /** Lets the matching endpoints be cached again. Thread-safe. */
   public void clearFailures(Predicate<String> endpointFilter) {
     failedEndpoints.removeIf(endpointFilter);
@@ -97,10 +119,12 @@ public final class Auditor {
     comparisonCount++;
     if (isMismatch) {
       mismatchCount++;
-      failedEndpoints.add(endpoint);
+      if (failedEndpoints.add(endpoint)) {
+        failureListener.accept(endpoint);
+      }
       logger.error(
-          "Audit failed: {} returned other bytes although no tracked input changed. This instance"
-              + " no longer caches it. Track the input or call markUncacheable().",
+          "Audit failed: {} returned other bytes although no tracked input changed. It is no"
+              + " longer cached. Track the input or call markUncacheable().",
           endpoint);
     }
   }

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sets the cache mode of each hosted endpoint from the cluster file and from an operator's
- * overrides, which take precedence. Event loop only, except {@link #getMode}.
+ * overrides, which take precedence. Event loop only, except the getters.
  */
 public final class CacheSwitch {
   private final CacheManager manager;
@@ -44,6 +44,16 @@ public final class CacheSwitch {
   public void setOverride(String target, @Nullable CacheMode mode, Runnable onApplied) {
     CacheModes previous = overrides;
     overrides = previous.withMode(target, mode);
+    applyModes(onApplied);
+  }
+
+  public CacheModes getOverrides() {
+    return overrides;
+  }
+
+  /** Adds another instance's overrides. Where they disagree, the mode that caches less applies. */
+  public void mergeOverrides(CacheModes others, Runnable onApplied) {
+    overrides = overrides.combineWith(others);
     applyModes(onApplied);
   }
 

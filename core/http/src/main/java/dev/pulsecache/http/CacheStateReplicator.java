@@ -1,0 +1,226 @@
+package dev.pulsecache.http;
+
+import dev.pulsecache.config.Address;
+import dev.pulsecache.config.CacheMode;
+import dev.pulsecache.config.CacheModes;
+import dev.pulsecache.config.ClusterConfig;
+import dev.pulsecache.config.InstanceConfig;
+import dev.pulsecache.config.ServiceConfig;
+import dev.pulsecache.http.server.ProblemException;
+import dev.pulsecache.runtime.CacheState;
+import dev.pulsecache.runtime.ServiceNode;
+import java.net.ConnectException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes audit failures and {@code pulse cache} overrides apply to every instance of a service, also
+ * after a restart. A cluster may have no store, so the instances themselves hold this state: those
+ * of the service, and {@linkplain #listBackups a few backups} for all services. A failed audit is
+ * sent to them, and a starting instance copies their state. Thread-safe.
+ */
+public final class CacheStateReplicator implements AutoCloseable {
+  /** GET returns a {@link CacheState}. POST merges one, and returns the result. */
+  static final String PATH = "/cache/state";
+
+  private static final Logger logger = LoggerFactory.getLogger(CacheStateReplicator.class);
+  private static final int SOURCE_COUNT = 3;
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+  private static final int MAX_ATTEMPT_COUNT = 100;
+
+  /** The instances that answered a request, and those that may be running but did not. */
+  private record Responses(List<CacheState> states, List<InstanceConfig> silentInstances) {}
+
+  private final ServiceNode node;
+  private final InstanceConfig self;
+  private volatile boolean isClosed;
+
+  private CacheStateReplicator(ServiceNode node, InstanceConfig self) {
+    this.node = node;
+    this.self = self;
+  }
+
+  /**
+   * Adds the routes, and copies the state of other instances. Waits for that for at most two
+   * timeouts, and continues in the background if they are silent.
+   */
+  public static CacheStateReplicator start(
+      AdminServer server, ServiceNode node, InstanceConfig instance) {
+    var replicator = new CacheStateReplicator(node, instance);
+    server.addQuery(PATH, _ -> node.getCacheState());
+    server.addAction(PATH, request -> replicator.mergeState(request.decodeBody(CacheState.class)));
+    node.getAuditor().setFailureListener(replicator::publishFailure);
+    replicator
+        .startAttempts(replicator::tryCopyState)
+        .completeOnTimeout(false, 2 * TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)
+        .join();
+    return replicator;
+  }
+
+  /** Returns the instances that remember the state of a service whose own instances all restart. */
+  public static List<InstanceConfig> listBackups(ClusterConfig config) {
+    return config.services().values().stream()
+        .flatMap(service -> service.instances().stream().limit(1))
+        .sorted(Comparator.comparing(InstanceConfig::id))
+        .limit(SOURCE_COUNT)
+        .toList();
+  }
+
+  /** Repeats {@code attempt} until it returns true. The future completes after the first one. */
+  private CompletableFuture<Boolean> startAttempts(BooleanSupplier attempt) {
+    var firstResult = new CompletableFuture<Boolean>();
+    // A virtual thread would pin its carrier during a DNS lookup.
+    Thread.ofPlatform()
+        .name("pulse-cache-state")
+        .daemon()
+        .start(
+            () -> {
+              try {
+                for (int count = 0; count < MAX_ATTEMPT_COUNT && !isClosed; count++) {
+                  if (attempt.getAsBoolean()) {
+                    return;
+                  }
+                  firstResult.complete(false);
+                  Thread.sleep(RETRY_DELAY);
+                }
+              } catch (InterruptedException | RuntimeException e) {
+                logger.warn("Cache overrides and audit failures could not be replicated", e);
+              } finally {
+                firstResult.complete(true);
+              }
+            });
+    return firstResult;
+  }
+
+  private boolean tryCopyState() {
+    List<InstanceConfig> peers = new ArrayList<>(resolveService(self.service()));
+    peers.removeIf(this::isSelf);
+    Collections.shuffle(peers);
+    List<InstanceConfig> sources =
+        Stream.concat(peers.stream().limit(SOURCE_COUNT), listBackups(node.getConfig()).stream())
+            .filter(instance -> !isSelf(instance))
+            .distinct()
+            .toList();
+    Responses responses =
+        sendRequests(sources, (client, address) -> client.getJson(address, PATH, CacheState.class));
+    responses.states().forEach(this::mergeState);
+    return !responses.states().isEmpty() || responses.silentInstances().isEmpty();
+  }
+
+  /** Keeps only the targets whose later changes this instance will receive. */
+  private CacheState mergeState(CacheState state) {
+    if (state.overrides() == null
+        || state.overrides().modesByTarget() == null
+        || state.failedEndpoints() == null) {
+      throw new ProblemException(400, "Fields 'overrides' and 'failedEndpoints' are required");
+    }
+    Map<String, CacheMode> modes = new HashMap<>(state.overrides().modesByTarget());
+    modes.keySet().removeIf(target -> !holdsTarget(target));
+    Set<String> endpoints =
+        state.failedEndpoints().stream().filter(this::holdsTarget).collect(Collectors.toSet());
+    node.mergeCacheState(new CacheState(new CacheModes(modes), endpoints)).join();
+    return node.getCacheState();
+  }
+
+  private boolean holdsTarget(String target) {
+    return target.equals(CacheModes.CLUSTER)
+        || CacheModes.getService(target).equals(self.service())
+        || listBackups(node.getConfig()).stream().anyMatch(this::isSelf);
+  }
+
+  /** Sends the failure to each instance until it answers, or refuses connections. */
+  private void publishFailure(String endpoint) {
+    String service = CacheModes.getService(endpoint);
+    if (!node.getConfig().services().containsKey(service)) {
+      return; // An endpoint of the store.
+    }
+    var state = new CacheState(CacheModes.EMPTY, Set.of(endpoint));
+    List<InstanceConfig> recipients = new ArrayList<>();
+    var _ =
+        startAttempts(
+            () -> {
+              if (!node.hasFailedAudit(endpoint)) {
+                return true; // An operator has reset it.
+              }
+              if (recipients.isEmpty()) {
+                Stream.concat(
+                        resolveService(service).stream(), listBackups(node.getConfig()).stream())
+                    .filter(instance -> !isSelf(instance))
+                    .distinct()
+                    .forEach(recipients::add);
+              }
+              Responses responses =
+                  sendRequests(
+                      recipients,
+                      (client, address) -> client.postJson(address, PATH, state, CacheState.class));
+              recipients.retainAll(responses.silentInstances());
+              if (recipients.isEmpty() && !responses.states().isEmpty() && !holdsTarget(endpoint)) {
+                // The callee has taken over, and a reset of its endpoint would not reach a caller.
+                node.getAuditor().clearFailures(endpoint::equals);
+              }
+              return recipients.isEmpty();
+            });
+  }
+
+  private List<InstanceConfig> resolveService(String name) {
+    ServiceConfig service = node.getConfig().services().get(name);
+    return service == null ? List.of() : service.resolveInstances();
+  }
+
+  private boolean isSelf(InstanceConfig instance) {
+    return instance.id().equals(self.id());
+  }
+
+  private Responses sendRequests(
+      List<InstanceConfig> instances,
+      BiFunction<AdminClient, Address, CompletableFuture<CacheState>> sender) {
+    var responses = new Responses(new ArrayList<>(), new ArrayList<>());
+    if (instances.isEmpty()) {
+      return responses;
+    }
+    try (var client = new AdminClient(node.getConfig(), TIMEOUT)) {
+      var futures =
+          instances.stream()
+              .map(instance -> sender.apply(client, instance.adminAddress()))
+              .toList();
+      for (int index = 0; index < instances.size(); index++) {
+        try {
+          responses.states().add(futures.get(index).join());
+        } catch (CompletionException e) {
+          if (!isFinalFailure(e.getCause())) {
+            responses.silentInstances().add(instances.get(index));
+          }
+        }
+      }
+    }
+    return responses;
+  }
+
+  /** A stopped instance copies the state when it starts, and an earlier release has none. */
+  private static boolean isFinalFailure(@Nullable Throwable failure) {
+    return failure instanceof ConnectException
+        || (failure instanceof AdminClient.StatusException status && status.isClientError());
+  }
+
+  @Override
+  public void close() {
+    isClosed = true;
+  }
+}

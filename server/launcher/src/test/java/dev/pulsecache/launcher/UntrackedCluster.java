@@ -1,0 +1,93 @@
+package dev.pulsecache.launcher;
+
+import dev.pulsecache.api.Application;
+import dev.pulsecache.api.ReadEndpoint;
+import dev.pulsecache.api.Registry;
+import dev.pulsecache.config.ClusterConfig;
+import dev.pulsecache.config.ClusterFile;
+import dev.pulsecache.protocol.CallKey;
+import dev.pulsecache.protocol.Outcome;
+import dev.pulsecache.runtime.ServiceNode;
+import dev.pulsecache.runtime.handler.HostedEndpoint;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** Processes in this JVM, without a store, of a service whose handler has an untracked input. */
+final class UntrackedCluster implements AutoCloseable {
+  static final ReadEndpoint<Integer, Integer> UNTRACKED =
+      ReadEndpoint.of("shop.get", Integer.class, Integer.class);
+
+  public static final class CounterApplication implements Application {
+    @Override
+    public void register(Registry registry) {
+      var counter = new AtomicInteger();
+      registry.addRead(UNTRACKED, (_, _) -> counter.incrementAndGet());
+      registry.addRead(ReadEndpoint.of("admin.get", Integer.class, Integer.class), (_, key) -> key);
+    }
+  }
+
+  /** A random loopback address, on which fixed ports are free. */
+  private final String host =
+      "127.%d.%d.1"
+          .formatted(
+              ThreadLocalRandom.current().nextInt(1, 255),
+              ThreadLocalRandom.current().nextInt(256));
+
+  private final ClusterConfig config =
+      ClusterFile.of(
+              Map.of(
+                  "application",
+                  Map.of("class", CounterApplication.class.getName()),
+                  "store",
+                  Map.of("shards", 0),
+                  "audit_sample_rate",
+                  1,
+                  "services",
+                  Map.of(
+                      "admin", Map.of("instances", List.of(createInstance("admin-0", 0))),
+                      "shop",
+                          Map.of(
+                              "instances",
+                              List.of(createInstance("shop-0", 1), createInstance("shop-1", 2))))))
+          .getConfig();
+  private final Map<String, PulseProcess> processes = new HashMap<>();
+
+  private Map<String, String> createInstance(String id, int index) {
+    int port = 21_900 + 2 * index;
+    return Map.of("id", id, "link", host + ":" + port, "admin", host + ":" + (port + 1));
+  }
+
+  /** Starts or restarts an instance. */
+  ServiceNode startInstance(String id) throws IOException {
+    PulseProcess previous = processes.remove(id);
+    if (previous != null) {
+      previous.close();
+    }
+    var process = PulseProcess.start(config, config.getProcess(id), ProcessOptions.DEFAULT);
+    processes.put(id, process);
+    return process.findServiceNode().orElseThrow();
+  }
+
+  static int readValue(ServiceNode node) {
+    HostedEndpoint endpoint = node.findEndpoint(UNTRACKED.getName());
+    var key = new CallKey(UNTRACKED.getName(), UNTRACKED.getRequestCodec().encode(0));
+    Outcome outcome = node.findHit(endpoint, key);
+    if (outcome == null) {
+      var response = new CompletableFuture<Outcome>();
+      node.invoke(endpoint, key, TimeUnit.MINUTES.toNanos(1), null, response::complete);
+      outcome = response.join();
+    }
+    return UNTRACKED.getResponseCodec().decode(outcome.body());
+  }
+
+  @Override
+  public void close() {
+    processes.values().forEach(PulseProcess::close);
+  }
+}
