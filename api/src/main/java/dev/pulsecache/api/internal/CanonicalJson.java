@@ -64,7 +64,7 @@ final class CanonicalJson {
     SimpleModule module = new SimpleModule("pulse-canonical-json");
     module.setSerializerModifier(new CollectionSorter());
     module.setDeserializers(new UnmodifiableDeserializers());
-    return JsonMapper.builder(factory)
+    return JsonMapper.builder(new BoundedJsonFactory(factory))
         .enable(JsonNodeFeature.WRITE_PROPERTIES_SORTED)
         .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
         // By default, Jackson maps some unequal values to the same JSON.

@@ -121,8 +121,8 @@ public final class JsonCodec<T> implements Codec<T> {
     if (path != null) {
       throw new IllegalArgumentException(
           ("%s%s would not read back as it was written; declare its exact type, let its"
-                  + " getter and its setter or constructor preserve it, or"
-                  + " mark it transient or @JsonIgnore")
+                  + " getter and its setter or constructor preserve it, rename a helper method"
+                  + " of its name, or mark the field itself transient or @JsonIgnore")
               .formatted(getTypeName(), path));
     }
   }

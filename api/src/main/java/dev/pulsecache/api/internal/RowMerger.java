@@ -192,6 +192,10 @@ final class RowMerger {
                   requireNonNullElse(RowSchema.findChildIndex(node, name), RowSchema.OPAQUE),
                   field,
                   visitor));
+    } else if (node instanceof Node.Tuple) {
+      // Its fields have no names by which to copy them.
+      refuseIfPresent(
+          schema.findUnknownField(schema.resolveIndex(index, value), JsonTrees.formatTree(value)));
     } else if (node != null && value instanceof List<?> elements) {
       int content = RowSchema.getElementIndex(node, elements);
       elements.forEach(element -> visitBeans(content, element, visitor));

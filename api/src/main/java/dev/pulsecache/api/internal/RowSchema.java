@@ -44,6 +44,9 @@ public final class RowSchema {
     /** Subtypes that only the names of their fields distinguish. */
     record Deduction(List<Integer> subtypes) implements Node {}
 
+    /** A bean in the form of an array, whose elements are the fields {@code names}. */
+    record Tuple(int bean, List<String> names) implements Node {}
+
     /** An array or a map. */
     record Container(int content) implements Node {}
 
@@ -182,7 +185,8 @@ public final class RowSchema {
     return switch (node) {
       case Node.OpenBean bean -> bean.fields().getOrDefault(name.toString(), OPAQUE);
       case Node.Wrapper wrapper -> wrapper.subtypes().getOrDefault(name.toString(), OPAQUE);
-      default -> ((Node.Container) node).content();
+      case Node.Container container -> container.content();
+      default -> OPAQUE;
     };
   }
 
@@ -226,6 +230,19 @@ public final class RowSchema {
     } else if (node instanceof Node.Container container && parser.isExpectedStartArrayToken()) {
       while (unknown == null && parser.nextToken() != JsonToken.END_ARRAY) {
         unknown = findUnknownField(container.content(), parser);
+      }
+    } else if (node instanceof Node.Tuple tuple && parser.isExpectedStartArrayToken()) {
+      Node bean = document.nodes().get(tuple.bean());
+      for (int position = 0;
+          unknown == null && parser.nextToken() != JsonToken.END_ARRAY;
+          position++) {
+        Integer child =
+            position < tuple.names().size()
+                ? findChildIndex(bean, tuple.names().get(position))
+                : null;
+        if (!parser.hasToken(JsonToken.VALUE_NULL)) {
+          unknown = child == null ? "[" + position + "]" : findUnknownField(child, parser);
+        }
       }
     } else if (node instanceof Node.Wrapper && parser.isExpectedStartArrayToken()) {
       List<?> pair = (List<?>) JsonTrees.readValue(parser);

@@ -1,5 +1,6 @@
 package dev.pulsecache.api.internal;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.pulsecache.api.internal.RowSchema.Node;
@@ -7,7 +8,6 @@ import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -108,9 +108,12 @@ final class TypeInspector {
               .formatted(type.getRawClass().getName()));
     }
     if (deserializer instanceof BeanDeserializerBase bean) {
-      return visitBean(new BeanKey(type, typeProperty), bean);
+      int index = visitBean(new BeanKey(type, typeProperty), bean);
+      return index != RowSchema.OPAQUE && hasArrayShape(type, member)
+          ? addNode(new Node.Tuple(index, listEncodedNames(type)))
+          : index;
     }
-    JavaType content = type.getContentType();
+    JavaType content = findContentType(type);
     if (hasCustomDeserializer(type)) {
       return visitCustomMapping();
     }
@@ -124,6 +127,24 @@ final class TypeInspector {
     return contentIndex == RowSchema.OPAQUE || type.isReferenceType()
         ? contentIndex
         : addNode(new Node.Container(contentIndex));
+  }
+
+  private boolean hasArrayShape(JavaType type, @Nullable AnnotatedMember member) {
+    JsonFormat format = member == null ? null : member.getAnnotation(JsonFormat.class);
+    if (format == null || format.shape() == JsonFormat.Shape.ANY) {
+      format =
+          decoding.introspectBeanDescription(type).getClassInfo().getAnnotation(JsonFormat.class);
+    }
+    return format != null && format.shape() == JsonFormat.Shape.ARRAY;
+  }
+
+  private List<String> listEncodedNames(JavaType type) {
+    List<String> names = new ArrayList<>();
+    encoding
+        .findValueSerializer(type)
+        .properties()
+        .forEachRemaining(field -> names.add(field.getName()));
+    return names;
   }
 
   private int visitCustomMapping() {
@@ -218,9 +239,7 @@ final class TypeInspector {
     Map<String, Integer> fields = new TreeMap<>();
     int index = addNode(hasAnyGetter ? new Node.OpenBean(fields) : new Node.Bean(fields));
     beanIndexes.put(key, index);
-    serializer
-        .properties()
-        .forEachRemaining(field -> fields.put(field.getName(), RowSchema.OPAQUE));
+    listEncodedNames(key.type()).forEach(name -> fields.put(name, RowSchema.OPAQUE));
     listDroppedNames(key.type()).forEach(name -> fields.put(name, RowSchema.OPAQUE));
     if (key.typeProperty() != null) {
       fields.put(key.typeProperty(), RowSchema.OPAQUE);
@@ -270,21 +289,14 @@ final class TypeInspector {
         .forEach(alias -> fields.put(alias.getSimpleName(), RowSchema.OPAQUE));
   }
 
-  /** Returns the ignored names without those that are still encoded, such as read-only ones. */
-  static List<String> listUnencodedNames(JavaType type) {
-    List<String> names = listDroppedNames(type);
-    if (!names.isEmpty()) {
-      SerializationContext encoding = CanonicalJson.MAPPER._serializationContext();
-      Set<String> encodedNames = new HashSet<>();
-      encoding
-          .findValueSerializer(type)
-          .properties()
-          .forEachRemaining(property -> encodedNames.add(property.getName()));
-      encoding.introspectBeanDescription(type).findProperties().stream()
-          .filter(property -> encodedNames.contains(property.getName()))
-          .forEach(property -> names.removeIf(property.getInternalName()::equals));
+  /** Returns the type of the elements or values, which Jackson omits for these two interfaces. */
+  static @Nullable JavaType findContentType(JavaType type) {
+    if (type.hasRawClass(Iterable.class)) {
+      return type.containedTypeOrUnknown(0);
     }
-    return names;
+    return type.hasRawClass(Map.Entry.class)
+        ? type.containedTypeOrUnknown(1)
+        : type.getContentType();
   }
 
   /** Returns the names that the type ignores on purpose, which a write removes from a row. */

@@ -1,14 +1,18 @@
 package dev.pulsecache.api.internal;
 
+import static dev.pulsecache.api.internal.ComparedField.isJdkClass;
 import static java.util.Objects.requireNonNullElse;
 
-import com.fasterxml.jackson.annotation.JsonIgnore;
-import java.lang.reflect.Field;
-import java.lang.reflect.Modifier;
+import java.math.BigDecimal;
 import java.net.URL;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Calendar;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -19,6 +23,8 @@ import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.SequencedCollection;
 import java.util.SequencedMap;
 import java.util.Set;
@@ -29,7 +35,6 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JavaType;
 import tools.jackson.databind.JsonNode;
@@ -42,30 +47,34 @@ import tools.jackson.databind.type.TypeFactory;
  * declared type has no order. One instance serves one value.
  */
 final class ValueComparator {
-  private record ComparedField(Field field, JavaType type) {}
+  /** A declared type, and the JSON names that an annotation omits from the objects in it. */
+  private record Declaration(JavaType type, Set<String> ignoredNames) {
+    static final Declaration UNKNOWN = new Declaration(TypeFactory.unknownType(), Set.of());
 
-  private static final JavaType UNKNOWN_TYPE = TypeFactory.unknownType();
+    Declaration getContent() {
+      JavaType content = TypeInspector.findContentType(type);
+      return new Declaration(requireNonNullElse(content, UNKNOWN.type), ignoredNames);
+    }
+  }
 
-  private static final ClassValue<List<ComparedField>> COMPARED_FIELDS =
-      new ClassValue<>() {
-        @Override
-        protected List<ComparedField> computeValue(Class<?> type) {
-          if (isJdkClass(type)) {
-            return List.of();
-          }
-          JavaType javaType = CanonicalJson.MAPPER.constructType(type);
-          List<String> ignoredNames = TypeInspector.listUnencodedNames(javaType);
-          return Stream.<Class<?>>iterate(type, owner -> !isJdkClass(owner), Class::getSuperclass)
-              .flatMap(owner -> Arrays.stream(owner.getDeclaredFields()))
-              .filter(field -> (field.getModifiers() & (Modifier.STATIC | Modifier.TRANSIENT)) == 0)
-              .filter(field -> !field.isSynthetic() && !field.isAnnotationPresent(JsonIgnore.class))
-              .filter(field -> !ignoredNames.contains(field.getName()) && field.trySetAccessible())
-              .map(field -> new ComparedField(field, resolveFieldType(field, javaType)))
-              .toList();
-        }
-      };
+  private record IdentityPair(Object written, Object read) {
+    @Override
+    @SuppressWarnings("ReferenceEquality")
+    public boolean equals(Object other) {
+      return other instanceof IdentityPair pair && written == pair.written && read == pair.read;
+    }
+
+    @Override
+    public int hashCode() {
+      return System.identityHashCode(read);
+    }
+  }
 
   private final Consumer<Class<?>> classListener;
+
+  /** The mutable objects that are equal or being compared, which ends a cycle. */
+  private final Set<IdentityPair> visitedPairs = new HashSet<>();
+
   private @Nullable Set<Object> sequencedCollections;
   private boolean checksOrder;
 
@@ -82,62 +91,95 @@ final class ValueComparator {
     return sequencedCollections;
   }
 
+  /** Makes later comparisons test the order of {@link #getSequencedCollections}. */
+  void enableOrderChecks() {
+    checksOrder = true;
+  }
+
   /** Returns the path of a difference, such as {@code .lines[].price}, or null if there is none. */
-  @Nullable String findDifference(
-      @Nullable Object written, @Nullable Object read, JavaType declaredType) {
+  @Nullable String findDifference(@Nullable Object written, @Nullable Object read, JavaType type) {
+    return compareValues(written, read, new Declaration(type, Set.of()));
+  }
+
+  private @Nullable String compareValues(
+      @Nullable Object written, @Nullable Object read, Declaration declaration) {
     if (written == null || read == null) {
       return reportUnless(isAbsent(written) && isAbsent(read));
     }
-    JavaType content = requireNonNullElse(declaredType.getContentType(), UNKNOWN_TYPE);
     return switch (written) {
       case CharSequence _, Character _ -> reportUnless(written.toString().equals(read.toString()));
-      case Enum<?> _ -> reportUnless(written.equals(read));
+      case Enum<?> _, BigDecimal _ -> reportUnless(written.equals(read));
       case Number number when isJdkClass(number.getClass()) ->
           reportUnless(
               number.equals(read)
                   || (read instanceof Number && number.toString().equals(read.toString())));
       case JsonNode _ ->
-          reportUnless(
-              read instanceof JsonNode
-                  && Arrays.equals(
-                      CanonicalJson.MAPPER.writeValueAsBytes(written),
-                      CanonicalJson.MAPPER.writeValueAsBytes(read)));
+          reportUnless(read instanceof JsonNode && formatJson(written).equals(formatJson(read)));
       case Optional<?> optional when read instanceof Optional<?> other ->
-          findDifference(optional.orElse(null), other.orElse(null), content);
+          compareValues(optional.orElse(null), other.orElse(null), declaration.getContent());
       case AtomicReference<?> reference when read instanceof AtomicReference<?> other ->
-          findDifference(reference.get(), other.get(), content);
-      case Set<?> set when read instanceof Collection<?> other ->
-          (set instanceof SortedSet<?> && other instanceof SortedSet<?>)
-                  || recordIfSequenced(set, declaredType)
-              ? compareInOrder(set, other, content)
-              : compareUnordered(set, other, element -> element, content);
-      case Collection<?> elements when read instanceof Collection<?> other ->
-          compareInOrder(elements, other, content);
-      case Map<?, ?> map when read instanceof Map<?, ?> other ->
-          (map instanceof SortedMap<?, ?> && other instanceof SortedMap<?, ?>)
-                  || recordIfSequenced(map, declaredType)
-              ? compareInOrder(map.entrySet(), other.entrySet(), declaredType)
-              : this.<Map.Entry<?, ?>>compareUnordered(
-                  map.entrySet(), other.entrySet(), Map.Entry::getKey, declaredType);
+          compareValues(reference.get(), other.get(), declaration.getContent());
+      case Collection<?> _, Map<?, ?> _ -> compareContainers(written, read, declaration);
       case Map.Entry<?, ?> entry when read instanceof Map.Entry<?, ?> other ->
-          findDifference(entry.getKey(), other.getKey(), UNKNOWN_TYPE) != null
+          compareValues(entry.getKey(), other.getKey(), Declaration.UNKNOWN) != null
               ? ".key"
-              : findDifference(entry.getValue(), other.getValue(), content);
+              : compareValues(entry.getValue(), other.getValue(), declaration.getContent());
       case Object[] elements when read instanceof Object[] other ->
-          compareInOrder(Arrays.asList(elements), Arrays.asList(other), content);
+          compareInOrder(Arrays.asList(elements), Arrays.asList(other), declaration.getContent());
+      case Calendar calendar when read instanceof Calendar other ->
+          reportUnless(
+              calendar.compareTo(other) == 0
+                  && calendar.getTimeZone().hasSameRules(other.getTimeZone()));
       // These have no equals, or one that resolves host names.
       case URL _, Pattern _, AtomicBoolean _ ->
           reportUnless(written.toString().equals(read.toString()));
       default ->
           isJdkClass(written.getClass())
               ? reportUnless(Objects.deepEquals(written, read))
-              : compareFields(written, read, declaredType);
+              : compareFields(written, read, declaration);
     };
   }
 
-  /** Makes later comparisons test the order of {@link #getSequencedCollections}. */
-  void enableOrderChecks() {
-    checksOrder = true;
+  private @Nullable String compareContainers(Object written, Object read, Declaration declaration) {
+    Class<?> writtenOrder = findComparatorClass(written);
+    Class<?> readOrder = findComparatorClass(read);
+    boolean isSorted = writtenOrder != null && readOrder != null;
+    if (isSorted && writtenOrder != readOrder) {
+      return ".comparator()";
+    }
+    String path =
+        switch (written) {
+          case Set<?> set when read instanceof Collection<?> other ->
+              isSorted || recordIfSequenced(set, declaration.type)
+                  ? compareInOrder(set, other, declaration.getContent())
+                  : compareUnordered(set, other, element -> element, declaration.getContent());
+          case Collection<?> elements when read instanceof Collection<?> other ->
+              compareInOrder(elements, other, declaration.getContent());
+          case Map<?, ?> map when read instanceof Map<?, ?> other ->
+              isSorted || recordIfSequenced(map, declaration.type)
+                  ? compareInOrder(map.entrySet(), other.entrySet(), declaration)
+                  : this.<Map.Entry<?, ?>>compareUnordered(
+                      map.entrySet(), other.entrySet(), Map.Entry::getKey, declaration);
+          default -> "";
+        };
+    // JSON has only the elements of the application's own collection class, and not its fields.
+    return path == null && written.getClass() == read.getClass() && !isJdkClass(read.getClass())
+        ? compareFields(written, read, declaration)
+        : path;
+  }
+
+  /** Returns null unless {@code container} orders its elements itself. */
+  private static @Nullable Class<?> findComparatorClass(Object container) {
+    Comparator<?> comparator;
+    switch (container) {
+      case SortedSet<?> set -> comparator = set.comparator();
+      case SortedMap<?, ?> map -> comparator = map.comparator();
+      case PriorityQueue<?> queue -> comparator = queue.comparator();
+      default -> {
+        return null;
+      }
+    }
+    return (comparator == null ? Comparator.naturalOrder() : comparator).getClass();
   }
 
   /** Returns whether to compare the order of {@code collection}, a set or a map. */
@@ -153,43 +195,42 @@ final class ValueComparator {
     return checksOrder;
   }
 
-  private @Nullable String compareFields(Object written, Object read, JavaType declaredType) {
+  private @Nullable String compareFields(Object written, Object read, Declaration declaration) {
     if (written.getClass() != read.getClass()) {
       return "";
     }
+    if (!(written instanceof Record) && !visitedPairs.add(new IdentityPair(written, read))) {
+      return null;
+    }
     classListener.accept(written.getClass());
-    boolean isGeneric = declaredType.hasGenericTypes() && declaredType.hasRawClass(read.getClass());
-    for (ComparedField compared : COMPARED_FIELDS.get(written.getClass())) {
-      Field field = compared.field();
-      JavaType type = isGeneric ? resolveFieldType(field, declaredType) : compared.type();
-      try {
-        String path = findDifference(field.get(written), field.get(read), type);
+    JavaType ownerType = declaration.type;
+    boolean isGeneric = ownerType.hasGenericTypes() && ownerType.hasRawClass(read.getClass());
+    for (ComparedField field : ComparedField.listFields(written.getClass())) {
+      if (!declaration.ignoredNames.contains(field.jsonName())) {
+        JavaType type =
+            isGeneric ? ComparedField.resolveType(field.field(), ownerType) : field.type();
+        String path =
+            compareValues(
+                field.getValue(written),
+                field.getValue(read),
+                new Declaration(type, field.ignoredNames()));
         if (path != null) {
-          return "." + field.getName() + path;
+          visitedPairs.remove(new IdentityPair(written, read));
+          return "." + field.field().getName() + path;
         }
-      } catch (IllegalAccessException e) {
-        throw new LinkageError(field + " is not accessible", e);
       }
     }
     return null;
   }
 
-  private static JavaType resolveFieldType(Field field, JavaType ownerType) {
-    return CanonicalJson.MAPPER
-        .getTypeFactory()
-        .resolveMemberType(
-            field.getGenericType(),
-            ownerType.findSuperType(field.getDeclaringClass()).getBindings());
-  }
-
   private @Nullable String compareInOrder(
-      Collection<?> written, Collection<?> read, JavaType elementType) {
+      Collection<?> written, Collection<?> read, Declaration content) {
     if (written.size() != read.size()) {
       return "";
     }
     Iterator<?> others = read.iterator();
     for (Object element : written) {
-      String path = findDifference(element, others.next(), elementType);
+      String path = compareValues(element, others.next(), content);
       if (path != null) {
         return "[]" + path;
       }
@@ -197,39 +238,60 @@ final class ValueComparator {
     return null;
   }
 
-  /** Pairs the elements whose keys are equal, and searches for the counterparts of the others. */
+  /** Pairs the elements whose keys are equal, and then the others by their JSON. */
   private <E> @Nullable String compareUnordered(
       Collection<? extends E> written,
       Collection<? extends E> read,
       Function<E, ?> keyFunction,
-      JavaType elementType) {
+      Declaration content) {
     if (written.size() != read.size()) {
       return "";
     }
-    Map<Object, E> unpaired = LinkedHashMap.newLinkedHashMap(read.size());
-    read.forEach(element -> unpaired.put(keyFunction.apply(element), element));
+    Map<Object, E> unpairedRead = LinkedHashMap.newLinkedHashMap(read.size());
+    read.forEach(element -> unpairedRead.put(keyFunction.apply(element), element));
+    List<E> unpairedWritten = new ArrayList<>();
     for (E element : written) {
       Object key = keyFunction.apply(element);
-      String path =
-          unpaired.containsKey(key)
-              ? findDifference(element, unpaired.remove(key), elementType)
-              : reportUnless(removeCounterpart(element, unpaired.values().iterator(), elementType));
-      if (path != null) {
-        return "[]" + path;
+      if (unpairedRead.containsKey(key)) {
+        String path = compareValues(element, unpairedRead.remove(key), content);
+        if (path != null) {
+          return "[]" + path;
+        }
+      } else {
+        unpairedWritten.add(element);
       }
+    }
+    return unpairedWritten.isEmpty()
+        ? null
+        : compareByJson(unpairedWritten, unpairedRead.values(), content);
+  }
+
+  /** Sorts both sides, so that the counterpart of each element is usually the first candidate. */
+  private @Nullable String compareByJson(
+      Collection<?> written, Collection<?> read, Declaration content) {
+    Queue<Optional<?>> candidates = new ArrayDeque<>(sortByJson(read));
+    for (Optional<?> element : sortByJson(written)) {
+      Iterator<Optional<?>> iterator = candidates.iterator();
+      do {
+        if (!iterator.hasNext()) {
+          return "[]";
+        }
+      } while (compareValues(element.orElse(null), iterator.next().orElse(null), content) != null);
+      iterator.remove();
     }
     return null;
   }
 
-  private boolean removeCounterpart(
-      @Nullable Object element, Iterator<?> candidates, JavaType elementType) {
-    while (candidates.hasNext()) {
-      if (findDifference(element, candidates.next(), elementType) == null) {
-        candidates.remove();
-        return true;
-      }
-    }
-    return false;
+  private static List<Optional<?>> sortByJson(Collection<?> elements) {
+    return elements.stream()
+        .map(element -> Map.entry(formatJson(element), Optional.ofNullable(element)))
+        .sorted(Map.Entry.comparingByKey())
+        .<Optional<?>>map(Map.Entry::getValue)
+        .toList();
+  }
+
+  private static String formatJson(@Nullable Object value) {
+    return CanonicalJson.MAPPER.writeValueAsString(value);
   }
 
   private static boolean isAbsent(@Nullable Object value) {
@@ -238,11 +300,6 @@ final class ValueComparator {
         || List.of(
                 Optional.empty(), OptionalInt.empty(), OptionalLong.empty(), OptionalDouble.empty())
             .contains(value);
-  }
-
-  private static boolean isJdkClass(Class<?> type) {
-    ClassLoader loader = type.getClassLoader();
-    return loader == null || loader.equals(ClassLoader.getPlatformClassLoader());
   }
 
   private static @Nullable String reportUnless(boolean isEqual) {

@@ -4,18 +4,22 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import com.fasterxml.jackson.annotation.JsonBackReference;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonManagedReference;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonProperty.Access;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.pulsecache.api.Codec;
+import java.lang.ref.WeakReference;
 import java.math.BigDecimal;
 import java.sql.Timestamp;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -23,6 +27,9 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -114,6 +121,55 @@ class RoundTripTest {
     public long number;
   }
 
+  record Shelf(String sku, int stock) {
+    @JsonIgnore
+    public boolean isStock() {
+      return stock > 0;
+    }
+  }
+
+  @SuppressWarnings("serial")
+  static final class Basket extends ArrayList<String> {
+    public @Nullable String coupon;
+  }
+
+  record Coupons(SortedMap<String, Long> centsByCode) {}
+
+  static final class Parent {
+    @JsonManagedReference public ArrayList<Child> children = new ArrayList<>();
+  }
+
+  static final class Child {
+    @JsonBackReference public @Nullable Parent parent;
+    public @Nullable String password;
+    private int cachedHash;
+
+    @JsonIgnore
+    public int getCachedHash() {
+      return cachedHash;
+    }
+  }
+
+  record Review(@JsonIgnoreProperties("password") List<Child> authors) {}
+
+  static final class Counted {
+    static final AtomicInteger comparisonCount = new AtomicInteger();
+
+    public @Nullable CountedList id;
+  }
+
+  /** The comparator calls {@link #size} in each comparison of its owner. */
+  @SuppressWarnings("serial")
+  static final class CountedList extends ArrayList<Integer> {
+    @Override
+    public int size() {
+      Counted.comparisonCount.incrementAndGet();
+      return super.size();
+    }
+  }
+
+  record CountedSet(Set<Counted> all) {}
+
   record Box<T>(T content) {}
 
   record History(
@@ -124,6 +180,8 @@ class RoundTripTest {
   static Stream<Arguments> listLossyValues() {
     var ticket = new Ticket();
     ticket.number = 7;
+    var basket = new Basket();
+    basket.coupon = "SAVE10";
     var cart = new Cart();
     cart.getSkus().add("milk");
     return Stream.of(
@@ -134,6 +192,10 @@ class RoundTripTest {
         Arguments.of(new Account("secret", 30), "password"),
         Arguments.of(new Invoice(7), "total"),
         Arguments.of(ticket, "number"),
+        Arguments.of(new Shelf("tea", 7), "stock"),
+        Arguments.of(basket, "coupon"),
+        Arguments.of(new Coupons(new TreeMap<>(String.CASE_INSENSITIVE_ORDER)), "centsByCode"),
+        Arguments.of(new Attributes(Map.of("price", new BigDecimal("19.99"))), "byName"),
         Arguments.of(
             new Ledger(List.of(new Payment.Completed(9), new Refund.Completed(2))), "events"),
         Arguments.of(new Quantities(Map.of(new Sku("17"), 2)), "bySku"),
@@ -167,6 +229,50 @@ class RoundTripTest {
     assertThat(encodeValue(new Beans(Set.of(bean, new Bean())))).isNotEmpty();
     assertThat(encodeValue(new Attributes(Map.of("count", 5L, "ratio", 0.1f, "ids", List.of(1L)))))
         .isNotEmpty();
+  }
+
+  @Test
+  void acceptsBackReferencesAndIgnoredFields() {
+    var parent = new Parent();
+    var child = new Child();
+    child.parent = parent;
+    child.cachedHash = 1;
+    parent.children.add(child);
+    var author = new Child();
+    author.password = "secret";
+
+    assertThat(encodeValue(parent)).isNotEmpty();
+    assertThat(encodeValue(new Review(List.of(author)))).asString(UTF_8).doesNotContain("secret");
+  }
+
+  @Test
+  void comparesSetWithoutEqualsInLinearTime() {
+    Set<Counted> elements = new HashSet<>();
+    for (int id = 0; id < 1000; id++) {
+      var element = new Counted();
+      element.id = new CountedList();
+      element.id.add(id);
+      elements.add(element);
+    }
+
+    assertThat(encodeValue(new CountedSet(elements))).isNotEmpty();
+    assertThat(Counted.comparisonCount).hasValueLessThan(50 * elements.size());
+  }
+
+  @Test
+  void retainsNoLongJsonName() {
+    Codec<Attributes> codec = Codec.json(Attributes.class);
+    byte[] json = codec.encode(new Attributes(Map.of("a".repeat(40_000), 1)));
+    // If the table is full, this clears it.
+    var _ = codec.decode(json);
+    var name = new WeakReference<>(codec.decode(json).byName().keySet().iterator().next());
+    var requestName =
+        new WeakReference<>(codec.decodeRequestBody(json).byName().keySet().iterator().next());
+
+    System.gc();
+
+    assertThat(name.refersTo(null)).isTrue();
+    assertThat(requestName.refersTo(null)).isTrue();
   }
 
   @Test

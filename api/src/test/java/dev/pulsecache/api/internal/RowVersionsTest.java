@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonAnySetter;
 import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.fasterxml.jackson.annotation.JsonValue;
@@ -59,6 +60,16 @@ class RowVersionsTest {
 
   record Unwrapped(@JsonUnwrapped Item item) {}
 
+  record Sequence(Iterable<Item> items) {}
+
+  record Best(Map.Entry<String, Item> entry) {}
+
+  @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+  record Position(int row, Item item) {}
+
+  record Route(
+      int n, Position start, @JsonFormat(shape = JsonFormat.Shape.ARRAY) List<Item> stops) {}
+
   static final class Lenient {
     public int id = 1;
 
@@ -74,6 +85,7 @@ class RowVersionsTest {
         Arguments.of(Open.class, new OpenItem(1)),
         Arguments.of(Items.class, new Items(Map.of("a", new Item(1)))),
         Arguments.of(Unwrapped.class, new Unwrapped(new Item(1))),
+        Arguments.of(Best.class, new Best(Map.entry("a", new Item(1)))),
         Arguments.of(Lenient.class, new Lenient()));
   }
 
@@ -95,6 +107,34 @@ class RowVersionsTest {
 
     assertThat(mergeRows(codec, json.replace(":1", ":0,\"x\":7"), json))
         .isEqualTo(json.replace(":1", ":1,\"x\":7"));
+  }
+
+  @Test
+  void keepsUndeclaredFieldInIterable() {
+    String stored = "{\"items\":[{\"id\":1,\"x\":7}]}";
+
+    assertThat(mergeRows(Codec.json(Sequence.class), stored, "{\"items\":[{\"id\":1}]}"))
+        .isEqualTo(stored);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          {"start":[1,{"id":1},"top"],"stops":[[1]]}   | [2]
+          {"start":[1,{"id":1,"x":1}],"stops":[[1]]}   | x
+          {"start":[1,{"id":1}],"stops":[[1,"top"]]}   | [1]
+          """)
+  void refusesToDropFieldOfBeanInArrayForm(String stored, String field) {
+    Codec<Route> codec = Codec.json(Route.class);
+    String replacement =
+        new String(
+            codec.encode(new Route(1, new Position(1, new Item(1)), List.of(new Item(1)))), UTF_8);
+
+    assertThat(mergeRows(codec, replacement, replacement)).isEqualTo(replacement);
+    assertThatThrownBy(() -> mergeRows(codec, stored, replacement))
+        .hasMessageContaining("field '" + field + "'");
   }
 
   @Test

@@ -5,20 +5,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
-import dev.pulsecache.api.Codec;
 import dev.pulsecache.api.ReadEndpoint;
 import dev.pulsecache.api.WriteEndpoint;
 import dev.pulsecache.config.TlsConfig;
 import dev.pulsecache.http.server.RawHttpClient;
 import dev.pulsecache.transport.DevelopmentCertificates;
 import dev.pulsecache.transport.TlsCredentials;
-import java.lang.ref.WeakReference;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
@@ -43,8 +40,6 @@ class GatewayLimitsKnownIssuesTest {
     }
   }
 
-  record Counts(Map<String, Integer> byName) {}
-
   @Test
   @ExpectedToFail(
       value = "Request constructors run on the event loop",
@@ -66,22 +61,6 @@ class GatewayLimitsKnownIssuesTest {
         SlowRequest.released.complete(null);
       }
     }
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Jackson's symbol table retains JSON names of any length",
-      withExceptions = AssertionError.class)
-  void retainsNoJsonName() {
-    Codec<Counts> codec = Codec.json(Counts.class);
-    byte[] json = codec.encode(new Counts(Map.of("a".repeat(40_000), 1)));
-    // If the table is full, this clears it.
-    var _ = codec.decode(json);
-    var name = new WeakReference<>(codec.decode(json).byName().keySet().iterator().next());
-
-    System.gc();
-
-    assertThat(name.refersTo(null)).isTrue();
   }
 
   @Test
