@@ -14,43 +14,84 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs a shard as a supervisor does, without a state directory. */
 final class StoreInitTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(3);
   private static final List<String> REPLICA_IDS = List.of("a", "b", "c");
+  private static final String MARKER_DIRECTORY = "cluster.yaml.replicas";
 
   private final List<Process> replicas = new ArrayList<>();
   private final List<Address> adminAddresses = new ArrayList<>();
 
   @TempDir private Path directory;
 
-  @Test
-  void onlyInitStartsAShardOnEmptyDirectories() throws Exception {
-    writeClusterFile();
+  @ParameterizedTest
+  @ValueSource(strings = {"", "allow_creation: false, "})
+  void onlyInitStartsAShardOnEmptyDirectories(String storeFields) throws Exception {
+    writeClusterFile(storeFields);
     startReplicas();
-    assertThat(runInit()).contains("Created shard 0");
-    waitUntilReady();
+    assertShardAwaitsInit();
+    assertInitCreatesShard();
 
     killReplicas();
-    Files.move(directory.resolve("volume"), directory.resolve("unmounted"));
+    moveDirectory("volume", "unmounted");
+    moveDirectory(MARKER_DIRECTORY, "lost-markers");
     startReplicas();
+    assertShardAwaitsInit();
+
+    killReplicas();
+    moveDirectory("volume", "empty");
+    moveDirectory("unmounted", "volume");
+    startReplicas();
+    waitUntilReady();
+    assertThat(runInit()).contains("Shard 0 exists");
+  }
+
+  @Test
+  void shardThatHasRunDoesNotStartOnEmptyDirectories() throws Exception {
+    writeClusterFile("allow_creation: true, ");
+    startReplicas();
+    waitUntilReady();
+    assertThat(runInit()).contains("Shard 0 exists");
+
+    killReplicas();
+    moveDirectory("volume", "unmounted");
+    startReplicas();
+
+    assertShardAwaitsInit();
+    assertInitCreatesShard();
+  }
+
+  @Test
+  void initWaitsForReplicasThatAreStarting() throws Exception {
+    writeClusterFile("");
+    startReplicas();
+
+    assertInitCreatesShard();
+  }
+
+  private void assertShardAwaitsInit() throws Exception {
     for (String id : REPLICA_IDS) {
       await()
           .atMost(TIMEOUT)
           .until(() -> Files.readString(getLogFile(id)).contains("pulse store init"));
     }
     assertThat(fetchReadinessStatuses()).containsOnly(503);
-
-    killReplicas();
-    Files.move(directory.resolve("volume"), directory.resolve("empty"));
-    Files.move(directory.resolve("unmounted"), directory.resolve("volume"));
-    startReplicas();
-    waitUntilReady();
-    assertThat(runInit()).contains("Shard 0 exists");
   }
 
-  private void writeClusterFile() throws IOException {
+  private void assertInitCreatesShard() throws Exception {
+    assertThat(runInit()).contains("Created shard 0");
+    waitUntilReady();
+  }
+
+  private void moveDirectory(String source, String target) throws IOException {
+    Files.move(directory.resolve(source), directory.resolve(target));
+  }
+
+  private void writeClusterFile(String storeFields) throws IOException {
     List<String> entries = new ArrayList<>();
     for (String id : REPLICA_IDS) {
       adminAddresses.add(PortAllocator.allocateAddress());
@@ -63,7 +104,8 @@ final class StoreInitTest {
                   adminAddresses.getLast()));
     }
     Files.writeString(
-        directory.resolve("cluster.yaml"), "store: {shards: [{replicas: %s}]}".formatted(entries));
+        directory.resolve("cluster.yaml"),
+        "store: {%sshards: [{replicas: %s}]}".formatted(storeFields, entries));
   }
 
   private void startReplicas() throws IOException {
@@ -92,6 +134,9 @@ final class StoreInitTest {
         .atMost(TIMEOUT)
         .ignoreExceptions()
         .untilAsserted(() -> assertThat(fetchReadinessStatuses()).containsOnly(200));
+    for (String id : REPLICA_IDS) {
+      assertThat(directory.resolve(MARKER_DIRECTORY, id)).exists();
+    }
   }
 
   private List<Integer> fetchReadinessStatuses() throws Exception {

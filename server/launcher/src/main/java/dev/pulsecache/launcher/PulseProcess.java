@@ -10,6 +10,7 @@ import dev.pulsecache.config.ReplicaConfig;
 import dev.pulsecache.http.AdminServer;
 import dev.pulsecache.http.ProcessHost;
 import dev.pulsecache.launcher.local.ReplicaHistory;
+import dev.pulsecache.replication.ReplicatedLog;
 import dev.pulsecache.runtime.ApplicationRegistry;
 import dev.pulsecache.runtime.NodeOptions;
 import dev.pulsecache.runtime.ServiceNode;
@@ -89,7 +90,14 @@ public final class PulseProcess implements AutoCloseable {
                     nodeOptions,
                     options.fetcherDecorator());
             case ReplicaConfig replica ->
-                new ReplicaRole(StoreNode.start(loop, config, replica, application, nodeOptions));
+                new ReplicaRole(
+                    StoreNode.start(
+                        loop,
+                        config,
+                        replica,
+                        application,
+                        nodeOptions,
+                        createLogFactory(history)));
           };
       host.addCloseAction(role::close);
       if (role instanceof ReplicaRole(StoreNode node)) {
@@ -119,6 +127,15 @@ public final class PulseProcess implements AutoCloseable {
       host.close();
       throw e;
     }
+  }
+
+  private static ReplicatedLog.Factory createLogFactory(@Nullable ReplicaHistory history) {
+    return (settings, loop, channelFactory, stateMachine) -> {
+      if (history != null) {
+        history.prepareDirectory(settings);
+      }
+      return ReplicatedLog.open(settings, loop, channelFactory, stateMachine);
+    };
   }
 
   public IoLoop getLoop() {

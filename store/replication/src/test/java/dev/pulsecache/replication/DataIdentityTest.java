@@ -2,16 +2,17 @@ package dev.pulsecache.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pulsecache.transport.ChannelFactory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
-import java.util.concurrent.Callable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Directories and processes that have the right name, but are not the latest of their replica. */
 class DataIdentityTest extends GroupTestBase {
@@ -41,7 +42,7 @@ class DataIdentityTest extends GroupTestBase {
     for (String id : isForced ? List.of("a", "b") : IDS) {
       group.eraseDisk(id);
     }
-    startReplicas();
+    group.startReplicas();
     if (isForced) {
       Files.delete(group.getDataDirectory("a").resolve("incomplete"));
     }
@@ -73,8 +74,71 @@ class DataIdentityTest extends GroupTestBase {
 
       replaced.resume();
 
-      assertNeverTrue(() -> replaced.stateMachine.getValues().contains("acknowledged"));
+      group.assertNeverTrue(() -> replaced.stateMachine.getValues().contains("acknowledged"));
     }
+  }
+
+  @Test
+  void keepsAReplacementWhenTheReplacedProcessRestarts() throws IOException {
+    group.startAll();
+    group.writeValues("first");
+    group.stopReplica("a"); // The lowest id opens every connection.
+    Path replacedDisk = group.backUpDisk("a");
+    ReplicaSettings replacedSettings = group.getSettings("a", replacedDisk);
+    group.moveHostName("a");
+    group.eraseDisk("a");
+    group.startAll();
+
+    try (var replaced =
+        new TestReplica(replacedSettings, ChannelFactory.LOOPBACK, new RecordingStateMachine())) {
+      group.assertNeverTrue(() -> replaced.log.isReady() || !group.getReplica("a").log.isReady());
+    }
+    group.makeLeader("a");
+    group.writeValues("second");
+    group.waitForValues("first", "second");
+  }
+
+  @Test
+  void refusesAProcessOfAnotherStateDirectory() throws IOException {
+    group.assignStateDirectory("original");
+    group.startAll();
+    group.stopReplica("b");
+    group.assignStateDirectory("copy");
+
+    TestReplica copy = group.startReplica("b");
+
+    group.assertNeverTrue(copy.log::isReady);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void refusesTwoCopiesThatLackWhatTheThirdReplicaSawOnTheirDisks(boolean restartsThird)
+      throws Exception {
+    group.startAll();
+    group.makeLeader("a");
+    group.writeValues("first");
+    group.waitForValues("first");
+    Path backupA = group.backUpDisk("a");
+    Path backupB = group.backUpDisk("b");
+    group.writeValues("second");
+    group.waitForValues("first", "second");
+    group.assertNeverTrue(() -> !group.getReplica("c").log.isReady()); // Several ping rounds.
+    if (restartsThird) {
+      group.stopReplica("c");
+    }
+    group.isolateReplica("c");
+    group.writeValues("on a and b only");
+    group.stopReplica("a");
+    group.stopReplica("b");
+    group.healPartition();
+    group.restoreDisk("a", backupA);
+    group.restoreDisk("b", backupB);
+
+    group.assertRefusalToRun();
+
+    Files.delete(group.getDataDirectory("a").resolve("incomplete"));
+    group.startAll();
+    group.waitForValues("first", "second");
   }
 
   @Test
@@ -93,7 +157,7 @@ class DataIdentityTest extends GroupTestBase {
     group.restoreDisk("a", backupA);
     group.restoreDisk("b", backupB);
 
-    assertGroupRefusesToRun();
+    group.assertRefusalToRun();
   }
 
   @Test
@@ -115,7 +179,7 @@ class DataIdentityTest extends GroupTestBase {
 
     group.restoreDisk("a", backupA);
     group.restoreDisk("b", backupB);
-    assertGroupRefusesToRun();
+    group.assertRefusalToRun();
 
     group.stopAll();
     group.restoreDisk("b", currentB);
@@ -135,7 +199,7 @@ class DataIdentityTest extends GroupTestBase {
     Path volumeB = group.backUpDisk("b");
     group.eraseDisk("a");
     group.eraseDisk("b");
-    assertGroupRefusesToRun();
+    group.assertRefusalToRun();
 
     group.stopAll();
     group.restoreDisk("a", volumeA);
@@ -186,23 +250,5 @@ class DataIdentityTest extends GroupTestBase {
           .withStackTraceContaining("was moved");
       assertThat(path.toFile().list()).containsExactly("lock");
     }
-  }
-
-  private void startReplicas() throws IOException {
-    for (String id : IDS) {
-      group.startReplica(id);
-    }
-  }
-
-  private void assertGroupRefusesToRun() throws IOException {
-    startReplicas();
-    assertNeverTrue(() -> group.getReplicas().stream().anyMatch(TestReplica::isLeader));
-  }
-
-  private void assertNeverTrue(Callable<Boolean> condition) {
-    TestGroup.createWait()
-        .during(group.leaderTimeout.multipliedBy(4))
-        .failFast(condition)
-        .until(() -> true);
   }
 }

@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.config.ClusterFile;
+import dev.pulsecache.config.StateDirectoryId;
 import dev.pulsecache.transport.ChannelFactory;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -35,8 +36,7 @@ import org.awaitility.core.ConditionFactory;
 public final class TestGroup implements AutoCloseable {
   public static final Duration TIMEOUT = Duration.ofSeconds(60);
 
-  private static final ClusterConfig CLUSTER =
-      ClusterFile.parse("services: {unused: {instances: 1}}").getConfig();
+  private static final String CLUSTER_TEXT = "services: {unused: {instances: 1}}";
 
   private final Path directory;
   private final Map<String, Member> members = new ConcurrentSkipListMap<>();
@@ -46,6 +46,7 @@ public final class TestGroup implements AutoCloseable {
 
   private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
 
+  private ClusterConfig cluster = ClusterFile.parse(CLUSTER_TEXT).getConfig();
   long snapshotThresholdBytes = ReplicaSettings.DEFAULT_SNAPSHOT_THRESHOLD_BYTES;
   long maxLogHeapBytes = ReplicaSettings.DEFAULT_MAX_LOG_HEAP_BYTES;
   Duration leaderTimeout = ReplicaSettings.DEFAULT_LEADER_TIMEOUT;
@@ -87,6 +88,13 @@ public final class TestGroup implements AutoCloseable {
                 InetAddress.getByAddress(previous.getHostString(), host), previous.getPort())));
   }
 
+  /** Makes the replicas that start later belong to the state directory {@code name}. */
+  void assignStateDirectory(String name) throws IOException {
+    Path file = Files.writeString(directory.resolve(name + ".yaml"), CLUSTER_TEXT);
+    Files.writeString(StateDirectoryId.getFile(file), name);
+    cluster = ClusterFile.read(file).getConfig();
+  }
+
   /** Leaves a replica running. The caller closes it. */
   TestReplica detachReplica(String id) {
     return replicas.remove(id);
@@ -113,11 +121,15 @@ public final class TestGroup implements AutoCloseable {
   }
 
   public ReplicaSettings getSettings(String id) {
+    return getSettings(id, getDataDirectory(id));
+  }
+
+  ReplicaSettings getSettings(String id, Path dataDirectory) {
     return new ReplicaSettings(
         "shard",
         id,
         getMembers(),
-        getDataDirectory(id),
+        dataDirectory,
         leaderTimeout,
         Duration.ofSeconds(2),
         snapshotThresholdBytes,
@@ -131,7 +143,7 @@ public final class TestGroup implements AutoCloseable {
   TestReplica startReplica(String id, RecordingStateMachine stateMachine) throws IOException {
     var channelFactory =
         ChannelFactory.create(
-            CLUSTER,
+            cluster,
             channel -> {
               channel.pipeline().addLast(new PartitionHandler(id));
               channels.add(channel);
@@ -143,12 +155,26 @@ public final class TestGroup implements AutoCloseable {
 
   /** Starts the replicas that are not running, and waits until all are ready. */
   void startAll() throws IOException {
+    startReplicas();
+    waitUntil(() -> getReplicas().stream().allMatch(replica -> replica.log.isReady()));
+  }
+
+  /** Starts the replicas that are not running, and asserts that none becomes the leader. */
+  void assertRefusalToRun() throws IOException {
+    startReplicas();
+    assertNeverTrue(() -> getReplicas().stream().anyMatch(TestReplica::isLeader));
+  }
+
+  void assertNeverTrue(Callable<Boolean> condition) {
+    createWait().during(leaderTimeout.multipliedBy(4)).failFast(condition).until(() -> true);
+  }
+
+  void startReplicas() throws IOException {
     for (String id : members.keySet()) {
       if (!replicas.containsKey(id)) {
         startReplica(id);
       }
     }
-    waitUntil(() -> getReplicas().stream().allMatch(replica -> replica.log.isReady()));
   }
 
   /** Stops a replica, and throws the failure that had stopped it, if any. */

@@ -43,6 +43,7 @@ final class DataCheck {
             ? List.of()
             : DataLocations.listReplicas(previous).stream()
                 .filter(replica -> DataDirectory.isInitialized(replica.dataDirectory()))
+                .filter(replica -> !locations.isUnused(replica.id()))
                 .toList();
   }
 
@@ -110,7 +111,7 @@ final class DataCheck {
     previousReplicas.stream()
         .filter(previous -> previous.id().equals(replica.id()))
         .forEach(previous -> latestCandidates.addFirst(previous.dataDirectory()));
-    if (latestCandidates.isEmpty()) {
+    if (latestCandidates.isEmpty() || locations.isUnused(replica.id())) {
       return null;
     }
     if (!DataDirectory.isInitialized(directory)) {

@@ -101,6 +101,18 @@ final class DataLocations {
     return entries.get(id);
   }
 
+  /**
+   * Returns whether {@code id} has only run before its shard was created. The record alone does not
+   * show that, because a replica updates it after the creation.
+   */
+  boolean isUnused(String id) {
+    Entry entry = entries.get(id);
+    return entry != null
+        && !entry.isCreated
+        && entry.hasDirectoryId(entry.paths.getLast())
+        && !DataDirectory.hasCompleteData(entry.paths.getLast());
+  }
+
   /** Returns the ids under which replicas of a shard have kept data. */
   List<String> listReplicaIds(int shardIndex) {
     return entries.entrySet().stream()

@@ -1,8 +1,11 @@
 package dev.pulsecache.launcher.local;
 
 import dev.pulsecache.config.ClusterConfig;
+import dev.pulsecache.config.InvalidInputException;
 import dev.pulsecache.config.ReplicaConfig;
+import dev.pulsecache.replication.ReplicaSettings;
 import dev.pulsecache.replication.disk.DataDirectory;
+import dev.pulsecache.replication.disk.StoredState;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,8 +26,12 @@ public final class ReplicaHistory {
   private final Path clusterFile;
   private final @Nullable StateDirectory state;
   private final boolean mayCreateShard;
-  private final boolean wasInitialized;
+  private final boolean hadCompleteData;
+  private final boolean isSuperseded;
   private boolean isReadyRecorded;
+  private boolean isFailureLogged;
+
+  private record RecordedState(boolean isCreated, boolean isSuperseded) {}
 
   /** Throws if the {@link DataCheck} of the file's state directory refuses the start. */
   public ReplicaHistory(
@@ -34,17 +41,21 @@ public final class ReplicaHistory {
     this.clusterFile = clusterFile;
     var parent = new StateDirectory(clusterFile.toRealPath().resolveSibling(""));
     state = parent.containsCluster() ? parent : null;
-    wasInitialized = DataDirectory.isInitialized(replica.dataDirectory());
-    boolean isNew = state == null || parent.runLocked(_ -> checkStart(parent, config, replica));
+    hadCompleteData = DataDirectory.hasCompleteData(replica.dataDirectory());
+    RecordedState recorded =
+        state == null
+            ? new RecordedState(/* isCreated= */ false, /* isSuperseded= */ false)
+            : parent.runLocked(_ -> checkStart(parent, config, replica));
+    isSuperseded = recorded.isSuperseded();
     mayCreateShard =
-        isNew
+        !recorded.isCreated()
             && !Files.exists(getMarker(clusterFile, replica))
             && switch (config.store().creation()) {
               case NEVER -> false;
               case BY_LAUNCHER -> isStartedByLauncher;
               case BY_ANY_START -> true;
             };
-    if (!wasInitialized) {
+    if (!DataDirectory.isInitialized(replica.dataDirectory())) {
       logger.warn(
           "data_directory {} has no data; starting {} empty, to copy whatever its peers have",
           replica.dataDirectory(),
@@ -61,6 +72,22 @@ public final class ReplicaHistory {
     return mayCreateShard;
   }
 
+  /** Makes a superseded directory count as lost, if it is this replica's and is not in use. */
+  public void prepareDirectory(ReplicaSettings settings) throws IOException {
+    if (isSuperseded) {
+      // Other hosts may have such a directory too. The replicas count them, and refuse two.
+      try (var directory =
+          new DataDirectory(
+              settings.dataDirectory(),
+              settings.groupId(),
+              settings.localId(),
+              settings.getMemberIds())) {
+        var _ = StoredState.loadFrom(directory);
+        directory.markIncomplete();
+      }
+    }
+  }
+
   /** Records this process, once it has locked its data directory. It must precede any creation. */
   public void recordStart() throws IOException {
     StateDirectory directory = state;
@@ -70,8 +97,8 @@ public final class ReplicaHistory {
     directory.runLocked(
         _ -> {
           DataLocations locations = DataLocations.loadUnmoved(directory);
-          if (locations.findEntry(replica.id()) == null) {
-            locations.recordDirectory(replica, /* isCreated= */ wasInitialized);
+          if (locations.findEntry(replica.id()) == null || locations.isUnused(replica.id())) {
+            locations.recordDirectory(replica, /* isCreated= */ hadCompleteData);
           }
           if (directory.findProcess(replica.id()).isEmpty()
               && clusterFile.toRealPath().equals(directory.getClusterFile())) {
@@ -84,12 +111,14 @@ public final class ReplicaHistory {
         });
   }
 
-  /** Records that the shard exists, and that the directory has caught up with it. */
+  /**
+   * Records that the shard exists, and that the directory has caught up with it. A call after a
+   * failure tries again.
+   */
   public synchronized void recordReady() {
     if (isReadyRecorded) {
       return;
     }
-    isReadyRecorded = true;
     StateDirectory directory = state;
     try {
       if (directory == null) {
@@ -103,8 +132,10 @@ public final class ReplicaHistory {
               return replica;
             });
       }
-    } catch (IOException e) {
-      if (directory != null || mayCreateShard) {
+      isReadyRecorded = true;
+    } catch (IOException | InvalidInputException e) {
+      if (!isFailureLogged && (directory != null || mayCreateShard)) {
+        isFailureLogged = true;
         logger.warn(
             "Cannot record beside {} that {} has data, so its loss may go unnoticed: {}",
             clusterFile,
@@ -114,17 +145,12 @@ public final class ReplicaHistory {
     }
   }
 
-  /** Returns whether the shard still has to be created. */
-  private static boolean checkStart(
-      StateDirectory state, ClusterConfig config, ReplicaConfig replica) throws IOException {
+  private static RecordedState checkStart(
+      StateDirectory state, ClusterConfig config, ReplicaConfig replica) {
     DataLocations locations = DataLocations.loadUnmoved(state);
     var check = new DataCheck(state, locations, null);
     var _ = check.checkStart(config, List.of(replica));
-    if (check.isSuperseded(replica)) {
-      // Other hosts may have such a directory too. The replicas count them, and refuse two.
-      DataDirectory.markIncomplete(replica.dataDirectory());
-    }
     DataLocations.Entry entry = locations.findEntry(replica.id());
-    return entry == null || !entry.isCreated();
+    return new RecordedState(entry != null && entry.isCreated(), check.isSuperseded(replica));
   }
 }

@@ -1,18 +1,23 @@
 package dev.pulsecache.launcher.local;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.config.ClusterFile;
 import dev.pulsecache.config.InvalidInputException;
 import dev.pulsecache.config.ReplicaConfig;
+import dev.pulsecache.replication.Member;
+import dev.pulsecache.replication.ReplicaSettings;
 import dev.pulsecache.replication.disk.DataDirectory;
 import dev.pulsecache.replication.disk.LogWriter;
 import dev.pulsecache.replication.disk.StoredState;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -32,10 +37,7 @@ final class DataLocationsTest {
   void createCluster(@TempDir Path temporaryDirectory) throws IOException {
     directory = temporaryDirectory.toRealPath();
     state = StateDirectory.create(directory.resolve("project/.pulse"));
-    original = new ClusterResolver(state).resolveCounts(COUNTS);
-    DataLocations.load(state).write();
-    state.writeLaunchOptions(LaunchOptions.DEFAULT);
-    original.write(state.getClusterFile());
+    original = prepareStateDirectory();
     assertThat(checkStart(original)).singleElement().asString().startsWith("Creating empty");
     runReplicas(original);
   }
@@ -91,6 +93,76 @@ final class DataLocationsTest {
     assertThat(checkStart(moved)).isEmpty();
   }
 
+  @Test
+  void leavesTheDirectoryOfAnotherReplicaUnchanged() throws IOException {
+    Path other = directory.resolve("other");
+    initializeDirectory(other, /* isComplete= */ true);
+    ClusterFile mistyped = original.mapPaths(path -> path.endsWith("store-0-0") ? other : path);
+    ReplicaHistory history = createHistory(mistyped);
+
+    assertThatIOException()
+        .isThrownBy(() -> history.prepareDirectory(createSettings(other, "store-0-0")))
+        .withMessageContaining("this replica requires");
+
+    assertThat(other.resolve("incomplete")).doesNotExist();
+  }
+
+  @Test
+  void recordsReadinessAfterAFailedAttempt() throws IOException {
+    ClusterFile replaced =
+        original.mapPaths(path -> path.endsWith("store-0-0") ? moveToNewDisk(path) : path);
+    ReplicaHistory history = createHistory(replaced);
+    Path replacement = listDirectories(replaced).getFirst();
+    initializeDirectory(replacement, /* isComplete= */ true);
+    Path obstacle = Files.createDirectory(state.root().resolve("data.yaml.tmp"));
+    history.recordReady();
+    Files.delete(obstacle);
+
+    history.recordReady();
+
+    assertThat(DataLocations.load(state).findEntry("store-0-0").paths()).endsWith(replacement);
+  }
+
+  @Test
+  void createsAShardAfterStartsThatFailedBeforeItsCreation() throws IOException {
+    state = StateDirectory.create(directory.resolve("new/.pulse"));
+    ClusterFile first = prepareStateDirectory();
+    for (ReplicaConfig replica : DataLocations.listReplicas(first.getConfig())) {
+      initializeDirectory(replica.dataDirectory(), /* isComplete= */ false);
+      new ReplicaHistory(state.getClusterFile(), first.getConfig(), replica, true).recordStart();
+    }
+    markProcessesExited(first);
+
+    assertThat(createHistory(first).mayCreateShard()).isTrue();
+    assertThat(checkStart(first.mapPaths(this::moveToNewDisk)))
+        .singleElement()
+        .asString()
+        .startsWith("Creating empty");
+  }
+
+  private ClusterFile prepareStateDirectory() throws IOException {
+    ClusterFile file = new ClusterResolver(state).resolveCounts(COUNTS);
+    DataLocations.load(state).write();
+    state.writeLaunchOptions(LaunchOptions.DEFAULT);
+    file.write(state.getClusterFile());
+    return file;
+  }
+
+  private ReplicaHistory createHistory(ClusterFile file) throws IOException {
+    ClusterConfig config = file.getConfig();
+    return new ReplicaHistory(
+        state.getClusterFile(), config, DataLocations.listReplicas(config).getFirst(), true);
+  }
+
+  private static ReplicaSettings createSettings(Path dataDirectory, String id) {
+    return new ReplicaSettings(
+        "shard",
+        id,
+        List.of(new Member(id, new InetSocketAddress(0))),
+        dataDirectory,
+        Duration.ofSeconds(4));
+  }
+
   private void checkForegroundStart() throws IOException {
     ClusterConfig config = original.getConfig();
     var _ =
@@ -116,22 +188,28 @@ final class DataLocationsTest {
 
   private void runReplicas(ClusterFile file) throws IOException {
     List<ReplicaConfig> replicas = DataLocations.listReplicas(file.getConfig());
-    OsProcess running = OsProcess.find(ProcessHandle.current().pid()).orElseThrow();
     for (ReplicaConfig replica : replicas) {
       var history = new ReplicaHistory(state.getClusterFile(), file.getConfig(), replica, true);
-      initializeDirectory(replica.dataDirectory());
+      initializeDirectory(replica.dataDirectory(), /* isComplete= */ true);
       history.recordStart();
       history.recordReady();
     }
-    for (ReplicaConfig replica : replicas) {
+    markProcessesExited(file);
+  }
+
+  private void markProcessesExited(ClusterFile file) throws IOException {
+    OsProcess running = OsProcess.find(ProcessHandle.current().pid()).orElseThrow();
+    for (ReplicaConfig replica : DataLocations.listReplicas(file.getConfig())) {
       state.recordProcess(replica.id(), new OsProcess(running.pid(), "exited"), "");
     }
   }
 
-  private static void initializeDirectory(Path path) throws IOException {
+  private static void initializeDirectory(Path path, boolean isComplete) throws IOException {
     try (var data = new DataDirectory(path, "shard", "replica", List.of("replica"))) {
       new LogWriter(data, StoredState.loadFrom(data)).close();
-      data.markComplete();
+      if (isComplete) {
+        data.markComplete();
+      }
     }
   }
 

@@ -81,9 +81,14 @@ public final class DataDirectory implements Closeable {
     return Files.exists(file) ? new String(Files.readAllBytes(file), UTF_8) : null;
   }
 
-  /** Makes the data in {@code path} count as lost until its replica has caught up. */
-  public static void markIncomplete(Path path) throws IOException {
-    syncPath(Files.write(path.resolve(INCOMPLETE_FILE_NAME), new byte[0]));
+  /** Returns whether the replica in {@code path} has caught up with a group since it was empty. */
+  public static boolean hasCompleteData(Path path) {
+    return isInitialized(path) && Files.notExists(path.resolve(INCOMPLETE_FILE_NAME));
+  }
+
+  /** Makes the data count as lost until its replica has caught up. */
+  public void markIncomplete() throws IOException {
+    syncPath(Files.write(getIncompleteMarker(), new byte[0]));
     syncPath(path);
   }
 
@@ -195,7 +200,7 @@ public final class DataDirectory implements Closeable {
     if (Files.exists(file)) {
       checkIdentity(file);
     } else if (listFiles(DATA_FILE_PATTERN).isEmpty()) {
-      markIncomplete(path);
+      markIncomplete();
       writeIdentity();
     } else {
       throw new CorruptDataException(file, "file is missing");
@@ -216,8 +221,7 @@ public final class DataDirectory implements Closeable {
 
   /** Moves all data into a new subdirectory, which is never deleted, and starts empty. */
   private Path quarantineFiles(String prefix) throws IOException {
-    checkLocation();
-    markIncomplete(path);
+    markIncomplete();
     Path quarantine = Files.createTempDirectory(path, prefix);
     for (Path file : listFiles("identity|" + SyncMark.FILE_NAME + "|" + DATA_FILE_PATTERN)) {
       Files.move(file, quarantine.resolve(file.getFileName()));

@@ -32,6 +32,9 @@ public final class LogWriter implements Closeable {
   private final FileChannel markFile;
   private final Queue<Append> appends = new ConcurrentLinkedQueue<>();
 
+  private volatile PeerIndexes peerIndexes;
+  private volatile long syncedIndex;
+
   /** Confined to the thread that enqueues. */
   private long appendGeneration;
 
@@ -57,14 +60,31 @@ public final class LogWriter implements Closeable {
     fileGeneration = appendGeneration;
     position = state.lastSegmentBytes();
     fileSizeBytes = position;
+    peerIndexes = SyncMark.readFrom(directory).peerIndexes();
+    syncedIndex = state.getLastIndex();
     markFile = FileChannel.open(directory.resolveFile(SyncMark.FILE_NAME), CREATE, WRITE);
     try {
       file = openSegment(directory, fileGeneration, position);
       writeMark();
+      markFile.force(true);
     } catch (IOException e) {
       markFile.close();
       throw e;
     }
+  }
+
+  /** Returns the index of the last entry that was synced. Thread-safe. */
+  public long getSyncedIndex() {
+    return syncedIndex;
+  }
+
+  public PeerIndexes getPeerIndexes() {
+    return peerIndexes;
+  }
+
+  /** Sets what the next sync, or {@link #close}, stores. It does not block. */
+  public void setPeerIndexes(PeerIndexes newIndexes) {
+    peerIndexes = newIndexes;
   }
 
   /** Enqueues {@code records}, which become durable atomically. */
@@ -112,14 +132,17 @@ public final class LogWriter implements Closeable {
 
   @Override
   public synchronized void close() throws IOException {
-    try (markFile) {
-      file.close();
+    try (markFile;
+        FileChannel _ = file) {
+      if (failure == null && markFile.isOpen()) {
+        writeMark();
+      }
     }
   }
 
   @GuardedBy("this")
   private void writeMark() throws IOException {
-    markFile.write(new SyncMark(fileGeneration, position).encode(), 0);
+    markFile.write(new SyncMark(fileGeneration, position, peerIndexes).encode(), 0);
   }
 
   @GuardedBy("this")
@@ -142,6 +165,12 @@ public final class LogWriter implements Closeable {
       directory.checkLocation();
       position = endPosition;
       writeMark();
+      for (LogRecord record : records.reversed()) {
+        if (record instanceof LogRecord.Entry entry) {
+          syncedIndex = entry.index();
+          break;
+        }
+      }
     } finally {
       buffer.release();
     }

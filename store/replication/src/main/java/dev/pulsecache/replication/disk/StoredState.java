@@ -45,6 +45,10 @@ public record StoredState(
     }
   }
 
+  long getLastIndex() {
+    return (snapshot == null ? 0 : snapshot.index()) + entries.size();
+  }
+
   private static StoredState readFiles(DataDirectory directory) throws IOException {
     long firstGeneration = directory.findLastGeneration(SNAPSHOT_PREFIX);
     long lastGeneration = Math.max(firstGeneration, directory.findLastGeneration(LOG_PREFIX));
@@ -75,6 +79,11 @@ public record StoredState(
           || (generation < lastGeneration ? extent.torn() : mark.isAfter(generation, validBytes))) {
         throw new CorruptDataException(
             file, "synced data is invalid or missing at offset " + validBytes);
+      }
+      if (mark.equals(SyncMark.UNKNOWN)
+          && (extent.torn() || (validBytes == 0 && generation == 0))) {
+        // Nothing shows that the missing batches were never synced.
+        directory.markIncomplete();
       }
       if (extent.torn()) {
         saveTornTail(file, validBytes);

@@ -3,6 +3,7 @@ package dev.pulsecache.replication.network;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
+import dev.pulsecache.config.StateDirectoryId;
 import dev.pulsecache.replication.Member;
 import dev.pulsecache.replication.ReplicaSettings;
 import dev.pulsecache.transport.ChannelFactory;
@@ -22,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -35,7 +37,8 @@ import org.slf4j.LoggerFactory;
  * <p>Messages are delivered only from a peer's newest connection, so nothing from a process arrives
  * after a message from its successor. A peer must report the address that is configured for its id,
  * and no start id older than the latest known one. Both exclude a replica that has been replaced.
- * Confined to the event loop, except {@link #listen}.
+ * If that replica restarts, it has no start id, so such a process never displaces a connected,
+ * current one. Confined to the event loop, except {@link #listen}.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Netty reports these failures through the channel.
 public final class PeerNetwork {
@@ -52,6 +55,11 @@ public final class PeerNetwork {
 
     /** Returns whether a later process of {@code peerId} than {@code startId} has registered. */
     default boolean isReplaced(String peerId, UUID startId) {
+      return false;
+    }
+
+    /** Returns whether the connected process of {@code peerId} has its latest start id. */
+    default boolean isCurrent(String peerId) {
       return false;
     }
 
@@ -188,18 +196,20 @@ public final class PeerNetwork {
   }
 
   String getLocalHandshake() {
-    UUID startId = listener.getStartId();
-    return formatHandshake(getLocalMember()) + (startId == null ? "" : "\n" + startId);
+    return String.join(
+        "\n",
+        formatHandshake(getLocalMember()),
+        Objects.toString(listener.getStartId(), ""),
+        channelFactory.getStateDirectoryId());
   }
 
   String identifyPeer(String handshake) {
-    String[] lines = handshake.split("\n", 2);
+    String[] lines = handshake.split("\n", 3);
     for (Member member : members.values()) {
-      if (!member.id().equals(localId) && formatHandshake(member).equals(lines[0])) {
-        if (lines.length > 1 && listener.isReplaced(member.id(), UUID.fromString(lines[1]))) {
-          throw new WireFormatException(
-              "a process of " + member.id() + " that has been replaced is still running; stop it");
-        }
+      if (lines.length == 3
+          && !member.id().equals(localId)
+          && formatHandshake(member).equals(lines[0])) {
+        checkProcess(member.id(), lines[1], lines[2]);
         return member.id();
       }
     }
@@ -207,6 +217,21 @@ public final class PeerNetwork {
         "handshake \"%s\" is not from a %s peer in group %s (%s)"
             .formatted(
                 handshake.replaceAll("\\p{Cntrl}", "?"), PROTOCOL, groupId, formatMembers()));
+  }
+
+  private void checkProcess(String peerId, String startId, String stateDirectoryId) {
+    if (!StateDirectoryId.areCompatible(stateDirectoryId, channelFactory.getStateDirectoryId())) {
+      throw new WireFormatException(
+          "a process of " + peerId + " belongs to another state directory");
+    }
+    if (startId.isEmpty() && connections.containsKey(peerId) && listener.isCurrent(peerId)) {
+      throw new WireFormatException(
+          "a second process of " + peerId + " cannot join while the first is connected; stop one");
+    }
+    if (!startId.isEmpty() && listener.isReplaced(peerId, UUID.fromString(startId))) {
+      throw new WireFormatException(
+          "a process of " + peerId + " that has been replaced is still running; stop it");
+    }
   }
 
   void addConnection(String peerId, PeerConnection connection) {

@@ -64,8 +64,8 @@ final class MessageCodec {
         encodeRaftMessage(raft.message(), output);
       }
       case PeerMessage.Ping(long tick) -> output.writeByte(PING).writeLong(tick);
-      case PeerMessage.Pong(long tick, long commitIndex) ->
-          output.writeByte(PONG).writeLong(tick).writeLong(commitIndex);
+      case PeerMessage.Pong(long tick, long commitIndex, long syncedIndex) ->
+          output.writeByte(PONG).writeLong(tick).writeLong(commitIndex).writeLong(syncedIndex);
       case PeerMessage.StatusRequest(long round, ReplicaStatus status) ->
           status.encode(output.writeByte(STATUS_REQUEST).writeLong(round));
       case PeerMessage.StatusResponse(long round, ReplicaStatus status) ->
@@ -83,7 +83,7 @@ final class MessageCodec {
             lastLogIndex, chunk, decodeRaftMessage(new MemberEndpoint(senderId), chunk, input));
       }
       case PING -> new PeerMessage.Ping(input.readLong());
-      case PONG -> new PeerMessage.Pong(input.readLong(), input.readLong());
+      case PONG -> new PeerMessage.Pong(input.readLong(), input.readLong(), input.readLong());
       case STATUS_REQUEST ->
           new PeerMessage.StatusRequest(input.readLong(), ReplicaStatus.decode(senderId, input));
       case STATUS_RESPONSE ->

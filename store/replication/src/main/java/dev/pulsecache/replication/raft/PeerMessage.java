@@ -16,7 +16,7 @@ sealed interface PeerMessage {
   /** Measures the round trip, in the sender's ticks. */
   record Ping(long tick) implements PeerMessage {}
 
-  record Pong(long tick, long commitIndex) implements PeerMessage {}
+  record Pong(long tick, long commitIndex, long syncedIndex) implements PeerMessage {}
 
   /** Asks for the receiver's status, in a round of {@link Recovery}. */
   record StatusRequest(long round, ReplicaStatus senderStatus) implements PeerMessage {}

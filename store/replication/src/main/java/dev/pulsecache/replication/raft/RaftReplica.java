@@ -46,7 +46,7 @@ import org.slf4j.LoggerFactory;
 @SuppressWarnings({"FutureReturnValueIgnored", "UndefinedEquals"})
 public final class RaftReplica implements ReplicatedLog {
   private static final Logger logger = LoggerFactory.getLogger(RaftReplica.class);
-  private static final int MAX_UNCOMMITTED_ENTRY_COUNT = 8192;
+  static final int MAX_UNCOMMITTED_ENTRY_COUNT = 8192;
 
   /** A leader whose sync takes this long hands over, before its full log blocks all writes. */
   private static final int MAX_SYNC_TICKS = 50;

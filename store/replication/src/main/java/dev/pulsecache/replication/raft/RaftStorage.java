@@ -4,6 +4,7 @@ import dev.pulsecache.replication.StateMachine;
 import dev.pulsecache.replication.disk.DataDirectory;
 import dev.pulsecache.replication.disk.LogRecord;
 import dev.pulsecache.replication.disk.LogWriter;
+import dev.pulsecache.replication.disk.PeerIndexes;
 import dev.pulsecache.replication.disk.SnapshotFile;
 import dev.pulsecache.replication.disk.StoredState;
 import io.microraft.RaftEndpoint;
@@ -61,6 +62,19 @@ final class RaftStorage implements RaftStore, Closeable {
   /** Returns the newest durable snapshot. */
   @Nullable SnapshotFile getSnapshot() {
     return snapshot;
+  }
+
+  /** Returns the index of the last entry that is durable, or a lower one after a download. */
+  long getSyncedIndex() {
+    return writer.getSyncedIndex();
+  }
+
+  PeerIndexes getPeerIndexes() {
+    return writer.getPeerIndexes();
+  }
+
+  void recordPeerIndex(String peerId, long index) {
+    writer.setPeerIndexes(getPeerIndexes().withIndex(peerId, index));
   }
 
   /** Runs {@code continuation} once the entries that were appended before the call are durable. */

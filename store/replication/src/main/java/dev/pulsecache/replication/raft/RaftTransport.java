@@ -88,7 +88,13 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
     network = new PeerNetwork(settings, loop, channelFactory, this);
     gate =
         new RecoveryGate(
-            settings, node, directory, this::sendMessage, network::formatMembers, dataReset);
+            settings,
+            node,
+            directory,
+            storage,
+            this::sendMessage,
+            network::formatMembers,
+            dataReset);
     elections = new ElectionTrigger(settings.localId(), node, runner, scheduler, network, policy);
     settings.getPeerIds().forEach(id -> sendStates.put(id, new SendState()));
   }
@@ -185,6 +191,11 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
   }
 
   @Override
+  public boolean isCurrent(String peerId) {
+    return gate.getRegistration().isCurrent(peerId);
+  }
+
+  @Override
   public void onConnected(String peerId) {
     runner.runTask(
         () -> {
@@ -230,12 +241,15 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
   /** Until its node has started, a replica is part of no majority. */
   private void answerPing(String peerId, long tick) {
     if (node.get().getStatus() != RaftNodeStatus.INITIAL) {
-      sendMessage(peerId, new PeerMessage.Pong(tick, node.get().state().commitIndex()));
+      sendMessage(
+          peerId,
+          new PeerMessage.Pong(tick, node.get().state().commitIndex(), storage.getSyncedIndex()));
     }
   }
 
   private void handlePong(String peerId, PeerMessage.Pong pong) {
     policy.recordPong(peerId, pong.tick());
+    storage.recordPeerIndex(peerId, Math.min(pong.commitIndex(), pong.syncedIndex()));
     if (new MemberEndpoint(peerId).equals(node.get().getLeaderEndpoint())) {
       lag.recordLeaderPong(pong.tick(), pong.commitIndex());
       lag.recordLastIndex(getLastLogIndex());

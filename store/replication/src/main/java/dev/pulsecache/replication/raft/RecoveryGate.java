@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,11 +34,14 @@ final class RecoveryGate {
   private final String localId;
   private final Supplier<RaftNodeImpl> node;
   private final DataDirectory directory;
+  private final RaftStorage storage;
+  private final List<String> peerIds;
   private final BiConsumer<String, PeerMessage> sender;
   private final Supplier<String> members;
   private final Recovery recovery;
   private final Registration registration;
   private final TaskRunner.Task dataReset;
+  private @Nullable LogTail logTail;
   private boolean quarantined;
   private volatile boolean recovered;
   private long tickCount;
@@ -59,6 +63,7 @@ final class RecoveryGate {
       ReplicaSettings settings,
       Supplier<RaftNodeImpl> node,
       DataDirectory directory,
+      RaftStorage storage,
       BiConsumer<String, PeerMessage> sender,
       Supplier<String> members,
       TaskRunner.Task dataReset)
@@ -66,11 +71,13 @@ final class RecoveryGate {
     this.localId = settings.localId();
     this.node = node;
     this.directory = directory;
+    this.storage = storage;
+    this.peerIds = settings.getPeerIds();
     this.sender = sender;
     this.members = members;
     this.dataReset = dataReset;
     registration = new Registration(localId, directory);
-    recovery = new Recovery(settings.getPeerIds());
+    recovery = new Recovery(peerIds);
     quarantined = directory.hasQuarantinedFiles();
   }
 
@@ -190,7 +197,7 @@ final class RecoveryGate {
   private void evaluateRound(List<ReplicaStatus> peers) throws IOException {
     List<Registration.State> states = peers.stream().map(ReplicaStatus::registration).toList();
     if (registration.getPhase() == Registration.Phase.UNVERIFIED) {
-      verifyLocalData(states, peers.stream().allMatch(ReplicaStatus::recovered));
+      verifyLocalData(peers, states);
     }
     unverifiedIds =
         Stream.concat(states.stream(), Stream.of(registration.getState()))
@@ -212,24 +219,59 @@ final class RecoveryGate {
     registration.advancePhase(states);
   }
 
-  private void verifyLocalData(List<Registration.State> peers, boolean arePeersRecovered)
+  private void verifyLocalData(List<ReplicaStatus> peers, List<Registration.State> states)
       throws IOException {
-    Registration.Verdict verdict =
-        getLastEntry().index() == 0
-            ? Registration.Verdict.CURRENT
-            : registration.checkLocalData(peers, arePeersRecovered);
+    Registration.Verdict verdict;
+    if (getLastEntry().index() == 0) {
+      verdict = Registration.Verdict.CURRENT;
+    } else if (registration.isUnknownTo(states)) {
+      verdict = getLogTail().compareWith(peers.stream().map(ReplicaStatus::logTail).toList());
+    } else {
+      verdict =
+          registration.checkLocalData(states, peers.stream().allMatch(ReplicaStatus::recovered));
+    }
     if (verdict == Registration.Verdict.SUPERSEDED) {
       logger.error(
-          "{} has run on other data since it used {}. Moved the files to {}; it will copy its state from its peers",
+          "The data of {} in {} is not that of its latest run, or not part of its peers' log. Moved the files to {}; it will copy its state from its peers",
           localId,
           directory,
           directory.quarantineSupersededFiles());
       quarantined = true;
       dataReset.run();
+      logTail = null;
+    } else if (verdict == Registration.Verdict.CURRENT) {
+      checkLogLength(peers);
     }
     if (verdict != Registration.Verdict.CONFLICTING) {
       registration.markVerified();
     }
+  }
+
+  /** Detects a copy of the disk that was made since the last start, and so has the current ids. */
+  private void checkLogLength(List<ReplicaStatus> peers) throws IOException {
+    for (ReplicaStatus peer : peers) {
+      long expectedIndex = peer.peerIndexes().getIndex(localId);
+      if (expectedIndex > getLastEntry().index() && registration.isWitness(peer.registration())) {
+        logger.warn(
+            "{} is an old copy: its log ends at index {}, but {} had synced index {}",
+            directory,
+            getLastEntry().index(),
+            localId,
+            expectedIndex);
+        directory.markIncomplete();
+        return;
+      }
+    }
+  }
+
+  /** The log does not change until this replica knows a start id of every peer. */
+  private LogTail getLogTail() {
+    if (directory.getStartIds().peerIds().keySet().containsAll(peerIds)) {
+      logTail = LogTail.EMPTY;
+    } else if (logTail == null) {
+      logTail = LogTail.readFrom(node.get().state().log());
+    }
+    return logTail;
   }
 
   private boolean tryStartCreation(List<ReplicaStatus> peers) {
@@ -270,7 +312,9 @@ final class RecoveryGate {
         getRecoveryEpoch(),
         members.get(),
         registration.getState(),
-        getCreation());
+        getCreation(),
+        getLogTail(),
+        storage.getPeerIndexes());
   }
 
   private LogPosition getLastEntry() {

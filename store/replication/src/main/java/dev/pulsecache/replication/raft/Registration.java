@@ -119,6 +119,16 @@ final class Registration {
     }
   }
 
+  /** Returns whether every peer is empty or has the data of a release without start ids. */
+  boolean isUnknownTo(List<State> peers) {
+    return peers.stream().allMatch(peer -> peer.findStartIdOf(getState()) == null);
+  }
+
+  /** Returns whether {@code peer} has seen the local data, and is not known to be outdated. */
+  boolean isWitness(State peer) {
+    return peer.knowsDataOf(getState()) && !getState().knowsSuccessorOf(peer);
+  }
+
   /** Compares the local start ids with those that the peers know. */
   Verdict checkLocalData(List<State> peers, boolean arePeersRecovered) {
     State local = getState();
@@ -129,9 +139,7 @@ final class Registration {
         return Verdict.SUPERSEDED;
       }
     }
-    // Peers that are empty, or have the data of an earlier release, know no id.
-    if (peers.stream().anyMatch(peer -> peer.knowsDataOf(local))
-        || peers.stream().allMatch(peer -> peer.findStartIdOf(local) == null)) {
+    if (peers.stream().anyMatch(peer -> peer.knowsDataOf(local))) {
       return Verdict.CURRENT;
     }
     return arePeersRecovered ? Verdict.SUPERSEDED : Verdict.CONFLICTING;

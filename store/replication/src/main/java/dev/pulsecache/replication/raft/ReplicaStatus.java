@@ -2,6 +2,7 @@ package dev.pulsecache.replication.raft;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.pulsecache.replication.disk.PeerIndexes;
 import dev.pulsecache.replication.disk.StartIds;
 import dev.pulsecache.transport.FieldCodec;
 import io.netty.buffer.ByteBuf;
@@ -15,6 +16,7 @@ import java.util.List;
  * @param recovered whether this process has caught up
  * @param recoveryEpoch see {@link Recovery#getRecoveryEpoch}
  * @param members the ids and addresses of the group, as the replica is configured
+ * @param logTail empty once the replica knows a start id of every peer
  */
 record ReplicaStatus(
     int term,
@@ -25,7 +27,9 @@ record ReplicaStatus(
     long recoveryEpoch,
     String members,
     Registration.State registration,
-    Creation creation) {
+    Creation creation,
+    LogTail logTail,
+    PeerIndexes peerIndexes) {
   /** Whether the replica would create the group if no member had data. */
   enum Creation {
     REFUSED,
@@ -46,6 +50,8 @@ record ReplicaStatus(
             creation.name())) {
       FieldCodec.writeBytes(output, text.getBytes(UTF_8));
     }
+    logTail.encode(output);
+    peerIndexes.encode(output);
   }
 
   static ReplicaStatus decode(String senderId, ByteBuf input) {
@@ -61,7 +67,9 @@ record ReplicaStatus(
             senderId,
             Registration.Phase.valueOf(readText(input)),
             StartIds.parseLines(readText(input))),
-        Creation.valueOf(readText(input)));
+        Creation.valueOf(readText(input)),
+        LogTail.decode(input),
+        PeerIndexes.decode(input));
   }
 
   private static String readText(ByteBuf input) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pulsecache.replication.ReplicaSettings;
 import dev.pulsecache.replication.TestGroup;
+import dev.pulsecache.replication.disk.PeerIndexes;
 import dev.pulsecache.replication.disk.StartIds;
 import dev.pulsecache.replication.network.PeerNetwork;
 import dev.pulsecache.transport.ChannelFactory;
@@ -144,7 +145,9 @@ class VotingTest {
                     network.formatMembers(),
                     new Registration.State(
                         settings.localId(), Registration.Phase.REGISTERED, startIds),
-                    ReplicaStatus.Creation.REFUSED)));
+                    ReplicaStatus.Creation.REFUSED,
+                    LogTail.EMPTY,
+                    PeerIndexes.EMPTY)));
       } else if (message instanceof PeerMessage.Raft(_, _, VoteResponse response)) {
         votes.get(response.getTerm()).complete(response.isGranted());
       } else if (message instanceof PeerMessage.Raft(_, _, PreVoteRequest request)) {
