@@ -11,6 +11,7 @@ import dev.pulsecache.http.server.RequestTarget;
 import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.runtime.ServiceNode;
+import dev.pulsecache.runtime.call.Failures;
 import dev.pulsecache.runtime.handler.Authenticator;
 import dev.pulsecache.runtime.handler.HostedEndpoint;
 import dev.pulsecache.transport.ChannelFactory;
@@ -70,6 +71,14 @@ public final class HttpGateway implements AutoCloseable {
             HttpLimits.DEFAULT,
             this::handleExchange);
     server.setLoopPolicy(LoopPolicy.ELASTIC);
+    server.setOverloadListener(request -> countRefusal(loop, request.uri()));
+  }
+
+  private void countRefusal(IoLoop loop, String target) {
+    HostedEndpoint endpoint = findEndpoint(target.split("\\?", 2)[0]);
+    if (endpoint != null) {
+      loop.execute(() -> endpoint.getCounters().recordMiss(Failures.SHED));
+    }
   }
 
   public InetSocketAddress getAddress() {
@@ -135,12 +144,15 @@ public final class HttpGateway implements AutoCloseable {
     }
   }
 
-  private GatewayRoute createRoute(String path) {
+  private @Nullable HostedEndpoint findEndpoint(String path) {
     String[] segments = path.split("/", -1);
-    HostedEndpoint endpoint =
-        segments.length == 3 && segments[0].isEmpty()
-            ? node.findEndpoint(segments[1] + "." + segments[2])
-            : null;
+    return segments.length == 3 && segments[0].isEmpty()
+        ? node.findEndpoint(segments[1] + "." + segments[2])
+        : null;
+  }
+
+  private GatewayRoute createRoute(String path) {
+    HostedEndpoint endpoint = findEndpoint(path);
     if (endpoint == null || isAuthenticator(endpoint)) {
       var knownPaths =
           node.getEndpoints().stream()

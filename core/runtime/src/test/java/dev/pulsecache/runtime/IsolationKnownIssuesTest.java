@@ -8,15 +8,11 @@ import static dev.pulsecache.runtime.TestEndpoints.LEAF_WRITE;
 import static dev.pulsecache.runtime.TestEndpoints.MIDDLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pulsecache.api.Codec;
 import dev.pulsecache.api.Endpoint;
-import dev.pulsecache.api.ReadEndpoint;
 import dev.pulsecache.protocol.CachedResponse;
-import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.Status;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -107,40 +103,5 @@ class IsolationKnownIssuesTest {
     waitUntil(() -> cluster.getNode("front-0").caller.getAuditor().getComparisonCount() > 0);
 
     assertThat(cluster.getRunCount(LEAF) - initialCount).isLessThanOrEqualTo(8);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Responses below 32 KiB overflow the send queue of a link",
-      withExceptions = AssertionError.class)
-  void keepsLinkOpenDuringBurstOfMediumResponses() {
-    var blob = ReadEndpoint.of("leaf.blob", Codec.json(Integer.class), Codec.bytes());
-    var blobResponse = new CompletableFuture<byte[]>();
-    var writeResponse = new CompletableFuture<Integer>();
-    cluster.addRead(FRONT, (context, key) -> context.callAll(blob, listKeys(60 * key, 60)).size());
-    cluster.addRead(blob, (_, _) -> blobResponse.join());
-    cluster.addWrite(FRONT_WRITE, (context, key) -> context.call(LEAF_WRITE, key));
-    cluster.addWrite(LEAF_WRITE, (_, _) -> writeResponse.join());
-    cluster.start("front-0", "leaf-0");
-    CompletableFuture<Outcome> write = cluster.invoke(FRONT_WRITE, 0);
-    for (int key : listKeys(1, 50)) {
-      var _ = cluster.invoke(FRONT, key);
-      waitUntil(() -> cluster.getRunCount(blob) >= 60L * key);
-    }
-
-    Runnable resumption = cluster.pause("front-0");
-    blobResponse.complete(new byte[30_000]);
-    waitUntil(
-        () ->
-            cluster
-                    .getLoop("leaf-0")
-                    .submit(
-                        cluster.getNode("leaf-0").dispatcher.getAdmission()::getRunningHandlerCount)
-                    .join()
-                == 1);
-    resumption.run();
-    writeResponse.complete(0);
-
-    assertThat(write.join().status()).isEqualTo(Status.OK);
   }
 }

@@ -23,6 +23,7 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.unix.DomainSocketAddress;
 import io.netty.channel.unix.Socket;
 import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.AttributeKey;
 import io.netty.util.NetUtil;
 import java.io.IOException;
@@ -63,6 +64,12 @@ public final class ChannelFactory implements TransportFactory {
 
   /** Netty's default of one makes new connections wait for seconds behind a busy loop. */
   private static final int MAX_ACCEPTS_PER_ITERATION = 1024;
+
+  /**
+   * Paces the handshakes of clients. Thousands at once would all finish late, so the others wait in
+   * the kernel's queue.
+   */
+  private static final int MAX_TLS_CLIENT_ACCEPTS_PER_ITERATION = 16;
 
   /** Accepted connections leave a quarter of the descriptors for files and outbound links. */
   private static final Semaphore DESCRIPTOR_PERMITS =
@@ -156,7 +163,8 @@ public final class ChannelFactory implements TransportFactory {
    * {@code loop}.
    *
    * @param maxConnectionCount connections above this count are closed as they are accepted
-   * @param initializer appends the caller's handlers to each accepted channel, on {@code loop}
+   * @param initializer appends the caller's handlers to each accepted channel, on {@code loop}.
+   *     They must time out a TLS handshake; Netty's timer would count a pause of this process.
    */
   public Channel listen(
       IoLoop loop, InetSocketAddress address, int maxConnectionCount, Consumer<Channel> initializer)
@@ -165,14 +173,14 @@ public final class ChannelFactory implements TransportFactory {
         loop,
         EpollServerSocketChannel.class,
         resolveAddress(address),
-        new Acceptor(maxConnectionCount, initializer));
+        new Acceptor(maxConnectionCount, /* acceptsPeers= */ false, initializer));
   }
 
   /** Like {@link #listen}, but also accepts the {@link LocalSockets} of {@link #connectToPeer}. */
   public Channel listenToPeers(
       IoLoop loop, InetSocketAddress address, int maxConnectionCount, Consumer<Channel> initializer)
       throws IOException {
-    var acceptor = new Acceptor(maxConnectionCount, initializer);
+    var acceptor = new Acceptor(maxConnectionCount, /* acceptsPeers= */ true, initializer);
     Channel server = bind(loop, EpollServerSocketChannel.class, resolveAddress(address), acceptor);
     SocketAddress localAddress =
         LocalSockets.findAddress((InetSocketAddress) server.localAddress());
@@ -196,7 +204,7 @@ public final class ChannelFactory implements TransportFactory {
         new ServerBootstrap()
             .group(EpollLoop.getNettyLoop(loop))
             .channel(type)
-            .option(ChannelOption.RECVBUF_ALLOCATOR, createAcceptPolicy())
+            .option(ChannelOption.RECVBUF_ALLOCATOR, acceptor.createAcceptPolicy())
             .childHandler(acceptor)
             .bind(address)
             .awaitUninterruptibly();
@@ -335,13 +343,6 @@ public final class ChannelFactory implements TransportFactory {
         .getMaxFileDescriptorCount();
   }
 
-  private static RecvByteBufAllocator createAcceptPolicy() {
-    var policy = new ServerChannelRecvByteBufAllocator();
-    policy.maxMessagesPerRead(MAX_ACCEPTS_PER_ITERATION);
-    policy.respectMaybeMoreData(false); // On epoll, this heuristic stops after one connection.
-    return policy;
-  }
-
   private void configureChannel(Channel channel) {
     channel
         .config()
@@ -353,13 +354,25 @@ public final class ChannelFactory implements TransportFactory {
 
   private final class Acceptor extends ChannelInitializer<Channel> {
     private final int maxConnectionCount;
+    private final boolean acceptsPeers;
     private final Consumer<Channel> initializer;
     private final AtomicInteger connectionCount = new AtomicInteger();
     private long refusedCount;
 
-    Acceptor(int maxConnectionCount, Consumer<Channel> initializer) {
+    Acceptor(int maxConnectionCount, boolean acceptsPeers, Consumer<Channel> initializer) {
       this.maxConnectionCount = maxConnectionCount;
+      this.acceptsPeers = acceptsPeers;
       this.initializer = initializer;
+    }
+
+    RecvByteBufAllocator createAcceptPolicy() {
+      var policy = new ServerChannelRecvByteBufAllocator();
+      policy.maxMessagesPerRead(
+          acceptsPeers || credentials == null
+              ? MAX_ACCEPTS_PER_ITERATION
+              : MAX_TLS_CLIENT_ACCEPTS_PER_ITERATION);
+      policy.respectMaybeMoreData(false); // On epoll, this heuristic stops after one connection.
+      return policy;
     }
 
     @Override
@@ -388,9 +401,11 @@ public final class ChannelFactory implements TransportFactory {
               });
       configureChannel(channel);
       if (credentials != null) {
-        channel
-            .pipeline()
-            .addLast(credentials.getServerContext(clientAuth).newHandler(channel.alloc()));
+        SslHandler tls = credentials.getServerContext(clientAuth).newHandler(channel.alloc());
+        if (!acceptsPeers) {
+          tls.setHandshakeTimeoutMillis(0);
+        }
+        channel.pipeline().addLast(tls);
       }
       initializer.accept(channel);
     }

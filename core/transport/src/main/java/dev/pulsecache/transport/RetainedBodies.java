@@ -8,10 +8,11 @@ import java.util.IdentityHashMap;
  * responses share, as cache hits do, counts once. Thread-safe.
  */
 public final class RetainedBodies {
-  /** Smaller bodies are neither counted nor refused. */
+  /** By default, smaller bodies are neither counted nor refused. */
   public static final int MIN_BODY_BYTES = 32 << 10;
 
   private final long limitBytes;
+  private final int minBodyBytes;
 
   @GuardedBy("this")
   private final IdentityHashMap<byte[], Integer> referenceCounts = new IdentityHashMap<>();
@@ -20,7 +21,12 @@ public final class RetainedBodies {
   private long usedBytes;
 
   public RetainedBodies(long limitBytes) {
+    this(limitBytes, MIN_BODY_BYTES);
+  }
+
+  public RetainedBodies(long limitBytes, int minBodyBytes) {
     this.limitBytes = limitBytes;
+    this.minBodyBytes = minBodyBytes;
   }
 
   /**
@@ -28,7 +34,7 @@ public final class RetainedBodies {
    * caller releases it in either case.
    */
   public boolean retainBody(byte[] body) {
-    if (body.length < MIN_BODY_BYTES) {
+    if (body.length < minBodyBytes) {
       return true;
     }
     synchronized (this) {
@@ -43,7 +49,7 @@ public final class RetainedBodies {
   }
 
   public void releaseBody(byte[] body) {
-    if (body.length < MIN_BODY_BYTES) {
+    if (body.length < minBodyBytes) {
       return;
     }
     synchronized (this) {

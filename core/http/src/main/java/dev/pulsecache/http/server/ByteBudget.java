@@ -15,6 +15,10 @@ public final class ByteBudget {
     return fits;
   }
 
+  long getReservedBytes() {
+    return reservedBytes.get();
+  }
+
   public void releaseBytes(int byteCount) {
     if (byteCount > 0) {
       reservedBytes.addAndGet(-byteCount);

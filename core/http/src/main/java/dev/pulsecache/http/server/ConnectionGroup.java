@@ -58,7 +58,7 @@ final class ConnectionGroup {
   void close() {
     isClosed = true;
     timer.cancel();
-    List.copyOf(connections).forEach(connection -> connection.getChannel().close());
+    List.copyOf(connections).forEach(HttpConnection::abort);
   }
 
   private void handleTimer() {

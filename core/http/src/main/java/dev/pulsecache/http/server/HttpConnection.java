@@ -45,6 +45,11 @@ final class HttpConnection {
    */
   private static final long SLOW_READER_TIMEOUT_MS = 2000;
 
+  private static final long HANDSHAKE_TIMEOUT_MS = 10_000;
+
+  /** Bounds the time for which the buffered input of a closed connection holds the loop. */
+  private static final int MAX_ORPHANED_REQUEST_COUNT = 4096;
+
   private final HttpServer server;
   private final Channel channel;
   private final int number;
@@ -58,6 +63,11 @@ final class HttpConnection {
   /** The exchange that cannot start yet. Input is paused exactly while there is one. */
   private @Nullable HttpExchange blockedExchange;
 
+  /** The complete writes that had not started when the client disconnected. They run in order. */
+  private final Queue<HttpExchange> orphanedWrites = new ArrayDeque<>(0);
+
+  private int orphanedRequestCount;
+
   /** The exchange whose body the writer is copying. */
   private @Nullable HttpExchange writingExchange;
 
@@ -67,6 +77,9 @@ final class HttpConnection {
   private boolean flushRequested;
   private boolean inputEnded;
   private boolean outputEnded;
+  private boolean isClosed;
+  private boolean isInputFinished;
+  private boolean isRemoved;
 
   HttpConnection(HttpServer server, ConnectionGroup group, Channel channel, int number) {
     this.group = group;
@@ -98,7 +111,9 @@ final class HttpConnection {
 
   void addExchange(HttpExchange exchange) {
     idleMs = 0;
-    if (!tryStartExchange(exchange)) {
+    if (isClosed) {
+      addOrphanedExchange(exchange);
+    } else if (!tryStartExchange(exchange)) {
       blockedExchange = exchange;
       reader.pauseInput();
     }
@@ -106,7 +121,7 @@ final class HttpConnection {
 
   /** Sends 100 (Continue) unless it would overtake a response; the client then times out on it. */
   void sendContinue() {
-    if (isIdle()) {
+    if (isIdle() && !isClosed) {
       writer.writeContinue();
       requestFlush();
     }
@@ -142,10 +157,27 @@ final class HttpConnection {
             && server.getResponseBodies().isAboveHalfOfLimit();
     if (idleMs > timeoutMs
         || isSlowReader
+        || (idleMs > HANDSHAKE_TIMEOUT_MS && isHandshaking())
         || (!awaitsHandler && server.isDrainOverdue())
-        || (isOutputShutdown() && idleMs > LINGER_TIMEOUT_MS)) {
-      channel.close();
+        || (isOutputShutdown() && idleMs > LINGER_TIMEOUT_MS)
+        || (isOutputShutdown() && reader.holdsScarceMemory())) {
+      abort();
     }
+  }
+
+  private boolean isHandshaking() {
+    SslHandler tls = channel.pipeline().get(SslHandler.class);
+    return tls != null && !tls.handshakeFuture().isDone();
+  }
+
+  /** Closes the connection, and starts no further request of it. */
+  void abort() {
+    reader.discardInput();
+    if (blockedExchange != null) {
+      blockedExchange.releaseRequest();
+      blockedExchange = null;
+    }
+    channel.close();
   }
 
   void closeOnFailure(Throwable failure) {
@@ -157,23 +189,65 @@ final class HttpConnection {
     channel.close();
   }
 
-  /** Frees the memory of a closed connection. Its running requests complete without a response. */
-  void releaseResources() {
+  /** Frees the output of a closed connection. Its complete requests run without a response. */
+  void handleClose() {
+    isClosed = true;
     if (!writer.isWritable()) {
       server.reportRejection();
     }
     group.removeConnection(this);
-    reader.discardInput();
     writer.discardOutput();
     releaseWrittenResponse();
-    if (blockedExchange != null) {
-      activeExchanges.add(blockedExchange);
+    activeExchanges.forEach(HttpExchange::releaseMemory);
+    if (blockedExchange == null) {
+      finishInput();
+    } else {
+      // The reader parses the input behind it, and then calls finishInput.
+      addOrphanedExchange(blockedExchange);
       blockedExchange = null;
     }
-    while (!activeExchanges.isEmpty()) {
-      HttpExchange exchange = activeExchanges.remove();
-      server.releaseBodyBytes(exchange.getRequestBody().length);
-      exchange.releaseMemory();
+  }
+
+  private void addOrphanedExchange(HttpExchange exchange) {
+    boolean hasEffect = !exchange.isSafe() && !exchange.isAnswered();
+    boolean fits =
+        ++orphanedRequestCount <= MAX_ORPHANED_REQUEST_COUNT
+            && (!hasEffect || exchange.tryReserveRequest());
+    if (fits && hasEffect) {
+      orphanedWrites.add(exchange);
+      return;
+    }
+    exchange.releaseRequest();
+    if (!fits) {
+      reader.discardInput();
+    }
+  }
+
+  /** Called when no further request of a closed connection will be parsed. Idempotent. */
+  void finishInput() {
+    isInputFinished = true;
+    reader.releaseMemory();
+    continueAfterClose();
+  }
+
+  /** Counts each request until its handler has answered, and starts the next write. */
+  private void continueAfterClose() {
+    while (!activeExchanges.isEmpty() && activeExchanges.element().isAnswered()) {
+      activeExchanges.remove().releaseRequest();
+    }
+    while (activeExchanges.isEmpty() && !orphanedWrites.isEmpty()) {
+      HttpExchange write = orphanedWrites.remove();
+      write.releaseMemory();
+      if (server.acceptsInput()) {
+        activeExchanges.add(write);
+        group.loop.execute(() -> server.dispatchExchange(write));
+      } else {
+        write.releaseRequest();
+      }
+    }
+    if (isInputFinished && orphanedWrites.isEmpty() && !isRemoved) {
+      isRemoved = true;
+      server.removeConnection();
     }
   }
 
@@ -213,6 +287,10 @@ final class HttpConnection {
 
   private void flushResponses() {
     flushRequested = false;
+    if (isClosed) {
+      continueAfterClose();
+      return;
+    }
     try {
       encodeResponses();
       if (!writer.hasPendingBody()) {
@@ -284,8 +362,9 @@ final class HttpConnection {
         return;
       }
       HttpExchange exchange = activeExchanges.remove();
-      server.releaseBodyBytes(exchange.getRequestBody().length);
-      boolean isLast = (reader.isDiscarding() || server.isDraining()) && isIdle();
+      exchange.releaseRequest();
+      boolean isLast =
+          (reader.isDiscarding() || server.isDraining() || reader.holdsScarceMemory()) && isIdle();
       if (isLast) {
         reader.discardInput();
       }
@@ -300,7 +379,7 @@ final class HttpConnection {
 
   /** Half-closes after the last response, and closes once the client has done so too. */
   private void endOutput() {
-    if (inputEnded) {
+    if (inputEnded || reader.holdsScarceMemory()) {
       channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> channel.close());
     } else if (!outputEnded) {
       outputEnded = true;

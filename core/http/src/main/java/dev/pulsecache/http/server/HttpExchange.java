@@ -20,7 +20,7 @@ public final class HttpExchange {
 
   // Estimates of the objects of a parsed request, without its text.
   private static final int REQUEST_OVERHEAD_BYTES = 512;
-  private static final int HEADER_OVERHEAD_BYTES = 96;
+  static final int HEADER_OVERHEAD_BYTES = 96;
 
   /** Reserved until the response exists. It also limits the work that pipelining can queue. */
   private static final int EXPECTED_RESPONSE_BYTES = 32 << 10;
@@ -29,6 +29,7 @@ public final class HttpExchange {
   private final IoLoop loop;
   private final HttpRequest request;
   private final byte[] requestBody;
+  private final int reservedHeadBytes;
   private @Nullable Response response;
   private byte @Nullable [] retainedBody;
 
@@ -40,7 +41,9 @@ public final class HttpExchange {
   @SuppressWarnings("ArrayRecordComponent") // The body is shared with the cache, not copied.
   record Response(ResponseHead head, byte[] body, int bodyOffset) {}
 
-  HttpExchange(HttpConnection connection, HttpRequest request, byte[] requestBody) {
+  HttpExchange(
+      HttpConnection connection, HttpRequest request, byte[] requestBody, int reservedHeadBytes) {
+    this.reservedHeadBytes = reservedHeadBytes;
     this.connection = connection;
     this.loop = connection.getLoop();
     this.request = request;
@@ -140,6 +143,9 @@ public final class HttpExchange {
     }
     response = new Response(head, body, bodyOffset);
     connection.requestFlush();
+    if (!connection.getChannel().isOpen()) {
+      return;
+    }
     if (pipelinedBytes > 0) {
       releasePipelinedBytes(EXPECTED_RESPONSE_BYTES);
       if (!tryReservePipelinedBytes(
@@ -147,14 +153,15 @@ public final class HttpExchange {
         response = null;
         needsRerun = true;
       }
-    } else if (connection.getChannel().isOpen()) {
+    } else {
       retainedBody = body;
       RetainedBodies bodies = connection.getServer().getResponseBodies();
-      // A write has had its effect, so its response is never replaced.
-      if (!bodies.retainBody(body) && isSafe()) {
+      if (!bodies.retainBody(body)) {
         releaseMemory();
         connection.getServer().reportRejection();
-        var problem = new ProblemException(503, "The " + bodies.describeLimit());
+        connection.getServer().reportOverload(request);
+        // 503 would deny the effect of a write.
+        var problem = new ProblemException(isSafe() ? 503 : 504, "The " + bodies.describeLimit());
         response = new Response(problem.getHead(), problem.getBody(), 0);
       }
     }
@@ -162,7 +169,8 @@ public final class HttpExchange {
 
   /** Returns whether the request may run ahead. Half of the budget is left for responses. */
   boolean tryReserveRequest() {
-    int byteCount = EXPECTED_RESPONSE_BYTES + REQUEST_OVERHEAD_BYTES + request.uri().length();
+    int byteCount =
+        (isSafe() ? EXPECTED_RESPONSE_BYTES : 0) + REQUEST_OVERHEAD_BYTES + request.uri().length();
     for (var headers = request.headers().iteratorCharSequence(); headers.hasNext(); ) {
       var header = headers.next();
       byteCount += HEADER_OVERHEAD_BYTES + header.getKey().length() + header.getValue().length();
@@ -191,6 +199,17 @@ public final class HttpExchange {
     needsRerun = false;
     releaseMemory();
     return true;
+  }
+
+  /** Stops counting the request's head and body. Call it once. */
+  void releaseRequest() {
+    connection.getServer().releaseBodyBytes(requestBody.length);
+    connection.getServer().getHeadBudget().releaseBytes(reservedHeadBytes);
+  }
+
+  /** Returns whether the handler has responded, even if the response was discarded. */
+  boolean isAnswered() {
+    return response != null || needsRerun;
   }
 
   /** Stops counting the exchange against the server's limits for responses. Idempotent. */

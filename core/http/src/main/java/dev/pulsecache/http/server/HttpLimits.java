@@ -23,6 +23,11 @@ public record HttpLimits(
   /** For the requests and responses of the reads that run ahead of an earlier request. */
   static final long MAX_PIPELINED_BYTES = HEAP_BYTES / 8;
 
+  /**
+   * For large request heads, and for the parser's buffer that each one leaves on its connection.
+   */
+  static final long MAX_TOTAL_HEAD_BYTES = HEAP_BYTES / 8;
+
   /** For direct buffers, which the JVM limits to the size of the heap. */
   static final long MAX_BLOCKED_OUTPUT_BYTES = HEAP_BYTES / 4;
 

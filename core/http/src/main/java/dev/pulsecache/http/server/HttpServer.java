@@ -8,6 +8,7 @@ import dev.pulsecache.transport.IoLoop;
 import dev.pulsecache.transport.RetainedBodies;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.DateFormatter;
+import io.netty.handler.codec.http.HttpRequest;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -43,6 +44,7 @@ public final class HttpServer implements AutoCloseable {
   private final List<ConnectionGroup> additionalGroups = new CopyOnWriteArrayList<>();
   private final AtomicInteger connectionCount = new AtomicInteger();
   private final ByteBudget requestBodyBudget = new ByteBudget();
+  private final ByteBudget headBudget = new ByteBudget();
   private final ByteBudget pipelineBudget = new ByteBudget();
   private final BlockedConnections blockedConnections =
       new BlockedConnections(HttpLimits.MAX_BLOCKED_OUTPUT_BYTES);
@@ -52,6 +54,7 @@ public final class HttpServer implements AutoCloseable {
   private final Channel serverChannel;
 
   private volatile Runnable rejectionListener = () -> {};
+  private volatile Consumer<HttpRequest> overloadListener = _ -> {};
   private volatile LoopPolicy loopPolicy = LoopPolicy.MAIN_LOOP_ONLY;
   private volatile byte[] dateHeader = formatDateHeader();
   private volatile boolean draining;
@@ -105,6 +108,11 @@ public final class HttpServer implements AutoCloseable {
     rejectionListener = listener;
   }
 
+  /** Sets what learns, on a connection's loop, of each request that a memory limit fails. */
+  public void setOverloadListener(Consumer<HttpRequest> listener) {
+    overloadListener = listener;
+  }
+
   /** Lets the server use more loops. Its handler must then be thread-safe. */
   public void setLoopPolicy(LoopPolicy policy) {
     loopPolicy = policy;
@@ -112,6 +120,10 @@ public final class HttpServer implements AutoCloseable {
 
   void reportRejection() {
     rejectionListener.run();
+  }
+
+  void reportOverload(HttpRequest request) {
+    overloadListener.accept(request);
   }
 
   /**
@@ -151,6 +163,10 @@ public final class HttpServer implements AutoCloseable {
 
   RetainedBodies getResponseBodies() {
     return responseBodies;
+  }
+
+  ByteBudget getHeadBudget() {
+    return headBudget;
   }
 
   ByteBudget getPipelineBudget() {
@@ -234,14 +250,13 @@ public final class HttpServer implements AutoCloseable {
     var connection = new HttpConnection(this, mainGroup, channel, nextConnectionNumber++);
     connectionCount.incrementAndGet();
     mainGroup.addConnection(connection);
-    channel
-        .closeFuture()
-        .addListener(
-            _ -> {
-              connection.releaseResources();
-              connectionCount.decrementAndGet();
-              checkDrained();
-            });
+    channel.closeFuture().addListener(_ -> connection.handleClose());
+  }
+
+  /** Called once per connection, when it is closed and has no request left to start. */
+  void removeConnection() {
+    connectionCount.decrementAndGet();
+    checkDrained();
   }
 
   private void startDraining() {

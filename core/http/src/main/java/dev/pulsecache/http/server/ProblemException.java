@@ -28,6 +28,10 @@ public final class ProblemException extends RuntimeException {
         statusCode, String.valueOf(getMessage()), head.withHeader(name, value));
   }
 
+  int getStatusCode() {
+    return statusCode;
+  }
+
   ResponseHead getHead() {
     return head;
   }

@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 final class RequestReader extends HttpRequestDecoder {
   private static final byte[] EMPTY_BODY = {};
 
+  /** The limit on connections covers this much for a head, and for the parser's buffer. */
+  private static final int UNCOUNTED_HEAD_BYTES = 2048;
+
   private final HttpServer server;
   private final HttpConnection connection;
   private @Nullable HttpRequest request;
@@ -39,6 +42,19 @@ final class RequestReader extends HttpRequestDecoder {
   private int bodyLength;
 
   private int headerCount;
+
+  /** The value of {@link #headerCount} after the previous call of the parser. */
+  private int parsedHeaderCount;
+
+  /** The parsed text of the current request's head and trailers. */
+  private int headLength;
+
+  /** The superclass keeps a buffer for the longest line so far, until the connection closes. */
+  private int lineBufferBytes;
+
+  /** This reader's part of the server's head budget. */
+  private int reservedHeadBytes;
+
   private boolean paused;
   private boolean discarding;
 
@@ -75,6 +91,19 @@ final class RequestReader extends HttpRequestDecoder {
     resetRequest();
   }
 
+  /** Frees the memory of a closed connection. */
+  void releaseMemory() {
+    discardInput();
+    server.getHeadBudget().releaseBytes(reservedHeadBytes);
+    reservedHeadBytes = 0;
+  }
+
+  /** Returns whether the connection should end, because its idle memory could deny requests. */
+  boolean holdsScarceMemory() {
+    return lineBufferBytes > UNCOUNTED_HEAD_BYTES
+        && server.getHeadBudget().getReservedBytes() > HttpLimits.MAX_TOTAL_HEAD_BYTES / 2;
+  }
+
   boolean isDiscarding() {
     return discarding;
   }
@@ -99,14 +128,23 @@ final class RequestReader extends HttpRequestDecoder {
     if (discarding) {
       input.skipBytes(input.readableBytes());
     } else if (!paused) {
+      int startIndex = input.readerIndex();
       super.decode(context, input, parts);
       try {
+        countHead(input, input.readerIndex() - startIndex, parts);
         for (int i = 0; i < parts.size(); i++) {
           handlePart((HttpObject) parts.get(i));
         }
       } catch (ProblemException problem) {
-        var exchange = new HttpExchange(connection, requireNonNull(request), EMPTY_BODY);
+        HttpRequest refused = request;
+        if (refused == null) {
+          refused = (HttpRequest) createInvalidMessage();
+        }
+        var exchange = new HttpExchange(connection, refused, EMPTY_BODY, 0);
         server.reportRejection();
+        if (problem.getStatusCode() == 503) {
+          server.reportOverload(refused);
+        }
         exchange.sendProblem(problem);
         discardInput();
         connection.addExchange(exchange);
@@ -117,6 +155,45 @@ final class RequestReader extends HttpRequestDecoder {
         parts.clear();
       }
     }
+  }
+
+  /** Reserves the memory of a head, of which a call of the parser consumed a part. */
+  private void countHead(ByteBuf input, int consumedLength, List<Object> parts) {
+    int length = consumedLength;
+    for (int i = 0; i < parts.size(); i++) {
+      if (parts.get(i) instanceof HttpRequest head) {
+        request = head;
+      } else if (parts.get(i) instanceof HttpContent content) {
+        length -= content.content().readableBytes();
+      }
+    }
+    // The lines that announce chunks are not retained.
+    if (headerCount > parsedHeaderCount || request == null || headLength == 0) {
+      headLength =
+          Math.min(
+              headLength + length, HttpLimits.MAX_REQUEST_LINE_BYTES + HttpLimits.MAX_HEADER_BYTES);
+    }
+    parsedHeaderCount = headerCount;
+    lineBufferBytes =
+        Math.max(lineBufferBytes, Math.min(2 * length, HttpLimits.MAX_REQUEST_LINE_BYTES));
+    int incompleteLineLength = parts.isEmpty() && consumedLength == 0 ? input.readableBytes() : 0;
+    int byteCount =
+        getHeadBytes() + Math.max(0, lineBufferBytes + incompleteLineLength - UNCOUNTED_HEAD_BYTES);
+    if (byteCount > reservedHeadBytes) {
+      if (!server
+          .getHeadBudget()
+          .tryReserve(byteCount - reservedHeadBytes, HttpLimits.MAX_TOTAL_HEAD_BYTES)) {
+        lineBufferBytes = HttpLimits.MAX_REQUEST_LINE_BYTES;
+        throw new ProblemException(
+            503, "Request heads are at the limit of " + HttpLimits.MAX_TOTAL_HEAD_BYTES + " bytes");
+      }
+      reservedHeadBytes = byteCount;
+    }
+  }
+
+  private int getHeadBytes() {
+    return Math.max(
+        0, headLength + headerCount * HttpExchange.HEADER_OVERHEAD_BYTES - UNCOUNTED_HEAD_BYTES);
   }
 
   @Override
@@ -138,9 +215,6 @@ final class RequestReader extends HttpRequestDecoder {
   }
 
   private void handlePart(HttpObject part) {
-    if (part instanceof HttpRequest head) {
-      request = head;
-    }
     if (part.decoderResult().isFailure()) {
       Throwable cause = part.decoderResult().cause();
       int statusCode =
@@ -159,7 +233,9 @@ final class RequestReader extends HttpRequestDecoder {
     }
     if (part instanceof LastHttpContent) {
       byte[] completeBody = bodyLength == body.length ? body : Arrays.copyOf(body, bodyLength);
-      var exchange = new HttpExchange(connection, requireNonNull(request), completeBody);
+      int headBytes = getHeadBytes();
+      reservedHeadBytes -= headBytes;
+      var exchange = new HttpExchange(connection, requireNonNull(request), completeBody, headBytes);
       discarding = !HttpUtil.isKeepAlive(request);
       resetRequest();
       connection.addExchange(exchange);
@@ -206,6 +282,18 @@ final class RequestReader extends HttpRequestDecoder {
     body = EMPTY_BODY;
     bodyLength = 0;
     headerCount = 0;
+    parsedHeaderCount = 0;
+    headLength = 0;
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) throws Exception {
+    paused = false;
+    try {
+      super.channelInactive(context); // Parses the buffered input.
+    } finally {
+      connection.finishInput();
+    }
   }
 
   @Override

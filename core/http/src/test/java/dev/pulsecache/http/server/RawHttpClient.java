@@ -52,6 +52,11 @@ public final class RawHttpClient implements AutoCloseable {
         + (headers.length == 0 ? "\r\n" : "\r\n\r\n");
   }
 
+  /** Waits for the next byte of a response. */
+  public void readByte() throws IOException {
+    var _ = input.read();
+  }
+
   public void sendText(String text) throws IOException {
     socket.getOutputStream().write(text.getBytes(ISO_8859_1));
   }

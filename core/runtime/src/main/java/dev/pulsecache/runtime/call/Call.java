@@ -8,6 +8,7 @@ import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.RequestKind;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
 
 /** A call that missed the cache, or a write. It is also the task that submits it to the loop. */
@@ -18,7 +19,7 @@ final class Call<R> implements CallFuture<R>, Runnable, DeadlineList.Operation {
   final long routingHash;
   final RequestKind kind;
 
-  /** Written on the event loop, under the scope's lock. */
+  /** Written on the event loop. */
   volatile @Nullable Outcome outcome;
 
   /** Whether the handler's own thread is parked for this call. Guarded by the waiter's lock. */
@@ -27,7 +28,10 @@ final class Call<R> implements CallFuture<R>, Runnable, DeadlineList.Operation {
   /** Whether the handler has received the outcome. */
   volatile boolean isJoined;
 
-  /** Whether no result needs the response to be saved. Event loop only. */
+  /** Null unless another thread than the handler's waits. Set under the scope's lock. */
+  volatile @Nullable CountDownLatch completionLatch;
+
+  /** Whether no result needs the response to be saved. Event loop only, once submitted. */
   boolean isSaveOptional;
 
   /** Whether it was sent for a save, and is not coalesced with another call. Event loop only. */
@@ -44,6 +48,7 @@ final class Call<R> implements CallFuture<R>, Runnable, DeadlineList.Operation {
 
   private final ResponseDecoder<R> decoder;
   private final long deadlineNs;
+  private boolean isCharged;
 
   Call(
       CallScope scope,
@@ -75,7 +80,19 @@ final class Call<R> implements CallFuture<R>, Runnable, DeadlineList.Operation {
       scope.waiter.awaitAll(List.of(this));
     }
     scope.recordJoin(this);
-    return decodeOutcome();
+    if (isCharged) {
+      return decodeOutcome();
+    }
+    byte[] body = requireNonNull(outcome).body();
+    R value;
+    if (kind == RequestKind.WRITE) {
+      value = decodeOutcome();
+      scope.countValue(value, body.length);
+    } else {
+      value = scope.decodeCharged(callee.name, body, this::decodeOutcome);
+    }
+    isCharged = true;
+    return value;
   }
 
   @CanIgnoreReturnValue

@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Thread-safe. A hit completes on the calling thread; anything else is handed to the event loop.
  * The lock is this object, which application code never sees, and is never held while a thread
- * waits.
+ * waits. The event loop completes calls without it, because it would wait behind virtual threads
+ * that are themselves waiting for a worker.
  */
 public final class CallScope {
   final Caller caller;
@@ -38,8 +39,10 @@ public final class CallScope {
   final CallWindow window = new CallWindow();
 
   /** Null for calls that belong to no handler, whose scope may never be closed. */
-  @GuardedBy("this")
   private final ResponseBudget.@Nullable Account account;
+
+  /** The accounts of shared values. It grows under the lock, until the scope is closed. */
+  private final List<ResponseBudget.Account> heldAccounts = new ArrayList<>();
 
   @GuardedBy("this")
   private final ReadSet readSet;
@@ -76,10 +79,23 @@ public final class CallScope {
   @GuardedBy("this")
   private boolean isStartingTracedCall;
 
+  /** Event loop only. */
+  private boolean hasUnsavedResponse;
+
+  /** Creates a scope whose memory is not limited. */
   public CallScope(Caller caller, @Nullable HandlerThread handlerThread, CallPolicy policy) {
+    this(caller, handlerThread, policy, null);
+  }
+
+  /** Creates a scope that releases {@code account} in {@link #releaseMemory}. */
+  public CallScope(
+      Caller caller,
+      @Nullable HandlerThread handlerThread,
+      CallPolicy policy,
+      ResponseBudget.@Nullable Account account) {
     this.caller = caller;
     this.waiter = new CallWaiter(handlerThread);
-    this.account = handlerThread == null ? null : caller.responseBudget.new Account();
+    this.account = account;
     this.policy = policy;
     this.hasHandler = handlerThread != null;
     this.startNs = caller.clock.getMonotonicNs();
@@ -144,21 +160,27 @@ public final class CallScope {
     if (entry == null || isOverdue()) {
       return null;
     }
-    R shared = DecodedValue.find(entry.getAttachment(), decoder);
-    recordHit(callee, entry, shared != null);
+    DecodedValue decoded = entry.getAttachment() instanceof DecodedValue value ? value : null;
+    R shared = decoded == null ? null : decoded.findValue(decoder);
+    recordHit(callee, entry, shared == null ? null : decoded);
     if (caller.auditor.shouldSample(entry)) {
       var call =
           new Call<>(
               this, callee, key, routingHash.getAsLong(), RequestKind.READ_UNCACHED, decoder);
       caller.loop.execute(() -> caller.auditHit(call, entry));
     }
-    return shared != null ? new CompletedCall<>(shared) : decodeOnJoin(callee, entry, decoder);
+    return shared != null ? new CompletedCall<>(shared) : new EncodedHit<>(callee, entry, decoder);
   }
 
-  private synchronized void recordHit(Callee callee, Outcome hit, boolean isDecoded) {
+  private synchronized void recordHit(Callee callee, Outcome hit, @Nullable DecodedValue decoded) {
     recordUse(/* hasWaited= */ false);
     readSet.add(hit);
-    chargeOrThrow(callee, ResponseBudget.HIT_OVERHEAD_BYTES + (isDecoded ? 0L : hit.body().length));
+    chargeOrThrow(
+        callee.name,
+        ResponseBudget.HIT_OVERHEAD_BYTES + (decoded != null ? 0L : hit.body().length));
+    if (decoded != null && account != null) {
+      throwIfRefused(callee.name, decoded.tryRetain(account.share, heldAccounts));
+    }
     callee.counters.recordHit(hit);
     TraceSpan span = startSpan(callee);
     if (span != null) {
@@ -172,12 +194,52 @@ public final class CallScope {
         callee.name, callTraceContext == null ? policy.traceContext() : callTraceContext);
   }
 
-  @GuardedBy("this")
-  private void chargeOrThrow(Callee callee, long byteCount) {
-    Outcome refusal = account == null ? null : account.tryCharge(byteCount);
+  private void chargeOrThrow(String sourceName, long byteCount) {
+    throwIfRefused(sourceName, account == null ? null : account.tryCharge(byteCount));
+  }
+
+  private void throwIfRefused(String sourceName, @Nullable Outcome refusal) {
     if (refusal != null) {
-      readSet.markUnsaved(UnsavedReason.ERROR);
-      throw Failures.toException(callee.name, refusal.status(), refusal.body());
+      markUnsaved(UnsavedReason.ERROR);
+      throw Failures.toException(sourceName, refusal.status(), refusal.body());
+    }
+  }
+
+  /**
+   * Returns the value that {@code decoder} makes of {@code body}, and counts it until {@link
+   * #releaseMemory}. Throws {@link ServiceException} if it does not fit.
+   */
+  public <R> R decodeCharged(String sourceName, byte[] body, Supplier<R> decoder) {
+    R value = decodeReserved(sourceName, body, decoder);
+    chargeValue(sourceName, value, body.length);
+    return value;
+  }
+
+  /** Like {@link #decodeCharged}, for a value that is already decoded. */
+  public void chargeValue(String sourceName, @Nullable Object value, long encodedLength) {
+    if (account != null) {
+      chargeOrThrow(sourceName, ValueSize.measureBytes(value, encodedLength));
+    }
+  }
+
+  /** Counts the decoded result of a write, which cannot be refused. */
+  void countValue(@Nullable Object value, long encodedLength) {
+    if (account != null) {
+      account.addBytes(ValueSize.measureBytes(value, encodedLength));
+    }
+  }
+
+  /** Keeps many threads from decoding at once what would not fit afterwards. */
+  private <R> R decodeReserved(String sourceName, byte[] body, Supplier<R> decoder) {
+    if (account == null) {
+      return decoder.get();
+    }
+    long reservedBytes = Math.min(ValueSize.estimateBytes(body), account.getMaxEstimateBytes());
+    chargeOrThrow(sourceName, reservedBytes);
+    try {
+      return decoder.get();
+    } finally {
+      account.addBytes(-reservedBytes);
     }
   }
 
@@ -189,17 +251,6 @@ public final class CallScope {
           ServiceException.Kind.UNAVAILABLE, "a re-run cannot call " + callee.name);
     }
     return () -> Call.decode(callee, answer, decoder);
-  }
-
-  private static <R> CallFuture<R> decodeOnJoin(
-      Callee callee, CachedResponse hit, ResponseDecoder<R> decoder) {
-    return () -> {
-      R value = Call.decode(callee, hit, decoder);
-      if (decoder.isShareable(value)) {
-        hit.setAttachment(new DecodedValue(decoder, value));
-      }
-      return value;
-    };
   }
 
   /** Starts a read for which {@link #findHit} returned null. */
@@ -231,9 +282,10 @@ public final class CallScope {
     }
     synchronized (this) {
       checkOpen();
-      chargeOrThrow(call.callee, (long) ResponseBudget.CALL_OVERHEAD_BYTES + requestBytes);
+      chargeOrThrow(call.callee.name, (long) ResponseBudget.CALL_OVERHEAD_BYTES + requestBytes);
       call.span = startSpan(call.callee);
       call.traceContext = call.span == null ? callTraceContext : call.span.getTraceContext();
+      call.isSaveOptional = call.kind == RequestKind.READ && !isSaveable();
       calls.add(call);
     }
     caller.loop.execute(call);
@@ -306,13 +358,13 @@ public final class CallScope {
   /** Event loop only. */
   void completeCall(Call<?> call, Outcome received) {
     Outcome refusal = null;
-    synchronized (this) {
-      if (!isClosed && call.kind != RequestKind.WRITE) {
-        refusal = account == null ? null : account.tryCharge(received.body().length);
-        readSet.add(refusal == null ? received : refusal);
-      }
-      call.outcome = refusal == null ? received : refusal;
+    if (account != null && call.kind == RequestKind.WRITE) {
+      account.addBytes(received.body().length); // It has had its effect.
+    } else if (account != null && !isClosed) {
+      refusal = account.tryCharge(received.body().length);
     }
+    call.outcome = refusal == null ? received : refusal;
+    hasUnsavedResponse |= call.outcome instanceof Outcome.Unsaved;
     waiter.handleCompletion(call);
     if (call.completionTask != null) {
       call.completionTask.run();
@@ -347,8 +399,14 @@ public final class CallScope {
     return policy.mode() instanceof ExecutionMode.ReadWrite;
   }
 
+  /** Event loop only. */
+  boolean hasUnsavedResponse() {
+    return hasUnsavedResponse;
+  }
+
   /** Returns whether the handler's result may still be saved, and so needs saved responses. */
-  synchronized boolean isSaveable() {
+  @GuardedBy("this")
+  private boolean isSaveable() {
     return !allowsWrites() && readSet.getUnsavedReason() == null;
   }
 
@@ -421,14 +479,15 @@ public final class CallScope {
   }
 
   /** Counts the handler's output until {@link #releaseMemory}. Returns its refusal, or null. */
-  public synchronized @Nullable Outcome chargeOutput(int byteCount) {
+  public @Nullable Outcome chargeOutput(int byteCount) {
     return account == null ? null : account.tryCharge(byteCount);
   }
 
   /** Returns the run's share of the response budget. Call it after {@link #close}. */
-  public synchronized void releaseMemory() {
+  public void releaseMemory() {
     if (account != null) {
       account.release();
+      heldAccounts.forEach(ResponseBudget.Account::release);
     }
   }
 
@@ -440,6 +499,10 @@ public final class CallScope {
     }
 
     for (Call<?> call : calls) {
+      Outcome outcome = call.outcome;
+      if (outcome != null && call.kind != RequestKind.WRITE) {
+        readSet.add(outcome);
+      }
       // The handler may have stopped waiting for it and returned a fallback.
       if (!call.isJoined) {
         readSet.markUnsaved(UnsavedReason.ERROR);
@@ -472,6 +535,35 @@ public final class CallScope {
   private synchronized List<Call<?>> getWrites() {
     calls.removeIf(call -> call.kind != RequestKind.WRITE);
     return calls;
+  }
+
+  /** A hit that is decoded when it is joined. */
+  private final class EncodedHit<R> implements CallFuture<R> {
+    private final Callee callee;
+    private final CachedResponse hit;
+    private final ResponseDecoder<R> decoder;
+    private boolean isCharged;
+
+    EncodedHit(Callee callee, CachedResponse hit, ResponseDecoder<R> decoder) {
+      this.callee = callee;
+      this.hit = hit;
+      this.decoder = decoder;
+    }
+
+    @Override
+    public R join() {
+      R value = decodeReserved(callee.name, hit.body(), () -> Call.decode(callee, hit, decoder));
+      if (!isCharged) {
+        int length = hit.body().length;
+        long byteCount = ValueSize.measureBytes(value, length);
+        chargeOrThrow(callee.name, Math.max(0, byteCount - length));
+        isCharged = true;
+        if (decoder.isShareable(value)) {
+          hit.setAttachment(new DecodedValue(decoder, value, byteCount));
+        }
+      }
+      return value;
+    }
   }
 
   private record CompletedCall<R>(R value) implements CallFuture<R> {

@@ -6,6 +6,7 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.pulsecache.api.CallFuture;
 import dev.pulsecache.runtime.scheduler.HandlerThread;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -13,14 +14,12 @@ import org.jspecify.annotations.Nullable;
  * Blocks threads until calls of one {@link CallScope} complete. Thread-safe.
  *
  * <p>The handler's own thread parks, and is resumed once, without a hand-off, when the last call
- * that it awaits completes. Other threads wait on this object's monitor.
+ * that it awaits completes. Other threads wait on a latch, and never take this object's lock: the
+ * event loop could wait for it behind them.
  */
 final class CallWaiter {
   /** Null for calls that belong to no handler. */
   private final @Nullable HandlerThread handlerThread;
-
-  @GuardedBy("this")
-  private boolean hasOtherWaiters;
 
   @GuardedBy("this")
   private int awaitedCallCount;
@@ -64,19 +63,30 @@ final class CallWaiter {
     return awaitedCallCount > 0;
   }
 
-  private synchronized boolean waitUntilDone(List<? extends CallFuture<?>> futures) {
+  private boolean waitUntilDone(List<? extends CallFuture<?>> futures) {
     boolean wasInterrupted = false;
     for (CallFuture<?> future : futures) {
-      while (future instanceof Call<?> call && isPending(call)) {
-        hasOtherWaiters = true;
-        try {
-          wait();
-        } catch (InterruptedException e) {
-          wasInterrupted = true;
+      if (future instanceof Call<?> call && isPending(call)) {
+        CountDownLatch latch = getCompletionLatch(call);
+        while (isPending(call)) {
+          try {
+            latch.await();
+          } catch (InterruptedException e) {
+            wasInterrupted = true;
+          }
         }
       }
     }
     return wasInterrupted;
+  }
+
+  private static CountDownLatch getCompletionLatch(Call<?> call) {
+    synchronized (call.scope) {
+      if (call.completionLatch == null) {
+        call.completionLatch = new CountDownLatch(1);
+      }
+      return call.completionLatch;
+    }
   }
 
   boolean isOtherThread() {
@@ -92,9 +102,10 @@ final class CallWaiter {
     boolean shouldResume;
     synchronized (this) {
       shouldResume = call.isAwaited && --awaitedCallCount == 0;
-      if (hasOtherWaiters) {
-        notifyAll();
-      }
+    }
+    CountDownLatch latch = call.completionLatch;
+    if (latch != null) {
+      latch.countDown();
     }
     if (shouldResume) {
       resumeHandler();

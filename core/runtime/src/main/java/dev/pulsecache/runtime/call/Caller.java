@@ -40,7 +40,8 @@ public final class Caller {
   final Clock clock;
   final Auditor auditor;
   final ClockMonitor clockMonitor;
-  final ResponseBudget responseBudget = new ResponseBudget(Runtime.getRuntime().maxMemory() / 6);
+  private final ResponseBudget responseBudget =
+      new ResponseBudget(Runtime.getRuntime().maxMemory() / 6);
 
   final TransitMonitor transitMonitor = new TransitMonitor();
   final Set<Connection> connections = new LinkedHashSet<>();
@@ -129,6 +130,11 @@ public final class Caller {
     return manager.getSettings().leaseDurationNs();
   }
 
+  /** Returns the share of a new endpoint. Thread-safe. */
+  public ResponseBudget.Share createMemoryShare() {
+    return responseBudget.new Share();
+  }
+
   public RetryBudget getRetryBudget() {
     return retryBudget;
   }
@@ -184,7 +190,7 @@ public final class Caller {
     }
     switch (call.kind) {
       case READ -> {
-        call.isSaveOptional = !call.scope.isSaveable();
+        call.isSaveOptional |= call.scope.hasUnsavedResponse();
         if (!call.isSaveOptional || call.callee.reuseFilter.admitMiss(call.key)) {
           deadlines.add(call);
           coalescer.submit(call.key, call);

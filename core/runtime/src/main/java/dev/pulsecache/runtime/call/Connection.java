@@ -277,7 +277,7 @@ final class Connection implements LinkListener {
   private void handleCongestion(Frame.Congestion notice) {
     SentRequest request = requestsById.get(notice.requestId());
     if (request != null) {
-      request.exchange.policy.congestionListener().accept(notice.sourceId());
+      request.exchange.reportCongestion(notice.sourceId());
     }
   }
 
@@ -298,7 +298,7 @@ final class Connection implements LinkListener {
   }
 
   private void reportCongestion(Exchange exchange) {
-    exchange.policy.congestionListener().accept(CongestionSource.markAsStall(transit.getHostId()));
+    exchange.reportCongestion(CongestionSource.markAsStall(transit.getHostId()));
   }
 
   void tick(long nowNs) {

@@ -6,12 +6,12 @@ import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.RequestKind;
 import dev.pulsecache.protocol.Status;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The attempts to get one response, for one call or several coalesced ones. Event loop only. */
 final class Exchange implements Route.DeferredCall {
   final RequestKind kind;
-  final CallPolicy policy;
   final @Nullable String traceContext;
 
   private final Caller caller;
@@ -22,6 +22,7 @@ final class Exchange implements Route.DeferredCall {
   // Cleared at completion, because a link retains the exchange until its peer responds.
   private CallKey key;
   private Consumer<Outcome> onDone;
+  private IntConsumer congestionListener;
 
   /** The connection of the newest attempt while it is outstanding. Older ones can only succeed. */
   private @Nullable Connection connection;
@@ -61,7 +62,7 @@ final class Exchange implements Route.DeferredCall {
       Consumer<Outcome> onDone) {
     this.key = key;
     this.kind = kind;
-    this.policy = policy;
+    this.congestionListener = policy.congestionListener();
     this.traceContext = traceContext;
     this.caller = caller;
     this.routingHash = routingHash;
@@ -122,6 +123,10 @@ final class Exchange implements Route.DeferredCall {
       retryOrFail(
           route.handleLinkFailure(source.peer, wasSent), source.peer.createLinkFailure(reason));
     }
+  }
+
+  void reportCongestion(int sourceId) {
+    congestionListener.accept(sourceId);
   }
 
   void handleStall(Connection source) {
@@ -186,6 +191,7 @@ final class Exchange implements Route.DeferredCall {
       boolean isFailedWrite = kind == RequestKind.WRITE && !Failures.isAnswer(outcome.status());
       onDone.accept(isFailedWrite ? classifyFailedWrite(outcome) : outcome);
       onDone = _ -> {};
+      congestionListener = _ -> {};
       if (outstandingAttemptCount > 0) {
         key = new CallKey(key.getEndpoint(), new byte[0]);
       }

@@ -1,15 +1,17 @@
 package dev.pulsecache.runtime.call;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.Status;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Limits the memory of the responses that running handlers have received or produced. Large
- * consumers are refused first, so ordinary requests continue. Thread-safe.
+ * Limits the memory of the requests, responses and decoded values that running handlers hold. Large
+ * consumers are refused first, and each endpoint leaves room for the others. Lock-free.
  */
-final class ResponseBudget {
+public final class ResponseBudget {
   /** What a call retains besides its response. */
   static final int CALL_OVERHEAD_BYTES = 128;
 
@@ -17,9 +19,10 @@ final class ResponseBudget {
   static final int HIT_OVERHEAD_BYTES = 8;
 
   /** The limit on running handlers covers this much per run. */
-  private static final int UNCOUNTED_BYTES = 2048;
+  static final int UNCOUNTED_BYTES = 2048;
 
   private static final int MAX_SMALL_ACCOUNT_BYTES = 256 << 10;
+  private static final long RELEASED = Long.MIN_VALUE;
 
   private final long limitBytes;
 
@@ -33,35 +36,100 @@ final class ResponseBudget {
     this.largeLimitBytes = limitBytes / 4 * 3;
   }
 
-  /** The share of one handler run. Not thread-safe. */
-  final class Account {
-    private long chargedBytes = -UNCOUNTED_BYTES;
+  /**
+   * The accounts of one endpoint. One of them grows only while the others hold less than is free.
+   */
+  public final class Share {
+    private final AtomicLong shareBytes = new AtomicLong();
+
+    public Account openAccount() {
+      return new Account(this);
+    }
+  }
+
+  /** The memory of one handler run, one waiting request, or one value that runs share. */
+  public final class Account {
+    final Share share;
+    private final AtomicLong chargedBytes = new AtomicLong(-UNCOUNTED_BYTES);
+    private final AtomicInteger referenceCount = new AtomicInteger(1);
+
+    private Account(Share share) {
+      this.share = share;
+    }
 
     /** Returns null if {@code byteCount} more bytes fit, or else the failure to report. */
-    @Nullable Outcome tryCharge(long byteCount) {
-      long totalBytes = chargedBytes + byteCount;
-      if (totalBytes > largeLimitBytes) {
+    public @Nullable Outcome tryCharge(long byteCount) {
+      long accountBytes = addBytes(byteCount);
+      Outcome refusal = byteCount > 0 ? findRefusal(accountBytes) : null;
+      if (refusal != null) {
+        addBytes(-byteCount);
+      }
+      return refusal;
+    }
+
+    private @Nullable Outcome findRefusal(long accountBytes) {
+      if (accountBytes <= 0) {
+        return null;
+      }
+      if (accountBytes > largeLimitBytes) {
         return Failures.create(
             Status.LIMIT_EXCEEDED,
-            "the responses to one handler run are above the limit of %d bytes, 1/8 of the heap"
+            "the request of one handler run and the responses to it are above the limit of %d bytes, 1/8 of the heap"
                 .formatted(largeLimitBytes));
       }
-      long addedBytes = totalBytes - Math.max(0, chargedBytes);
-      long maxBytes = totalBytes > MAX_SMALL_ACCOUNT_BYTES ? largeLimitBytes : limitBytes;
-      if (addedBytes > 0 && usedBytes.addAndGet(addedBytes) > maxBytes) {
-        usedBytes.addAndGet(-addedBytes);
+      long totalBytes = usedBytes.get();
+      long maxBytes = accountBytes > MAX_SMALL_ACCOUNT_BYTES ? largeLimitBytes : limitBytes;
+      if (totalBytes > maxBytes) {
         return Failures.create(
             Status.OVERLOADED,
             "the responses to running handlers are at the limit of " + maxBytes + " bytes");
       }
-      chargedBytes = totalBytes;
+      if (share.shareBytes.get() - accountBytes > limitBytes - totalBytes) {
+        return Failures.create(
+            Status.OVERLOADED,
+            "the responses to running handlers of this endpoint are at their share of the limit of "
+                + limitBytes
+                + " bytes");
+      }
       return null;
     }
 
-    void release() {
-      if (chargedBytes > 0) {
-        usedBytes.addAndGet(-chargedBytes);
-        chargedBytes = 0;
+    /** Counts memory that cannot be refused or, if negative, is free again. Returns the balance. */
+    @CanIgnoreReturnValue
+    long addBytes(long byteCount) {
+      long previousBytes = chargedBytes.get();
+      while (previousBytes != RELEASED
+          && !chargedBytes.compareAndSet(previousBytes, previousBytes + byteCount)) {
+        previousBytes = chargedBytes.get();
+      }
+      if (previousBytes == RELEASED) {
+        return 0;
+      }
+      addToTotals(Math.max(0, previousBytes + byteCount) - Math.max(0, previousBytes));
+      return previousBytes + byteCount;
+    }
+
+    /** Returns the most that an estimate may charge, so that it alone fails no run. */
+    long getMaxEstimateBytes() {
+      return Math.clamp(largeLimitBytes - Math.max(0, chargedBytes.get()), 0, largeLimitBytes / 4);
+    }
+
+    /** Adds a reference for {@link #release} to remove, unless the last one has been removed. */
+    boolean tryRetain() {
+      return referenceCount.getAndUpdate(count -> count == 0 ? 0 : count + 1) > 0;
+    }
+
+    /** Removes a reference. After the last one, the account's bytes are free. */
+    public void release() {
+      if (referenceCount.decrementAndGet() == 0) {
+        addToTotals(-Math.max(0, chargedBytes.getAndSet(RELEASED)));
+      }
+    }
+
+    private void addToTotals(long byteCount) {
+      if (byteCount != 0) {
+        usedBytes.addAndGet(byteCount);
+        share.shareBytes.addAndGet(byteCount);
       }
     }
   }

@@ -12,7 +12,10 @@ import org.jspecify.annotations.Nullable;
 /** A request that enters the cluster at this instance. Event loop only. */
 final class ClientRequest extends IncomingRequest implements AdmissionController.Request {
   private final Dispatcher dispatcher;
-  private final Consumer<Outcome> responder;
+
+  /** Cleared with the answer, because a handler that outlasts its deadline retains this request. */
+  private Consumer<Outcome> responder;
+
   private AdmissionController.@Nullable Permit permit;
 
   ClientRequest(
@@ -40,6 +43,7 @@ final class ClientRequest extends IncomingRequest implements AdmissionController
   @Override
   void sendOutcome(Outcome outcome) {
     responder.accept(outcome);
+    responder = _ -> {};
     if (permit != null) {
       permit.finishRequest(outcome.status());
     }

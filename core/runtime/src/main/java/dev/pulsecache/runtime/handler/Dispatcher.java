@@ -84,6 +84,7 @@ public final class Dispatcher {
             registration,
             cacheSwitch.getMode(registration.endpoint().getName()),
             new QueueDelayMonitor(clock.getMonotonicNs(), requestTimeoutNs),
+            caller.createMemoryShare(),
             clock);
     caller.initializeFilter(endpoint.reuseFilter);
     if (endpoints.putIfAbsent(endpoint.getName(), endpoint) != null) {
@@ -217,6 +218,9 @@ public final class Dispatcher {
       request.reportCongestion(congestionSourceId);
     }
     Outcome refusal = admission.findRefusal(request);
+    if (refusal == null) {
+      refusal = request.tryChargeMemory();
+    }
     if (refusal != null) {
       request.complete(refusal);
       return;
@@ -233,7 +237,7 @@ public final class Dispatcher {
           request.getDeadlineNs(),
           false,
           (status, body, readSet) ->
-              request.complete(
+              request.finishWork(
                   new Outcome.Unsaved(status, body, request.getUnsavedReason(readSet))));
     }
   }
@@ -365,7 +369,7 @@ public final class Dispatcher {
 
     @Override
     public void deliver(IncomingRequest request, Outcome outcome) {
-      request.complete(outcome);
+      request.finishWork(outcome);
     }
   }
 }

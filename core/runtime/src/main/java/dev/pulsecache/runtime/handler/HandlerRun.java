@@ -75,7 +75,8 @@ final class HandlerRun implements Runnable, DeadlineList.Operation {
     this.listener = listener;
     this.thread =
         new HandlerThread(services.scheduler(), endpoint.schedule, endpoint.getName(), this);
-    this.scope = new CallScope(services.caller(), thread, policy);
+    this.scope =
+        new CallScope(services.caller(), thread, policy, endpoint.memoryShare.openAccount());
     this.context = new HandlerContext(services, scope);
     scope.setResultKey(key);
   }
@@ -165,7 +166,9 @@ final class HandlerRun implements Runnable, DeadlineList.Operation {
     hasStarted = true;
     Q request;
     try {
-      request = decodeRequest(registration.endpoint());
+      request =
+          scope.decodeCharged(
+              endpoint.getName(), key.getArgument(), () -> decodeRequest(registration.endpoint()));
     } catch (IllegalArgumentException e) {
       recordFailure(Status.INVALID_REQUEST, ProxiedRequest.REFUSAL_PREFIX + e.getMessage());
       return;

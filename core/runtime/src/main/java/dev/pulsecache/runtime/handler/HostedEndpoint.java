@@ -9,6 +9,7 @@ import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.runtime.admission.QueueDelayMonitor;
 import dev.pulsecache.runtime.call.CallCounters;
 import dev.pulsecache.runtime.call.LatencyHistogram;
+import dev.pulsecache.runtime.call.ResponseBudget;
 import dev.pulsecache.runtime.call.ReuseFilter;
 import dev.pulsecache.runtime.integration.EmbeddedEndpoint;
 import dev.pulsecache.runtime.integration.ProxiedRequest;
@@ -26,6 +27,7 @@ public final class HostedEndpoint {
   final ReuseFilter reuseFilter = new ReuseFilter(counters);
 
   final QueueDelayMonitor queueDelay;
+  final ResponseBudget.Share memoryShare;
 
   // Written by the event loop.
   long handlerRunCount;
@@ -47,7 +49,12 @@ public final class HostedEndpoint {
   private final LatencyHistogram missLatencies = new LatencyHistogram();
 
   HostedEndpoint(
-      Registration<?, ?> registration, CacheMode mode, QueueDelayMonitor queueDelay, Clock clock) {
+      Registration<?, ?> registration,
+      CacheMode mode,
+      QueueDelayMonitor queueDelay,
+      ResponseBudget.Share memoryShare,
+      Clock clock) {
+    this.memoryShare = memoryShare;
     this.clock = clock;
     this.mode = mode;
     this.queueDelay = queueDelay;

@@ -19,7 +19,7 @@ public final class InboundLinks {
   private final Dispatcher dispatcher;
   private final HandlerServices services;
   private final RetainedBodies heldBodies =
-      new RetainedBodies(Runtime.getRuntime().maxMemory() / 8);
+      new RetainedBodies(Runtime.getRuntime().maxMemory() / 8, ResponsePacer.MIN_HELD_BYTES);
   private final Set<Link> openLinks = new LinkedHashSet<>();
   private boolean isGoingAway;
 
@@ -87,9 +87,9 @@ public final class InboundLinks {
     /** A held result gets its grant when it is sent, and only if it is still valid then (R1). */
     void sendResponse(Frame.Request request, Outcome outcome) {
       byte[] body = outcome.body();
-      if (!ResponsePacer.isLarge(body.length) || !pacer.isBacklogged()) {
+      if (!pacer.mustHold(body.length)) {
         protocolLink.respond(request, outcome);
-      } else if (heldBodies.retainBody(body) || request.kind() == RequestKind.WRITE) {
+      } else if (heldBodies.retainBody(body)) {
         pacer.holdResponse(
             request,
             isAwaited -> {
@@ -98,8 +98,9 @@ public final class InboundLinks {
             });
       } else {
         heldBodies.releaseBody(body);
-        protocolLink.respond(
-            request, Failures.create(Status.OVERLOADED, heldBodies.describeLimit()));
+        Status status =
+            request.kind() == RequestKind.WRITE ? Status.OUTCOME_UNKNOWN : Status.OVERLOADED;
+        protocolLink.respond(request, Failures.create(status, heldBodies.describeLimit()));
       }
     }
   }

@@ -1,5 +1,7 @@
 package dev.pulsecache.runtime.handler;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.pulsecache.config.CacheMode;
 import dev.pulsecache.protocol.Frame;
 import dev.pulsecache.protocol.Outcome;
@@ -7,7 +9,9 @@ import dev.pulsecache.protocol.ReadSet;
 import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.runtime.admission.CongestionSource;
 import dev.pulsecache.runtime.call.DeadlineList;
+import dev.pulsecache.runtime.call.ResponseBudget;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A request that missed the cache, or a write. Subclasses answer its sender; an instance of this
@@ -24,6 +28,7 @@ sealed class IncomingRequest implements DeadlineList.Operation permits ClientReq
   /** Whether a handler was started to save it, and it is not coalesced with another request. */
   boolean hasOwnRun;
 
+  private ResponseBudget.@Nullable Account account;
   private int reportedKindMask;
   private boolean isSaveOptional;
   private boolean isDone;
@@ -37,6 +42,18 @@ sealed class IncomingRequest implements DeadlineList.Operation permits ClientReq
   void sendOutcome(Outcome outcome) {}
 
   void sendCongestionNotice(int sourceId) {}
+
+  /** Counts the argument until {@link #finishWork}. Returns its refusal, or null. */
+  @Nullable Outcome tryChargeMemory() {
+    account = endpoint.memoryShare.openAccount();
+    return account.tryCharge(frame.key().getArgument().length);
+  }
+
+  /** Completes the request once no run or execution refers to it, which may be after a timeout. */
+  void finishWork(Outcome outcome) {
+    requireNonNull(account).release();
+    complete(outcome);
+  }
 
   /** Returns whether the result is likely to be reused. */
   boolean shouldSave() {

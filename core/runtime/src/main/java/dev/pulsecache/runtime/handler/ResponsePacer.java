@@ -12,11 +12,18 @@ import java.util.Queue;
 
 /**
  * Holds the large responses of one link while its socket is backlogged. Small responses and control
- * frames therefore wait behind one large response at most, and the send queue never overflows.
- * Event loop only.
+ * frames therefore wait behind one large response at most, unless they form a backlog themselves,
+ * and the send queue never overflows. Event loop only.
  */
 public final class ResponsePacer {
   private static final int MAX_BACKLOG_BYTES = 256 << 10;
+
+  /** Above one large response and its backlog, so that smaller responses still pass those. */
+  private static final int MAX_MEDIUM_BACKLOG_BYTES = 12 << 20;
+
+  /** Holding a smaller response would save little. */
+  static final int MIN_HELD_BYTES = 256;
+
   private static final long POLL_INTERVAL_NS = 1_000_000;
 
   /** Bounds the time that one link takes from the loop. */
@@ -45,6 +52,13 @@ public final class ResponsePacer {
   /** Returns whether a large response must be held. */
   public boolean isBacklogged() {
     return !heldResponses.isEmpty() || link.getQueuedBytes() >= MAX_BACKLOG_BYTES;
+  }
+
+  /** Returns whether a response of {@code bodyBytes} must be held. */
+  public boolean mustHold(int bodyBytes) {
+    return isLarge(bodyBytes)
+        ? isBacklogged()
+        : bodyBytes >= MIN_HELD_BYTES && link.getQueuedBytes() >= MAX_MEDIUM_BACKLOG_BYTES;
   }
 
   /**

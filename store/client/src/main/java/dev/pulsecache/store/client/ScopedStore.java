@@ -17,12 +17,14 @@ import dev.pulsecache.api.internal.RowSchema;
 import dev.pulsecache.runtime.call.CallScope;
 import dev.pulsecache.runtime.call.ResponseDecoder;
 import dev.pulsecache.store.client.StoreClient.ShardTarget;
+import dev.pulsecache.transport.WireLimits;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /** Translates one handler run's store operations into calls of its scope. Thread-safe. */
@@ -81,11 +83,24 @@ final class ScopedStore implements StoreWriter {
   private <V> CallFuture<Page<V>> startScans(Key<V> prefix, ScanRequest request) {
     if (!prefix.isWithinOnePartition()) {
       CallFuture<List<ScanAnswer>> answers = startShardScans(request);
-      return () -> Scans.mergeAnswers(prefix, request, answers.join());
+      return decodeOnJoin(prefix, request, answers);
     }
     CallExtent.Partition extent = computeExtent(prefix.getTable(), prefix.toBytes());
     CallFuture<ScanAnswer> answer = startScan(findTarget(extent), extent, request);
-    return () -> Scans.mergeAnswers(prefix, request, scope.joinAll(List.of(answer)));
+    return decodeOnJoin(prefix, request, () -> scope.joinAll(List.of(answer)));
+  }
+
+  private <V> CallFuture<Page<V>> decodeOnJoin(
+      Key<V> prefix, ScanRequest request, CallFuture<List<ScanAnswer>> answers) {
+    var isCharged = new AtomicBoolean();
+    return () -> {
+      Page<V> page = Scans.mergeAnswers(prefix, request, answers.join());
+      if (!isCharged.get()) {
+        scope.chargeValue(prefix.getTable().getName(), page, WireLimits.MAX_PAYLOAD_BYTES);
+        isCharged.set(true);
+      }
+      return page;
+    };
   }
 
   /**

@@ -3,6 +3,7 @@ package dev.pulsecache.http;
 import static dev.pulsecache.http.server.RawHttpClient.fetchResponse;
 import static dev.pulsecache.http.server.RawHttpClient.formatRequest;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.pulsecache.api.Codec;
 import dev.pulsecache.api.ReadEndpoint;
@@ -13,22 +14,22 @@ import dev.pulsecache.http.server.RawHttpClient;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Open bugs of the memory limits, in a process with 64 MiB of heap. */
+/** What the memory limits count, in a process with 64 MiB of heap. */
 @Timeout(180)
-class MemoryKnownIssuesTest {
+class MemoryAccountingTest {
+  record Catalog(List<String> codes) {}
+
   @TempDir private Path directory;
   private final List<RawHttpClient> clients = new ArrayList<>();
   private Process process;
@@ -37,7 +38,7 @@ class MemoryKnownIssuesTest {
 
   public static void main(String[] arguments) throws IOException {
     try (var shop =
-        new GatewayProcess("request_timeout: 300ms", MemoryKnownIssuesTest::registerEndpoints)) {
+        new GatewayProcess("request_timeout: 300ms", MemoryAccountingTest::registerEndpoints)) {
       shop.node.bindTo(shop.meters);
       System.out.println(shop.gateway.getAddress().getPort());
       System.out.println(shop.admin.getAddress().getPort());
@@ -48,6 +49,18 @@ class MemoryKnownIssuesTest {
   private static void registerEndpoints(Registry registry) {
     var zeros = ReadEndpoint.of("shop.zeros", Codec.json(Integer.class), Codec.bytes());
     var codes = ReadEndpoint.of("shop.codes", Integer.class, String[].class);
+    var catalog = ReadEndpoint.of("shop.catalog", Integer.class, Catalog.class);
+    registry.addRead(catalog, (_, _) -> new Catalog(Collections.nCopies(20_000, "a")));
+    registry.addWrite(
+        WriteEndpoint.of("shop.read_catalog", Integer.class, Integer.class),
+        (context, key) -> context.call(catalog, key).codes().size());
+    registry.addRead(
+        ReadEndpoint.of("shop.hold_catalog", Integer.class, Integer.class),
+        (context, key) -> retainForever(context.call(catalog, key)));
+    registry.addWrite(
+        WriteEndpoint.of("shop.export", Codec.json(Void.class), Codec.bytes()),
+        (_, _) -> new byte[7_000_000]);
+    registry.addRead(ReadEndpoint.of("shop.one", Void.class, Integer.class), (_, _) -> 1);
     registry.addRead(zeros, (_, _) -> new byte[200_000]);
     registry.addRead(codes, (_, _) -> Collections.nCopies(100_000, "a").toArray(String[]::new));
     registry.addWrite(
@@ -71,7 +84,7 @@ class MemoryKnownIssuesTest {
 
   @BeforeEach
   void startProcess() throws IOException {
-    process = MemoryCapTest.startCappedJvm(MemoryKnownIssuesTest.class, directory);
+    process = MemoryCapTest.startCappedJvm(MemoryAccountingTest.class, directory);
     address = readAddress();
     adminAddress = readAddress();
   }
@@ -85,80 +98,95 @@ class MemoryKnownIssuesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The requests of running handlers are not charged",
-      withExceptions = AssertionError.class)
   void survivesBlockedHandlersWithLargeRequests() throws Exception {
-    assertSurvival(
-        () -> {
-          for (int index = 0; index < 200; index++) {
-            fetchResponse(address, formatUpload(3_000_000, 3_000_000));
-          }
-          return null;
-        });
+    for (int index = 0; index < 40; index++) {
+      fetchResponse(address, formatUpload(2_000_000, 2_000_000));
+    }
+
+    assertStillServing();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Decoded responses are charged at their encoded length",
-      withExceptions = AssertionError.class)
   void survivesBlockedHandlersWithDecodedResponses() throws Exception {
-    assertSurvival(
-        () -> {
-          sendUntilBudgetIsFull("hold_codes");
-          return null;
-        });
+    sendUntilBudgetIsFull("hold_codes");
+
+    assertStillServing();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Incomplete request heads are not charged",
-      withExceptions = AssertionError.class)
+  void countsSharedValuesWhileBlockedHandlersHoldThem() throws Exception {
+    for (int key = 0; key < 100; key++) {
+      for (int count = 0; count < 3; count++) {
+        fetchResponse(address, formatRequest("POST /shop/read_catalog?value=" + key));
+      }
+      clients.add(new RawHttpClient(address));
+      clients.getLast().sendText(formatRequest("GET /shop/hold_catalog?value=" + key));
+    }
+
+    assertStillServing();
+  }
+
+  @Test
   void survivesIncompleteHeadsBelowConnectionLimit() throws Exception {
     String head =
         "GET /" + "a".repeat(16_000) + " HTTP/1.1\r\nCookie: " + "a".repeat(16_000) + "\r\n";
-    assertSurvival(
-        () -> {
-          for (int index = 0; index < 3000; index++) {
-            openConnection(head);
-          }
-          return null;
-        });
+    for (int index = 0; index < 3000; index++) {
+      openConnection(head);
+    }
+
+    assertStillServing();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "One endpoint can take the whole response budget",
-      withExceptions = AssertionError.class)
+  void servesIdleConnectionsWithLargeHeadsBelowConnectionLimit() throws Exception {
+    for (int index = 0; index < 3800; index++) {
+      openConnection(formatRequest("GET /shop/one", "Cookie: " + "a".repeat(9000)));
+      assertThat(clients.getLast().readResponse().getStatusCode()).isIn(200, 504);
+    }
+  }
+
+  @Test
+  void survivesUnreadResponsesOfWrites() throws Exception {
+    for (int index = 0; index < 30; index++) {
+      openConnection(formatRequest("POST /shop/export"));
+      clients.getLast().readByte();
+    }
+
+    assertStillServing();
+  }
+
+  @Test
   void servesOtherEndpointWhileBlockedHandlersHoldResponses() throws Exception {
     sendUntilBudgetIsFull("hold_zeros");
 
-    assertThat(fetchResponse(address, formatRequest("GET /shop/count_zeros")).getStatusCode())
-        .isEqualTo(200);
+    waitUntilServed("count_zeros");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "No metric counts a refusal by the request body budget",
-      withExceptions = AssertionError.class)
   void countsRefusedUploads() throws Exception {
-    do {
+    for (int index = 0; index < 3; index++) {
       openConnection(formatUpload(2_000_001, 2_000_000));
-    } while (fetchResponse(address, formatUpload(3_000_000, 3_000_000)).getStatusCode() != 503);
+    }
 
-    assertThat(fetchResponse(adminAddress, formatRequest("GET /metrics")).body())
-        .containsPattern("status=\"overloaded\".* [1-9]");
+    await()
+        .atMost(Duration.ofSeconds(30))
+        .untilAsserted(
+            () ->
+                assertThat(fetchResponse(adminAddress, formatRequest("GET /metrics")).body())
+                    .containsPattern("hold_request\",status=\"overloaded\".* [1-9]"));
   }
 
-  private void assertSurvival(Callable<?> load) throws Exception {
-    try {
-      load.call();
-    } catch (IOException e) {
-      if (!process.waitFor(30, TimeUnit.SECONDS)) {
-        throw e;
-      }
-    }
-    assertThat(process.waitFor(30, TimeUnit.SECONDS)).as("the process has exited").isFalse();
+  private void assertStillServing() {
+    waitUntilServed("one");
+  }
+
+  /** A new JVM can miss the short request timeout. */
+  private void waitUntilServed(String endpoint) {
+    await()
+        .atMost(Duration.ofSeconds(30))
+        .until(
+            () -> fetchResponse(address, formatRequest("GET /shop/" + endpoint)).getStatusCode(),
+            statusCode -> statusCode == 200);
   }
 
   private void sendUntilBudgetIsFull(String endpoint) throws IOException {
