@@ -6,11 +6,12 @@ served to later requests.
 **Cause.** Only `Authorization` and `Cookie` counted as credentials. Tracing headers reach the application, but are in no key.
 
 **Fix.** `CredentialHeaders` lists the headers that hold no credential, and any other is treated like a cookie. A response that
-contains an id of its trace context is not saved. That search misses an encoded or compressed id, which stays a known issue.
+contains an id of its trace context is not saved. A compressed response is saved only if the previous run, with other ids, returned the same
+bytes. An id that the application itself encodes stays a known issue; the same rule for all responses would cost every key a second miss.
 Putting the ids in the key would end all hits behind a load balancer, and removing them would end tracing.
 
-**Test.** `RequestChecksTest.unknownHeaderCountsAsACredential` and `responseThatContainsATracingIdIsNotCached`.
+**Test.** `RequestChecksTest.unknownHeaderCountsAsACredential` and `responseThatContainsATracingIdIsNotCached`, and `compressedResponseIsCachedOnlyIfItIsTheSameForAnotherTracingId`.
 `InboundProxyTest.leavesTracingContextAndIgnoredHeadersOutOfTheKey` expected a hit with the first request's id in its body; it now
 records the headers outside the response.
 
-**Cost.** A request with a custom header hits only if its response has `public` or a lifetime.
+**Cost.** A request with a custom header hits only if its response has `public` or a lifetime. A compressed response to traced requests misses twice.

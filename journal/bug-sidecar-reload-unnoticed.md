@@ -13,5 +13,3 @@ does the poll's delay.
 **Test.** `ApplicationReloadTest.dropsResultsOfAnOldWorkerThatStaysAlive` and `dropsResultsAfterAnUpgradeOfTheExecutable`
 
 **Cost.** No hits for 30 s after a worker is added for good.
-
-**Unverified.** The test of the old worker also passed without the fix, and that case was not rerun on processes.

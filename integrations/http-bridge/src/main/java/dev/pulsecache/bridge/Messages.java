@@ -131,11 +131,16 @@ public final class Messages {
    * key.
    */
   public static boolean containsTracingId(HttpMessage response, @Nullable String traceContext) {
-    if (traceContext == null) {
-      return false;
-    }
-    String text = new String(HttpMessage.CODEC.encode(response), ISO_8859_1);
-    return TRACING_ID.matcher(traceContext).results().anyMatch(id -> text.contains(id.group()));
+    return traceContext != null
+        && sharesTracingId(
+            traceContext, new String(HttpMessage.CODEC.encode(response), ISO_8859_1));
+  }
+
+  /** Returns whether {@code text} contains an id of {@code traceContext}. */
+  public static boolean sharesTracingId(@Nullable String traceContext, @Nullable String text) {
+    return traceContext != null
+        && text != null
+        && TRACING_ID.matcher(traceContext).results().anyMatch(id -> text.contains(id.group()));
   }
 
   public static void removeTracingHeaders(HttpHeaders headers) {

@@ -91,7 +91,8 @@ final class RouteHandlers {
                     handlerContext, request, head, requestTime, isConstant || context.hasInput));
     if (Messages.containsTracingId(response, handlerContext.getTraceContext())) {
       markUncached(handlerContext, request, UnsavedReason.UNTRACKED_INPUT);
-    } else if (!slowResponses.confirmResponse(request, response, startNs)) {
+    } else if (!slowResponses.confirmResponse(
+        request, response, startNs, handlerContext.getTraceContext())) {
       handlerContext.markUnsaved(UnsavedReason.INVALIDATED);
     }
     return response;

@@ -2,13 +2,16 @@ package dev.pulsecache.sidecar;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.pulsecache.bridge.Messages;
 import dev.pulsecache.sidecar.api.HttpMessage;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether a response may be a fallback for a timeout within the application. After a pause
  * of either process, such a timeout leaves no trace at the proxy. So a response that took long
- * enough to contain one counts only if it repeats the previous one for its request. Thread-safe.
+ * enough to contain one counts only if it repeats the previous one for its request. The same holds
+ * for a compressed response, which may hide a tracing id. Thread-safe.
  */
 final class SlowResponses {
   /** The shortest outbound timeout that is accounted for. */
@@ -16,7 +19,7 @@ final class SlowResponses {
 
   private static final int MAX_REQUEST_COUNT = 1 << 16;
 
-  private record Observation(long responseHash, long endNs) {}
+  private record Observation(long responseHash, long endNs, @Nullable String traceContext) {}
 
   private final Map<Long, Observation> observationsByRequestHash =
       Caffeine.newBuilder().maximumSize(MAX_REQUEST_COUNT).<Long, Observation>build().asMap();
@@ -24,18 +27,22 @@ final class SlowResponses {
   /**
    * Records a response whose request left at {@code startNs}, and returns whether it may be saved.
    */
-  boolean confirmResponse(HttpMessage request, HttpMessage response, long startNs) {
+  boolean confirmResponse(
+      HttpMessage request, HttpMessage response, long startNs, @Nullable String traceContext) {
     long endNs = System.nanoTime();
-    if (endNs - startNs < MIN_DURATION_NS) {
+    boolean mayHideId =
+        traceContext != null && !response.getHeaderValues("Content-Encoding").isEmpty();
+    if (endNs - startNs < MIN_DURATION_NS && !mayHideId) {
       observationsByRequestHash.remove(hashMessage(request));
       return true;
     }
-    var current = new Observation(hashMessage(response), endNs);
+    var current = new Observation(hashMessage(response), endNs, traceContext);
     Observation previous = observationsByRequestHash.put(hashMessage(request), current);
     // Overlapping runs may have met the same pause.
     return previous != null
         && previous.responseHash == current.responseHash
-        && startNs - previous.endNs >= 0;
+        && startNs - previous.endNs >= 0
+        && !(mayHideId && Messages.sharesTracingId(traceContext, previous.traceContext));
   }
 
   private static long hashMessage(HttpMessage message) {

@@ -3,9 +3,12 @@ package dev.pulsecache.sidecar;
 import static dev.pulsecache.sidecar.TestSidecar.getCacheStatus;
 import static dev.pulsecache.sidecar.TestSidecar.sendResponse;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
+import dev.pulsecache.store.StoreCluster;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -93,6 +96,27 @@ class RequestChecksTest extends SidecarTestBase {
       String id = digit.repeat(32);
       assertThat(shop.sendInbound("GET /constant/id", name, format.replace("%s", id)).body())
           .isEqualTo(id);
+    }
+  }
+
+  @Test
+  void compressedResponseIsCachedOnlyIfItIsTheSameForAnotherTracingId() throws Exception {
+    shop.addRoute(
+        "/constant/",
+        exchange -> {
+          String id = exchange.getRequestHeaders().getFirst("X-Request-Id");
+          exchange.getResponseHeaders().add("Content-Encoding", "reversed");
+          boolean echoesId = exchange.getRequestURI().getPath().endsWith("id");
+          sendResponse(exchange, 200, echoesId ? new StringBuilder(id).reverse().toString() : "x");
+        });
+    await()
+        .atMost(StoreCluster.TIMEOUT)
+        .until(
+            () -> shop.sendInbound("GET /constant/other", "X-Request-Id", "" + UUID.randomUUID()),
+            response -> TestSidecar.getCacheStatus(response).equals("pulse; hit"));
+    for (String digit : List.of("1", "1", "1", "2", "3")) {
+      assertThat(shop.sendInbound("GET /constant/id", "X-Request-Id", "request-" + digit).body())
+          .isEqualTo(digit + "-tseuqer");
     }
   }
 }
