@@ -1,14 +1,16 @@
-# A write to a constant path invalidated only one instance
+# A write to a constant path left old responses
 
-**Found** by a model tester. After an acknowledged PUT, another instance served the old response indefinitely.
+**Found** by two model testers. After an acknowledged PUT, another instance served the old response indefinitely. After the first fix, it
+still did if the writing sidecar was killed or the write outlasted its timeout, and without a store callers were stale for a moment.
 
-**Cause.** The write cleared the local cache, and no dependency connected the instances.
+**Cause.** The write cleared the local cache, and no dependency connected the instances. The first fix changed a store row only after the
+write, so nothing covered a write that ended unseen, and its local clear did not wait for callers.
 
-**Fix.** A constant response depends on a row of `pulse.constant_paths`, one of 4,096 per service, chosen by the normalized path
-without its query. The write changes that row after the application has responded or failed. A cluster without a store refuses the
-write if the service has several instances. A sidecar that crashes between the two steps leaves the old response, for a write that
-was never acknowledged.
+**Fix.** A constant response depends on a scan of `pulse.constant_writes`, in one of 4,096 buckets per service, chosen by the normalized path
+without its query. A write first adds a row there, which prevents saves, and removes it once the application has responded. Otherwise the
+row counts for 10 minutes. A random version row keeps a suspended result from resuming on equal bytes. A cluster without a store refuses the
+write if the service has several instances, and keeps that state in memory.
 
-**Test.** `InboundProxyTest.writeToAConstantPathDropsItsResponsesAtEveryInstance`
+**Test.** `InboundProxyTest.writeToAConstantPathDropsItsResponsesAtEveryInstance`, `ConstantWriteTest`
 
-**Cost.** One store read per miss and one store write per write. Constant paths do not hit while the store is down.
+**Cost.** One scan per miss, and a scan and two store writes per write. While the store is down, constant paths do not hit and their writes get 503.

@@ -1,29 +1,65 @@
 package dev.pulsecache.sidecar;
 
+import dev.pulsecache.api.Batch;
 import dev.pulsecache.api.Key;
+import dev.pulsecache.api.Row;
 import dev.pulsecache.api.ServiceException;
 import dev.pulsecache.api.Table;
+import dev.pulsecache.protocol.Clock;
 import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.runtime.ServiceNode;
+import dev.pulsecache.runtime.integration.ApplicationDownException;
 import dev.pulsecache.runtime.integration.IntegrationContext;
+import dev.pulsecache.sidecar.api.HttpMessage;
 import java.util.UUID;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /**
- * Makes a write to a constant path invalidate that path's responses at every instance: they depend
- * on a store row, one per hash bucket of paths, that the write changes. Thread-safe.
+ * Keeps the responses of a constant path out of every cache while a write to it may be running.
+ * They depend on the store's rows for the path's hash bucket: a version, and one row per unfinished
+ * write. Thread-safe.
  */
-record ConstantTargets(ServiceNode node, String serviceName) {
+final class ConstantTargets {
   private static final int BUCKET_COUNT = 4096;
-  private static final Table<String> VERSIONS = Table.of("pulse.constant_paths", String.class);
+
+  /** For how long a write that got no response may still take effect. */
+  private static final long MAX_WRITE_DURATION_MS = TimeUnit.MINUTES.toMillis(10);
+
+  /**
+   * By service, bucket and write id: the epoch millisecond until which the write may be running.
+   */
+  private static final Table<Long> WRITES =
+      Table.of("pulse.constant_writes", Long.class).withPartitionParts(2);
+
+  /** Its value is random and negative, so that a bucket's rows never return to earlier bytes. */
+  private static final String VERSION_ID = "";
+
+  private final ServiceNode node;
+  private final Clock clock;
+  private final String serviceName;
+
+  /** Takes the place of the rows in a cluster without a store. */
+  private volatile long localWriteEndMs;
+
+  ConstantTargets(ServiceNode node, Clock clock, String serviceName) {
+    this.clock = clock;
+    this.node = node;
+    this.serviceName = serviceName;
+  }
 
   /** Must precede the request to the application. */
   void recordRead(IntegrationContext context, String target) {
-    if (hasStore()) {
-      try {
-        var _ = context.getStore().get(getVersionKey(target));
-      } catch (ServiceException _) {
-        context.markUnsaved(UnsavedReason.STORE_UNAVAILABLE);
+    long nowMs = System.currentTimeMillis();
+    try {
+      if (hasStore()
+          ? context.getStore().scan(getPrefix(target)).stream().anyMatch(row -> row.value() > nowMs)
+          : localWriteEndMs > nowMs) {
+        context.markUnsaved(UnsavedReason.WRITE_IN_PROGRESS);
       }
+    } catch (ServiceException _) {
+      context.markUnsaved(UnsavedReason.STORE_UNAVAILABLE);
     }
   }
 
@@ -32,20 +68,73 @@ record ConstantTargets(ServiceNode node, String serviceName) {
     return node.getConfig().store().shardCount() > 0;
   }
 
-  /** Blocks until no earlier response for the path of {@code target} is served. */
-  void dropResponses(String target) {
+  /** Returns the result of {@code write} once no earlier response for {@code target} is served. */
+  HttpMessage runWrite(IntegrationContext context, String target, Supplier<HttpMessage> write) {
+    Key<Long> writeKey = WRITES.getKey(serviceName, getBucket(target), "" + UUID.randomUUID());
     if (hasStore()) {
-      // A new context, because the write may have used up its deadline.
-      node.createDetachedContext()
-          .getStore()
-          .put(getVersionKey(target), UUID.randomUUID().toString());
-    } else {
-      node.clearCache(_ -> true).join();
+      addWrite(writeKey, target);
+    }
+    boolean hasEnded = true;
+    try {
+      if (clock.getMonotonicNs() >= context.getDeadlineNs()) {
+        throw new ServiceException(
+            ServiceException.Kind.UNAVAILABLE, "the deadline passed before the write started");
+      }
+      hasEnded = false;
+      HttpMessage response = write.get();
+      hasEnded = true;
+      return response;
+    } catch (ApplicationDownException e) {
+      hasEnded = true;
+      throw e;
+    } finally {
+      finishWrite(writeKey, hasEnded);
     }
   }
 
-  private Key<String> getVersionKey(String target) {
-    return VERSIONS.getKey(
-        serviceName, Math.floorMod(PathPatterns.normalizePath(target).hashCode(), BUCKET_COUNT));
+  /** Uses a detached context, so that a refusal of the write itself still means "no effect". */
+  private void addWrite(Key<Long> writeKey, String target) {
+    long nowMs = System.currentTimeMillis();
+    var store = node.createDetachedContext().getStore();
+    try {
+      var batch = new Batch();
+      store.scan(getPrefix(target)).stream()
+          .filter(row -> row.value() >= 0 && row.value() <= nowMs)
+          .map(Row::key)
+          .forEach(batch::delete);
+      store.commit(
+          batch
+              .put(writeKey, nowMs + MAX_WRITE_DURATION_MS)
+              .put(
+                  WRITES.getKey(serviceName, getBucket(target), VERSION_ID),
+                  ThreadLocalRandom.current().nextLong(Long.MIN_VALUE, 0)));
+    } catch (ServiceException e) {
+      throw new ServiceException(
+          ServiceException.Kind.UNAVAILABLE,
+          "the responses of the constant path could not be dropped: " + e.getMessage());
+    }
+  }
+
+  private void finishWrite(Key<Long> writeKey, boolean hasEnded) {
+    if (!hasStore()) {
+      if (!hasEnded) {
+        localWriteEndMs = System.currentTimeMillis() + MAX_WRITE_DURATION_MS;
+      }
+      node.clearCache(_ -> true).thenCompose(_ -> node.awaitRevocations()).join();
+    } else if (hasEnded) {
+      try {
+        node.createDetachedContext().getStore().delete(writeKey);
+      } catch (ServiceException _) {
+        // The row only prevents hits, until it expires.
+      }
+    }
+  }
+
+  private Key<Long> getPrefix(String target) {
+    return WRITES.getKey(serviceName, getBucket(target));
+  }
+
+  private static int getBucket(String target) {
+    return Math.floorMod(PathPatterns.normalizePath(target).hashCode(), BUCKET_COUNT);
   }
 }

@@ -44,6 +44,7 @@ final class RouteHandlers {
 
   RouteHandlers(
       ServiceNode node,
+      ConstantTargets constantTargets,
       ApplicationHandler application,
       ApplicationMonitor monitor,
       String serviceName,
@@ -51,7 +52,7 @@ final class RouteHandlers {
     this.serviceName = serviceName;
     this.endpoints = HttpService.of(serviceName);
     this.node = node;
-    this.constantTargets = new ConstantTargets(node, serviceName);
+    this.constantTargets = constantTargets;
     this.monitor = monitor;
     this.application = application;
     this.cacheablePaths = new PathPatterns(settings.cacheablePaths());
@@ -130,11 +131,8 @@ final class RouteHandlers {
       throw new RejectedException(
           "a write to a constant path of a service with several instances needs store.shards of at least 1");
     }
-    try {
-      return forwardUncached(context, request);
-    } finally {
-      constantTargets.dropResponses(request.getTarget());
-    }
+    return constantTargets.runWrite(
+        context.handlerContext, request.getTarget(), () -> forwardUncached(context, request));
   }
 
   private void recordStatus(String endpointName, HttpMessage response) {

@@ -62,7 +62,14 @@ public final class Sidecar implements MeterBinder, AutoCloseable {
       monitor = new ApplicationMonitor(loop, node, client, applicationAddress);
       closeActions.push(monitor::close);
       var application = new ApplicationHandler(loop, client, contexts);
-      handlers = new RouteHandlers(node, application, monitor, service.name(), settings);
+      handlers =
+          new RouteHandlers(
+              node,
+              new ConstantTargets(node, options.clock(), service.name()),
+              application,
+              monitor,
+              service.name(),
+              settings);
       InboundProxy inboundProxy = addEndpoints();
       node.listen(instance.linkAddress());
       inboundServer = startInboundServer(inboundProxy, options.channelFactory());
