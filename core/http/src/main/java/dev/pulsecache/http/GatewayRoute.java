@@ -14,6 +14,8 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** Converts one endpoint's requests and outcomes from and to HTTP. Thread-safe. */
 final class GatewayRoute {
+  final RequestDecoder decoder;
+
   private final HostedEndpoint endpoint;
   private final Map<String, ResponseHead> headsByCacheStatus = new ConcurrentHashMap<>();
 
@@ -22,6 +24,7 @@ final class GatewayRoute {
 
   GatewayRoute(HostedEndpoint endpoint) {
     this.endpoint = endpoint;
+    this.decoder = new RequestDecoder(endpoint.getName());
   }
 
   HostedEndpoint getEndpoint() {

@@ -31,9 +31,6 @@ import org.jspecify.annotations.Nullable;
  * Public methods are thread-safe.
  */
 public final class HttpGateway implements AutoCloseable {
-  /** A larger request body would take milliseconds to decode, and is decoded off the loop. */
-  private static final int MAX_INLINE_BODY_BYTES = 64 << 10;
-
   private final ServiceNode node;
   private final Map<String, GatewayRoute> routesByPath = new ConcurrentHashMap<>();
   private final @Nullable GatewayAuthentication authentication;
@@ -96,38 +93,39 @@ public final class HttpGateway implements AutoCloseable {
   }
 
   private void handleExchange(HttpExchange exchange) {
-    if (exchange.getRequestBody().length <= MAX_INLINE_BODY_BYTES) {
-      startCall(exchange);
-    } else {
-      var _ =
-          CompletableFuture.runAsync(() -> startCall(exchange), Thread::startVirtualThread)
-              .exceptionally(
-                  failure -> {
-                    exchange.runOnLoop(
-                        () -> server.sendFailure(exchange, requireNonNull(failure.getCause())));
-                    return null;
-                  });
-    }
-  }
-
-  private void startCall(HttpExchange exchange) {
     try {
       checkHost(exchange);
       RequestTarget target = RequestTarget.parse(exchange.getRequest().uri());
       GatewayRoute route = routesByPath.computeIfAbsent(target.path(), this::createRoute);
-      HostedEndpoint endpoint = route.getEndpoint();
-      CallKey key = route.createKey(exchange, target.parameters());
-      BiConsumer<Outcome, String> responder =
-          (outcome, cacheStatus) ->
-              exchange.runOnLoop(() -> route.sendOutcome(exchange, outcome, cacheStatus));
-      if (endpoint.getEndpoint().requiresIdentity()) {
-        requireNonNull(authentication).fetchOutcome(exchange, endpoint, key, responder);
-      } else {
-        fetcher.fetchOutcome(endpoint, key, exchange.getTraceparent(), responder);
-      }
+      route.decoder.decodeRequest(
+          exchange,
+          node.getConfig().requestTimeout(),
+          () -> route.createKey(exchange, target.parameters()),
+          key -> startCall(exchange, route, key),
+          failure -> sendFailure(exchange, failure));
     } catch (ProblemException problem) {
-      throw problem.withHeader(Outcomes.CACHE_STATUS, "pulse; detail=invalid_request");
+      sendFailure(exchange, problem);
     }
+  }
+
+  private void startCall(HttpExchange exchange, GatewayRoute route, CallKey key) {
+    HostedEndpoint endpoint = route.getEndpoint();
+    BiConsumer<Outcome, String> responder =
+        (outcome, cacheStatus) ->
+            exchange.runOnLoop(() -> route.sendOutcome(exchange, outcome, cacheStatus));
+    if (endpoint.getEndpoint().requiresIdentity()) {
+      requireNonNull(authentication).fetchOutcome(exchange, endpoint, key, responder);
+    } else {
+      fetcher.fetchOutcome(endpoint, key, exchange.getTraceparent(), responder);
+    }
+  }
+
+  private void sendFailure(HttpExchange exchange, Throwable failure) {
+    server.sendFailure(
+        exchange,
+        failure instanceof ProblemException problem
+            ? problem.withHeader(Outcomes.CACHE_STATUS, "pulse; detail=invalid_request")
+            : failure);
   }
 
   /**

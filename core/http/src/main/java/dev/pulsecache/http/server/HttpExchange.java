@@ -50,6 +50,10 @@ public final class HttpExchange {
     this.requestBody = requestBody;
   }
 
+  public IoLoop getLoop() {
+    return loop;
+  }
+
   /** Runs {@code task} on the exchange's loop, at once if possible. Thread-safe. */
   public void runOnLoop(Runnable task) {
     if (loop.inEventLoop()) {

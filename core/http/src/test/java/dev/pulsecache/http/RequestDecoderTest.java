@@ -1,0 +1,67 @@
+package dev.pulsecache.http;
+
+import static dev.pulsecache.http.server.RawHttpClient.formatRequest;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pulsecache.api.ReadEndpoint;
+import dev.pulsecache.http.server.RawHttpClient;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(180)
+class RequestDecoderTest {
+  private static final int BLOCKING_VALUE = 987;
+
+  record SlowRequest(int value) {
+    static final CountDownLatch started = new CountDownLatch(1);
+    static final AtomicInteger blockedCount = new AtomicInteger();
+    static final CompletableFuture<Void> released = new CompletableFuture<>();
+
+    SlowRequest {
+      if (value == BLOCKING_VALUE) {
+        blockedCount.incrementAndGet();
+        started.countDown();
+        released.join();
+      }
+    }
+  }
+
+  @Test
+  void blockedConstructorsStopOnlyTheirRequests() throws Exception {
+    List<RawHttpClient> clients = new ArrayList<>();
+    try (var shop =
+        new GatewayProcess(
+            "request_timeout: 2s",
+            registry ->
+                registry.addRead(
+                    ReadEndpoint.of("shop.get", SlowRequest.class, Integer.class), (_, _) -> 0))) {
+      try {
+        for (int index = 0; index < 20; index++) {
+          clients.add(new RawHttpClient(shop.gateway.getAddress()));
+          clients.getLast().sendText(formatRequest("GET /shop/get?value=" + BLOCKING_VALUE));
+        }
+        SlowRequest.started.await();
+
+        assertThat(shop.loop.submit(() -> true)).succeedsWithin(Duration.ofSeconds(30));
+        for (RawHttpClient client : clients) {
+          assertThat(client.readResponse().getStatusCode()).isEqualTo(503);
+        }
+        assertThat(SlowRequest.blockedCount).hasValueLessThan(10);
+      } finally {
+        SlowRequest.released.complete(null);
+      }
+      clients.getFirst().sendText(formatRequest("GET /shop/get?value=1"));
+      assertThat(clients.getFirst().readResponse().getStatusCode()).isEqualTo(200);
+    } finally {
+      for (RawHttpClient client : clients) {
+        client.close();
+      }
+    }
+  }
+}

@@ -1,0 +1,8 @@
+# Request constructor stalls a gateway
+
+- **Found by:** a model tester.
+- **Symptom:** One GET with `amount=1e99999999`, for a record whose constructor calls `setScale`, left every client of the gateway without a response.
+- **Cause:** Requests were decoded inline on the event loop, and large bodies on the JDK's few carrier threads, with no deadline.
+- **Fix:** `RequestDecoder` runs the decoding as a preemptible task, and on four threads of its endpoint while one overruns or the body is large. It answers 503 after `request_timeout`.
+- **Test:** `RequestDecoderTest`.
+- **Cost:** Every request, hits too, passes the loop's queue of preemptible tasks. Five inputs that never finish stop their endpoint until a restart. Speed was not measured.
