@@ -7,7 +7,7 @@ package dev.pulsecache.protocol;
  * list of dependents until the entry revokes the result. It then moves to the result's list of
  * waiting edges, so that freeing a result visits only the entries that wait for it.
  */
-final class EdgeTable extends RecordTable {
+final class EdgeTable extends ShrinkingRecordTable {
   static final int ENTRY = 0;
   static final int RESULT = 1;
   static final int NEXT_OF_RESULT = 2;
@@ -32,6 +32,7 @@ final class EdgeTable extends RecordTable {
     this.entries = entries;
     this.results = results;
     this.budget = budget;
+    budget.addTable(this);
   }
 
   void add(int result, int entry) {

@@ -10,12 +10,15 @@ class RecordTable {
   static final int NONE = -1;
 
   private static final int PAGE_SHIFT = 10;
-  private static final int PAGE_MASK = (1 << PAGE_SHIFT) - 1;
+  static final int PAGE_SLOT_COUNT = 1 << PAGE_SHIFT;
+  private static final int PAGE_MASK = PAGE_SLOT_COUNT - 1;
+  private static final int[] NO_PAGE = {};
 
   private final int width;
   private int[][] pages = new int[4][];
   private int slotLimit;
   private int recordCount;
+  private int pageCount;
 
   /** The head of the free list, which is linked through each record's last field. */
   private int firstFreeSlot = NONE;
@@ -27,19 +30,41 @@ class RecordTable {
   /** Returns a slot whose fields the caller must initialize. */
   final int allocate() {
     recordCount++;
+    return takeSlot();
+  }
+
+  int takeSlot() {
     if (firstFreeSlot != NONE) {
       int slot = firstFreeSlot;
       firstFreeSlot = get(slot, width - 1);
       return slot;
     }
     if ((slotLimit & PAGE_MASK) == 0) {
-      int pageIndex = slotLimit >> PAGE_SHIFT;
-      if (pageIndex == pages.length) {
-        pages = Arrays.copyOf(pages, 2 * pageIndex);
-      }
-      pages[pageIndex] = new int[width << PAGE_SHIFT];
+      addPage(slotLimit >> PAGE_SHIFT);
     }
     return slotLimit++;
+  }
+
+  final void addPage(int pageIndex) {
+    if (pageIndex == pages.length) {
+      pages = Arrays.copyOf(pages, 2 * pageIndex);
+    }
+    pages[pageIndex] = new int[width << PAGE_SHIFT];
+    pageCount++;
+  }
+
+  final void removePage(int pageIndex) {
+    pages[pageIndex] = NO_PAGE;
+    pageCount--;
+  }
+
+  final long getFreeSlotCount() {
+    return (long) pageCount * PAGE_SLOT_COUNT - recordCount;
+  }
+
+  /** Returns the memory of the slots that hold no record. */
+  final long getFreeBytes() {
+    return getFreeSlotCount() * width * Integer.BYTES;
   }
 
   void free(int slot) {
@@ -83,7 +108,7 @@ class RecordTable {
     return (slot & PAGE_MASK) * width;
   }
 
-  /** Returns one more than the highest slot ever allocated. */
+  /** Returns one more than the highest slot ever allocated, unless the table shrinks. */
   final int getSlotLimit() {
     return slotLimit;
   }

@@ -31,6 +31,7 @@ class StampedTable<S extends Enum<S> & RecordState<S>> extends RecordTable {
   StampedTable(int width, Manager manager, S[] states) {
     super(width);
     this.manager = manager;
+    manager.budget.addTable(this);
     this.states = states;
     this.legalTransitions = new int[states.length];
     for (S state : states) {

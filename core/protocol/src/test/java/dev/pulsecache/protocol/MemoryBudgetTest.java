@@ -26,6 +26,27 @@ class MemoryBudgetTest {
   }
 
   @Test
+  void freedEdgesMakeRoomForOtherRecords() {
+    var limits = new MemoryLimits(1 << 24, 1 << 23);
+    var chain = new TestChain(limits);
+    chain.service.setGuardThreshold(Integer.MAX_VALUE);
+    for (int report = 0; report < 2500; report++) {
+      chain.call("report" + report, selectRows(report, 200), BODY);
+    }
+    assertThat(chain.service.getStats().edgeCount()).isGreaterThan(300_000);
+
+    for (int report = 0; report < 3000; report++) {
+      chain.call("a".repeat(8000) + report, List.of(), BODY);
+      MemoryBudget budget = chain.service.budget;
+      assertThat(budget.dependencyBytes + budget.getFreeSlotBytes())
+          .isLessThanOrEqualTo(limits.dependencyBytes() / 4 * 5);
+    }
+
+    assertThat(chain.service.getStats().resultCount()).isGreaterThan(800);
+    TableInvariants.checkTables(chain.service);
+  }
+
+  @Test
   void scanStaysWithinBudgetAndKeepsPopularResults() {
     var limits = new MemoryLimits(1 << 24, 1 << 20);
     var chain = new TestChain(limits);
