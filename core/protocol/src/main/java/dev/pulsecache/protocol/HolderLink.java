@@ -130,6 +130,21 @@ public final class HolderLink extends ProtocolLink {
     }
   }
 
+  /**
+   * Like {@link #migrateEntries}, for a grantor whose responses must not outlast a lease. What has
+   * not moved by then is revoked. Unlike a close, this releases the grants, so no write waits.
+   */
+  public void abandonEntries() {
+    migrateEntries();
+    manager.runStep(
+        () -> {
+          stopAcceptingEntries();
+          if (migration != null) {
+            migration.limitDuration(manager.settings.leaseDurationNs() / 4 * 3);
+          }
+        });
+  }
+
   /** Returns whether a saved response on this link becomes an entry. */
   public boolean acceptsEntries() {
     return !isClosed && !isGoingAway;

@@ -26,6 +26,10 @@ final class Migration {
   private final long startNs;
   private final CallResender resender;
   private final @Nullable KeyReclaimer reclaimer;
+
+  /** If not null, when an open link gives up its remaining entries. */
+  private @Nullable Long releaseNs;
+
   private boolean isSecondRoundPending;
   private boolean isStarted;
   private boolean isStopped;
@@ -56,6 +60,17 @@ final class Migration {
     resender.setEntries(link.entriesByGrantId.keySet().toLongArray(), durationNs);
   }
 
+  void limitDuration(long durationNs) {
+    releaseNs = manager.clock.getMonotonicNs() + durationNs;
+  }
+
+  /** A closed link suspends its entries instead. */
+  private boolean isReleaseDue() {
+    return releaseNs != null
+        && !link.isClosed
+        && (manager.clock.getMonotonicNs() >= releaseNs || isServiceUnavailable());
+  }
+
   void stop() {
     isStopped = true;
   }
@@ -80,13 +95,14 @@ final class Migration {
     boolean hasMoreWork = resender.advance();
     long elapsedNs = manager.clock.getMonotonicNs() - startNs;
     if (isSecondRoundPending
-        && (resender.isDone() || link.isClosed || elapsedNs >= FIRST_ROUND_TIMEOUT_NS)) {
+        && (resender.isDone() || !link.acceptsEntries() || elapsedNs >= FIRST_ROUND_TIMEOUT_NS)) {
       isSecondRoundPending = false;
       link.stopAcceptingEntries();
       resendEntries(SECOND_ROUND_TARGET_NS);
       return true;
     }
     if ((resender.isDone() && (reclaimer == null || reclaimer.isDone()))
+        || isReleaseDue()
         || elapsedNs >= manager.retentionNs) {
       link.releaseEntries();
     }

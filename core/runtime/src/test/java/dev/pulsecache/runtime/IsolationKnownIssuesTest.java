@@ -13,7 +13,6 @@ import dev.pulsecache.protocol.CachedResponse;
 import dev.pulsecache.protocol.Status;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -55,35 +54,6 @@ class IsolationKnownIssuesTest {
     var _ = cluster.pause("leaf-0");
 
     assertThat(invokeConcurrently(FRONT, 40)).containsOnly(Status.OK);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "A write stays on a link that was never established",
-      withExceptions = AssertionError.class)
-  void movesUnsentWritesFromSilentInstance() {
-    startTwoLeaves();
-    var _ = cluster.pause("leaf-0");
-
-    assertThat(invokeConcurrently(FRONT_WRITE, 30)).containsOnly(Status.OK);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "A caller closes the link to a removed instance without releases",
-      withExceptions = AssertionError.class)
-  void drainsRemovedInstanceWithoutWaitingForLease() {
-    startTwoLeaves();
-    var nextKey = new AtomicInteger();
-    waitUntil(
-        () -> {
-          cluster.invoke(FRONT, nextKey.getAndIncrement()).join();
-          return cluster.getNode("leaf-0").getStats().join().grantCount() > 0;
-        });
-
-    cluster.removeMember("leaf-0");
-
-    assertThat(cluster.getNode("leaf-0").drain()).succeedsWithin(Duration.ofSeconds(2));
   }
 
   @Test

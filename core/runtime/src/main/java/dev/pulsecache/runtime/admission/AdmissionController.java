@@ -205,6 +205,7 @@ public final class AdmissionController {
       }
       endpoint.finishInterval();
     }
+    endpoints.values().forEach(endpoint -> endpoint.updateRefusedAlone(endpoints.values()));
   }
 
   /** Refuses the waiting requests. */
@@ -282,7 +283,12 @@ public final class AdmissionController {
       if (status == Status.OK) {
         endpoint.recordSuccess(nowNs - startNs);
       } else if (status == Status.OVERLOADED) {
-        recordDelay(CongestionSource.QUEUE);
+        endpoint.refusedCount++;
+        if (endpoint.isRefusedAlone) {
+          isStalled = true; // Admitting fewer requests of other endpoints would not help.
+        } else {
+          recordDelay(CongestionSource.QUEUE);
+        }
       }
       checkDelay(nowNs);
       releaseSlot(nowNs, true);

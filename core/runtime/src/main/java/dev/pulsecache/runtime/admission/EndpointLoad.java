@@ -21,12 +21,21 @@ final class EndpointLoad {
 
   private double requestCount;
 
+  // Recent requests, with the decay of the work.
+  private double recentTimelyCount;
+  private double recentDelayedCount;
+  private double recentRefusedCount;
+
+  /** Whether a callee refuses most of its requests, while those of other endpoints are timely. */
+  boolean isRefusedAlone;
+
   int slotCount;
   private double slotLimit = Double.POSITIVE_INFINITY;
 
   // The current interval.
   int timelyCount;
   int delayedCount;
+  int refusedCount;
   private boolean hadSuccess;
 
   void recordStart() {
@@ -72,7 +81,22 @@ final class EndpointLoad {
     }
   }
 
+  /** Call it after {@link #finishInterval} of all endpoints. */
+  void updateRefusedAlone(Collection<EndpointLoad> allEndpoints) {
+    isRefusedAlone =
+        recentRefusedCount > recentTimelyCount
+            && allEndpoints.stream()
+                    .filter(other -> other.recentRefusedCount <= other.recentTimelyCount)
+                    .mapToDouble(other -> other.recentTimelyCount - other.recentDelayedCount)
+                    .sum()
+                > 0;
+  }
+
   void finishInterval() {
+    recentTimelyCount = recentTimelyCount * WORK_DECAY + timelyCount;
+    recentDelayedCount = recentDelayedCount * WORK_DECAY + delayedCount;
+    recentRefusedCount = recentRefusedCount * WORK_DECAY + refusedCount;
+    refusedCount = 0;
     timelyCount = 0;
     delayedCount = 0;
     costNs *= hadSuccess ? COST_GROWTH : 1;

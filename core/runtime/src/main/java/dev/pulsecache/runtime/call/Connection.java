@@ -12,9 +12,12 @@ import dev.pulsecache.runtime.admission.TransitMonitor;
 import dev.pulsecache.transport.LinkListener;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +38,8 @@ final class Connection implements LinkListener {
   /** Both ping times grow by this multiple of the process's mean transit time. */
   private static final int TRANSIT_MULTIPLIER = 4;
 
+  private static final String REMOVAL_REASON = "the peer is no longer a member";
+
   private record SentRequest(Exchange exchange, long sentNs) {}
 
   final Peer peer;
@@ -44,6 +49,10 @@ final class Connection implements LinkListener {
   private final BatchingLink link;
   private final TransitMonitor.LinkTransit transit;
   private final Long2ObjectOpenHashMap<SentRequest> requestsById = new Long2ObjectOpenHashMap<>(4);
+
+  /** Writes that wait for the link to be established, and can go elsewhere until then. */
+  private final List<Exchange> unsentWrites = new ArrayList<>();
+
   private long lastRequestId;
   private long lastRequestNs;
   private boolean isActive;
@@ -58,6 +67,9 @@ final class Connection implements LinkListener {
 
   private boolean isGoingAway;
   private boolean isPeerRemoved;
+
+  /** Until then, the link of a removed peer stays open to release its grants. */
+  private long releaseDeadlineNs = Long.MIN_VALUE;
 
   private long probeRequestId;
   private @Nullable Consumer<Outcome> probeListener;
@@ -131,6 +143,11 @@ final class Connection implements LinkListener {
       return false;
     }
     RequestKind kind = exchange.kind;
+    if (kind == RequestKind.WRITE && !link.wasEstablished() && exchange.hasAlternative(peer)) {
+      unsentWrites.add(exchange);
+      sendPing();
+      return true;
+    }
     if (kind == RequestKind.READ) {
       kind = protocolLink.prepareRead();
     }
@@ -153,6 +170,24 @@ final class Connection implements LinkListener {
       reportCongestion(exchange);
     }
     return true;
+  }
+
+  private void sendUnsentWrites(long nowNs) {
+    for (Exchange write : takeUnsentWrites(_ -> true)) {
+      if (!write.isDone() && !trySend(write, nowNs)) {
+        write.handleLinkFailure(this, false, "the link is closed or its send queue is full");
+      }
+    }
+  }
+
+  private void redirectUnsentWrites(Predicate<Exchange> filter, String reason) {
+    takeUnsentWrites(filter).forEach(write -> write.handleLinkFailure(this, false, reason));
+  }
+
+  private List<Exchange> takeUnsentWrites(Predicate<Exchange> filter) {
+    List<Exchange> writes = unsentWrites.stream().filter(filter).toList();
+    unsentWrites.removeAll(new HashSet<>(writes));
+    return writes;
   }
 
   /** Implements {@link Peer#sendProbe}. */
@@ -181,13 +216,31 @@ final class Connection implements LinkListener {
     link.close(reason);
   }
 
+  /** Implements {@link Peer#releaseLink}. */
+  void releaseAndClose() {
+    if (isHealthy() && link.wasEstablished()) {
+      releaseDeadlineNs = caller.clock.getMonotonicNs() + caller.getLeaseDurationNs();
+      protocolLink.abandonEntries();
+      List<Exchange> reads =
+          listExchanges().stream().filter(exchange -> exchange.kind != RequestKind.WRITE).toList();
+      requestsById.values().removeIf(request -> request.exchange.kind != RequestKind.WRITE);
+      reads.forEach(read -> read.handleLinkFailure(this, true, REMOVAL_REASON));
+    }
+    closeAfterWrites();
+  }
+
   /** Closing earlier would leave the outcome of a write unknown. Retried at every tick. */
   void closeAfterWrites() {
     isPeerRemoved = true;
     activate();
-    if (listExchanges().stream()
-        .noneMatch(exchange -> exchange.kind == RequestKind.WRITE && !exchange.isDone())) {
-      link.close("the peer is no longer a member");
+    boolean isReleasing =
+        caller.clock.getMonotonicNs() < releaseDeadlineNs
+            && isHealthy()
+            && !protocolLink.isUnused();
+    if (!isReleasing
+        && listExchanges().stream()
+            .noneMatch(exchange -> exchange.kind == RequestKind.WRITE && !exchange.isDone())) {
+      link.close(REMOVAL_REASON);
     }
   }
 
@@ -257,6 +310,9 @@ final class Connection implements LinkListener {
     isPingOutstanding = false;
     isPingDelayed = false;
     isPingOverdue &= nowNs - pingSentNs >= STALL_TIMEOUT_NS;
+    if (!unsentWrites.isEmpty()) {
+      sendUnsentWrites(nowNs);
+    }
   }
 
   private void recordTransit(long transitNs, long nowNs) {
@@ -287,6 +343,7 @@ final class Connection implements LinkListener {
     caller.connections.remove(this);
     peer.detachConnection(this);
     completeProbe(peer.createLinkFailure(reason));
+    redirectUnsentWrites(_ -> true, reason);
     for (Exchange exchange : listExchanges()) {
       exchange.handleLinkFailure(this, link.wasEstablished(), reason);
     }
@@ -312,6 +369,9 @@ final class Connection implements LinkListener {
     }
     long pingAgeNs = isPingOutstanding ? nowNs - pingSentNs : 0;
     isPingOverdue |= pingAgeNs >= extendTimeout(STALL_TIMEOUT_NS);
+    if (isPingOverdue && !unsentWrites.isEmpty()) {
+      redirectUnsentWrites(write -> write.hasAlternative(peer), "the link is not established");
+    }
     if (!isPingDelayed && pingAgeNs >= extendTimeout(PING_DELAY_NS)) {
       isPingDelayed = true;
       listExchanges().forEach(this::reportCongestion);

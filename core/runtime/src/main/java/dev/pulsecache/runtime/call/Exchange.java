@@ -125,6 +125,10 @@ final class Exchange implements Route.DeferredCall {
     }
   }
 
+  boolean hasAlternative(Peer peer) {
+    return route.hasAlternative(peer);
+  }
+
   void reportCongestion(int sourceId) {
     congestionListener.accept(sourceId);
   }

@@ -115,6 +115,16 @@ public final class Peer {
     }
   }
 
+  /**
+   * Like {@link #closeLink}, but first returns a healthy peer's grants, which its writes would
+   * otherwise await for a lease.
+   */
+  public void releaseLink() {
+    if (connection != null) {
+      connection.releaseAndClose();
+    }
+  }
+
   /** Closes the link although writes may be outstanding. */
   public void abortLink(String reason) {
     if (connection != null) {

@@ -47,6 +47,11 @@ public interface Route {
    */
   boolean shouldRetryStalled(Peer peer);
 
+  /** Returns whether another healthy peer could take an attempt that {@code peer} never got. */
+  default boolean hasAlternative(Peer peer) {
+    return false;
+  }
+
   /**
    * Returns the call to send in the next attempt.
    *

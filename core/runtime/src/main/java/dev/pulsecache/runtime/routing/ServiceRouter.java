@@ -83,7 +83,7 @@ final class ServiceRouter implements Router {
         }
       }
     }
-    previous.values().forEach(Peer::closeLink);
+    previous.values().forEach(Peer::releaseLink);
     if (!newMembers.equals(members) || newSubsetSize != subsetSize) {
       var ring = new KeyRing(peers.stream().map(Peer::toString).toList());
       unsavedReadSubset.setRing(ring, newSubsetSize);
@@ -249,7 +249,8 @@ final class ServiceRouter implements Router {
       return hasAlternative(peer) && peer.getRetryBudget().tryAcquireRetry();
     }
 
-    private boolean hasAlternative(Peer peer) {
+    @Override
+    public boolean hasAlternative(Peer peer) {
       return attemptCount < MAX_ATTEMPT_COUNT
           && findBestInstance(peer, true) != KeyRing.NO_INSTANCE;
     }

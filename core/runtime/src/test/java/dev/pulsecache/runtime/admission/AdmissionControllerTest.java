@@ -19,9 +19,13 @@ class AdmissionControllerTest {
   private static final int NO_QUEUE = -1;
   private static final int REQUESTS_PER_MILLISECOND = 4;
 
-  private record Behavior(long latencyMs, int sourceId) {}
+  private record Behavior(long latencyMs, int sourceId, Status status) {
+    Behavior(long latencyMs, int sourceId) {
+      this(latencyMs, sourceId, Status.OK);
+    }
+  }
 
-  private record Completion(AdmissionController.Permit permit, long dueNs) {}
+  private record Completion(AdmissionController.Permit permit, long dueNs, Status status) {}
 
   private final ManualClock clock = new ManualClock(0);
   private final String first = "front.first";
@@ -214,6 +218,70 @@ class AdmissionControllerTest {
     assertThat(refusalCounts).isEmpty();
   }
 
+  /** Such a stall queues more requests than may wait, and only that is a reason to refuse. */
+  @Test
+  void refusesOnlyAtTheQueueLimitAfterALongStallOfEveryLink() {
+    offerLoad(1000);
+    double limit = admission.getLimit();
+    startCount = 0;
+    downstream = _ -> new Behavior(800, CongestionSource.markAsStall(2 + startCount % 10));
+    offerLoad(700);
+    assertThat(startCount).isLessThan(100);
+    assertThat(admission.getLimit()).isGreaterThanOrEqualTo(limit);
+
+    downstream = _ -> new Behavior(800, NO_QUEUE);
+    while (admission.getWaitingCount() + 2 * REQUESTS_PER_MILLISECOND <= 8192) {
+      offerLoad(1);
+      assertThat(refusalCounts).isEmpty();
+      assertThat(admission.getWaitingCount()).isPositive();
+    }
+    offerLoad(3000);
+    refusalCounts.clear();
+    offerLoad(1000);
+    assertThat(refusalCounts).isEmpty();
+  }
+
+  @Test
+  void refusesNothingAfterALongStallOfEveryLinkAtHalfTheRate() {
+    Runnable client =
+        () -> {
+          for (int index = 0; index < REQUESTS_PER_MILLISECOND; index++) {
+            offerRequest(index % 2 == 0 ? first : second);
+          }
+        };
+    runEachMillisecond(1000, client);
+    downstream = _ -> new Behavior(800, CongestionSource.markAsStall(2 + startCount % 10));
+    runEachMillisecond(700, client);
+
+    downstream = _ -> new Behavior(800, NO_QUEUE);
+    runEachMillisecond(4000, client);
+
+    assertThat(refusalCounts).isEmpty();
+  }
+
+  @Test
+  void admitsUnrelatedEndpointWhileCalleeRefuses() {
+    downstream =
+        endpoint ->
+            endpoint.equals(first)
+                ? new Behavior(1, NO_QUEUE, Status.OVERLOADED)
+                : new Behavior(200, NO_QUEUE);
+
+    runEachMillisecond(
+        30_000,
+        () -> {
+          long timeMs = clock.nowNs / MILLISECOND_NS;
+          if (timeMs % 2 == 0) {
+            offerRequest(first);
+          }
+          if (timeMs % 10 == 0) {
+            offerRequest(second);
+          }
+        });
+
+    assertThat(refusalCounts).doesNotContainKey(second);
+  }
+
   @Test
   void toleratesAMinorityOfDelayedRequestsAgainAfterAnOverload() {
     downstream =
@@ -308,7 +376,7 @@ class AdmissionControllerTest {
       List<Completion> due =
           completions.stream().filter(next -> next.dueNs <= clock.nowNs).toList();
       completions.removeIf(next -> next.dueNs <= clock.nowNs);
-      due.forEach(next -> next.permit.finishRequest(Status.OK));
+      due.forEach(next -> next.permit.finishRequest(next.status));
       client.run();
       if (clock.nowNs % Manager.TICK_INTERVAL_NS == 0) {
         admission.tick(clock.nowNs);
@@ -327,7 +395,8 @@ class AdmissionControllerTest {
               permit.recordCongestion(behavior.sourceId);
             }
             completions.add(
-                new Completion(permit, clock.nowNs + behavior.latencyMs * MILLISECOND_NS));
+                new Completion(
+                    permit, clock.nowNs + behavior.latencyMs * MILLISECOND_NS, behavior.status));
           }
 
           @Override

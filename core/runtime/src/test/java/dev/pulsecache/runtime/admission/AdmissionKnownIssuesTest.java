@@ -27,24 +27,6 @@ class AdmissionKnownIssuesTest {
 
   @Test
   @ExpectedToFail(
-      value = "The refusals of one endpoint's callee lower the limit of all endpoints",
-      withExceptions = AssertionError.class)
-  void admitsUnrelatedEndpointWhileCalleeRefuses() {
-    for (int timeMs = 0; timeMs < 30_000; timeMs++) {
-      advanceOneMillisecond();
-      if (timeMs % 2 == 0) {
-        offerRequest("front.refused", 1, Status.OVERLOADED);
-      }
-      if (timeMs % 10 == 0) {
-        offerRequest("front.unrelated", 200, Status.OK);
-      }
-    }
-
-    assertThat(refusedEndpoints).doesNotContain("front.unrelated");
-  }
-
-  @Test
-  @ExpectedToFail(
       value = "An overload that no queue reports is not shed",
       withExceptions = AssertionError.class)
   void limitsBacklogAtTwiceTheCapacityWithoutCongestionReports() {

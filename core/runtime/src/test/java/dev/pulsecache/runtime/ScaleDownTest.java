@@ -1,0 +1,67 @@
+package dev.pulsecache.runtime;
+
+import static dev.pulsecache.runtime.TestCluster.waitUntil;
+import static dev.pulsecache.runtime.TestEndpoints.FRONT;
+import static dev.pulsecache.runtime.TestEndpoints.FRONT_WRITE;
+import static dev.pulsecache.runtime.TestEndpoints.LEAF;
+import static dev.pulsecache.runtime.TestEndpoints.LEAF_WRITE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pulsecache.api.Endpoint;
+import dev.pulsecache.protocol.Status;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(180)
+class ScaleDownTest {
+  @AutoClose private final TestCluster cluster = new TestCluster();
+
+  private static List<Integer> listKeys(int firstKey, int count) {
+    return IntStream.range(firstKey, firstKey + count).boxed().toList();
+  }
+
+  private List<Status> invokeConcurrently(Endpoint<Integer, ?> endpoint, int count) {
+    var responses =
+        listKeys(1, count).stream()
+            .map(key -> cluster.invoke(endpoint, key, Duration.ofSeconds(2)))
+            .toList();
+    return responses.stream().map(response -> response.join().status()).toList();
+  }
+
+  private void startTwoLeaves() {
+    cluster.addRead(
+        FRONT, (context, key) -> context.callAll(LEAF, listKeys(100 * key, 100)).size());
+    cluster.addRead(LEAF, (_, key) -> key);
+    cluster.addWrite(FRONT_WRITE, (context, key) -> context.call(LEAF_WRITE, key));
+    cluster.addWrite(LEAF_WRITE, (_, key) -> key);
+    cluster.start("front-0", "leaf-0", "leaf-1");
+  }
+
+  @Test
+  void movesUnsentWritesFromSilentInstance() {
+    startTwoLeaves();
+    var _ = cluster.pause("leaf-0");
+
+    assertThat(invokeConcurrently(FRONT_WRITE, 30)).containsOnly(Status.OK);
+  }
+
+  @Test
+  void drainsRemovedInstanceWithoutWaitingForLease() {
+    startTwoLeaves();
+    var nextKey = new AtomicInteger();
+    waitUntil(
+        () -> {
+          cluster.invoke(FRONT, nextKey.getAndIncrement()).join();
+          return cluster.getNode("leaf-0").getStats().join().grantCount() > 0;
+        });
+
+    cluster.removeMember("leaf-0");
+
+    assertThat(cluster.getNode("leaf-0").drain()).succeedsWithin(Duration.ofSeconds(2));
+  }
+}
