@@ -45,8 +45,6 @@ final class HttpConnection {
    */
   private static final long SLOW_READER_TIMEOUT_MS = 2000;
 
-  private static final long HANDSHAKE_TIMEOUT_MS = 10_000;
-
   /** Bounds the time for which the buffered input of a closed connection holds the loop. */
   private static final int MAX_ORPHANED_REQUEST_COUNT = 4096;
 
@@ -157,17 +155,11 @@ final class HttpConnection {
             && server.getResponseBodies().isAboveHalfOfLimit();
     if (idleMs > timeoutMs
         || isSlowReader
-        || (idleMs > HANDSHAKE_TIMEOUT_MS && isHandshaking())
         || (!awaitsHandler && server.isDrainOverdue())
         || (isOutputShutdown() && idleMs > LINGER_TIMEOUT_MS)
         || (isOutputShutdown() && reader.holdsScarceMemory())) {
       abort();
     }
-  }
-
-  private boolean isHandshaking() {
-    SslHandler tls = channel.pipeline().get(SslHandler.class);
-    return tls != null && !tls.handshakeFuture().isDone();
   }
 
   /** Closes the connection, and starts no further request of it. */
