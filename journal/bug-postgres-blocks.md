@@ -11,8 +11,6 @@ first and dropped: it locks the record, so all commits would wait for the slowes
 Another server deletes it and leaves a marker; if the first server registers again, all its keys are blocked until its open
 transactions end. A shared block waits only for transactions with tracked changes.
 
-**Open.** Copied store directories still pass for the original. That needs a generation that both sides renew, which was not tried.
-
-**Tests.** `BlockResolverTest`, `AttachmentTest.refusesCommitAfterStoreIsReplaced`; the open part in `PostgresKnownIssuesTest`.
+**Tests.** `BlockResolverTest`, `AttachmentTest.refusesCommitAfterStoreIsReplaced`.
 
 **Cost.** One more store read for each logged block. Speed was not measured.

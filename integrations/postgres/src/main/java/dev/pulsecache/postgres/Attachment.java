@@ -80,21 +80,39 @@ public final class Attachment {
   public static void attachDatabase(Connection connection, ServiceNode node) throws SQLException {
     PostgresSchema.checkVersion(connection);
     var store = new StoreAccess(StoreClient.fromNode(node));
+    long sourceId = Connections.queryLong(connection, "SELECT source_id FROM pulse.installation");
+    long deadlineNs = store.getMonotonicNs() + STORE_TIMEOUT.toNanos();
     long clusterId =
         new SourceRegistry(store, _ -> {})
             .registerServer(
-                Connections.queryLong(connection, "SELECT source_id FROM pulse.installation"),
+                sourceId,
                 Connections.queryLong(connection, "SELECT pulse.get_server_id()"),
                 Connections.queryLong(connection, "SELECT pulse.get_start_id()"),
                 0,
-                store.getMonotonicNs() + STORE_TIMEOUT.toNanos());
+                deadlineNs);
     Connections.queryText(connection, "SELECT pulse.bind_cluster(?, 0)", clusterId);
+    var guard = new GenerationGuard(store);
     if (!isAttached(connection, clusterId)) {
-      enforceBarrier(connection, clusterId);
+      Generation generation = fetchGeneration(connection);
+      boolean isEnforced =
+          Connections.queryBoolean(connection, "(SELECT is_enforced FROM pulse.binding)");
+      enforceBarrier(
+          connection,
+          clusterId,
+          isEnforced ? generation : guard.overtakeCopies(sourceId, generation, deadlineNs));
       if (!isAttached(connection, clusterId)) {
         throw new SQLException(SourceRecord.describeOtherCluster());
       }
     }
+    if (!guard.isCovered(
+        sourceId, fetchGeneration(connection), store.getMonotonicNs() + STORE_TIMEOUT.toNanos())) {
+      throw new SQLException(GenerationGuard.COPY_MESSAGE);
+    }
+  }
+
+  private static Generation fetchGeneration(Connection connection) throws SQLException {
+    return requireNonNull(
+        Generation.parse(Connections.queryText(connection, "SELECT pulse.get_generation()")));
   }
 
   private static boolean isAttached(Connection connection, long clusterId) throws SQLException {
@@ -103,7 +121,8 @@ public final class Attachment {
   }
 
   /** New commits wait behind the lock request, so each attempt is short. */
-  private static void enforceBarrier(Connection connection, long clusterId) throws SQLException {
+  private static void enforceBarrier(Connection connection, long clusterId, Generation generation)
+      throws SQLException {
     for (int attempt = 1; ; attempt++) {
       try {
         Connections.executeSql(
@@ -115,12 +134,13 @@ public final class Attachment {
               -- After an unfinished detach, the previous cluster may still hold results.
               IF NOT EXISTS (SELECT FROM pulse.binding WHERE is_enforced AND cluster_id IS DISTINCT FROM '%1$d') THEN
                 UPDATE pulse.installation SET cluster_id = '%1$d', is_detached = false, schema_version = pg_current_xact_id();
+                PERFORM pulse.advance_generation('%2$d', '%3$d') FROM pulse.binding WHERE NOT is_enforced;
                 TRUNCATE pulse.binding;
                 INSERT INTO pulse.binding VALUES ('%1$d', true);
               END IF;
             END $$
             """
-                .formatted(clusterId));
+                .formatted(clusterId, generation.number(), generation.token()));
         return;
       } catch (SQLException e) {
         if (!LOCK_TIMEOUT_STATE.equals(e.getSQLState()) || attempt == MAX_ATTEMPT_COUNT) {

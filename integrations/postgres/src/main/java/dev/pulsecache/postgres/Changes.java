@@ -10,14 +10,21 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A result of {@code pulse.get_changes()}.
  *
  * @param clusterId the cluster to which the database is attached, or 0 before its first use
+ * @param generation null before schema version 4
  */
 record Changes(
-    long clusterId, long serverId, long sourceId, long systemId, Transaction transaction) {
+    long clusterId,
+    long serverId,
+    long sourceId,
+    long systemId,
+    @Nullable Generation generation,
+    Transaction transaction) {
 
   /** A result of {@code pulse.format_changes()}, and how long the transaction had been open. */
   record Transaction(long id, List<Long> keys, String digest, long ageNs) {
@@ -32,7 +39,7 @@ record Changes(
   }
 
   private static final Pattern FORMAT =
-      Pattern.compile("v2 (\\S+) (\\S+) (\\S+) (\\S+) (\\S+) (\\S+ .+)");
+      Pattern.compile("v2 (\\S+) (\\S+) (\\S+) (\\S+) (\\S+) (\\S+)(?: (\\+\\d+ \\+\\d+))?( .+)");
 
   /** Throws {@link IllegalArgumentException} if {@code text} is malformed. */
   static Changes parse(String text) {
@@ -47,8 +54,10 @@ record Changes(
         Long.parseLong(fields.group(2)),
         Long.parseLong(fields.group(4)),
         Long.parseLong(fields.group(5)),
+        Generation.parse(fields.group(7)),
         Transaction.parse(
-            fields.group(6), TimeUnit.MICROSECONDS.toNanos(Long.parseLong(fields.group(3)))));
+            fields.group(6) + fields.group(8),
+            TimeUnit.MICROSECONDS.toNanos(Long.parseLong(fields.group(3)))));
   }
 
   private static String computeDigest(String text) {

@@ -19,23 +19,26 @@ import org.jspecify.annotations.Nullable;
  * The steps between the last change of a transaction and its commit. The transaction holds its row
  * locks throughout, so they take as few round trips as possible.
  *
- * @param writer is asked only if the transaction changed a tracked table
+ * @param monitor is asked only if the transaction changed a tracked table
  * @param deadlineNs returns the deadline of the barrier
  * @param commitListener runs after the barrier, before the commit is possible. It throws to prevent
  *     it.
  */
-record Commits(Supplier<BlockWriter> writer, LongSupplier deadlineNs, Runnable commitListener) {
+record Commits(
+    Supplier<DatabaseMonitor> monitor, LongSupplier deadlineNs, Runnable commitListener) {
   /** It works without the schema. */
   private static final String CHANGED_KEYS_SQL =
       """
       SELECT current_setting('pulse.keys', true), pg_current_xact_id_if_assigned(),
         current_setting('pulse.cluster_id', true), pg_postmaster_start_time(), now(), clock_timestamp(),
+        current_setting('pulse.generation', true),
       """
           + RoleChanges.CATALOG_WRITE_CONDITION;
 
   private static final String CONFIRM_SQL = "SELECT pulse.confirm_barrier(?)";
 
-  private record ChangedKeys(String attachmentId, Changes.Transaction transaction) {}
+  private record ChangedKeys(
+      String attachmentId, @Nullable Generation generation, Changes.Transaction transaction) {}
 
   /** Passes any barrier that the open transaction needs, and commits it. */
   void commitTransaction(Connection connection) throws SQLException {
@@ -52,11 +55,11 @@ record Commits(Supplier<BlockWriter> writer, LongSupplier deadlineNs, Runnable c
   /** {@code changes} is a result of {@code pulse.get_changes()}. */
   CommitBarrier passBarrier(String changes) {
     Changes parsed = Changes.parse(changes);
-    BlockWriter blockWriter = writer.get();
+    DatabaseMonitor database = monitor.get();
     long deadline = deadlineNs.getAsLong();
-    return notifyListener(
-        blockWriter.passBarrier(
-            blockWriter.registerTarget("", parsed, deadline), parsed.transaction(), deadline));
+    BlockWriter.Target target = database.blockWriter.registerTarget("", parsed, deadline);
+    database.checkGeneration(target.sourceId(), parsed.generation(), deadline);
+    return notifyListener(database.blockWriter.passBarrier(target, parsed.transaction(), deadline));
   }
 
   private CommitBarrier notifyListener(CommitBarrier barrier) {
@@ -92,7 +95,8 @@ record Commits(Supplier<BlockWriter> writer, LongSupplier deadlineNs, Runnable c
     if (changedKeys == null) {
       return null;
     }
-    BlockWriter blockWriter = writer.get();
+    DatabaseMonitor database = monitor.get();
+    BlockWriter blockWriter = database.blockWriter;
     long deadline = deadlineNs.getAsLong();
     BlockWriter.Target target = blockWriter.findTarget(changedKeys.attachmentId);
     if (target == null) {
@@ -103,6 +107,7 @@ record Commits(Supplier<BlockWriter> writer, LongSupplier deadlineNs, Runnable c
       target =
           blockWriter.registerTarget(changedKeys.attachmentId, Changes.parse(changes), deadline);
     }
+    database.checkGeneration(target.sourceId(), changedKeys.generation, deadline);
     return blockWriter.passBarrier(target, changedKeys.transaction, deadline);
   }
 
@@ -112,7 +117,7 @@ record Commits(Supplier<BlockWriter> writer, LongSupplier deadlineNs, Runnable c
     try (PreparedStatement query = connection.prepareStatement(CHANGED_KEYS_SQL);
         ResultSet row = query.executeQuery()) {
       row.next();
-      if (checksCatalog && row.getBoolean(7)) {
+      if (checksCatalog && row.getBoolean(8)) {
         Connections.executeSql(connection, "SELECT pulse.mark_catalog_changes()");
         return fetchChangedKeys(connection, /* checksCatalog= */ false);
       }
@@ -123,6 +128,7 @@ record Commits(Supplier<BlockWriter> writer, LongSupplier deadlineNs, Runnable c
       String clusterId = requireNonNullElse(row.getString(3), "");
       return new ChangedKeys(
           clusterId.isEmpty() ? "" : clusterId + " " + getInstant(row, 4).toEpochMilli(),
+          Generation.parse(row.getString(7)),
           Changes.Transaction.parse(
               row.getString(2) + keys.stripTrailing(),
               Duration.between(getInstant(row, 5), getInstant(row, 6)).toNanos()));

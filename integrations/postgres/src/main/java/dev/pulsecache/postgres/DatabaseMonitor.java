@@ -55,6 +55,8 @@ final class DatabaseMonitor implements AutoCloseable {
   private final DataSource dataSource;
   private final SourceRegistry registry;
   private final BlockResolver resolver;
+  private final GenerationGuard generationGuard;
+  private final GenerationRenewer generationRenewer;
   private final ScheduledThreadPoolExecutor executor;
 
   /**
@@ -88,17 +90,20 @@ final class DatabaseMonitor implements AutoCloseable {
     // One thread for each periodic task and for a requested poll, since each may block.
     this.executor =
         new ScheduledThreadPoolExecutor(
-            5,
+            6,
             Thread.ofPlatform().name("pulse-postgres-monitor").daemon().factory(),
             new ThreadPoolExecutor.DiscardPolicy());
     this.sessions = new SessionCache(poolSettings);
     this.store = new StoreAccess(client);
     this.registry = new SourceRegistry(store, id -> sourceId.compareAndSet(0, id));
     this.resolver = new BlockResolver(dataSource, store);
+    this.generationGuard = new GenerationGuard(store);
+    this.generationRenewer = new GenerationRenewer(dataSource, store, generationGuard);
     this.blockWriter = new BlockWriter(store, registry, resolver, executor);
     scheduleTask(this::pollDatabase, POLL_INTERVAL_MS);
     scheduleTask(this::resolveBlocks, RESOLVER_INTERVAL_MS);
     scheduleTask(() -> store.probeShardIfDue(sourceId.get()), TICK_INTERVAL_MS);
+    scheduleTask(this::renewGeneration, TICK_INTERVAL_MS);
     scheduleTask(this::checkTimeouts, TICK_INTERVAL_MS);
   }
 
@@ -127,7 +132,9 @@ final class DatabaseMonitor implements AutoCloseable {
     if (!mayHoldGrants.get()) {
       mayHoldGrants.set(true);
     }
-    return session.database().equals(confirmedDatabase) && sessions.hasCurrentDefaults(session);
+    return session.database().equals(confirmedDatabase)
+        && !generationRenewer.hasCheckFailed()
+        && sessions.hasCurrentDefaults(session);
   }
 
   /** Returns the session that a query may assume, or null if it must fetch one. */
@@ -149,6 +156,16 @@ final class DatabaseMonitor implements AutoCloseable {
    */
   void recordExternalQuery() {
     hasExternalQueries = true;
+  }
+
+  /** Throws {@link ServiceException} if a copy of the store has taken over the database. */
+  void checkGeneration(long transactionSourceId, @Nullable Generation recorded, long deadlineNs) {
+    if (generationRenewer.isRefused(transactionSourceId)) {
+      throw new ServiceException(ServiceException.Kind.UNAVAILABLE, GenerationGuard.COPY_MESSAGE);
+    }
+    if (recorded != null) {
+      generationGuard.checkCovered(transactionSourceId, recorded, deadlineNs);
+    }
   }
 
   /** Makes the next fetched session compare the store's record with the database again. */
@@ -219,7 +236,10 @@ final class DatabaseMonitor implements AutoCloseable {
     }
   }
 
-  /** Renews the lease and returns true, or returns false if the database must be bound first. */
+  /**
+   * Renews the lease and returns true, or returns false if the database must first be bound, or its
+   * generation advanced.
+   */
   @CanIgnoreReturnValue
   private boolean confirmAttachment(Session session, long startNs) throws UncacheableException {
     Session.Database database = session.database();
@@ -242,13 +262,21 @@ final class DatabaseMonitor implements AutoCloseable {
     if (database.clusterId() != 0 && database.clusterId() != clusterId) {
       throw reportDetached(SourceRecord.describeOtherCluster());
     }
+    generationRenewer.observeGeneration(database.sourceId(), clusterId, session.generation());
+    if (generationRenewer.isRefused(database.sourceId())) {
+      throw reportDetached(GenerationGuard.COPY_MESSAGE);
+    }
     attachmentProblem = null;
-    if (database.clusterId() == 0 || database.leaseMs() < getLeaseMs()) {
+    if (needsBinding(database) || !generationRenewer.hasAdvanced(database.sourceId())) {
       return false;
     }
     confirmedAtNs.accumulateAndGet(startNs, Math::max);
     confirmedDatabase = session.problem() == null ? database : null;
     return true;
+  }
+
+  private boolean needsBinding(Session.Database database) {
+    return database.clusterId() == 0 || database.leaseMs() < getLeaseMs();
   }
 
   private long registerServer(Session.Database database) {
@@ -279,6 +307,7 @@ final class DatabaseMonitor implements AutoCloseable {
         () -> {
           try {
             pollDatabase();
+            renewGeneration();
           } finally {
             isPollRequested.set(false);
           }
@@ -325,7 +354,7 @@ final class DatabaseMonitor implements AutoCloseable {
         logger.info(
             "Dropped the results derived from PostgreSQL, because the settings of the pool's sessions have changed");
       }
-      if (!confirmAttachment(session, startNs)) {
+      if (!confirmAttachment(session, startNs) && needsBinding(session.database())) {
         bindCluster(connection, session.database());
       }
       return true;
@@ -344,6 +373,18 @@ final class DatabaseMonitor implements AutoCloseable {
               .formatted(registerServer(database), getLeaseMs(), database.sourceId()));
     } catch (SQLException e) {
       logger.warn("Cannot attach the database to this cluster: {}", e.toString());
+    }
+  }
+
+  private void renewGeneration() {
+    try {
+      generationRenewer.renewGeneration();
+    } catch (SQLException | ServiceException e) {
+      logger.debug("Cannot advance the generation of the database", e);
+    }
+    if (generationRenewer.isRefused(sourceId.get()) && revokeConfirmation()) {
+      logger.warn(
+          "Dropped the results derived from PostgreSQL, because {}", GenerationGuard.COPY_MESSAGE);
     }
   }
 

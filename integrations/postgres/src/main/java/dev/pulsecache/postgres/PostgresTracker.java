@@ -353,7 +353,7 @@ public final class PostgresTracker implements AutoCloseable {
   private Commits createCommits(ServiceNode node) {
     StoreClient client = StoreClient.fromNode(node);
     return new Commits(
-        () -> getMonitor(client).blockWriter,
+        () -> getMonitor(client),
         () ->
             client.getExternalReads().getMonotonicNs()
                 + node.getConfig().requestTimeout().toNanos(),
@@ -362,7 +362,7 @@ public final class PostgresTracker implements AutoCloseable {
 
   private Commits createCommits(ReadContext context, Runnable commitListener) {
     return new Commits(
-        () -> getMonitor(StoreClient.fromContext(context)).blockWriter,
+        () -> getMonitor(StoreClient.fromContext(context)),
         () -> IntegrationContext.of(context).getDeadlineNs(),
         commitListener);
   }

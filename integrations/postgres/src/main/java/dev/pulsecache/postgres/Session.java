@@ -1,5 +1,7 @@
 package dev.pulsecache.postgres;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.pulsecache.protocol.UnsavedReason;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -25,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 record Session(
     Database database,
+    Generation generation,
     long fingerprint,
     long hash,
     long membershipCount,
@@ -64,7 +67,7 @@ record Session(
   /** Fetches it without an error in the server's log if the schema is missing. */
   static Session fetch(InternalQueries queries) throws SQLException, UncacheableException {
     queries.execute(
-        "SELECT WHERE to_regproc('pulse.get_start_id') IS NULL",
+        "SELECT WHERE to_regproc('pulse.get_generation') IS NULL",
         List.of(),
         List.of(
             _ -> {
@@ -72,7 +75,7 @@ record Session(
             }));
     List<Session> sessions = new ArrayList<>();
     queries.execute(
-        "SELECT *, session_user, pg_is_in_recovery(), pg_conf_load_time(), pulse.get_start_id(), pulse.list_settings()::text, "
+        "SELECT *, session_user, pg_is_in_recovery(), pg_conf_load_time(), pulse.get_start_id(), pulse.get_generation(), pulse.list_settings()::text, "
             + "lower(current_setting('pulse.trust_role_changes', true)) IN ('on', 'true') AS trusts_role_changes, "
             + MEMBERSHIP_COUNT_SQL
             + " AS membership_count FROM pulse.get_defaults(), pulse.get_session("
@@ -93,6 +96,7 @@ record Session(
             row.getLong("schema_version"),
             row.getBoolean("is_detached"),
             row.getLong("lease_ms")),
+        requireNonNull(Generation.parse(row.getString("get_generation"))),
         row.getLong("fingerprint"),
         row.getLong("session_hash"),
         row.getLong("membership_count"),

@@ -79,6 +79,28 @@ BEGIN
   END IF;
 END $$;
 
+-- One row. The cluster advances it, so a copy of the cluster's store falls behind.
+DO $$
+BEGIN
+  IF to_regclass('pulse.generation') IS NULL THEN
+    CREATE TABLE pulse.generation AS SELECT 1::bigint AS number, 1::bigint AS token;
+    ALTER TABLE pulse.generation REPLICA IDENTITY FULL;
+    CREATE UNIQUE INDEX generation_single_row ON pulse.generation ((true));
+  END IF;
+END $$;
+
+CREATE OR REPLACE FUNCTION pulse.get_generation() RETURNS text LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN (SELECT concat(number, ' ', token) FROM pulse.generation);
+END $$;
+
+CREATE OR REPLACE FUNCTION pulse.advance_generation(new_number bigint, new_token bigint) RETURNS text
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  UPDATE pulse.generation SET number = new_number, token = new_token WHERE number < new_number;
+  RETURN pulse.get_generation();
+END $$;
+
 -- Always empty. An insert queues one commit check, which a TRUNCATE trigger could not do itself.
 -- Only versions 1 and 2 read the column.
 CREATE UNLOGGED TABLE IF NOT EXISTS pulse.commit_guard (guard_id text NOT NULL);

@@ -4,6 +4,7 @@
 -- shared table, cause no serialization failures:
 --   pulse.keys        the changed keys, each between spaces
 --   pulse.cluster_id  the cluster to which the database is attached, if any
+--   pulse.generation  the generation that the cluster's store must have reached
 --   pulse.receipt     the cluster whose barrier the changes have passed, and their digest
 --
 -- A check is queued whenever pulse.keys stops being empty, and each check that passes empties it.
@@ -35,7 +36,8 @@ BEGIN
   IF (keys <> '') IS NOT TRUE THEN
     unused := set_config('pulse.keys',
       concat(' ', array_to_string(coalesce(row_keys, ARRAY[~table_key]) || table_key, ' '), ' '), true);
-    PERFORM set_config('pulse.cluster_id', cluster_id::text, true) FROM pulse.installation;
+    PERFORM set_config('pulse.cluster_id', cluster_id::text, true),
+      set_config('pulse.generation', pulse.get_generation(), true) FROM pulse.installation;
     unused := pulse.queue_commit_check();
     RETURN;
   END IF;
@@ -63,8 +65,14 @@ END $$;
 CREATE OR REPLACE FUNCTION pulse.format_changes() RETURNS text LANGUAGE sql
 RETURN pg_current_xact_id()::text || rtrim(current_setting('pulse.keys', true));
 
--- Returns "v2 CLUSTER_ID SERVER_ID AGE_US SOURCE_ID START_ID TRANSACTION_ID KEY...", or NULL if no
--- barrier is needed. CLUSTER_ID is 0 while the database is unbound. AGE_US is the transaction's age.
+-- Returns "TRANSACTION_ID +NUMBER +TOKEN KEY...". A sidecar of version 0.3 takes the generation for two
+-- more keys, and so its receipt covers this text.
+CREATE OR REPLACE FUNCTION pulse.format_changes_with_generation() RETURNS text LANGUAGE sql
+RETURN concat(pg_current_xact_id(), ' +' || replace(nullif(current_setting('pulse.generation', true), ''), ' ', ' +'),
+  rtrim(current_setting('pulse.keys', true)));
+
+-- Returns "v2 CLUSTER_ID SERVER_ID AGE_US SOURCE_ID START_ID " and that text, or NULL if no barrier
+-- is needed. CLUSTER_ID is 0 while the database is unbound. AGE_US is the transaction's age.
 CREATE OR REPLACE FUNCTION pulse.get_changes() RETURNS text LANGUAGE plpgsql AS $$
 BEGIN
   PERFORM pulse.mark_catalog_changes();
@@ -73,7 +81,7 @@ BEGIN
     RETURN (SELECT concat_ws(' ', 'v2', coalesce(cluster_id, 0), pulse.get_server_id(),
                      (extract(epoch FROM clock_timestamp() - now()) * 1000000)::bigint,
                      (SELECT source_id FROM pulse.installation),
-                     pulse.get_start_id(), pulse.format_changes())
+                     pulse.get_start_id(), pulse.format_changes_with_generation())
             FROM pulse.binding WHERE is_enforced LIMIT 1);
   END IF;
   RETURN NULL;
@@ -88,7 +96,9 @@ RETURN substring(current_setting('pulse.receipt', true), '^(-?[0-9]+):')::bigint
 
 CREATE OR REPLACE FUNCTION pulse.has_receipt(cluster_id bigint) RETURNS boolean LANGUAGE sql
 RETURN current_setting('pulse.receipt', true)
-  = cluster_id::text || ':' || encode(sha256(textsend(pulse.format_changes())), 'hex');
+    = cluster_id::text || ':' || encode(sha256(textsend(pulse.format_changes())), 'hex')
+  OR current_setting('pulse.receipt', true)
+    = cluster_id::text || ':' || encode(sha256(textsend(pulse.format_changes_with_generation())), 'hex');
 
 -- A later change, by a deferred trigger for example, must queue another check. And a crash must not
 -- undo a commit that a cached result has already seen.

@@ -98,6 +98,22 @@ final class InstallationTest extends TrackerTestBase {
     assertFresh(query, "7", "UPDATE prices SET cents = 5 WHERE id = 1", "5");
   }
 
+  /** Version 0.3 parses everything after the sixth field as numbers, and hashes that text. */
+  @Test
+  void acceptsReceiptOfEarlierSidecar() throws SQLException {
+    cacheQuery(createPriceQuery(1));
+    executeSql(connection, "BEGIN; DELETE FROM prices");
+    String[] fields = executeSql(connection, "SELECT pulse.get_changes()").split(" ", 7);
+    var transaction = Changes.Transaction.parse(fields[6], 0);
+
+    executeSql(
+        connection,
+        "SELECT pulse.confirm_barrier('%s:%s'); COMMIT".formatted(fields[1], transaction.digest()));
+
+    assertThat(transaction.keys()).doesNotContain(Block.SCHEMA_KEY);
+    assertThat(executeSql(connection, "TABLE prices")).isEqualTo("none");
+  }
+
   @Test
   void cachesNothingUntilWeakenedCommitCheckIsRepaired() throws SQLException {
     commitSql("ALTER TABLE pulse.commit_guard ENABLE TRIGGER ALL");

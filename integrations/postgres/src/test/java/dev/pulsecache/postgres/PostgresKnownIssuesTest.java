@@ -4,18 +4,13 @@ import static dev.pulsecache.postgres.TestSql.executeSql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.pulsecache.api.Batch;
-import dev.pulsecache.store.StoreCluster;
-import java.nio.file.Path;
 import java.sql.SQLException;
-import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Open bugs. A poll can hide the first two by chance, so each alternates between two states. */
+/** Open bugs. A poll can hide them by chance, so each alternates between two states. */
 final class PostgresKnownIssuesTest extends TrackerTestBase {
   private static final String SUM_SQL = "SELECT sum(cents) FROM prices";
   private static final int CHANGE_COUNT = 20;
@@ -60,27 +55,6 @@ final class PostgresKnownIssuesTest extends TrackerTestBase {
         pool.setUrl((index % 2 == 0 ? standby : server).getUrl());
         assertThat(cluster.call(READER, SCRIPT, script)).isNotEqualTo(previous);
       }
-    }
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "A copy of the store's directories passes for the original cluster",
-      withExceptions = AssertionError.class)
-  void refusesCommitThroughCopyOfTheStore(@TempDir Path directory) throws Exception {
-    cacheQuery(createPriceQuery(1));
-    var key =
-        SourceRecord.TABLE.getKey(
-            Connections.queryLong(connection, "SELECT source_id FROM pulse.installation"));
-    SourceRecord record =
-        cluster.evaluate(WRITER, context -> context.getStore().get(key).orElseThrow());
-    try (var copy =
-        new StoreCluster(
-            directory, 1, Map.of("app", 1), Map.of(), TrackerTestBase::registerHandlers)) {
-      copy.evaluate(
-          READER, context -> context.getStore().commitAsync(new Batch().put(key, record)).join());
-
-      assertThatThrownBy(() -> copy.call(READER, EXECUTE, "DELETE FROM prices"));
     }
   }
 }

@@ -1,0 +1,94 @@
+package dev.pulsecache.postgres;
+
+import dev.pulsecache.api.Batch;
+import dev.pulsecache.api.Key;
+import dev.pulsecache.api.ServiceException;
+import dev.pulsecache.api.StoreWriter;
+import java.security.SecureRandom;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells the store to which a database is attached from a copy of it, which has the same cluster id.
+ * Thread-safe.
+ *
+ * <p>A store advances its {@link Generation} only from the one that the database has, and the
+ * database accepts each number once. So of two copies, the first to advance stays attached, and the
+ * other never covers the database's generation again.
+ */
+final class GenerationGuard {
+  static final String COPY_MESSAGE =
+      "another copy of this store has used the database, or this store has lost writes; stop any"
+          + " other copy, and run \"pulse postgres detach\" and \"pulse postgres attach\"";
+
+  private final StoreAccess store;
+  private final SecureRandom random = new SecureRandom();
+
+  /** The last generation of each database that the store was found to cover. */
+  private final Map<Long, Generation> coveredBySourceId = new ConcurrentHashMap<>();
+
+  GenerationGuard(StoreAccess store) {
+    this.store = store;
+  }
+
+  /** Reads the store once for each generation. */
+  boolean isCovered(long sourceId, Generation recorded, long deadlineNs) {
+    if (recorded.equals(coveredBySourceId.get(sourceId))) {
+      return true;
+    }
+    Generation stored = fetchStored(sourceId, store.createStore(deadlineNs));
+    if (!(stored == null ? Generation.INITIAL : stored).covers(recorded)) {
+      coveredBySourceId.remove(sourceId);
+      return false;
+    }
+    coveredBySourceId.put(sourceId, recorded);
+    return true;
+  }
+
+  /** Throws {@link ServiceException} unless the store covers {@code recorded}. */
+  void checkCovered(long sourceId, Generation recorded, long deadlineNs) {
+    if (!isCovered(sourceId, recorded, deadlineNs)) {
+      throw new ServiceException(ServiceException.Kind.UNAVAILABLE, COPY_MESSAGE);
+    }
+  }
+
+  /** Advances the store if it is at {@code recorded}, and returns its generation. */
+  Generation advanceStore(long sourceId, Generation recorded, long deadlineNs) {
+    StoreWriter writer = store.createStore(deadlineNs);
+    while (true) {
+      Generation stored = fetchStored(sourceId, writer);
+      if (!(stored == null ? Generation.INITIAL : stored).equals(recorded)) {
+        return stored == null ? Generation.INITIAL : stored;
+      }
+      var next = new Generation(recorded.number() + 1, random.nextLong(1, Long.MAX_VALUE));
+      if (replaceStored(sourceId, writer, stored, next)) {
+        return next;
+      }
+    }
+  }
+
+  /** Moves the store beyond every other copy, each of which is at most 1 above {@code recorded}. */
+  Generation overtakeCopies(long sourceId, Generation recorded, long deadlineNs) {
+    StoreWriter writer = store.createStore(deadlineNs);
+    while (true) {
+      Generation stored = fetchStored(sourceId, writer);
+      long number = Math.max(recorded.number(), stored == null ? 0 : stored.number()) + 2;
+      var next = new Generation(number, random.nextLong(1, Long.MAX_VALUE));
+      if (replaceStored(sourceId, writer, stored, next)) {
+        return next;
+      }
+    }
+  }
+
+  private @Nullable Generation fetchStored(long sourceId, StoreWriter writer) {
+    return store.runCall(() -> writer.getAsync(Generation.TABLE.getKey(sourceId))).orElse(null);
+  }
+
+  private boolean replaceStored(
+      long sourceId, StoreWriter writer, @Nullable Generation expected, Generation next) {
+    Key<Generation> key = Generation.TABLE.getKey(sourceId);
+    return store.runCall(
+        () -> writer.commitAsync(new Batch().expect(key, expected).put(key, next)));
+  }
+}
