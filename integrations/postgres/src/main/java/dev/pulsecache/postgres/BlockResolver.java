@@ -21,6 +21,10 @@ final class BlockResolver {
   private static final String OTHER_SERVER_SQL =
       "? NOT IN (pulse.get_start_id(), (pg_control_system()).system_identifier)";
 
+  /** A prepared transaction outlasts a restart, and a promoted standby inherits it. */
+  private static final String NO_PREPARED_TRANSACTION_SQL =
+      "NOT EXISTS (SELECT FROM pg_catalog.pg_prepared_xacts WHERE database = current_database())";
+
   /** A block that a scan listed. */
   private static final class Observation {
     final long firstSeenNs;
@@ -84,7 +88,7 @@ final class BlockResolver {
     SourceRecord record = writer.get(SourceRecord.TABLE.getKey(block.sourceId())).orElse(null);
     if (record != null
         && queryBoolean(
-            OTHER_SERVER_SQL + " AND pulse.get_server_id() = ?",
+            OTHER_SERVER_SQL + " AND pulse.get_server_id() = ? AND " + NO_PREPARED_TRANSACTION_SQL,
             block.systemId(),
             record.serverId())) {
       var _ = writer.commitAsync(block.createUnresolvedDeletion(record));

@@ -52,6 +52,27 @@ final class BlockResolverTest extends TrackerTestBase {
   }
 
   @Test
+  void blockOfPreparedTransactionOutlastsRestart() throws Exception {
+    cacheQuery(createPriceQuery(1));
+    prepareTransaction(UPDATE);
+    executeSql(connection, "PREPARE TRANSACTION 'update'");
+    server.crashAndRestart();
+    connection = server.openConnection();
+    try (AutoCloseable _ = () -> executeSql(connection, "COMMIT PREPARED 'update'")) {
+      cacheQuery(createPriceQuery(2));
+
+      long deadlineNs = System.nanoTime() + 4 * BlockResolver.MIN_BLOCK_AGE_NS;
+      waitUntil(() -> listBlocks().isEmpty() || System.nanoTime() > deadlineNs);
+      for (int count = 0; count < 20; count++) {
+        assertThat(readPrice(1)).isEqualTo("100");
+      }
+    }
+
+    assertThat(readPrice(1)).isEqualTo("5");
+    assertThat(cacheQuery(createPriceQuery(1))).isEqualTo("5");
+  }
+
+  @Test
   void sharedBlockWaitsOnlyForTrackedChanges() throws SQLException {
     try (Connection older = server.openConnection()) {
       executeSql(older, "BEGIN; CREATE TABLE report ()");

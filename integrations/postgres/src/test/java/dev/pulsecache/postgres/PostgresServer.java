@@ -97,7 +97,10 @@ public final class PostgresServer implements AutoCloseable {
 
   private void startProcess() throws IOException {
     runProgram(
-        "pg_ctl", "start", "--log=server.log", "--options=-h " + host + " -p " + port + " -k ''");
+        "pg_ctl",
+        "start",
+        "--log=server.log",
+        "--options=-h " + host + " -p " + port + " -k '' -c max_prepared_transactions=2");
   }
 
   private void stopProcess() throws IOException {
