@@ -208,7 +208,21 @@ public final class CacheManager extends Manager {
                 grantor.getResultBytes(key, readSet.entries.size()) + guardBytes)
             ? holder.guards.replaceHotEntries(readSet.entries)
             : Guards.NONE;
-    return addResult(key, status, body, readSet, guards);
+    readSet.result = addResult(key, status, body, readSet, guards);
+    return readSet.result;
+  }
+
+  /** Revokes the result that was saved from the closed {@code readSet}, or prevents its save. */
+  public void revokeResult(ReadSet readSet) {
+    readSet.markUnsaved(UnsavedReason.ERROR);
+    CachedResponse result = readSet.result;
+    if (result != null && result.isAllocated()) {
+      runStep(
+          () -> {
+            grantor.setRevocation(result.slot, Revocation.CLEARED);
+            grantor.revoke(result.slot);
+          });
+    }
   }
 
   /** Saves a guard under the same conditions as any other result, or returns null. */

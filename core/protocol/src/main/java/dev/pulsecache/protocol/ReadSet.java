@@ -21,6 +21,9 @@ public final class ReadSet {
   /** This run, and those that the consumed responses stand for. */
   long runCount = 1;
 
+  /** The result that was saved from it. */
+  @Nullable CachedResponse result;
+
   private @Nullable UnsavedReason unsavedReason;
 
   ReadSet(int clearCount) {

@@ -18,7 +18,9 @@ import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.runtime.integration.IntegrationContext;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -26,8 +28,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** A handler that stops waiting for its own work may return a fallback, which is not cached. */
 class AbandonedWorkTest {
@@ -93,6 +99,100 @@ class AbandonedWorkTest {
     awaitRevocations();
 
     assertThat(cluster.call(FRONT, 7)).isEqualTo(7);
+  }
+
+  @Test
+  void lateUseOfContextLetsOtherRunningHandlersBeSaved() {
+    var contexts = new ConcurrentHashMap<Integer, ReadContext>();
+    startCluster(
+        (context, key) -> {
+          contexts.put(key, context);
+          return key == 0 ? 0 : context.call(LEAF, key);
+        });
+    cluster.call(FRONT, 0);
+    CompletableFuture<Outcome> other = cluster.invoke(FRONT, 1);
+    waitUntil(() -> contexts.containsKey(1));
+
+    assertThatThrownBy(() -> requireNonNull(contexts.get(0)).call(LEAF, 0))
+        .isInstanceOf(IllegalStateException.class);
+    cluster.getLoop("front-0").submit(() -> true).join();
+    gate.countDown();
+
+    assertThat(other.join()).isInstanceOf(CachedResponse.class);
+  }
+
+  static Stream<Named<Callable<Integer>>> listTimeouts() {
+    return Stream.of(
+        Named.of(
+            "completeOnTimeout",
+            () -> {
+              var value = new CompletableFuture<Integer>();
+              return value.completeOnTimeout(FALLBACK, 500, TimeUnit.MILLISECONDS).join();
+            }),
+        Named.of(
+            "timed wait",
+            () -> new CountDownLatch(1).await(500, TimeUnit.MILLISECONDS) ? 0 : FALLBACK),
+        Named.of(
+            "Object.wait",
+            () -> {
+              var monitor = new Object();
+              synchronized (monitor) {
+                do {
+                  monitor.wait(500);
+                } while (Thread.interrupted());
+              }
+              return FALLBACK;
+            }),
+        Named.of(
+            "scheduled executor",
+            () -> {
+              try (var timer = Executors.newSingleThreadScheduledExecutor()) {
+                var value = new CompletableFuture<Integer>();
+                var _ = timer.schedule(() -> value.complete(FALLBACK), 500, TimeUnit.MILLISECONDS);
+                return value.join();
+              }
+            }));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listTimeouts")
+  void doesNotCacheFallbackOfTaskThatNeverUsesContext(Callable<Integer> timeout) {
+    startCluster((_, _) -> timeout.call());
+
+    assertThat(cluster.invoke(FRONT, 7).join()).isInstanceOf(Outcome.Unsaved.class);
+  }
+
+  @Test
+  void cachesHandlerThatSleepsAndJoinsComputation() {
+    startCluster(
+        (_, key) -> {
+          Thread.sleep(30);
+          return CompletableFuture.supplyAsync(() -> key).get(60, TimeUnit.SECONDS);
+        });
+
+    assertThat(cluster.invoke(FRONT, 7).join()).isInstanceOf(CachedResponse.class);
+  }
+
+  @Test
+  void doesNotCacheFallbackOfTaskQueuedBehindBlockedTask() {
+    try (var executor = Executors.newSingleThreadExecutor()) {
+      startCluster(
+          (context, key) -> {
+            var value = CompletableFuture.supplyAsync(() -> context.call(LEAF, key), executor);
+            if (key != 0) {
+              Thread.sleep(100);
+              value.complete(FALLBACK);
+            }
+            return value.join();
+          });
+      var _ = cluster.invoke(FRONT, 0);
+      waitUntil(() -> cluster.getRunCount(LEAF) == 1);
+
+      Outcome outcome = cluster.invoke(FRONT, 7).join();
+      gate.countDown();
+
+      assertThat(outcome).isInstanceOf(Outcome.Unsaved.class);
+    }
   }
 
   private void awaitRevocations() {

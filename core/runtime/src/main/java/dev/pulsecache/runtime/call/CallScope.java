@@ -63,7 +63,7 @@ public final class CallScope {
   private boolean usesOutsideSystem;
 
   @GuardedBy("this")
-  private @Nullable CallKey resultKey;
+  private boolean isRevoked;
 
   private final boolean hasHandler;
   private final long startNs;
@@ -94,7 +94,7 @@ public final class CallScope {
       CallPolicy policy,
       ResponseBudget.@Nullable Account account) {
     this.caller = caller;
-    this.waiter = new CallWaiter(handlerThread);
+    this.waiter = new CallWaiter(handlerThread, caller.blockedTasks);
     this.account = account;
     this.policy = policy;
     this.hasHandler = handlerThread != null;
@@ -321,6 +321,7 @@ public final class CallScope {
   private void recordUse(boolean hasWaited) {
     checkOpen();
     if (checksThreads && waiter.isOtherThread()) {
+      waiter.recordTaskUse();
       concurrentWork.hasOtherThread = true;
       concurrentWork.hasDelayedThread |= hasWaited || Thread.currentThread().isInterrupted();
     }
@@ -335,7 +336,11 @@ public final class CallScope {
     recordUse(/* hasWaited= */ false);
     concurrentWork.addOpenOperations(isWrite, 1);
     long operationStartNs = caller.clock.getMonotonicNs();
-    return () -> finishExternalOperation(isWrite, operationStartNs);
+    Runnable waitEnd = waiter.startTaskWait();
+    return () -> {
+      waitEnd.run();
+      finishExternalOperation(isWrite, operationStartNs);
+    };
   }
 
   private synchronized void finishExternalOperation(boolean isWrite, long operationStartNs) {
@@ -448,16 +453,12 @@ public final class CallScope {
     }
   }
 
-  /** Names the result to revoke if a task that the handler abandoned uses the closed scope. */
-  public synchronized void setResultKey(CallKey key) {
-    resultKey = key;
-  }
-
+  /** A task that the handler abandoned has used the closed scope. */
   private synchronized void revokeResult() {
-    CallKey key = resultKey;
-    if (key != null && checksThreads && isSaveable() && !caller.isClosed) {
-      resultKey = null;
-      caller.loop.execute(() -> caller.manager.clear(key::equals, () -> {}));
+    if (hasHandler && checksThreads && !isRevoked && !allowsWrites() && !caller.isClosed) {
+      isRevoked = true;
+      ReadSet closedReadSet = readSet;
+      caller.loop.execute(() -> caller.manager.revokeResult(closedReadSet));
     }
   }
 
@@ -494,7 +495,8 @@ public final class CallScope {
   /** Refuses further calls and returns what the handler consumed. */
   public synchronized ReadSet close() {
     isClosed = true;
-    if (concurrentWork.mayBeAbandoned(caller.clockMonitor, startNs)) {
+    if (concurrentWork.mayBeAbandoned(caller.clockMonitor, startNs)
+        || (checksThreads && waiter.mayHaveAbandonedTask(startNs))) {
       readSet.markUnsaved(UnsavedReason.ERROR);
     }
 

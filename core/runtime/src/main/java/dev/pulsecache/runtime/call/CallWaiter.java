@@ -21,10 +21,13 @@ final class CallWaiter {
   /** Null for calls that belong to no handler. */
   private final @Nullable HandlerThread handlerThread;
 
+  private final BlockedTasks blockedTasks;
+
   @GuardedBy("this")
   private int awaitedCallCount;
 
-  CallWaiter(@Nullable HandlerThread handlerThread) {
+  CallWaiter(@Nullable HandlerThread handlerThread, BlockedTasks blockedTasks) {
+    this.blockedTasks = blockedTasks;
     this.handlerThread = handlerThread;
   }
 
@@ -53,7 +56,7 @@ final class CallWaiter {
     }
     boolean wasInterrupted = false;
     do {
-      LockSupport.park(this);
+      LockSupport.park(handlerThread);
       wasInterrupted |= Thread.interrupted();
     } while (hasAwaitedCalls());
     return wasInterrupted;
@@ -68,6 +71,7 @@ final class CallWaiter {
     for (CallFuture<?> future : futures) {
       if (future instanceof Call<?> call && isPending(call)) {
         CountDownLatch latch = getCompletionLatch(call);
+        Runnable waitEnd = startTaskWait();
         while (isPending(call)) {
           try {
             latch.await();
@@ -75,6 +79,7 @@ final class CallWaiter {
             wasInterrupted = true;
           }
         }
+        waitEnd.run();
       }
     }
     return wasInterrupted;
@@ -87,6 +92,29 @@ final class CallWaiter {
       }
       return call.completionLatch;
     }
+  }
+
+  /** Counts the current thread as blocked, if it is a handler's task, until the result is run. */
+  Runnable startTaskWait() {
+    if (!isOtherThread()) {
+      return () -> {};
+    }
+    recordTaskUse();
+    long startNs = blockedTasks.startWait();
+    return () -> blockedTasks.endWait(startNs);
+  }
+
+  void recordTaskUse() {
+    requireNonNull(handlerThread).recordTaskUse();
+  }
+
+  /**
+   * Returns whether the handler may have stopped waiting for a task that never used its context.
+   */
+  boolean mayHaveAbandonedTask(long runStartNs) {
+    return handlerThread != null
+        && (handlerThread.hasTimedOut()
+            || (handlerThread.mayHaveTasks() && blockedTasks.mayHaveDelayedTaskSince(runStartNs)));
   }
 
   boolean isOtherThread() {

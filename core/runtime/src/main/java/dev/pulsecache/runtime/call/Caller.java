@@ -40,6 +40,7 @@ public final class Caller {
   final Clock clock;
   final Auditor auditor;
   final ClockMonitor clockMonitor;
+  final BlockedTasks blockedTasks;
   private final ResponseBudget responseBudget =
       new ResponseBudget(Runtime.getRuntime().maxMemory() / 6);
 
@@ -69,6 +70,7 @@ public final class Caller {
     this.auditor = new Auditor(manager, clock, random);
     this.random = random;
     this.clockMonitor = new ClockMonitor(clock);
+    this.blockedTasks = new BlockedTasks(clock);
     this.retryBudget = new RetryBudget(clock);
 
     this.coalescer = new Coalescer<>(clock, new CoalescerDriver());

@@ -2,9 +2,9 @@ package dev.pulsecache.runtime.call;
 
 /**
  * The work of one run that its handler may have stopped waiting for: what other threads do with its
- * context, and operations on outside systems. The handler's own timers are invisible, so any such
- * work that was slow or is unfinished may have been replaced by a fallback. Guarded by the lock of
- * its {@link CallScope}.
+ * context, and operations on outside systems. Not all of the handler's own timers are visible, so
+ * any such work that was slow or is unfinished may have been replaced by a fallback. Guarded by the
+ * lock of its {@link CallScope}.
  */
 final class ConcurrentWork {
   /** The shortest timeout that a handler is assumed to set on an external operation or a hit. */

@@ -78,7 +78,6 @@ final class HandlerRun implements Runnable, DeadlineList.Operation {
     this.scope =
         new CallScope(services.caller(), thread, policy, endpoint.memoryShare.openAccount());
     this.context = new HandlerContext(services, scope);
-    scope.setResultKey(key);
   }
 
   /**

@@ -5,6 +5,9 @@ public final class EndpointSchedule {
   final SliceProfile profile = new SliceProfile();
   final WorkerQueue workerQueue = new WorkerQueue(profile);
 
+  /** Whether another thread has used the context of any run. */
+  volatile boolean usesTasks;
+
   /** Returns how long slices currently wait for a worker. Call it in every tick. */
   public long checkWorkerDelayNs() {
     return workerQueue.checkDelayNs();

@@ -19,6 +19,12 @@ public final class HandlerThread implements Executor, PreemptibleTask {
   /** The loop's thread while it is in {@link #start} or {@link #resume}. Others read it racily. */
   private @Nullable Thread submitter;
 
+  /** Tells this thread's slices from those of the virtual threads that it creates. */
+  private volatile @Nullable Runnable ownContinuation;
+
+  private volatile boolean hasAwaitedOtherThread;
+  private volatile boolean hasTimedOut;
+
   public HandlerThread(
       HandlerScheduler scheduler, EndpointSchedule schedule, String name, Runnable task) {
     this.scheduler = scheduler;
@@ -53,9 +59,44 @@ public final class HandlerThread implements Executor, PreemptibleTask {
     return thread.getStackTrace();
   }
 
+  /** Records that another thread has used the handler's context. */
+  public void recordTaskUse() {
+    schedule.usesTasks = true;
+  }
+
+  /** Returns whether the handler may have given work to other threads, even if it never ran. */
+  public boolean mayHaveTasks() {
+    return hasAwaitedOtherThread || schedule.usesTasks;
+  }
+
+  /** Returns whether a timer has ended one of the handler's own waits. */
+  public boolean hasTimedOut() {
+    return hasTimedOut;
+  }
+
+  private void recordWakeup(Runnable runnableContinuation) {
+    if (ownContinuation == null) {
+      ownContinuation = runnableContinuation;
+    } else if (!Thread.currentThread().equals(submitter)
+        && runnableContinuation.equals(ownContinuation)) {
+      Object blocker = LockSupport.getBlocker(thread);
+      if (this.equals(blocker)) {
+        return; // It waited for its own calls.
+      }
+      boolean hasBlocker = blocker != null;
+      if (hasBlocker) {
+        hasAwaitedOtherThread = true;
+      }
+      if (TimerWakeups.isTimeout(hasBlocker)) {
+        hasTimedOut = true;
+      }
+    }
+  }
+
   /** Called by the JDK when this thread, or a virtual thread that it created, becomes runnable. */
   @Override
   public void execute(Runnable runnableContinuation) {
+    recordWakeup(runnableContinuation);
     if (scheduler.fixedCarrier != null) {
       scheduler.fixedCarrier.execute(runnableContinuation);
     } else if (Thread.currentThread().equals(submitter)) {

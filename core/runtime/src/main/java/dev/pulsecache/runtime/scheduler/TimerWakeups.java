@@ -1,0 +1,39 @@
+package dev.pulsecache.runtime.scheduler;
+
+import java.util.Set;
+
+/** Recognizes the timers with which applications implement timeouts, by the waking thread. */
+final class TimerWakeups {
+  /** The JDK's thread that ends the timed waits of virtual threads with their own scheduler. */
+  private static final String UNPARKER_NAME = "VirtualThread-unparker";
+
+  private static final Set<String> TIMER_CLASS_NAMES =
+      Set.of(
+          "java.util.concurrent.ScheduledThreadPoolExecutor$ScheduledFutureTask",
+          "java.util.concurrent.DelayScheduler",
+          "java.util.concurrent.DelayScheduler$ScheduledForkJoinTask",
+          "java.util.TimerThread",
+          "io.netty.util.HashedWheelTimer$Worker");
+
+  private TimerWakeups() {}
+
+  /**
+   * Returns whether the current thread is a timer that ends a wait for something else, as opposed
+   * to a sleep.
+   *
+   * @param hasBlocker whether the woken thread waited on a future, latch, queue or lock
+   */
+  static boolean isTimeout(boolean hasBlocker) {
+    if (!hasBlocker && !Thread.currentThread().getName().equals(UNPARKER_NAME)) {
+      return false;
+    }
+    for (StackTraceElement frame : new Throwable().getStackTrace()) {
+      if (hasBlocker
+          ? TIMER_CLASS_NAMES.contains(frame.getClassName())
+          : frame.getMethodName().equals("waitTimeoutExpired")) {
+        return true;
+      }
+    }
+    return false;
+  }
+}
