@@ -1,15 +1,12 @@
 package dev.pulsecache.runtime;
 
-import static dev.pulsecache.runtime.TestCluster.waitUntil;
 import static dev.pulsecache.runtime.TestEndpoints.FRONT;
 import static dev.pulsecache.runtime.TestEndpoints.FRONT_WRITE;
 import static dev.pulsecache.runtime.TestEndpoints.LEAF;
 import static dev.pulsecache.runtime.TestEndpoints.LEAF_WRITE;
-import static dev.pulsecache.runtime.TestEndpoints.MIDDLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pulsecache.api.Endpoint;
-import dev.pulsecache.protocol.CachedResponse;
 import dev.pulsecache.protocol.Status;
 import java.time.Duration;
 import java.util.List;
@@ -54,24 +51,5 @@ class IsolationKnownIssuesTest {
     var _ = cluster.pause("leaf-0");
 
     assertThat(invokeConcurrently(FRONT, 40)).containsOnly(Status.OK);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "An audit runs a shared call once per path",
-      withExceptions = AssertionError.class)
-  void auditsEachCallOfDiamondOnce() {
-    cluster.addRead(FRONT, (context, _) -> context.callAll(MIDDLE, listKeys(0, 8)).size());
-    cluster.addRead(MIDDLE, (context, _) -> context.callAll(LEAF, listKeys(0, 8)).size());
-    cluster.addRead(LEAF, (_, key) -> key);
-    cluster.start("front-0", "middle-0", "leaf-0");
-    waitUntil(() -> cluster.invoke(FRONT, 0).join() instanceof CachedResponse);
-    long initialCount = cluster.getRunCount(LEAF);
-    cluster.setField("audit_sample_rate", 1);
-
-    cluster.invoke(FRONT, 0).join();
-    waitUntil(() -> cluster.getNode("front-0").caller.getAuditor().getComparisonCount() > 0);
-
-    assertThat(cluster.getRunCount(LEAF) - initialCount).isLessThanOrEqualTo(8);
   }
 }

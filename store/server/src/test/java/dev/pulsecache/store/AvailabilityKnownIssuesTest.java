@@ -5,8 +5,6 @@ import static dev.pulsecache.store.TestApplication.GET;
 import static dev.pulsecache.store.TestApplication.READER;
 import static dev.pulsecache.store.TestApplication.WRITER;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
-import static org.awaitility.Awaitility.await;
 
 import dev.pulsecache.api.ReadContext;
 import dev.pulsecache.api.ReadEndpoint;
@@ -16,10 +14,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.awaitility.core.ConditionTimeoutException;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -81,52 +77,6 @@ final class AvailabilityKnownIssuesTest {
                 context ->
                     context.getStore().update(COUNTERS.getKey("other"), TestApplication.ADD, 1L)))
         .succeedsWithin(StoreCluster.TIMEOUT);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "An audit compares a run whose reads straddle a write with early cutoff",
-      withExceptions = AssertionError.class)
-  void passesAuditOfDeterministicHandlerDuringWrite() {
-    var shouldBlock = new AtomicBoolean();
-    var written = new CompletableFuture<Void>();
-    cluster =
-        new StoreCluster(
-            directory,
-            1,
-            Map.of("outer", 1),
-            Map.of("audit_sample_rate", 1),
-            registry ->
-                registry.addRead(
-                    OUTER,
-                    (context, key) -> {
-                      long first = readRow(context, key);
-                      if (first == 1) {
-                        return 0L;
-                      }
-                      if (shouldBlock.getAndSet(false)) {
-                        written.join();
-                      }
-                      return readRow(context, key) - first;
-                    }));
-    writeRow(0, 1).join();
-    cluster.callUntilCached("outer-0", OUTER, 0);
-    writeRow(0, 2).join();
-    shouldBlock.set(true);
-    StoreCluster.waitUntil(
-        () -> {
-          var _ = cluster.invoke("outer-0", OUTER, 0, StoreCluster.TIMEOUT);
-          return !shouldBlock.get();
-        });
-
-    writeRow(0, 3).join();
-    written.complete(null);
-
-    assertThatExceptionOfType(ConditionTimeoutException.class)
-        .isThrownBy(
-            () ->
-                await()
-                    .until(() -> cluster.getInstance("outer-0").hasFailedAudit(OUTER.getName())));
   }
 
   @Test

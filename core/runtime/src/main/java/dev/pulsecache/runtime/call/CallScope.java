@@ -65,6 +65,9 @@ public final class CallScope {
   @GuardedBy("this")
   private boolean isRevoked;
 
+  /** Null unless the run is an audit. */
+  private final @Nullable AuditReads auditReads;
+
   private final boolean hasHandler;
   private final long startNs;
   private volatile boolean isClosed;
@@ -97,6 +100,10 @@ public final class CallScope {
     this.waiter = new CallWaiter(handlerThread, caller.blockedTasks);
     this.account = account;
     this.policy = policy;
+    this.auditReads =
+        policy.mode() instanceof ExecutionMode.Audit(int runCount)
+            ? new AuditReads(runCount, caller.getRandom())
+            : null;
     this.hasHandler = handlerThread != null;
     this.startNs = caller.clock.getMonotonicNs();
     this.readSet = caller.manager.newReadSet();
@@ -149,7 +156,7 @@ public final class CallScope {
     if (policy.mode() instanceof ExecutionMode.EarlyCutoff(Rerun rerun)) {
       return answerFromProbe(callee, isOverdue() ? null : rerun.findAnswer(key), decoder);
     }
-    return policy.mode().cacheUse() == ExecutionMode.CacheUse.ON
+    return policy.mode().cacheUse() == ExecutionMode.CacheUse.ON || auditReads != null
         ? findEntry(callee, key, routingHash, decoder)
         : null;
   }
@@ -157,13 +164,13 @@ public final class CallScope {
   private <R> @Nullable CallFuture<R> findEntry(
       Callee callee, CallKey key, LongSupplier routingHash, ResponseDecoder<R> decoder) {
     CachedResponse entry = caller.manager.findEntry(key);
-    if (entry == null || isOverdue()) {
+    if (entry == null || isOverdue() || (auditReads != null && auditReads.shouldAudit(entry))) {
       return null;
     }
     DecodedValue decoded = entry.getAttachment() instanceof DecodedValue value ? value : null;
     R shared = decoded == null ? null : decoded.findValue(decoder);
-    recordHit(callee, entry, shared == null ? null : decoded);
-    if (caller.auditor.shouldSample(entry)) {
+    recordHit(callee, key, entry, shared == null ? null : decoded);
+    if (auditReads == null && caller.auditor.shouldSample(entry)) {
       var call =
           new Call<>(
               this, callee, key, routingHash.getAsLong(), RequestKind.READ_UNCACHED, decoder);
@@ -172,9 +179,10 @@ public final class CallScope {
     return shared != null ? new CompletedCall<>(shared) : new EncodedHit<>(callee, entry, decoder);
   }
 
-  private synchronized void recordHit(Callee callee, Outcome hit, @Nullable DecodedValue decoded) {
+  private synchronized void recordHit(
+      Callee callee, CallKey key, Outcome hit, @Nullable DecodedValue decoded) {
     recordUse(/* hasWaited= */ false);
-    readSet.add(hit);
+    addInput(key, hit);
     chargeOrThrow(
         callee.name,
         ResponseBudget.HIT_OVERHEAD_BYTES + (decoded != null ? 0L : hit.body().length));
@@ -185,6 +193,14 @@ public final class CallScope {
     TraceSpan span = startSpan(callee);
     if (span != null) {
       span.endWithHit();
+    }
+  }
+
+  @GuardedBy("this")
+  private void addInput(CallKey key, Outcome outcome) {
+    readSet.add(outcome);
+    if (auditReads != null && !auditReads.recordOutcome(key, outcome)) {
+      readSet.markUnsaved(UnsavedReason.ERROR); // No level of the audit compares such an output.
     }
   }
 
@@ -260,6 +276,10 @@ public final class CallScope {
     if (caller.auditor.hasFailed(callee.name)) {
       markUnsaved(UnsavedReason.UNTRACKED_INPUT);
       kind = RequestKind.READ_UNCACHED;
+    } else if (auditReads != null
+        && caller.manager.findEntry(key) == null
+        && !auditReads.shouldAudit(null)) {
+      kind = RequestKind.READ_UNSAVED;
     }
     return submit(new Call<>(this, callee, key, routingHash, kind, decoder));
   }
@@ -503,7 +523,7 @@ public final class CallScope {
     for (Call<?> call : calls) {
       Outcome outcome = call.outcome;
       if (outcome != null && call.kind != RequestKind.WRITE) {
-        readSet.add(outcome);
+        addInput(call.key, outcome);
       }
       // The handler may have stopped waiting for it and returned a fallback.
       if (!call.isJoined) {

@@ -1,8 +1,10 @@
 package dev.pulsecache.runtime.call;
 
 import dev.pulsecache.config.CacheMode;
+import dev.pulsecache.protocol.CachedResponse;
 import dev.pulsecache.protocol.RequestKind;
 import dev.pulsecache.protocol.Rerun;
+import org.jspecify.annotations.Nullable;
 
 /** What a handler run may do, and where its reads get their answers. */
 public sealed interface ExecutionMode {
@@ -34,8 +36,27 @@ public sealed interface ExecutionMode {
 
   CacheUse cacheUse();
 
+  /** Returns the mode of a read handler whose output will be compared with {@code expected}. */
+  static ExecutionMode createRead(CacheUse cacheUse, @Nullable CachedResponse expected) {
+    return cacheUse == CacheUse.BYPASS
+        ? new Audit(expected == null ? 0 : expected.getRunCount())
+        : new ReadOnly(cacheUse);
+  }
+
   /** A read handler, whose result may be saved. */
   record ReadOnly(CacheUse cacheUse) implements ExecutionMode {}
+
+  /**
+   * A read handler whose output is compared with a cached one. See {@link AuditReads}.
+   *
+   * @param runCount the {@link CachedResponse#getRunCount} of that output, or 0 if it is not here
+   */
+  record Audit(int runCount) implements ExecutionMode {
+    @Override
+    public CacheUse cacheUse() {
+      return CacheUse.BYPASS;
+    }
+  }
 
   /** A write handler, or code outside any handler. */
   record ReadWrite(CacheUse cacheUse) implements ExecutionMode {}

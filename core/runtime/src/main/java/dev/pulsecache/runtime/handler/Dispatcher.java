@@ -251,19 +251,19 @@ public final class Dispatcher {
     Frame.Request frame = request.frame;
     CacheUse cacheUse =
         frame.kind() == RequestKind.READ_UNCACHED ? CacheUse.BYPASS : CacheUse.of(endpoint.mode);
+    CachedResponse expected =
+        cacheUse == CacheUse.BYPASS || cacheUse == CacheUse.SHADOW
+            ? manager.peekResult(frame.key())
+            : null;
     ExecutionMode mode =
         endpoint.isWrite()
             ? new ExecutionMode.ReadWrite(cacheUse)
-            : new ExecutionMode.ReadOnly(cacheUse);
+            : ExecutionMode.createRead(cacheUse, expected);
     String traceContext =
         request instanceof PeerRequest peer && peer.span != null
             ? peer.span.getTraceContext()
             : frame.traceContext();
     var policy = new CallPolicy(mode, deadlineNs, traceContext, request::reportCongestion);
-    CachedResponse expected =
-        cacheUse == CacheUse.BYPASS || cacheUse == CacheUse.SHADOW
-            ? manager.peekResult(frame.key())
-            : null;
     long startNs = expected == null ? 0 : clock.getMonotonicNs();
     startHandler(
         endpoint,

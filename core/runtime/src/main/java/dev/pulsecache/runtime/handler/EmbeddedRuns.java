@@ -75,11 +75,11 @@ public final class EmbeddedRuns implements EmbeddedEndpoint {
   public Run startRun(byte[] argument, boolean isAudit, long timeoutNs) {
     CacheMode mode = endpoint.mode;
     CacheUse cacheUse = isAudit ? CacheUse.BYPASS : CacheUse.of(mode);
-    var policy =
-        new CallPolicy(
-            new ExecutionMode.ReadOnly(cacheUse), clock.getMonotonicNs() + timeoutNs, null);
     CallKey key = createKey(argument);
     CachedResponse expected = isAudit || mode == CacheMode.SHADOW ? manager.peekResult(key) : null;
+    var policy =
+        new CallPolicy(
+            ExecutionMode.createRead(cacheUse, expected), clock.getMonotonicNs() + timeoutNs, null);
     var scope = new CallScope(services.caller(), null, policy);
     scope.setTracedCallTimeout(timeoutNs);
     return new ScopedRun(new HandlerContext(services, scope), key, expected, isAudit);
