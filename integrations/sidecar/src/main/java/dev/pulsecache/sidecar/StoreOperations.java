@@ -13,6 +13,7 @@ import dev.pulsecache.api.Row;
 import dev.pulsecache.api.Scan;
 import dev.pulsecache.api.StoreReader;
 import dev.pulsecache.api.Table;
+import dev.pulsecache.api.internal.BoundedJsonFactory;
 import dev.pulsecache.bridge.Messages;
 import dev.pulsecache.bridge.RequestContexts.RequestContext;
 import dev.pulsecache.http.server.HttpExchange;
@@ -29,6 +30,7 @@ import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
+import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.cfg.JsonNodeFeature;
 import tools.jackson.databind.json.JsonMapper;
@@ -38,7 +40,9 @@ import tools.jackson.databind.util.RawValue;
 record StoreOperations(Map<String, Integer> partitionPartCounts) {
   /** Keeps decimal numbers exact. */
   static final JsonMapper MAPPER =
-      JsonMapper.builder().enable(JsonNodeFeature.USE_BIG_DECIMAL_FOR_FLOATS).build();
+      JsonMapper.builder(new BoundedJsonFactory(new JsonFactory()))
+          .enable(JsonNodeFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+          .build();
 
   private static final byte[] ABSENT_VALUE = "null".getBytes(UTF_8);
 

@@ -47,7 +47,10 @@ final class Agent implements ClassFileTransformer {
       if (hook == Hook.SYSTEM_TIME_READ) {
         return method.code().stream()
             .flatMap(CodeModel::elementStream)
-            .anyMatch(VolatileInputs::isSystemTimeCall);
+            .anyMatch(
+                element ->
+                    VolatileInputs.isSystemTimeCall(element)
+                        || VolatileInputs.isSystemTimeReference(element));
       }
       String name = method.methodName().stringValue();
       return methodNames.contains(name)
@@ -124,6 +127,7 @@ final class Agent implements ClassFileTransformer {
                 LISTENERS,
                 builder -> {
                   builder.withFlags(AccessFlag.PUBLIC, AccessFlag.FINAL);
+                  HookInserter.addTimeMethod(LISTENERS, builder);
                   for (Hook hook : Hook.values()) {
                     builder.withField(
                         hook.name(),

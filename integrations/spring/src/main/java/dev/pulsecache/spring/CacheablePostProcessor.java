@@ -2,7 +2,11 @@ package dev.pulsecache.spring;
 
 import static java.util.Objects.requireNonNull;
 
+import java.lang.reflect.AnnotatedElement;
+import java.lang.reflect.AnnotatedParameterizedType;
+import java.lang.reflect.AnnotatedType;
 import java.lang.reflect.Method;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,9 +32,9 @@ import org.springframework.core.annotation.AnnotatedElementUtils;
 import org.springframework.core.annotation.MergedAnnotations;
 import org.springframework.http.ResponseEntity;
 import org.springframework.util.ClassUtils;
+import org.springframework.util.ReflectionUtils;
 import org.springframework.util.function.SingletonSupplier;
 import org.springframework.web.bind.annotation.ResponseBody;
-import org.springframework.web.bind.annotation.ResponseStatus;
 import org.springframework.web.method.ControllerAdviceBean;
 import org.springframework.web.method.HandlerMethod;
 import org.springframework.web.servlet.mvc.method.annotation.RequestMappingHandlerAdapter;
@@ -114,7 +118,9 @@ final class CacheablePostProcessor implements BeanPostProcessor {
         .forEach(
             (method, annotation) -> {
               MethodValidator.checkMethod(method);
-              var isOnlyRendered = SingletonSupplier.of(() -> isOnlyRendered(type, method));
+              Object placeholder = ResultHandler.createPlaceholder(method.getReturnType());
+              var isOnlyRendered =
+                  SingletonSupplier.of(() -> placeholder != null && isOnlyRendered(type, method));
               methods.put(
                   method,
                   new CachedMethod(
@@ -125,7 +131,7 @@ final class CacheablePostProcessor implements BeanPostProcessor {
                       new CachedMethod.BeanTraits(
                           bypassCause,
                           validators,
-                          createPlaceholder(type, method),
+                          placeholder,
                           handler -> isOnlyRendered.obtain() && hasStandardHandlers(handler))));
             });
     proxy.addAdvisor(
@@ -164,17 +170,32 @@ final class CacheablePostProcessor implements BeanPostProcessor {
         && resultHandlers.stream().allMatch(handler -> handler.canRender(method.getReturnType()));
   }
 
-  /** With {@code @ResponseStatus}, Spring MVC passes a null result to no return value handler. */
-  private static boolean needsPlaceholder(Class<?> type, Method method) {
-    return method.getReturnType().isPrimitive()
-        || AnnotatedElementUtils.hasAnnotation(method, ResponseStatus.class)
-        || AnnotatedElementUtils.hasAnnotation(type, ResponseStatus.class);
+  /** Returns whether validation may look at the return value, by any declaration of the method. */
+  private static boolean mayValidateResult(Class<?> type, Method method) {
+    List<Method> declarations = new ArrayList<>();
+    for (Class<?> owner :
+        Stream.concat(Stream.of(type), ClassUtils.getAllInterfacesForClassAsSet(type).stream())
+            .toList()) {
+      ReflectionUtils.doWithMethods(
+          owner, declarations::add, other -> other.getName().equals(method.getName()));
+    }
+    return declarations.stream()
+        .anyMatch(
+            declaration ->
+                isValidated(declaration) || hasValidatedPart(declaration.getAnnotatedReturnType()));
   }
 
-  private static @Nullable Object createPlaceholder(Class<?> type, Method method) {
-    return needsPlaceholder(type, method)
-        ? ResultHandler.createPlaceholder(method.getReturnType())
-        : null;
+  private static boolean hasValidatedPart(AnnotatedType type) {
+    return isValidated(type)
+        || (type instanceof AnnotatedParameterizedType generic
+            && Stream.of(generic.getAnnotatedActualTypeArguments())
+                .anyMatch(CacheablePostProcessor::hasValidatedPart));
+  }
+
+  private static boolean isValidated(AnnotatedElement element) {
+    var annotations = MergedAnnotations.from(element.getAnnotations());
+    return annotations.isPresent("jakarta.validation.Constraint")
+        || annotations.isPresent("jakarta.validation.Valid");
   }
 
   private boolean isOnlyRendered(Class<?> type, Method method) {
@@ -183,9 +204,7 @@ final class CacheablePostProcessor implements BeanPostProcessor {
     return (method.getReturnType() == ResponseEntity.class
             || annotations.isPresent(ResponseBody.class)
             || AnnotatedElementUtils.hasAnnotation(type, ResponseBody.class))
-        && (!needsPlaceholder(type, method) || createPlaceholder(type, method) != null)
-        && !annotations.isPresent("jakarta.validation.Constraint")
-        && !annotations.isPresent("jakarta.validation.Valid")
+        && !mayValidateResult(type, method)
         && ControllerAdviceBean.findAnnotatedBeans(context).stream()
             .filter(advice -> advice.isApplicableToBeanType(type))
             .map(advice -> requireNonNull(advice.getBeanType()))

@@ -84,12 +84,30 @@ final class CachedMethod {
         thread ->
             // An enclosing result must depend on this method's inputs.
             thread.scope.isCacheable && thread.scope.findCallContext() != null
-                ? runNested(invocation, thread.scope)
+                ? runNested(invocation, thread)
                 : new MethodCall(this, invocation, thread).answerCall());
   }
 
+  /** The expiry of a nested method accounts only for its own clocks, random numbers and files. */
+  private static @Nullable Object runNested(MethodInvocation invocation, ThreadState thread)
+      throws Throwable {
+    TrackingScope scope = thread.scope;
+    VolatileReads outerReads = thread.nestedReads;
+    var reads = new VolatileReads(scope);
+    thread.nestedReads = reads;
+    try {
+      return runRestricting(invocation, scope);
+    } finally {
+      thread.nestedReads = outerReads;
+      MissCause cause = reads.findCause();
+      if (cause != null) {
+        scope.recordVolatileInput(cause);
+      }
+    }
+  }
+
   /** Restricts the enclosing result as the caching headers of this method's result require. */
-  static @Nullable Object runNested(MethodInvocation invocation, TrackingScope scope)
+  static @Nullable Object runRestricting(MethodInvocation invocation, TrackingScope scope)
       throws Throwable {
     Instant startTime = Instant.now();
     Object result = invocation.proceed();

@@ -2,6 +2,7 @@ package dev.pulsecache.spring;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import dev.pulsecache.api.internal.BoundedJsonFactory;
 import jakarta.servlet.http.HttpServletRequest;
 import java.time.Instant;
 import java.util.Base64;
@@ -20,6 +21,7 @@ import org.springframework.core.env.PropertySource;
 import org.springframework.http.HttpHeaders;
 import org.springframework.util.StringUtils;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -29,6 +31,9 @@ import tools.jackson.databind.json.JsonMapper;
  * unless it is known not to. Thread-safe.
  */
 final class Credentials {
+  private static final JsonMapper MAPPER =
+      JsonMapper.builder(new BoundedJsonFactory(new JsonFactory())).build();
+
   /** Lists the headers that the caller knows not to hold credentials of its own client. */
   private static final String SERVICE_HEADER = "Pulse-Service-Headers";
 
@@ -155,8 +160,7 @@ final class Credentials {
     Matcher token = JWT.matcher(authorization == null ? "" : authorization);
     try {
       if (token.matches()) {
-        JsonNode claims =
-            JsonMapper.shared().readTree(Base64.getUrlDecoder().decode(token.group(1)));
+        JsonNode claims = MAPPER.readTree(Base64.getUrlDecoder().decode(token.group(1)));
         if (claims.has("exp")) {
           scope.limitLifetime(Instant.EPOCH.plusMillis(claims.get("exp").asLong() * 1000));
         }

@@ -1,5 +1,7 @@
 package dev.pulsecache.spring;
 
+import jakarta.servlet.FilterChain;
+import jakarta.servlet.ServletRequest;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletRequestWrapper;
 import java.util.Collections;
@@ -7,6 +9,7 @@ import java.util.Enumeration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.springframework.web.servlet.DispatcherServlet;
@@ -16,6 +19,10 @@ import org.springframework.web.servlet.DispatcherServlet;
  * the caller skips them. Thread-safe.
  */
 final class ForwardedRequest extends HttpServletRequestWrapper {
+  private static final StackWalker WALKER =
+      StackWalker.getInstance(
+          Set.of(StackWalker.Option.DROP_METHOD_INFO, StackWalker.Option.RETAIN_CLASS_REFERENCE));
+
   private final TrackingScope scope;
   private final Credentials credentials;
 
@@ -62,10 +69,51 @@ final class ForwardedRequest extends HttpServletRequestWrapper {
   }
 
   private void recordParameterRead(String name) {
-    if (super.getParameter(name) != null
-        && getAttribute(DispatcherServlet.WEB_APPLICATION_CONTEXT_ATTRIBUTE) == null) {
-      hasFilterReadParameter = true; // It may be an access token.
+    if (super.getParameter(name) != null) {
+      recordQueryRead(getAttribute(DispatcherServlet.WEB_APPLICATION_CONTEXT_ATTRIBUTE) == null);
     }
+  }
+
+  /** The query may hold an access token, unless only Spring's routing and binding read it. */
+  private void recordQueryRead(boolean isLookupByFilter) {
+    if (!scope.isCacheable
+        && !hasFilterReadParameter
+        && super.getQueryString() != null
+        && (isLookupByFilter || isReadByApplication())) {
+      hasFilterReadParameter = true;
+    }
+  }
+
+  /** Looks at the callers up to the innermost filter chain. */
+  private static boolean isReadByApplication() {
+    return WALKER.walk(
+        frames ->
+            frames
+                .<Class<?>>map(StackWalker.StackFrame::getDeclaringClass)
+                .takeWhile(type -> !FilterChain.class.isAssignableFrom(type))
+                .filter(type -> !ServletRequest.class.isAssignableFrom(type))
+                .anyMatch(
+                    type ->
+                        !VolatileInputs.isFrameworkClass(
+                            type.getName(), type.getProtectionDomain())));
+  }
+
+  @Override
+  public Map<String, String[]> getParameterMap() {
+    recordQueryRead(/* isLookupByFilter= */ false);
+    return super.getParameterMap();
+  }
+
+  @Override
+  public Enumeration<String> getParameterNames() {
+    recordQueryRead(/* isLookupByFilter= */ false);
+    return super.getParameterNames();
+  }
+
+  @Override
+  public @Nullable String getQueryString() {
+    recordQueryRead(/* isLookupByFilter= */ false);
+    return super.getQueryString();
   }
 
   @Override

@@ -8,15 +8,19 @@ import static java.lang.constant.ConstantDescs.CD_long;
 import static java.lang.constant.ConstantDescs.CD_void;
 
 import java.lang.classfile.Attributes;
+import java.lang.classfile.ClassBuilder;
+import java.lang.classfile.ClassFile;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeTransform;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.TypeKind;
 import java.lang.classfile.attribute.StackMapTableAttribute;
+import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.ReturnInstruction;
 import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.lang.reflect.AccessFlag;
 import java.util.List;
@@ -28,6 +32,25 @@ import java.util.function.BiConsumer;
  */
 record HookInserter(ClassDesc listeners, Hook hook, MethodModel method) implements CodeTransform {
   static final ClassDesc LISTENER_TYPE = ClassDesc.of(BiConsumer.class.getName());
+  private static final MethodTypeDesc ACCEPT_TYPE =
+      MethodTypeDesc.of(CD_void, CD_Object, CD_Object);
+
+  /** Adds the method that replaces {@code System.currentTimeMillis} in method references. */
+  static void addTimeMethod(ClassDesc listeners, ClassBuilder builder) {
+    var type = MethodTypeDesc.of(CD_long);
+    builder.withMethodBody(
+        VolatileInputs.SYSTEM_TIME_METHOD,
+        type,
+        ClassFile.ACC_PUBLIC | ClassFile.ACC_STATIC,
+        code ->
+            code.getstatic(listeners, Hook.SYSTEM_TIME_READ.name(), LISTENER_TYPE)
+                .aconst_null()
+                .aconst_null()
+                .invokeinterface(LISTENER_TYPE, "accept", ACCEPT_TYPE)
+                .invokestatic(
+                    ClassDesc.of("java.lang.System"), VolatileInputs.SYSTEM_TIME_METHOD, type)
+                .lreturn());
+  }
 
   @Override
   public void atStart(CodeBuilder code) {
@@ -49,7 +72,12 @@ record HookInserter(ClassDesc listeners, Hook hook, MethodModel method) implemen
 
   @Override
   public void accept(CodeBuilder code, CodeElement element) {
-    if (hook == Hook.SYSTEM_TIME_READ) {
+    if (hook == Hook.SYSTEM_TIME_READ && VolatileInputs.isSystemTimeReference(element)) {
+      var call = (InvokeDynamicInstruction) element;
+      ConstantDesc[] arguments = call.bootstrapArgs().toArray(ConstantDesc[]::new);
+      arguments[1] = VolatileInputs.describeTimeMethod(listeners);
+      code.invokedynamic(call.invokedynamic().asSymbol().withArgs(arguments));
+    } else if (hook == Hook.SYSTEM_TIME_READ) {
       if (VolatileInputs.isSystemTimeCall(element)) {
         callListener(code.aconst_null(), hook);
       }
@@ -107,8 +135,7 @@ record HookInserter(ClassDesc listeners, Hook hook, MethodModel method) implemen
     } else {
       code.aload(0);
     }
-    code.swap()
-        .invokeinterface(LISTENER_TYPE, "accept", MethodTypeDesc.of(CD_void, CD_Object, CD_Object));
+    code.swap().invokeinterface(LISTENER_TYPE, "accept", ACCEPT_TYPE);
   }
 
   /** The new code has no branch and no local variable, so the original frames stay valid. */

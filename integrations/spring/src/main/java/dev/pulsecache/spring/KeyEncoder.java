@@ -16,6 +16,7 @@ import java.time.temporal.TemporalAmount;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.Currency;
 import java.util.Date;
@@ -30,6 +31,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TimeZone;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +43,10 @@ import org.jspecify.annotations.Nullable;
 final class KeyEncoder {
   private static final int MAX_DEPTH = 64;
   private static final int MAX_VALUE_COUNT = 1_000_000;
+
+  private static final Pattern IMMUTABLE_COLLECTION_CLASS =
+      Pattern.compile(
+          "java\\.util\\.(ImmutableCollections|Collections\\$(Empty|Singleton|Unmodifiable))");
 
   /** Spring Security stamps it on every request with stateless credentials. */
   private static final String IGNORED_FIELD =
@@ -66,6 +72,7 @@ final class KeyEncoder {
 
   private final StringBuilder output = new StringBuilder();
   private final IdentityHashMap<Object, Integer> ancestorDepths = new IdentityHashMap<>(4);
+  private final Set<Object> mutableValues = Collections.newSetFromMap(new IdentityHashMap<>(4));
   private int valueCount;
 
   private final boolean encodesCollectionClass;
@@ -81,7 +88,8 @@ final class KeyEncoder {
 
   /**
    * Like {@link #encodeValue}, but only tells lists, sets and maps of the JDK apart. Unlike {@code
-   * equals}, it sees the order of a set and every field of an entity.
+   * equals}, it sees the order of a set, every field of an entity, and repeated references to a
+   * mutable object.
    */
   static @Nullable String encodeContent(@Nullable Object value) {
     return new KeyEncoder(false).encodeRoot(value);
@@ -107,6 +115,9 @@ final class KeyEncoder {
     } else {
       output.append(value instanceof Map ? 'M' : value instanceof Set ? 'S' : 'L');
     }
+    if (!encodesCollectionClass && isMutable(value) && !mutableValues.add(value)) {
+      output.append('&'); // A copy would not share a change.
+    }
     String text = formatScalar(value);
     if (text != null) {
       output.append(text.length()).append(':').append(text);
@@ -125,6 +136,19 @@ final class KeyEncoder {
     output.append(')');
     ancestorDepths.remove(value);
     return isEncoded;
+  }
+
+  private static boolean isMutable(Object value) {
+    Class<?> type = value.getClass();
+    if (type.isArray()) {
+      return Array.getLength(value) > 0;
+    } else if (value instanceof Collection || value instanceof Map) {
+      return !IMMUTABLE_COLLECTION_CLASS.matcher(type.getName()).lookingAt();
+    }
+    return value instanceof Date
+        || (!(value instanceof Enum)
+            && FIELDS.get(type).stream()
+                .anyMatch(field -> !Modifier.isFinal(field.getModifiers())));
   }
 
   @SuppressWarnings("JavaUtilDate") // Applications pass dates.

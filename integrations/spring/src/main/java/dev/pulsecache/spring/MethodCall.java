@@ -139,7 +139,12 @@ final class MethodCall {
     if (policy.getUnsavedReason() == UnsavedReason.STALE_ON_ARRIVAL) {
       scope.markUncacheable(MissCause.createProhibition(UnsavedReason.STALE_ON_ARRIVAL));
     } else if (policy.getExpiryTime() != null && policy.getExpiryTime().isAfter(now)) {
-      scope.expireAt(policy.getExpiryTime()); // A blanket "no-store, max-age=0" addresses browsers.
+      // A blanket prohibition addresses browsers, but does not permit sharing a random number.
+      if (policy.getUnsavedReason() == null) {
+        scope.expireAt(policy.getExpiryTime());
+      } else {
+        scope.limitLifetime(policy.getExpiryTime());
+      }
     }
   }
 
@@ -173,7 +178,7 @@ final class MethodCall {
       response.setHeader(HttpHeaders.CACHE_CONTROL, "public");
     }
     try {
-      Object result = CachedMethod.runNested(invocation, scope);
+      Object result = CachedMethod.runRestricting(invocation, scope);
       if (!MethodValidator.isRenderedAtOnce(result)) {
         scope.markUncacheable(MissCause.NOT_RENDERED); // Another thread would produce the body.
       }

@@ -9,7 +9,10 @@ import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.aopalliance.intercept.MethodInterceptor;
 import org.jspecify.annotations.Nullable;
+import org.springframework.aop.framework.AopConfigException;
 import org.springframework.aop.framework.ProxyFactory;
 import org.springframework.core.MethodParameter;
 import org.springframework.objenesis.SpringObjenesis;
@@ -40,18 +43,37 @@ record ResultHandler(RequestMappingHandlerAdapter adapter)
     return handler;
   }
 
-  /** Returns an instance of {@code type} that must not be used, or null if none can be created. */
+  /**
+   * Returns an instance of {@code type} that must not be used, or null if none can be created. Null
+   * cannot take its place, since Spring MVC may pass a null result to no handler.
+   */
   static @Nullable Object createPlaceholder(Class<?> type) {
     if (type.isPrimitive()) {
       return Array.get(Array.newInstance(type, 1), 0);
     } else if (type.isArray()) {
       return Array.newInstance(type.getComponentType(), 0);
-    } else if (type.isInterface() && !type.isSealed()) {
-      return new ProxyFactory(new Class<?>[] {type}).getProxy();
+    } else if (type.isInstance("")) {
+      return "";
+    } else if (type.isEnum()) {
+      return Stream.of(type.getEnumConstants()).findFirst().orElse(null);
+    } else if (!Modifier.isAbstract(type.getModifiers())) {
+      return type == Class.class ? type : new SpringObjenesis().newInstance(type);
+    } else if (type.isSealed()) {
+      return createPlaceholder(type.getPermittedSubclasses()[0]);
     }
-    return Modifier.isAbstract(type.getModifiers())
-        ? null
-        : new SpringObjenesis().newInstance(type);
+    var factory = new ProxyFactory();
+    if (type.isInterface()) {
+      factory.addInterface(type);
+    } else {
+      factory.setTargetClass(type);
+      factory.setProxyTargetClass(true);
+    }
+    factory.addAdvice((MethodInterceptor) _ -> null); // A proxy needs advice or a target.
+    try {
+      return factory.getProxy();
+    } catch (AopConfigException _) {
+      return null;
+    }
   }
 
   private List<HandlerMethodReturnValueHandler> listHandlers() {

@@ -23,6 +23,9 @@ final class ThreadState {
   /** Set while a method runs or its result is rendered. */
   @Nullable RecordedInputs inputs;
 
+  /** Set while a cacheable method runs inside another. */
+  @Nullable VolatileReads nestedReads;
+
   /** A run whose method has returned, and whose result Spring MVC is about to render. */
   @Nullable MethodRun unrenderedRun;
 

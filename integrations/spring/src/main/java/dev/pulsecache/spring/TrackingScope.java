@@ -62,8 +62,7 @@ final class TrackingScope {
   private final long initialClosedSharingCount = closedSharingScopeCount.get();
   private final AtomicReference<@Nullable MissCause> cause = new AtomicReference<>();
   private volatile @Nullable IntegrationContext context;
-  private volatile @Nullable MissCause volatileInputCause;
-  private volatile boolean hasDeclaredExpiry;
+  private final VolatileReads volatileReads = new VolatileReads(this);
   private volatile boolean usesOtherThread;
   private volatile boolean hasAwaitedResult;
   private volatile boolean isClosed;
@@ -190,12 +189,18 @@ final class TrackingScope {
 
   /** Prevents the save unless the application sets an expiry, which accounts for that input. */
   void recordVolatileInput(MissCause inputCause) {
-    volatileInputCause = inputCause;
+    getVolatileReads().inputCause = inputCause;
+  }
+
+  private VolatileReads getVolatileReads() {
+    ThreadState thread = ThreadState.find();
+    VolatileReads nested = thread == null ? null : thread.nestedReads;
+    return nested != null && nested.scope.equals(this) ? nested : volatileReads;
   }
 
   /** Applies an expiry that the application has chosen for this result. */
   void expireAt(Instant instant) {
-    hasDeclaredExpiry = true;
+    getVolatileReads().hasDeclaredExpiry = true;
     limitLifetime(instant);
   }
 
@@ -240,7 +245,8 @@ final class TrackingScope {
     if (usesOtherThread && sharingScopeCount.get() - initialClosedSharingCount > ownCount) {
       markUncacheable(MissCause.SHARED_EXECUTOR);
     }
-    if (volatileInputCause != null && !hasDeclaredExpiry) {
+    MissCause volatileInputCause = volatileReads.findCause();
+    if (volatileInputCause != null) {
       markUncacheable(volatileInputCause);
     }
     if (usesUnknownExecutor && !isClosed) {

@@ -1,11 +1,17 @@
 package dev.pulsecache.spring;
 
+import static java.lang.constant.ConstantDescs.CD_long;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.classfile.CodeElement;
+import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.DirectMethodHandleDesc;
+import java.lang.constant.MethodHandleDesc;
+import java.lang.constant.MethodTypeDesc;
 import java.security.ProtectionDomain;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +26,7 @@ final class VolatileInputs {
       Pattern.compile(
           "(com\\.github\\.benmanes|com\\.sun|feign|io\\.github\\.resilience4j|io\\.micrometer|io\\.netty"
               + "|jakarta|javax|net\\.bytebuddy|org\\.apache\\.juli|org\\.aspectj|org\\.hibernate(?!\\.validator)"
-              + "|org\\.HdrHistogram|org\\.jboss\\.logging|org\\.springframework|reactor"
+              + "|org\\.HdrHistogram|org\\.jboss\\.logging|org\\.springframework(?!\\.expression)|reactor"
               + "|dev\\.pulsecache\\.(bridge|config|http|postgres|protocol|runtime|store|transport))\\.");
 
   /** These pass what they read on to their caller. */
@@ -28,10 +34,10 @@ final class VolatileInputs {
       Pattern.compile(
           "java\\.(io|nio|time|math|lang\\.(Math|StrictMath|invoke|reflect)|security\\.SecureRandom"
               + "|util\\.(?!logging|Currency|ResourceBundle|ServiceLoader))"
-              + "|sun\\.nio|jdk\\.internal\\.(reflect|util\\.random)|tools\\.jackson|com\\.fasterxml"
-              + "|org\\.springframework\\.(core\\.io\\.\\w*Resource$|util\\.FileCopyUtils)");
+              + "|java\\.net\\.URL$|sun\\.(nio|net\\.www)|jdk\\.internal\\.(reflect|random|util\\.random)|tools\\.jackson|com\\.fasterxml"
+              + "|org\\.springframework\\.(core\\.io\\.\\w*Resource$|util\\.(FileCopyUtils|\\w*IdGenerator)|security\\.crypto)");
 
-  private static final String SYSTEM_TIME_METHOD = "currentTimeMillis";
+  static final String SYSTEM_TIME_METHOD = "currentTimeMillis";
 
   private VolatileInputs() {}
 
@@ -42,7 +48,7 @@ final class VolatileInputs {
         .isPresent();
   }
 
-  private static boolean isFrameworkClass(String name, @Nullable ProtectionDomain domain) {
+  static boolean isFrameworkClass(String name, @Nullable ProtectionDomain domain) {
     return CallerClassifier.isInfrastructure(name)
         || FRAMEWORK_CLASS.matcher(name).lookingAt()
         || (name.startsWith("dev.pulsecache.spring.")
@@ -67,6 +73,20 @@ final class VolatileInputs {
     } catch (IOException _) {
       return true;
     }
+  }
+
+  /**
+   * Returns whether {@code element} creates the method reference {@code System::currentTimeMillis}.
+   */
+  static boolean isSystemTimeReference(CodeElement element) {
+    return element instanceof InvokeDynamicInstruction call
+        && call.bootstrapMethod().methodName().equals("metafactory")
+        && call.bootstrapArgs().contains(describeTimeMethod(ClassDesc.of("java.lang.System")));
+  }
+
+  static DirectMethodHandleDesc describeTimeMethod(ClassDesc owner) {
+    return MethodHandleDesc.ofMethod(
+        DirectMethodHandleDesc.Kind.STATIC, owner, SYSTEM_TIME_METHOD, MethodTypeDesc.of(CD_long));
   }
 
   static boolean isSystemTimeCall(CodeElement element) {

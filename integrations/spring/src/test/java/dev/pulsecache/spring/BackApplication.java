@@ -31,6 +31,7 @@ import org.springframework.data.jpa.repository.config.EnableJpaRepositories;
   SessionTest.SessionController.class,
   SessionTest.CallerController.class,
   RenderingTest.RenderingController.class,
+  PlaceholderTest.PlaceholderController.class,
   BindingTest.BindingFilter.class,
   BindingTest.BindingController.class,
   CallerCacheTest.TokenFilter.class,

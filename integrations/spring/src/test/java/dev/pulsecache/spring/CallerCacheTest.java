@@ -37,6 +37,9 @@ import org.springframework.web.bind.annotation.RequestParam;
 import org.springframework.web.bind.annotation.RestController;
 import org.springframework.web.client.RestClient;
 import org.springframework.web.filter.OncePerRequestFilter;
+import org.springframework.web.servlet.HandlerInterceptor;
+import org.springframework.web.servlet.config.annotation.InterceptorRegistry;
+import org.springframework.web.servlet.config.annotation.WebMvcConfigurer;
 
 /** What a caller may cache or share of a callee's responses. */
 @ExtendWith(TestServices.Extension.class)
@@ -65,7 +68,39 @@ class CallerCacheTest {
   }
 
   @RestController
-  static class CalleeController {
+  static class CalleeController implements WebMvcConfigurer {
+    @Override
+    public void addInterceptors(InterceptorRegistry registry) {
+      registry
+          .addInterceptor(
+              new HandlerInterceptor() {
+                @Override
+                public boolean preHandle(
+                    HttpServletRequest request, HttpServletResponse response, Object handler)
+                    throws IOException {
+                  Object key =
+                      switch (request.getRequestURI()) {
+                        case "/callee/query/map" -> request.getParameterMap().get("key");
+                        case "/callee/query/text" -> request.getQueryString();
+                        case "/callee/query/parameter" -> request.getParameter("key");
+                        default -> null;
+                      };
+                  if (key != null && isRevoked.get()) {
+                    response.getWriter().write("refused");
+                    return false;
+                  }
+                  return true;
+                }
+              })
+          .addPathPatterns("/callee/query/*");
+    }
+
+    @PulseCacheable(cacheAtCallers = true)
+    @GetMapping("/callee/query/{kind}")
+    String getByQuery(@RequestParam String key) {
+      return "account";
+    }
+
     @Bean
     static FilterRegistrationBean<Filter> firstFilter(ObjectProvider<JdbcClient> jdbc) {
       var registration =
@@ -184,6 +219,18 @@ class CallerCacheTest {
     }
     isRevoked.set(true);
     assertThat(getBody(front, path + "?token=test")).isEqualTo("refused");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"map", "text", "parameter"})
+  void checksQueryThatAnInterceptorReadsOnEveryCall(String kind) {
+    assertThat(waitForHit(front, "/relay?path=/callee/query/bound?key=1")).isEqualTo("account");
+    String target = "/relay?path=/callee/query/" + kind + "?key=1";
+    for (int index = 0; index < 5; index++) {
+      assertThat(getBody(front, target)).isEqualTo("account");
+    }
+    isRevoked.set(true);
+    assertThat(getBody(front, target)).isEqualTo("refused");
   }
 
   @ParameterizedTest

@@ -86,6 +86,9 @@ class OperationTest {
     try {
       assertThat(readUncached("audit_failed", back, "/response?status=200&name=X&value=1"))
           .isNotEmpty();
+      var backup = front.getBean(EmbeddedNode.class).serviceNode;
+      StoreCluster.waitUntil(() -> backup.hasFailedAudit("back.createResponse"));
+      backup.overrideCacheMode("back.createResponse", null).join();
     } finally {
       setMode("back.createResponse", null);
     }

@@ -9,10 +9,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.UUID;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -94,6 +97,18 @@ class RenderingTest {
     }
 
     @PulseCacheable
+    @GetMapping("/rendering/code")
+    String createCode() {
+      return UUID.randomUUID().toString();
+    }
+
+    @PulseCacheable
+    List<List<String>> getAliasedLists() {
+      List<String> list = new ArrayList<>();
+      return List.of(list, list);
+    }
+
+    @PulseCacheable
     Map<String, Integer> getCaseInsensitiveMap(boolean isWrapped) {
       Map<String, Integer> map = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
       map.put("a", 1);
@@ -151,6 +166,24 @@ class RenderingTest {
   void keepsStatusOfResponseEntityOnHit() {
     assertThat(waitForStatus("hit", back, "/rendering/missing").getStatusCode().value())
         .isEqualTo(404);
+  }
+
+  @Test
+  void privateLifetimeDoesNotShareARandomNumber() {
+    waitForHit(back, "/rendering/counter", "Preset", "private, max-age=60");
+    assertThat(
+            IntStream.range(0, 5)
+                .mapToObj(_ -> getBody(back, "/rendering/code", "Preset", "private, max-age=60")))
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void keepsSharedReferenceToMutableObject() {
+    waitForHit(back, "/decimal");
+    for (int index = 0; index < 5; index++) {
+      List<List<String>> lists = back.getBean(RenderingController.class).getAliasedLists();
+      assertThat(lists.getFirst()).isSameAs(lists.getLast());
+    }
   }
 
   @Test

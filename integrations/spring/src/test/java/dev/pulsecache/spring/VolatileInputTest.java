@@ -17,10 +17,17 @@ import java.time.ZoneOffset;
 import java.util.Date;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.springframework.core.io.FileSystemResource;
+import org.springframework.core.io.UrlResource;
+import org.springframework.expression.spel.standard.SpelExpressionParser;
+import org.springframework.http.ResponseEntity;
+import org.springframework.security.crypto.keygen.KeyGenerators;
 import org.springframework.web.bind.annotation.GetMapping;
 import org.springframework.web.bind.annotation.PathVariable;
 import org.springframework.web.bind.annotation.RestController;
@@ -30,6 +37,22 @@ import org.springframework.web.bind.annotation.RestController;
 class VolatileInputTest {
   @RestController
   static class VolatileController {
+    private final LongSupplier clock = System::currentTimeMillis;
+    private final RandomGenerator generator = RandomGenerator.getDefault();
+
+    @PulseCacheable
+    ResponseEntity<String> readWithLifetime(boolean readsClock) {
+      return ResponseEntity.ok()
+          .header("Cache-Control", "max-age=3600")
+          .body(readsClock ? Instant.now().toString() : "text");
+    }
+
+    @PulseCacheable
+    @GetMapping("/volatile/nested-clock")
+    String readNestedClock() {
+      return back.getBean(VolatileController.class).readWithLifetime(true).getBody();
+    }
+
     @PulseCacheable(cacheAtCallers = true)
     @GetMapping("/volatile/{kind}/{expires}")
     @SuppressWarnings("JavaUtilDate") // Applications use it.
@@ -47,10 +70,24 @@ class VolatileInputTest {
             case "random" -> Math.random();
             case "thread-local-random" -> ThreadLocalRandom.current().nextInt(10);
             case "resource" -> new FileSystemResource("pom.xml").getContentAsByteArray().length;
+            case "method-reference" -> clock.getAsLong();
+            case "generator" -> generator.nextLong();
+            case "key-generator" -> KeyGenerators.string().generateKey();
+            case "url" -> new UrlResource("file:pom.xml").getContentAsByteArray().length;
+            case "expression" ->
+                new SpelExpressionParser().parseExpression("T(java.time.Instant).now()").getValue();
+            case "beside-nested-lifetime" ->
+                Instant.now()
+                    + back.getBean(VolatileController.class).readWithLifetime(false).getBody();
             default -> Files.readString(Path.of("pom.xml")).length();
           };
       return input.toString();
     }
+  }
+
+  @Test
+  void lifetimeOfANestedMethodCoversItsOwnInputs() {
+    assertThat(waitForHit(back, "/volatile/nested-clock")).isNotEmpty();
   }
 
   @ParameterizedTest
@@ -64,6 +101,12 @@ class VolatileInputTest {
         "random",
         "thread-local-random",
         "resource",
+        "method-reference",
+        "generator",
+        "key-generator",
+        "url",
+        "expression",
+        "beside-nested-lifetime",
         "file"
       })
   void cachesResultOnlyWithExpiry(String kind) {
