@@ -1,15 +1,21 @@
 package dev.pulsecache.postgres;
 
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
 import java.util.Set;
 import javax.sql.DataSource;
 
-/** Recognizes the data sources that run no code of the application when they lend a connection. */
+/** What is known about particular classes of data sources. The application supplies the classes. */
 final class DataSources {
   private static final Set<String> UNIFORM_CLASS_NAMES =
       Set.of(
           "com.zaxxer.hikari.HikariDataSource",
           "org.postgresql.ds.PGPoolingDataSource",
           "org.postgresql.ds.PGSimpleDataSource");
+
+  private static final List<String> UNPOOLED_CLASS_NAMES =
+      List.of("com.zaxxer.hikari.util.DriverDataSource", "org.postgresql.ds.PGSimpleDataSource");
 
   private DataSources() {}
 
@@ -23,5 +29,23 @@ final class DataSources {
       type = type.getSuperclass();
     }
     return UNIFORM_CLASS_NAMES.contains(type.getName());
+  }
+
+  /** Opens a connection as {@code pool} would. Throws if the pool is of an unknown class. */
+  static Connection openUnpooledConnection(DataSource pool) throws SQLException {
+    for (String className : UNPOOLED_CLASS_NAMES) {
+      try {
+        Class<?> type = Class.forName(className, false, pool.getClass().getClassLoader());
+        if (pool.isWrapperFor(type)
+            && pool.unwrap(type) instanceof DataSource source
+            && source.getClass() == type) {
+          return source.getConnection();
+        }
+      } catch (ClassNotFoundException _) {
+        // The application does not use that library.
+      }
+    }
+    throw new SQLException(
+        "data source " + pool.getClass().getName() + " opens no connection outside its pool");
   }
 }

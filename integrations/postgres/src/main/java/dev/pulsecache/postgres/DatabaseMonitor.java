@@ -27,10 +27,10 @@ import org.slf4j.LoggerFactory;
  * to this cluster. Thread-safe.
  *
  * <p>The instance holds a lease from the database. It drops every result derived from the database
- * when it sees that the database was detached or replaced, when a poll fails, and when no poll has
- * succeeded for {@link #POLL_TIMEOUT}. So {@code pulse postgres detach} needs no answer from the
- * cluster. While the poll waits for a connection, the borrowers of the pool's connections poll in
- * its place.
+ * when it sees that the database was detached or replaced, when a poll fails, when the server
+ * closes the connection of the {@link ServerWatcher}, and when no poll has succeeded for {@link
+ * #POLL_TIMEOUT}. So {@code pulse postgres detach} needs no answer from the cluster. While the poll
+ * waits for a connection, the borrowers of the pool's connections poll in its place.
  */
 final class DatabaseMonitor implements AutoCloseable {
   /** The longest time for which any release keeps results without a confirmation. */
@@ -57,6 +57,7 @@ final class DatabaseMonitor implements AutoCloseable {
   private final BlockResolver resolver;
   private final GenerationGuard generationGuard;
   private final GenerationRenewer generationRenewer;
+  private final ServerWatcher watcher;
   private final ScheduledThreadPoolExecutor executor;
 
   /**
@@ -82,6 +83,9 @@ final class DatabaseMonitor implements AutoCloseable {
   private volatile long lockWaiterCount;
   private volatile boolean hasExternalQueries;
 
+  /** The server of the last admitted read, or 0. */
+  private volatile long watchedStartId;
+
   /** The number of changes of defaults that a barrier has followed. */
   private volatile long invalidatedChangeCount;
 
@@ -90,7 +94,7 @@ final class DatabaseMonitor implements AutoCloseable {
     // One thread for each periodic task and for a requested poll, since each may block.
     this.executor =
         new ScheduledThreadPoolExecutor(
-            6,
+            7,
             Thread.ofPlatform().name("pulse-postgres-monitor").daemon().factory(),
             new ThreadPoolExecutor.DiscardPolicy());
     this.sessions = new SessionCache(poolSettings);
@@ -99,11 +103,13 @@ final class DatabaseMonitor implements AutoCloseable {
     this.resolver = new BlockResolver(dataSource, store);
     this.generationGuard = new GenerationGuard(store);
     this.generationRenewer = new GenerationRenewer(dataSource, store, generationGuard);
+    this.watcher = new ServerWatcher(dataSource, () -> watchedStartId, store::getMonotonicNs);
     this.blockWriter = new BlockWriter(store, registry, resolver, executor);
     scheduleTask(this::pollDatabase, POLL_INTERVAL_MS);
     scheduleTask(this::resolveBlocks, RESOLVER_INTERVAL_MS);
     scheduleTask(() -> store.probeShardIfDue(sourceId.get()), TICK_INTERVAL_MS);
     scheduleTask(this::renewGeneration, TICK_INTERVAL_MS);
+    scheduleTask(this::watchServer, TICK_INTERVAL_MS);
     scheduleTask(this::checkTimeouts, TICK_INTERVAL_MS);
   }
 
@@ -132,9 +138,14 @@ final class DatabaseMonitor implements AutoCloseable {
     if (!mayHoldGrants.get()) {
       mayHoldGrants.set(true);
     }
-    return session.database().equals(confirmedDatabase)
-        && !generationRenewer.hasCheckFailed()
-        && sessions.hasCurrentDefaults(session);
+    boolean isAdmitted =
+        session.database().equals(confirmedDatabase)
+            && !generationRenewer.hasCheckFailed()
+            && sessions.hasCurrentDefaults(session);
+    if (isAdmitted && watchedStartId != session.database().startId()) {
+      watchedStartId = session.database().startId();
+    }
+    return isAdmitted;
   }
 
   /** Returns the session that a query may assume, or null if it must fetch one. */
@@ -385,6 +396,16 @@ final class DatabaseMonitor implements AutoCloseable {
     if (generationRenewer.isRefused(sourceId.get()) && revokeConfirmation()) {
       logger.warn(
           "Dropped the results derived from PostgreSQL, because {}", GenerationGuard.COPY_MESSAGE);
+    }
+  }
+
+  private void watchServer() {
+    if (watcher.awaitDisconnection()) {
+      watchedStartId = 0;
+      if (revokeConfirmation()) {
+        logger.warn(
+            "Dropped the results derived from PostgreSQL, because a connection to it ended");
+      }
     }
   }
 

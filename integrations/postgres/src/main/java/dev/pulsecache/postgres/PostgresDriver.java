@@ -20,7 +20,8 @@ final class PostgresDriver {
   }
 
   /** The class {@code BaseConnection} of one driver. */
-  private record ConnectionClass(Class<?> type, Method stateGetter, Method readOnlyGetter) {}
+  private record ConnectionClass(
+      Class<?> type, Method stateGetter, Method readOnlyGetter, Method notificationGetter) {}
 
   private static volatile @Nullable ConnectionClass lastUsedClass;
 
@@ -35,6 +36,14 @@ final class PostgresDriver {
   /** Unlike {@code isReadOnly}, this is false if {@code readOnlyMode} ignores that flag. */
   static boolean beginsReadOnly(Connection connection) throws SQLException {
     return Objects.equals(callConnectionGetter(connection, ConnectionClass::readOnlyGetter), true);
+  }
+
+  /** Reads from an idle connection for {@code timeoutMs}, and so throws as soon as it is closed. */
+  static void awaitNotifications(Connection connection, int timeoutMs) throws SQLException {
+    JdbcProxy.invokeMethod(
+        getPhysicalConnection(connection),
+        getConnectionClass(connection).notificationGetter,
+        new Object[] {timeoutMs});
   }
 
   /** Returns the object that a pool wraps anew for each borrower. */
@@ -58,7 +67,10 @@ final class PostgresDriver {
         Class<?> type = Class.forName("org.postgresql.core.BaseConnection", false, loader);
         connectionClass =
             new ConnectionClass(
-                type, type.getMethod("getTransactionState"), type.getMethod("hintReadOnly"));
+                type,
+                type.getMethod("getTransactionState"),
+                type.getMethod("hintReadOnly"),
+                type.getMethod("getNotifications", int.class));
       } catch (ReflectiveOperationException e) {
         throw new SQLException("the connection is not from the PostgreSQL JDBC driver", e);
       }

@@ -250,6 +250,36 @@ final class ConnectionTest extends TrackerTestBase {
     }
   }
 
+  @Test
+  void hitsEndBeforePromotionAlthoughThePoolIsExhausted() throws Exception {
+    cacheQuery(createPriceQuery(1));
+    try (PostgresServer primary = server.startStandby();
+        PostgresServer standby = server.startStandby();
+        var pool = new HikariDataSource();
+        var pooledTracker = new PostgresTracker(pool)) {
+      primary.promote();
+      pool.setJdbcUrl(primary.getUrl());
+      pool.setMaximumPoolSize(2);
+      int script = addQueryScript(pooledTracker, SELECT);
+      cluster.callUntilCached(READER, SCRIPT, script);
+      try (Connection admin = primary.openConnection()) {
+        String countSql = "SELECT count(*) FROM pg_stat_activity WHERE query = 'SELECT'";
+        waitUntil(() -> executeSql(admin, countSql).equals("1"));
+      }
+      cluster.callUntilCached(READER, SCRIPT, script);
+
+      try (Connection _ = pool.getConnection();
+          Connection _ = pool.getConnection()) {
+        primary.stopProcess();
+        standby.promote();
+
+        assertThat(cluster.isCached(READER, SCRIPT, script)).isFalse();
+      } finally {
+        primary.startProcess();
+      }
+    }
+  }
+
   /**
    * Returns a connection that sends each call where {@code router} says, or ignores it for null.
    */

@@ -41,7 +41,8 @@ final class PostgresKnownIssuesTest extends TrackerTestBase {
 
   @Test
   @ExpectedToFail(
-      value = "A commit that a promoted standby lacks stays a hit until the next poll",
+      value =
+          "While the old primary runs, a commit that a promoted standby lacks stays a hit until the next poll",
       withExceptions = AssertionError.class)
   void readIsFreshAfterPromotionOfLaggingStandby() throws Exception {
     cacheQuery(createPriceQuery(1));

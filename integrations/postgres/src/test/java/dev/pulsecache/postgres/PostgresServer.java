@@ -95,7 +95,7 @@ public final class PostgresServer implements AutoCloseable {
     startProcess();
   }
 
-  private void startProcess() throws IOException {
+  void startProcess() throws IOException {
     runProgram(
         "pg_ctl",
         "start",
@@ -103,7 +103,8 @@ public final class PostgresServer implements AutoCloseable {
         "--options=-h " + host + " -p " + port + " -k '' -c max_prepared_transactions=2");
   }
 
-  private void stopProcess() throws IOException {
+  /** Stops the server without a checkpoint. */
+  void stopProcess() throws IOException {
     runProgram("pg_ctl", "stop", "--mode=immediate");
   }
 
