@@ -6,8 +6,7 @@ row.
 **Cause.** Only a pattern over the texts of a wrapped connection found such commands.
 
 **Fix.** Before each commit, the session's counters show whether it wrote a catalog; `pulse.mark_catalog_changes` then checks its locks
-and row versions. A script that shows such a command and commits is refused. One that hides it invalidates everything after its commit,
-if it began outside a transaction and succeeds; otherwise the poll does.
+and row versions. A script that shows such a command and commits is refused. One that hides it invalidates everything after its commit.
 
 **Tests.** `CatalogChangeTest`.
 

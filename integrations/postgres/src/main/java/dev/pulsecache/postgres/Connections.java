@@ -67,11 +67,18 @@ final class Connections {
   static <T> T useConnection(DataSource dataSource, boolean isAutoCommit, SqlFunction<T> function)
       throws SQLException {
     try (Connection connection = dataSource.getConnection()) {
-      boolean wasAutoCommit = connection.getAutoCommit();
-      resetConnection(connection, isAutoCommit);
-      try (SqlCloseable _ = () -> resetConnection(connection, wasAutoCommit)) {
-        return function.apply(connection);
-      }
+      return useInMode(connection, isAutoCommit, function);
+    }
+  }
+
+  /** Rolls back any open transaction before and after {@code function}, and restores the mode. */
+  @CanIgnoreReturnValue
+  static <T> T useInMode(Connection connection, boolean isAutoCommit, SqlFunction<T> function)
+      throws SQLException {
+    boolean wasAutoCommit = connection.getAutoCommit();
+    resetConnection(connection, isAutoCommit);
+    try (SqlCloseable _ = () -> resetConnection(connection, wasAutoCommit)) {
+      return function.apply(connection);
     }
   }
 

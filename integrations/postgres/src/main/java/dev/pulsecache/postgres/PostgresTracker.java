@@ -258,6 +258,10 @@ public final class PostgresTracker implements AutoCloseable {
     }
   }
 
+  <T> T borrowConnection(SqlFunction<T> function) throws SQLException {
+    return Connections.useConnectionWithTimeout(dataSource, DatabaseMonitor.POLL_TIMEOUT, function);
+  }
+
   void inspectConnection(Connection connection) throws SQLException {
     for (DatabaseMonitor monitor : monitors.values()) {
       if (!monitor.isClosed()) {

@@ -7,7 +7,6 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /** Commands that change privileges or default settings, for which no event trigger fires. */
 final class RoleChanges {
@@ -24,6 +23,8 @@ final class RoleChanges {
       """;
 
   private static final Pattern COMMIT = Pattern.compile("(^|; )(COMMIT|END) ");
+  private static final Pattern ROLLBACK =
+      Pattern.compile("(^|; )(ROLLBACK|ABORT) (?!((WORK|TRANSACTION) )?TO )");
   private static final Pattern COMMAND =
       Pattern.compile(
           "(^|; )(ALTER (ROLE|USER|GROUP|DATABASE) [^;]*\\b((RE)?SET|(NO)?(SUPERUSER|BYPASSRLS|INHERIT)|USER|OWNER|RENAME) "
@@ -50,6 +51,11 @@ final class RoleChanges {
     return COMMIT.matcher(formatWords(sql)).find();
   }
 
+  /** The statements after a {@code ROLLBACK} commit by themselves too. */
+  static boolean containsTransactionEnd(String sql) {
+    return containsCommit(sql) || ROLLBACK.matcher(formatWords(sql)).find();
+  }
+
   /** Throws unless the database is detached, or lacks the schema. */
   static void checkBarrierIsOptional(Connection connection) throws SQLException {
     if (Connections.queryBoolean(connection, "to_regclass('pulse.binding') IS NOT NULL")
@@ -61,13 +67,11 @@ final class RoleChanges {
     }
   }
 
-  /** Returns {@code pulse.hash_catalog()}, or null if the connection cannot run it. */
-  static @Nullable String findCatalogHash(Connection connection) throws SQLException {
-    return (PostgresDriver.getTransactionState(connection) == TransactionState.IDLE
-            && connection.getAutoCommit()
-            && Connections.queryBoolean(connection, "to_regproc('pulse.hash_catalog') IS NOT NULL"))
-        ? Connections.queryText(connection, "SELECT pulse.hash_catalog()")
-        : null;
+  /** Returns {@code pulse.hash_catalog()}, or an empty string without the schema. */
+  static String fetchCatalogHash(Connection connection) throws SQLException {
+    return Connections.queryBoolean(connection, "to_regproc('pulse.hash_catalog') IS NOT NULL")
+        ? Long.toString(Connections.queryLong(connection, "SELECT pulse.hash_catalog()"))
+        : "";
   }
 
   /** Returns the words and semicolons of {@code sql}, each followed by a space. */

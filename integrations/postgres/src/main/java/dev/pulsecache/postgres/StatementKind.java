@@ -24,7 +24,7 @@ enum StatementKind {
   HARMLESS_SETTING,
   /** A setting that may change what later queries return. */
   SETTING,
-  /** Several statements, some of which begin or end a transaction. */
+  /** Several statements, some of which begin or end a transaction, or {@code COMMIT PREPARED}. */
   SCRIPT,
   /** Writes, DDL, and several statements that form one transaction. */
   OTHER;
@@ -52,6 +52,10 @@ enum StatementKind {
     return this == QUERY || this == COMPLEX_QUERY;
   }
 
+  boolean controlsTransaction() {
+    return this == COMMIT || this == CONTROL || this == SCRIPT;
+  }
+
   static StatementKind classify(String sql) {
     return kindsByText.get(sql);
   }
@@ -73,16 +77,14 @@ enum StatementKind {
 
   /** Returns the kind of several statements that are sent together. */
   static StatementKind combineKinds(Collection<StatementKind> kinds) {
-    return kinds.contains(COMMIT) || kinds.contains(CONTROL) || kinds.contains(SCRIPT)
-        ? SCRIPT
-        : OTHER;
+    return kinds.stream().anyMatch(StatementKind::controlsTransaction) ? SCRIPT : OTHER;
   }
 
   private static StatementKind classifyStatement(List<Token> tokens) {
     return switch (tokens.getFirst().text()) {
       case "SELECT", "WITH", "VALUES", "TABLE", "(" -> mayWrite(tokens) ? COMPLEX_QUERY : QUERY;
       case "CALL", "DO", "{" -> PROCEDURE;
-      case "COMMIT", "END" -> COMMIT;
+      case "COMMIT", "END" -> tokens.size() > 1 && tokens.get(1).is("PREPARED") ? SCRIPT : COMMIT;
       case "BEGIN", "START", "ROLLBACK", "ABORT", "SAVEPOINT", "RELEASE" -> CONTROL;
       case "SET", "RESET" -> {
         String name =

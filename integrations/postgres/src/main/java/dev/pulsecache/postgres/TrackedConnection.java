@@ -60,6 +60,9 @@ final class TrackedConnection extends JdbcProxy {
 
   private boolean mayHaveChangedRoles;
 
+  /** Whether a script or batch has ended a transaction by itself, or is about to. */
+  private boolean hasScriptedTransactionEnd;
+
   TrackedConnection(
       PostgresTracker tracker, Connection connection, SqlScope scope, Commits commits) {
     this.tracker = tracker;
@@ -142,6 +145,9 @@ final class TrackedConnection extends JdbcProxy {
       RoleChanges.checkBarrierIsOptional(connection);
     }
     mayHaveChangedRoles = changesRoles;
+    hasScriptedTransactionEnd |=
+        StatementKind.classify(sql).controlsTransaction()
+            && RoleChanges.containsTransactionEnd(sql);
   }
 
   private void markRoleChanges() throws SQLException {
@@ -177,19 +183,57 @@ final class TrackedConnection extends JdbcProxy {
   }
 
   /**
-   * Runs a statement that commits by itself. The database cannot refuse its changes of roles, so
-   * they invalidate every result afterwards.
+   * Runs a statement that may commit by itself. The database cannot refuse its changes of roles, so
+   * they invalidate every result afterwards, even if a later part of it fails.
    */
   <T> T runScript(SqlAction<T> script) throws SQLException {
-    String previousHash = RoleChanges.findCatalogHash(connection);
-    T result = script.run();
-    String hash = previousHash == null ? null : RoleChanges.findCatalogHash(connection);
-    if (hash != null && !hash.equals(previousHash)) {
-      var _ =
-          runInTransaction(
-              () -> Connections.queryColumn(connection, "SELECT pulse.mark_schema_changed()"));
+    if (!hasScriptedTransactionEnd && !(connection.getAutoCommit() && isIdle())) {
+      return script.run();
     }
-    return result;
+    String previousHash = useIdleConnection(RoleChanges::fetchCatalogHash);
+    try (SqlCloseable _ = () -> invalidateIfCatalogChanged(previousHash)) {
+      return script.run();
+    }
+  }
+
+  private void invalidateIfCatalogChanged(String previousHash) throws SQLException {
+    if (previousHash.isEmpty() || !(hasScriptedTransactionEnd || isIdle())) {
+      return;
+    }
+    String hash = useIdleConnection(RoleChanges::fetchCatalogHash);
+    if (hash.isEmpty() || hash.equals(previousHash)) {
+      return;
+    }
+    try {
+      useIdleConnection(
+          idle -> Connections.useInMode(idle, /* isAutoCommit= */ false, this::commitSchemaChange));
+    } catch (RuntimeException e) {
+      throw new SQLException(
+          "the statement has committed a change of the catalog, but the write barrier failed: "
+              + e.getMessage(),
+          e);
+    }
+  }
+
+  private boolean commitSchemaChange(Connection idle) throws SQLException {
+    Connections.executeSql(idle, "SELECT pulse.mark_schema_changed()");
+    commits.commitTransaction(idle);
+    return true;
+  }
+
+  private boolean isIdle() throws SQLException {
+    return !connection.isClosed()
+        && PostgresDriver.getTransactionState(connection) == TransactionState.IDLE;
+  }
+
+  /**
+   * Runs {@code function} outside a transaction: on this connection, or else on one of the pool.
+   */
+  @CanIgnoreReturnValue
+  private <T> T useIdleConnection(SqlFunction<T> function) throws SQLException {
+    return isIdle()
+        ? Connections.useInMode(connection, /* isAutoCommit= */ true, function)
+        : tracker.borrowConnection(function);
   }
 
   /** Precedes each statement. */

@@ -164,6 +164,9 @@ final class TrackedStatement extends JdbcProxy {
   }
 
   private StatementKind classifyBatch() {
+    if (preparedSql != null) {
+      batchKinds.add(StatementKind.classify(preparedSql));
+    }
     StatementKind kind = StatementKind.combineKinds(batchKinds);
     batchKinds.clear();
     return kind;

@@ -3,6 +3,7 @@ package dev.pulsecache.postgres;
 import static dev.pulsecache.postgres.TestSql.executeSql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.pulsecache.protocol.UnsavedReason;
 import java.sql.Connection;
@@ -214,16 +215,38 @@ final class CatalogChangeTest extends TrackerTestBase {
   }
 
   @ParameterizedTest
-  @ValueSource(
-      strings = {"BEGIN; SELECT revoke_staff(); COMMIT", "DO 'BEGIN " + REVOKE + "; COMMIT; END'"})
-  void invalidatesResultsAfterScriptThatHidesRoleChange(String sql) throws SQLException {
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          true  | ""                    | BEGIN; SELECT revoke_staff(); COMMIT
+          true  | ""                    | DO 'BEGIN REVOKE staff FROM reader; COMMIT; END'
+          false | ""                    | SELECT revoke_staff(); COMMIT
+          false | ""                    | SELECT revoke_staff(); COMMIT AND CHAIN
+          false | SELECT 1              | ROLLBACK; SELECT revoke_staff()
+          true  | BEGIN                 | SELECT revoke_staff(); COMMIT
+          true  | BEGIN; SELECT revoke_staff(); PREPARE TRANSACTION 'a' | COMMIT PREPARED 'a'
+          false | SELECT revoke_staff() | SELECT 1; COMMIT
+          true  | ""                    | SELECT revoke_staff(); COMMIT; SELECT 1 / 0
+          true  | ""                    | SELECT revoke_staff(); COMMIT; BEGIN; SELECT 1 / 0
+          """)
+  void invalidatesResultsAfterScriptThatHidesRoleChange(
+      boolean isAutoCommit, String earlierSql, String sql) throws SQLException {
     int script = cacheCount();
     String versionSql = "SELECT schema_version FROM pulse.installation";
     String version = executeSql(connection, versionSql);
+    try (Connection writer =
+        tracker.wrapConnection(server.openConnection(), cluster.getInstance(WRITER), () -> null)) {
+      writer.setAutoCommit(isAutoCommit);
+      executeSql(writer, earlierSql);
 
-    executeSql(tracker.wrapConnection(connection, cluster.getInstance(WRITER), () -> null), sql);
+      Throwable failure = catchThrowable(() -> executeSql(writer, sql));
 
-    assertThat(cluster.isCached(READER, SCRIPT, script)).isFalse();
-    assertThat(executeSql(connection, versionSql)).isNotEqualTo(version);
+      assertThat(cluster.isCached(READER, SCRIPT, script)).isFalse();
+      assertThat(executeSql(connection, versionSql)).isNotEqualTo(version);
+      assertThat(failure != null).isEqualTo(sql.endsWith("1 / 0"));
+      assertThat(writer.getAutoCommit()).isEqualTo(isAutoCommit);
+    }
   }
 }
