@@ -1,5 +1,5 @@
--- Part 2 of 6: catalog changes that fire no event trigger: those of roles and event triggers,
--- REASSIGN OWNED, and EXPLAIN ANALYZE CREATE TABLE AS.
+-- Part 2 of 6: catalog changes that fire no event trigger: those of roles, default settings and
+-- event triggers, REASSIGN OWNED, and EXPLAIN ANALYZE CREATE TABLE AS.
 
 -- The tracked tables, their partitions, and the permanent views.
 CREATE OR REPLACE FUNCTION pulse.list_cacheable_relations() RETURNS TABLE (id oid, name name, row_version xid)
@@ -34,6 +34,8 @@ BEGIN
   RETURN (SELECT hashtextextended(concat(role_hash, ' ', sum(hashtextextended(entry, 0))), 0) FROM (
     SELECT concat_ws(' ', xmin, roleid, member) FROM pg_auth_members
     UNION ALL SELECT concat_ws(' ', xmin, oid, datdba) FROM pg_database WHERE datname = current_database()
+    UNION ALL SELECT concat_ws(' ', xmin, setdatabase, setrole) FROM pg_db_role_setting
+      WHERE setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
     UNION ALL SELECT concat_ws(' ', xmin, oid) FROM pg_event_trigger WHERE starts_with(evtname, 'pulse_ddl_')
     UNION ALL SELECT concat_ws(' ', xmin, oid) FROM pg_trigger WHERE tgrelid = 'pulse.commit_guard'::regclass
     UNION ALL SELECT id::text FROM pulse.list_shadowing_relations()

@@ -102,6 +102,33 @@ EXCEPTION WHEN SQLSTATE 'PC001' THEN
   RETURN;
 END $$;
 
+-- Names a setting that a new session would get otherwise from ALTER ROLE or ALTER DATABASE, or returns
+-- NULL. A result of this session would outlast the last session that gives it.
+CREATE OR REPLACE FUNCTION pulse.find_outdated_default() RETURNS text LANGUAGE plpgsql AS $$
+DECLARE
+  default_sources CONSTANT text[] := '{global, database, user, database user}';
+  entry record;
+  problem text;
+BEGIN
+  FOR entry IN SELECT name, setting, source, (
+        SELECT substr(assignment, length(name) + 2) FROM pg_catalog.pg_db_role_setting, unnest(setconfig) AS assignment
+        WHERE setdatabase IN (0, (SELECT oid FROM pg_catalog.pg_database WHERE datname = current_database()))
+          AND (setrole = 0 OR pg_get_userbyid(setrole) = session_user) AND starts_with(assignment, name || '=')
+        ORDER BY setrole = 0, setdatabase = 0 LIMIT 1) AS new_value
+      FROM pg_catalog.pg_settings
+      WHERE lower(name COLLATE "C") = ANY (pulse.list_setting_names()) AND source NOT IN ('client', 'session') LOOP
+    -- set_config returns the canonical spelling. The exception undoes it.
+    IF (CASE WHEN entry.new_value IS NULL THEN entry.source = ANY (default_sources)
+        ELSE set_config(entry.name, entry.new_value, true) <> entry.setting END) THEN
+      problem := format('the default of %s has changed since the session began', entry.name);
+    END IF;
+  END LOOP;
+  RAISE SQLSTATE 'PC001';
+EXCEPTION
+  WHEN SQLSTATE 'PC001' THEN RETURN problem;
+  WHEN invalid_parameter_value THEN RETURN SQLERRM;
+END $$;
+
 -- The OFFSET of a tracked query, which is always 0. It is part of the query, because a pooler may
 -- send each statement to another server. An INFO message ignores client_min_messages.
 CREATE OR REPLACE FUNCTION pulse.check_session(

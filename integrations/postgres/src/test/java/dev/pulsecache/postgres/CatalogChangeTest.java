@@ -1,5 +1,6 @@
 package dev.pulsecache.postgres;
 
+import static dev.pulsecache.postgres.ExternalDeclaration.SESSION_QUERY;
 import static dev.pulsecache.postgres.TestSql.executeSql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -247,6 +248,37 @@ final class CatalogChangeTest extends TrackerTestBase {
       assertThat(executeSql(connection, versionSql)).isNotEqualTo(version);
       assertThat(failure != null).isEqualTo(sql.endsWith("1 / 0"));
       assertThat(writer.getAutoCommit()).isEqualTo(isAutoCommit);
+    }
+  }
+
+  @Test
+  void pollDropsResultsAfterChangeOfDefaultThatTheDriverOverrides() throws Exception {
+    int script = cacheCount();
+
+    try (AutoCloseable _ = () -> executeSql(connection, "ALTER DATABASE postgres RESET ALL")) {
+      executeSql(connection, "ALTER DATABASE postgres SET timezone = 'America/New_York'");
+
+      assertDropped(script);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DATABASE postgres", "ROLE postgres", "ROLE ALL"})
+  void sessionQueryReportsSessionWithEarlierDefaults(String target) throws Exception {
+    String resetSql = "ALTER " + target + " RESET ALL";
+    try (AutoCloseable _ = () -> executeSql(connection, resetSql)) {
+      executeSql(connection, "ALTER " + target + " SET IntervalStyle = 'ISO_8601'");
+      executeSql(connection, "ALTER " + target + " SET timezone = 'America/New_York'");
+      try (Connection newSession = server.openConnection()) {
+        assertThat(executeSql(connection, SESSION_QUERY)).contains("IntervalStyle");
+        assertThat(executeSql(newSession, SESSION_QUERY)).matches("-?\\d+");
+        assertThat(executeSql(connection, "SHOW IntervalStyle")).isEqualTo("postgres");
+
+        executeSql(connection, resetSql);
+
+        assertThat(executeSql(connection, SESSION_QUERY)).matches("-?\\d+");
+        assertThat(executeSql(newSession, SESSION_QUERY)).contains("IntervalStyle");
+      }
     }
   }
 }
