@@ -20,6 +20,14 @@ final class KeyReclaimer {
   private static final int MAX_BATCH_BYTES = 256 << 10;
   private static final int MAX_PENDING_BATCH_COUNT = 32;
 
+  /**
+   * All writes of the shard wait for the scans that are sent again, so further ones are revoked.
+   */
+  private static final int MAX_RESENT_SCAN_COUNT = 2048;
+
+  /** A scan with so many dependents is sent again up to twice that count. */
+  private static final int MIN_SHARED_SCAN_DEPENDENT_COUNT = 8;
+
   private final CacheManager manager;
   private final Holder holder;
   private final HolderLink link;
@@ -122,7 +130,7 @@ final class KeyReclaimer {
           newIds[index] != Frame.Reclaimed.RESEND && newIds[index] != Frame.Reclaimed.REFUSED;
       if (!isGranted) {
         if (isReclaimable(entry)) {
-          (newIds[index] == Frame.Reclaimed.RESEND ? resentIds : lostIds)
+          (newIds[index] == Frame.Reclaimed.RESEND && mayResend(entry) ? resentIds : lostIds)
               .add(holder.getGrantId(entry));
         }
       } else if (canMove && isReclaimable(entry)) {
@@ -132,5 +140,11 @@ final class KeyReclaimer {
       }
     }
     link.scheduleRevocation(lostIds.toLongArray(), RevocationTask.Mode.RELEASE);
+  }
+
+  private boolean mayResend(int entry) {
+    boolean isShared =
+        holder.entries.get(entry, Holder.EDGE_COUNT) >= MIN_SHARED_SCAN_DEPENDENT_COUNT;
+    return resentIds.size() < (isShared ? 2 : 1) * MAX_RESENT_SCAN_COUNT;
   }
 }

@@ -164,6 +164,31 @@ class SuspensionTest {
   }
 
   @Test
+  void retirementWaitsForABoundedNumberOfScans() {
+    int scanCount = 3000;
+    ScriptedLink oldLeader = connectToLeader(1);
+    for (int index = 0; index < scanCount; index++) {
+      manager.save(
+          TestChain.createKey("page" + index),
+          Status.OK,
+          new byte[1],
+          consumeInput(oldLeader.installEntry("scan" + index, index + 1, 0, "")));
+    }
+    ScriptedLink newLeader = connectToLeader(2);
+
+    for (Frame frame : List.copyOf(newLeader.output.frames)) {
+      if (frame instanceof Frame.Reclaim reclaim) {
+        newLeader.link.receive(
+            new Frame.Reclaimed(
+                reclaim.calls().stream().mapToLong(_ -> Frame.Reclaimed.RESEND).toArray()));
+      }
+    }
+    advanceMs(20);
+
+    assertThat(oldLeader.link.entriesByGrantId).hasSize(2048);
+  }
+
+  @Test
   void scanThatAWriteBlocksDoesNotDelayTheRetirement() {
     manager.save(
         PAGE,

@@ -1,5 +1,9 @@
 package dev.pulsecache.cli;
 
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.config.ClusterFile;
 import dev.pulsecache.config.InstanceConfig;
@@ -9,6 +13,7 @@ import dev.pulsecache.config.ServiceConfig;
 import dev.pulsecache.http.AdminClient;
 import dev.pulsecache.launcher.local.LocalCluster;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,6 +51,24 @@ abstract class AdminCommand implements Callable<Integer> {
     try (LocalCluster cluster = LocalCluster.open(stateDirectory.path)) {
       return cluster.getConfig();
     }
+  }
+
+  /**
+   * Excludes other reshards of a local cluster, which could stop a shard that this one fills, until
+   * the result is closed. Returns null if a cluster file was given.
+   */
+  final @Nullable FileChannel lockLocalStore() throws IOException {
+    if (configFile != null) {
+      return null;
+    }
+    var channel =
+        FileChannel.open(
+            stateDirectory.path.resolve("reshard-lock"), CREATE, WRITE, NOFOLLOW_LINKS);
+    if (channel.tryLock() == null) {
+      channel.close();
+      throw new IOException("another reshard is running in " + stateDirectory.path);
+    }
+    return channel;
   }
 
   /** Starts or stops shards of a local cluster. Does nothing if a cluster file was given. */

@@ -12,6 +12,7 @@ import dev.pulsecache.runtime.NodeOptions;
 import dev.pulsecache.runtime.ServiceNode;
 import dev.pulsecache.store.Backup;
 import dev.pulsecache.store.BackupManifest;
+import dev.pulsecache.store.ReleaseCheck;
 import dev.pulsecache.store.Reshard;
 import dev.pulsecache.store.Restore;
 import dev.pulsecache.store.ShardUsage;
@@ -158,14 +159,28 @@ final class StoreCommand {
     @Mixin private PartCountOption partCounts = new PartCountOption();
 
     @Override
-    int execute(ClusterConfig previous, AdminClient client)
-        throws IOException, InterruptedException {
+    int execute(ClusterConfig config, AdminClient client) throws IOException, InterruptedException {
       Map<String, Integer> declaredCounts = partCounts.parseCounts();
       if (shardCount < 1 || shardCount > StoreConfig.MAX_SHARD_COUNT) {
         throw new InvalidInputException(
             "--shards is %d, expected 1 to %d".formatted(shardCount, StoreConfig.MAX_SHARD_COUNT));
       }
-      resizeLocalStore(Math.max(shardCount, getShards(previous).size()));
+      try (var _ = lockLocalStore()) {
+        reshardStore(client, declaredCounts);
+      }
+      System.out.println("The shard count is " + shardCount + ".");
+      return ExitCode.OK;
+    }
+
+    private void reshardStore(AdminClient client, Map<String, Integer> declaredCounts)
+        throws IOException, InterruptedException {
+      ClusterConfig previous = readConfig();
+      int previousCount = getShards(previous).size();
+      try (var loop = new EpollLoop("pulse-reshard");
+          var node = startClient(loop, previous)) {
+        ReleaseCheck.checkStore(StoreClient.fromNode(node).listShardClients().getFirst());
+      }
+      resizeLocalStore(Math.max(shardCount, previousCount));
       ClusterConfig config = readConfig();
       List<ShardConfig> shards = getShards(config);
       if (shardCount > shards.size()) {
@@ -178,8 +193,6 @@ final class StoreCommand {
             .spreadPartitions(shardCount, UsageRoute.fetchUsages(client, shards), declaredCounts);
       }
       resizeLocalStore(shardCount);
-      System.out.println("The shard count is " + shardCount + ".");
-      return ExitCode.OK;
     }
   }
 

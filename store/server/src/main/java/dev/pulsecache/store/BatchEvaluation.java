@@ -39,6 +39,7 @@ final class BatchEvaluation implements FunctionRunner.Task {
   private final Consumer<BatchEvaluation> onEvaluated;
   private volatile @Nullable PendingWrite functionWrite;
   private volatile @Nullable String runningFunctionName;
+  private volatile @Nullable RowKey runningKey;
 
   BatchEvaluation(
       StoreContext context,
@@ -140,11 +141,17 @@ final class BatchEvaluation implements FunctionRunner.Task {
         : requireNonNull(findFunctionName(requireNonNull(functionWrite)));
   }
 
-  private void enterFunction(String name) {
-    if (context.functions().isDisabled(name)) {
+  @Override
+  public @Nullable RowKey getKey() {
+    return runningKey;
+  }
+
+  private void enterFunction(String name, RowKey key) {
+    if (context.functions().isRefused(name, key)) {
       throw new FunctionFailures.DisabledException(name);
     }
     runningFunctionName = name;
+    runningKey = key;
   }
 
   @Override

@@ -20,7 +20,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,19 +38,21 @@ final class BatchEvaluator {
   private final ApplicationRegistry registry;
   private final long maxRowHeapBytes;
   private final PendingRows.Reservation reservation;
-  private final Consumer<String> functionListener;
+  private final BiConsumer<String, RowKey> functionListener;
   private final Map<RowKey, KeyValue> batchRows = new HashMap<>();
   private final Map<WriteId, WriteReply> replies = new LinkedHashMap<>();
   private final Map<String, RowSchema> schemas = new HashMap<>();
   private long evaluatedBytes;
 
-  /** {@code functionListener} receives the name of each function before its call, and may throw. */
+  /**
+   * {@code functionListener} receives each function's name and key before its call, and may throw.
+   */
   BatchEvaluator(
       ShardState state,
       ApplicationRegistry registry,
       long maxRowHeapBytes,
       PendingRows.Reservation reservation,
-      Consumer<String> functionListener) {
+      BiConsumer<String, RowKey> functionListener) {
     this.reservation = reservation;
     this.functionListener = functionListener;
     this.maxRowHeapBytes = maxRowHeapBytes;
@@ -123,7 +125,7 @@ final class BatchEvaluator {
                   .formatted(apply.functionName()));
         }
         byte[] current = readValue(key, writeRows);
-        functionListener.accept(function.name());
+        functionListener.accept(function.name(), key);
         Update<byte[], byte[]> update =
             function.applyEncoded(current, requireNonNull(row.value(), "argument"));
         row = new KeyValue(row.key(), update.value());
@@ -176,7 +178,7 @@ final class BatchEvaluator {
     if (function == null) {
       return null;
     }
-    functionListener.accept(function.name());
+    functionListener.accept(function.name(), key);
     return function.computeValue(key.bytes());
   }
 

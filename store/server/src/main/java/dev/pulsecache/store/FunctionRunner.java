@@ -14,6 +14,7 @@ import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,11 +22,21 @@ import org.slf4j.LoggerFactory;
 /**
  * Runs update and initial value functions as a service runs handlers: on the event loop while they
  * are short, and on worker threads otherwise. A run that exceeds the timeout is abandoned. Its
- * thread cannot be stopped, so a function with several such runs is disabled until they return.
- * Event loop only.
+ * thread cannot be stopped, so until such runs return, the function is refused for their keys, or
+ * for all keys if they are many. Event loop only.
  */
 final class FunctionRunner {
+  /**
+   * So many abandoned runs of one function make the replica unready, and disable it if they
+   * compute.
+   */
   static final int MAX_ABANDONED_RUN_COUNT = 4;
+
+  /** So many disable it even if they are blocked, and so take no CPU time. */
+  static final int MAX_BLOCKED_RUN_COUNT = 64;
+
+  /** One run may be due to its argument, so a key is refused only after the second. */
+  private static final int MAX_ABANDONED_RUNS_PER_KEY = 2;
 
   private static final Logger logger = LoggerFactory.getLogger(FunctionRunner.class);
 
@@ -36,6 +47,11 @@ final class FunctionRunner {
   interface Task extends Runnable {
     /** Returns the function that is running, or else the next one. Thread-safe. */
     String getFunctionName();
+
+    /** Returns the key of the call that is running, or null if none has begun. Thread-safe. */
+    default @Nullable RowKey getKey() {
+      return null;
+    }
 
     void handleReturn();
 
@@ -60,7 +76,12 @@ final class FunctionRunner {
     final Set<Run> abandonedRuns = ConcurrentHashMap.newKeySet();
 
     boolean isDisabled() {
-      return abandonedRuns.size() >= MAX_ABANDONED_RUN_COUNT;
+      return abandonedRuns.size() >= MAX_BLOCKED_RUN_COUNT
+          || countRuns(run -> run.wasComputing) >= MAX_ABANDONED_RUN_COUNT;
+    }
+
+    long countRuns(Predicate<Run> filter) {
+      return abandonedRuns.isEmpty() ? 0 : abandonedRuns.stream().filter(filter).count();
     }
   }
 
@@ -69,6 +90,10 @@ final class FunctionRunner {
     final HandlerThread thread;
     final long deadlineNs = getUnpausedNs(clock.getMonotonicNs()) + timeoutNs;
     @Nullable Error error;
+
+    // Set when the run is abandoned.
+    @Nullable RowKey key;
+    boolean wasComputing;
 
     Run(Task task) {
       this.task = task;
@@ -107,9 +132,18 @@ final class FunctionRunner {
     return function != null && function.isDisabled();
   }
 
-  /** Thread-safe. */
-  boolean hasDisabledFunction() {
-    return functions.values().stream().anyMatch(FunctionState::isDisabled);
+  /** Returns whether the function must not be called for {@code key}. Thread-safe. */
+  boolean isRefused(String functionName, RowKey key) {
+    FunctionState function = functions.get(functionName);
+    return function != null
+        && (function.isDisabled()
+            || function.countRuns(run -> key.equals(run.key)) >= MAX_ABANDONED_RUNS_PER_KEY);
+  }
+
+  /** Returns whether abandoned runs call for a restart. Thread-safe. */
+  boolean hasStuckFunction() {
+    return functions.values().stream()
+        .anyMatch(function -> function.abandonedRuns.size() >= MAX_ABANDONED_RUN_COUNT);
   }
 
   /** Call it once per loop iteration. Throws the error that has ended a task, if any. */
@@ -145,6 +179,8 @@ final class FunctionRunner {
 
   private void abandonRun(Run run) {
     String name = run.task.getFunctionName();
+    run.key = run.task.getKey();
+    run.wasComputing = run.thread.isRunnable();
     getState(name).abandonedRuns.add(run);
     var stack = new Throwable("the stack of the function");
     stack.setStackTrace(run.thread.getStackTrace());

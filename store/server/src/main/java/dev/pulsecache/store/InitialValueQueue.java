@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * Computes one table's initial values for gets, in arrival order. Event loop only.
  *
  * <p>One run of the {@link FunctionRunner} takes keys from the queue for a time slice. If a key is
- * slow, another run takes the later ones. Gets of one key share a computation, so an endless one
+ * slow, further runs take the later ones. Gets of one key share a computation, so an endless one
  * occupies one thread however often it is requested.
  */
 final class InitialValueQueue {
@@ -98,11 +98,16 @@ final class InitialValueQueue {
         computations.remove(next.key);
         next.answerGets(FunctionFailures.describeDisabled(function.name()));
       }
-    } else if (activeRuns.isEmpty()
-        || (nowNs - activeRuns.getLast().startNs > SLOW_RUN_NS
-            && activeRuns.size() < FunctionRunner.MAX_ABANDONED_RUN_COUNT)) {
-      activeRuns.add(new Run(nowNs));
-      context.functions().startTask(activeRuns.getLast());
+    } else if (activeRuns.isEmpty() || nowNs - activeRuns.getLast().startNs > SLOW_RUN_NS) {
+      // The number doubles, so that a key behind many slow ones is reached before it is shed.
+      int runCount =
+          Math.min(
+              Math.clamp(computations.size(), activeRuns.size() + 1, 2 * activeRuns.size() + 1),
+              FunctionRunner.MAX_BLOCKED_RUN_COUNT);
+      while (activeRuns.size() < runCount) {
+        activeRuns.add(new Run(nowNs));
+        context.functions().startTask(activeRuns.getLast());
+      }
     }
   }
 
@@ -158,6 +163,12 @@ final class InitialValueQueue {
     @Override
     public String getFunctionName() {
       return function.name();
+    }
+
+    @Override
+    public @Nullable RowKey getKey() {
+      Computation computation = current;
+      return computation == null ? null : computation.key;
     }
 
     @Override

@@ -69,9 +69,10 @@ public final class Reshard {
         }
         PartitionRange move = planMove(map, shardCount);
         if (move == null) {
-          return;
-        }
-        if (!layouts.getFirst().mayHaveMovedRows()) {
+          if (tryWriteMap(layouts, map)) {
+            return;
+          }
+        } else if (!layouts.getFirst().mayHaveMovedRows()) {
           var _ =
               shards.getFirst().commitAsync(layouts.getFirst().createMapUpdate(List.of())).join();
         } else if (tryStartMove(move, layouts.get(map.findRange(move.start()).shardIndex()), map)) {
@@ -82,6 +83,21 @@ public final class Reshard {
       throw new IOException(
           "Resharding is incomplete; run the command again. " + e.getMessage(), e);
     }
+  }
+
+  /**
+   * Tells every shard of the moves between others, so that the map survives the loss of shard 0 and
+   * the removal of a source. Returns false if a shard's map has changed since {@code layouts}.
+   */
+  private boolean tryWriteMap(List<ShardLayout> layouts, PartitionMap map) {
+    return layouts.stream()
+        .filter(layout -> !layout.getMap().equals(map))
+        .allMatch(
+            layout ->
+                shards
+                    .get(layout.shardIndex)
+                    .commitAsync(layout.createMapUpdate(map.listMovedRanges()))
+                    .join());
   }
 
   private List<ShardLayout> fetchLayouts() throws IOException {

@@ -52,6 +52,7 @@ public final class Restore {
   private Restore(Path directory, List<ShardClient> shards, Options options) throws IOException {
     this.backup = new BackupReader(directory);
     List<ShardLayout> allLayouts = ShardLayout.fetchLayouts(shards);
+    ReleaseCheck.checkStore(shards.getFirst());
     this.map = ShardLayout.mergeMaps(allLayouts);
     int shardCount = shards.size();
     // A reshard may be about to stop the last shards.

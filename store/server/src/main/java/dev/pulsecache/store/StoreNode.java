@@ -258,7 +258,7 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
         && !stallDetector.isStalled()
         && !layoutSync.hasConflict()
         && !layoutSync.isAwaitingPeers()
-        && !context.functions().hasDisabledFunction()
+        && !context.functions().hasStuckFunction()
         && log.isReady();
   }
 

@@ -2,6 +2,7 @@ package dev.pulsecache.store;
 
 import static dev.pulsecache.store.StoreCluster.TIMEOUT;
 import static dev.pulsecache.store.StoreCluster.waitUntil;
+import static dev.pulsecache.store.TestApplication.ACCOUNTS;
 import static dev.pulsecache.store.TestApplication.BLOBS;
 import static dev.pulsecache.store.TestApplication.INCREMENT;
 import static dev.pulsecache.store.TestApplication.READER;
@@ -36,12 +37,14 @@ final class InitialValueIsolationTest {
 
   private final AtomicBoolean isReleased = new AtomicBoolean();
   private final AtomicInteger slowRunCount = new AtomicInteger();
+  private final CompletableFuture<Long> slowAccountValue = new CompletableFuture<>();
 
   @TempDir private Path directory;
   @AutoClose private StoreCluster cluster;
 
   @AfterEach
   void releaseFunctions() {
+    slowAccountValue.complete(0L);
     isReleased.set(true);
   }
 
@@ -62,6 +65,20 @@ final class InitialValueIsolationTest {
     isReleased.set(true);
     assertThat(slowSwap.join()).isTrue();
     assertThat(List.of(slowGet.join(), startGet(-2).join())).containsExactly(-1L, 7L);
+  }
+
+  @Test
+  void manySlowKeysDoNotBlockTheOthers() {
+    startCluster("60s");
+    LongStream.range(-16, 0)
+        .forEach(
+            key -> {
+              var _ = startGet(ACCOUNTS, key);
+            });
+
+    waitUntil(() -> slowAccountValue.getNumberOfDependents() == 16);
+
+    assertThat(startGet(ACCOUNTS, 1).join()).isEqualTo(7);
   }
 
   @Test
@@ -126,6 +143,8 @@ final class InitialValueIsolationTest {
             Map.of("request_timeout", requestTimeout, "audit_sample_rate", 0),
             registry -> {
               new TestApplication().register(registry);
+              registry.addInitialValues(
+                  ACCOUNTS, key -> key.getLong(0) < 0 ? slowAccountValue.join() : 7);
               registry.addInitialValues(BLOBS, _ -> new byte[BLOB_BYTES]);
               registry.addInitialValues(NUMBERS, key -> computeInitialValue(key.getLong(0)));
             });

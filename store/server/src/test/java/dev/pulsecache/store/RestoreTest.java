@@ -15,6 +15,7 @@ import dev.pulsecache.api.Key;
 import dev.pulsecache.protocol.Frame;
 import dev.pulsecache.protocol.RequestKind;
 import dev.pulsecache.protocol.Status;
+import dev.pulsecache.store.client.KeyValue;
 import dev.pulsecache.store.client.Shard;
 import java.nio.file.Path;
 import java.util.List;
@@ -176,6 +177,22 @@ final class RestoreTest extends StoreScenario {
 
     runOnLeader(0, term -> term.setRowListener(_ -> {}));
     cluster.getNetwork().unblockTraffic();
+
+    assertThat(getRows(READER, KEYS)).containsOnly(Optional.of(7L));
+  }
+
+  @Test
+  void storeWithoutAnIdGetsNoMarker() throws Exception {
+    startCluster(1);
+    putRows(KEYS, 7);
+    Path backup = writeBackup("backup");
+    // As in a store of an earlier release, whose leaders cannot decode a marker.
+    runOnLeader(
+        0,
+        term -> term.getRows().setRow(new KeyValue(ShardLayout.createIdentityRow(1).key(), null)));
+
+    assertThatThrownBy(() -> restoreBackup(WRITER, backup, Map.of()))
+        .hasMessageContaining("earlier release");
 
     assertThat(getRows(READER, KEYS)).containsOnly(Optional.of(7L));
   }

@@ -181,7 +181,7 @@ final class ShardStateTest {
   private WriteReply commitIncrements(WriteId... ids) {
     var evaluator =
         new BatchEvaluator(
-            state, registry, maxRowHeapBytes, new PendingRows().new Reservation(), _ -> {});
+            state, registry, maxRowHeapBytes, new PendingRows().new Reservation(), (_, _) -> {});
     var increment = new WriteOperation.Apply(new KeyValue(KEY, "1".getBytes(UTF_8)), "add");
     WriteReply reply = null;
     for (WriteId id : ids) {

@@ -103,6 +103,22 @@ final class StoreIdentityTest extends StoreScenario {
     assertThat(getRows(READER, KEYS)).containsOnly(Optional.of(7L));
   }
 
+  @Test
+  void firstShardThatIsCreatedAgainKnowsTheMovesFromARemovedShard() throws Exception {
+    startCluster(2);
+    putRows(KEYS, 7);
+    growStore(3);
+    cluster.reshardStore(WRITER, 2, Map.of());
+    cluster.resizeStore(2);
+    Path backup = writeBackup("backup");
+    var _ = removeShardData(0);
+    startShard(0);
+
+    restoreBackup(WRITER, backup, Map.of());
+
+    assertThat(getRows(READER, KEYS)).containsOnly(Optional.of(7L));
+  }
+
   private void replaceShardData(int shardIndex, Path data) throws IOException {
     var _ = removeShardData(shardIndex);
     for (String id : listReplicaIds(shardIndex)) {

@@ -46,6 +46,17 @@ final class UpdateIsolationTest {
             return new Update<>(current.orElse(0L) + 1, current.orElse(0L) + 1);
           });
 
+  private final CompletableFuture<Boolean> unblocked = new CompletableFuture<>();
+
+  /** Like {@link #compute}, but it blocks. */
+  private final UpdateFunction<Long, Boolean, Boolean> block =
+      UpdateFunction.of(
+          "block",
+          COUNTERS,
+          Boolean.class,
+          Boolean.class,
+          (_, isSlow) -> new Update<>(1L, !isSlow || unblocked.join()));
+
   private final AtomicInteger fillCount = new AtomicInteger();
   private final UpdateFunction<byte[], Integer, Integer> fill =
       UpdateFunction.of(
@@ -60,6 +71,7 @@ final class UpdateIsolationTest {
 
   @AfterEach
   void releaseFunctions() {
+    unblocked.complete(true);
     isReleased.set(true);
   }
 
@@ -98,6 +110,41 @@ final class UpdateIsolationTest {
     isReleased.set(true);
     waitUntil(leader::isReady);
     assertThat(startUpdate("key-1", false).join()).isOne();
+  }
+
+  @Test
+  void endlessCallsOfOneKeyDoNotDisableTheFunction() {
+    startCluster("1s");
+
+    for (int count = 0; count < FunctionRunner.MAX_ABANDONED_RUN_COUNT; count++) {
+      assertThatThrownBy(startUpdate("slow", true)::join).hasMessageContaining("not returned");
+    }
+
+    assertThat(startUpdate("other", false).join()).isOne();
+    assertThat(slowRunCount).hasValue(2);
+  }
+
+  @Test
+  void blockedCallsDoNotDisableTheFunction() {
+    startCluster("1s");
+
+    IntStream.range(0, 16)
+        .mapToObj(
+            index ->
+                cluster.evaluateAsync(
+                    WRITER,
+                    TIMEOUT,
+                    context -> context.getStore().update(COUNTERS.getKey(index), block, true)))
+        .toList()
+        .forEach(
+            update -> assertThatThrownBy(update::join).hasMessageContaining("has not returned"));
+
+    assertThat(cluster.getReplica(cluster.awaitLeaderId(0)).isReady()).isFalse();
+    assertThat(
+            cluster.<Boolean>evaluate(
+                WRITER,
+                context -> context.getStore().update(COUNTERS.getKey("other"), block, false)))
+        .isTrue();
   }
 
   @Test
@@ -165,6 +212,7 @@ final class UpdateIsolationTest {
               new TestApplication().register(registry);
               registry.addUpdateFunction(compute);
               registry.addUpdateFunction(fill);
+              registry.addUpdateFunction(block);
             });
   }
 

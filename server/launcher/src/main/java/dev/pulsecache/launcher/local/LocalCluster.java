@@ -316,6 +316,7 @@ public final class LocalCluster implements AutoCloseable {
    */
   public void resizeStore(int shardCount) throws IOException, InterruptedException {
     List<ReplicaConfig> previous = DataLocations.listReplicas(config);
+    int previousCount = config.store().shardCount();
     config = state.runLocked(_ -> writeShardCount(shardCount));
     List<String> removedIds =
         previous.stream()
@@ -327,12 +328,22 @@ public final class LocalCluster implements AutoCloseable {
       Thread.sleep(ClusterFileWatcher.POLL_INTERVAL.multipliedBy(6));
       controller.drainAll(removedIds);
     }
-    startProcesses(
-        () ->
-            DataLocations.listReplicas(config).stream()
-                .filter(replica -> !previous.contains(replica) || !state.wasStarted(replica.id()))
-                .map(ProcessConfig.class::cast)
-                .toList());
+    List<ProcessConfig> added;
+    try {
+      added =
+          prepareStart(
+              () ->
+                  DataLocations.listReplicas(config).stream()
+                      .filter(
+                          replica -> !previous.contains(replica) || !state.wasStarted(replica.id()))
+                      .map(ProcessConfig.class::cast)
+                      .toList());
+    } catch (IOException | RuntimeException e) {
+      // A listed shard that cannot start would stop backups and every later start.
+      config = state.runLocked(_ -> writeShardCount(Math.min(previousCount, shardCount)));
+      throw e;
+    }
+    controller.startAll(config, added);
   }
 
   private ClusterConfig writeShardCount(int shardCount) throws IOException {

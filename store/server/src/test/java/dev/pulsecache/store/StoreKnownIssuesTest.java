@@ -1,0 +1,64 @@
+package dev.pulsecache.store;
+
+import static dev.pulsecache.store.StoreCluster.TIMEOUT;
+import static dev.pulsecache.store.TestApplication.COUNTERS;
+import static dev.pulsecache.store.TestApplication.WRITER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pulsecache.api.Update;
+import dev.pulsecache.api.UpdateFunction;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+final class StoreKnownIssuesTest extends StoreScenario {
+  private volatile boolean isReleased;
+
+  private final UpdateFunction<Long, Boolean, Boolean> compute =
+      UpdateFunction.of(
+          "compute",
+          COUNTERS,
+          Boolean.class,
+          Boolean.class,
+          (_, isEndless) -> {
+            while (isEndless && !isReleased) {
+              Thread.onSpinWait();
+            }
+            return new Update<>(1L, true);
+          });
+
+  @AfterEach
+  void releaseFunctions() {
+    isReleased = true;
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Four calls that compute forever disable their function for every key",
+      withExceptions = AssertionError.class)
+  void endlessComputationsAffectOnlyTheirKeys() {
+    cluster =
+        new StoreCluster(
+            directory,
+            1,
+            Map.of("app", 2),
+            Map.of("request_timeout", "1s"),
+            registry -> registry.addUpdateFunction(compute));
+    IntStream.range(0, 4)
+        .mapToObj(key -> startUpdate(key, true).exceptionally(_ -> false))
+        .toList()
+        .forEach(CompletableFuture::join);
+
+    assertThat(startUpdate(4, false)).succeedsWithin(TIMEOUT);
+  }
+
+  private CompletableFuture<Boolean> startUpdate(int key, boolean isEndless) {
+    return cluster.evaluateAsync(
+        WRITER,
+        TIMEOUT,
+        context -> context.getStore().update(COUNTERS.getKey(key), compute, isEndless));
+  }
+}
