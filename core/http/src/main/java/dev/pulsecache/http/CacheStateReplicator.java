@@ -171,10 +171,6 @@ public final class CacheStateReplicator implements AutoCloseable {
                       recipients,
                       (client, address) -> client.postJson(address, PATH, state, CacheState.class));
               recipients.retainAll(responses.silentInstances());
-              if (recipients.isEmpty() && !responses.states().isEmpty() && !holdsTarget(endpoint)) {
-                // The callee has taken over, and a reset of its endpoint would not reach a caller.
-                node.getAuditor().clearFailures(endpoint::equals);
-              }
               return recipients.isEmpty();
             });
   }

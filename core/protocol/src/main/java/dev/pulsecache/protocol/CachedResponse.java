@@ -95,6 +95,10 @@ public final class CachedResponse extends CallRecord implements Outcome {
     return revocation;
   }
 
+  public boolean isFromStore() {
+    return height == 0;
+  }
+
   /** Returns how many handlers its call would run without caches, at all levels. */
   public int getRunCount() {
     return runCount;

@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Read-only views of a manager for operators. Confined to the manager's thread. */
 public final class Diagnostics {
@@ -33,16 +34,40 @@ public final class Diagnostics {
     List<Dependency> dependencies = new ArrayList<>();
     CachedResponse result = manager.grantor.results.find(key);
     if (result != null && result.isValid()) {
-      addDependencies(manager, result, dependencies);
-      for (CachedResponse guard : result.guards) {
-        addDependencies(manager, guard, dependencies);
+      Holder holder = manager.holder;
+      for (int entry : listEntries(manager, result)) {
+        CallKey entryKey = holder.entries.getHandle(entry).getKey();
+        dependencies.add(new Dependency(entryKey, holder.getLink(entry).getPeerName()));
       }
     }
     return dependencies.reversed();
   }
 
-  private static void addDependencies(
-      CacheManager manager, CachedResponse result, List<Dependency> dependencies) {
+  /** Returns a service call for which the valid {@code result} consumed another answer, or null. */
+  public static @Nullable CallKey findChangedDependency(
+      CacheManager manager, CachedResponse result, Map<CallKey, Outcome> answers) {
+    for (int entry : listEntries(manager, result)) {
+      CachedResponse handle = manager.holder.entries.getHandle(entry);
+      Outcome answer = answers.get(handle.getKey());
+      if (answer != null && !handle.isFromStore() && !manager.holder.hasContent(entry, answer)) {
+        return handle.getKey();
+      }
+    }
+    return null;
+  }
+
+  /** Returns the entries that {@code result} consumed, directly or through its guards. */
+  private static List<Integer> listEntries(CacheManager manager, CachedResponse result) {
+    List<Integer> entries = new ArrayList<>();
+    addEntries(manager, result, entries);
+    for (CachedResponse guard : result.guards) {
+      addEntries(manager, guard, entries);
+    }
+    return entries;
+  }
+
+  private static void addEntries(
+      CacheManager manager, CachedResponse result, List<Integer> entries) {
     Holder holder = manager.holder;
     for (int edge = manager.grantor.results.get(result.slot, Grantor.FIRST_EDGE);
         edge != NONE;
@@ -51,9 +76,8 @@ public final class Diagnostics {
         continue;
       }
       int entry = holder.edges.get(edge, EdgeTable.ENTRY);
-      CallKey key = holder.entries.getHandle(entry).getKey();
-      if (!Guards.isGuard(key.getEndpoint())) {
-        dependencies.add(new Dependency(key, holder.getLink(entry).getPeerName()));
+      if (!Guards.isGuard(holder.entries.getHandle(entry).getKey().getEndpoint())) {
+        entries.add(entry);
       }
     }
   }

@@ -249,7 +249,7 @@ final class Holder implements ResponseTable.Owner {
   }
 
   /** Returns whether the dependents of {@code entry} hold for the content of {@code response}. */
-  boolean hasContent(int entry, CachedResponse response) {
+  boolean hasContent(int entry, Outcome response) {
     CachedResponse handle = entries.getHandle(entry);
     return (handle.isStored && entries.getState(entry) == VALID)
         ? (handle.status() == response.status() && Arrays.equals(handle.body(), response.body()))

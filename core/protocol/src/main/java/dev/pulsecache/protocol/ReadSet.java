@@ -3,6 +3,7 @@ package dev.pulsecache.protocol;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,7 @@ public final class ReadSet {
   @Nullable CachedResponse result;
 
   private @Nullable UnsavedReason unsavedReason;
+  private Map<CallKey, Outcome> answers = Map.of();
 
   ReadSet(int clearCount) {
     this.clearCount = clearCount;
@@ -67,6 +69,15 @@ public final class ReadSet {
       case ERROR -> 2;
       default -> reason.isShareable() ? 0 : 3;
     };
+  }
+
+  /** Returns the answer to each read of a run that an audit compares, or else an empty map. */
+  public Map<CallKey, Outcome> getAnswers() {
+    return answers;
+  }
+
+  public void setAnswers(Map<CallKey, Outcome> answers) {
+    this.answers = answers;
   }
 
   public void expireAt(Expiry instant) {

@@ -11,7 +11,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The reads of one handler run in an audit. Thread-safe.
+ * The reads of one handler run in an audit or in shadow mode. Thread-safe.
  *
  * <p>Without caches a call runs once per path, which is exponential in the depth of diamonds. So
  * above {@link #RUN_BUDGET} handlers, a run audits only a random sample of its reads, and takes the
@@ -27,7 +27,7 @@ final class AuditReads {
   private final AtomicInteger largeCalleeCount = new AtomicInteger();
   private final int runCount;
   private final RandomGenerator random;
-  private final Map<CallKey, Outcome> firstOutcomes = new ConcurrentHashMap<>();
+  final Map<CallKey, Outcome> firstOutcomes = new ConcurrentHashMap<>();
 
   AuditReads(int runCount, RandomGenerator random) {
     this.runCount = runCount;
@@ -51,7 +51,10 @@ final class AuditReads {
    */
   boolean recordOutcome(CallKey key, Outcome outcome) {
     Outcome first = firstOutcomes.putIfAbsent(key, outcome);
-    return first == null
-        || (first.status() == outcome.status() && Arrays.equals(first.body(), outcome.body()));
+    return first == null || haveEqualContent(first, outcome);
+  }
+
+  static boolean haveEqualContent(Outcome left, Outcome right) {
+    return left.status() == right.status() && Arrays.equals(left.body(), right.body());
   }
 }

@@ -2,10 +2,12 @@ package dev.pulsecache.runtime.call;
 
 import dev.pulsecache.protocol.CacheManager;
 import dev.pulsecache.protocol.CachedResponse;
+import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Clock;
+import dev.pulsecache.protocol.Diagnostics;
 import dev.pulsecache.protocol.Outcome;
+import dev.pulsecache.protocol.ReadSet;
 import dev.pulsecache.protocol.UnsavedReason;
-import java.util.Arrays;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -95,29 +97,63 @@ public final class Auditor {
   }
 
   /**
-   * Compares {@code fresh} with the response that was cached when its execution began at {@code
-   * startNs}, if any. An outcome that met an error proves nothing. One that met a known untracked
-   * input only revokes the results, so only the deepest faulty endpoint of a chain fails. Event
-   * loop only.
+   * Compares a handler's output with its result that was cached when the run began at {@code
+   * startNs}. Only here are both known to come from one version of the code, so the endpoint fails
+   * unless a callee's answer has changed too. Event loop only.
    */
-  public void compareOutcome(
-      String endpoint, @Nullable CachedResponse cached, long startNs, Outcome fresh) {
-    if (cached == null
-        || !cached.isComparable(clock, startNs)
+  public void compareResult(
+      String endpoint, CachedResponse cached, long startNs, Outcome fresh, ReadSet readSet) {
+    CallKey changed =
+        cached.isValid() && !AuditReads.haveEqualContent(cached, fresh)
+            ? Diagnostics.findChangedDependency(manager, cached, readSet.getAnswers())
+            : null;
+    compareOutcome(
+        endpoint,
+        cached,
+        startNs,
+        fresh,
+        changed == null ? endpoint : changed.getEndpoint(),
+        changed == null);
+  }
+
+  /** Like {@link #compareResult}, for a callee, which another version may have answered. */
+  void compareEntry(String endpoint, CachedResponse cached, long startNs, Outcome fresh) {
+    compareOutcome(endpoint, cached, startNs, fresh, endpoint, cached.isFromStore());
+  }
+
+  /**
+   * Any mismatch revokes the responses of {@code endpoint} and {@code sourceEndpoint}. An outcome
+   * that met an error proves nothing. One that met a known untracked input fails no endpoint, so
+   * only the deepest faulty one of a chain fails.
+   */
+  private void compareOutcome(
+      String endpoint,
+      CachedResponse cached,
+      long startNs,
+      Outcome fresh,
+      String sourceEndpoint,
+      boolean isConclusive) {
+    if (!cached.isComparable(clock, startNs)
         || !fresh.status().isCacheable()
         || (fresh instanceof Outcome.Unsaved unsaved && unsaved.reason() == UnsavedReason.ERROR)) {
       return;
     }
-    boolean isMismatch =
-        cached.status() != fresh.status() || !Arrays.equals(cached.body(), fresh.body());
+    boolean isMismatch = !AuditReads.haveEqualContent(cached, fresh);
     if (isMismatch) {
-      manager.clear(key -> key.getEndpoint().equals(endpoint), () -> {});
+      manager.clear(
+          key -> key.getEndpoint().equals(endpoint) || key.getEndpoint().equals(sourceEndpoint),
+          () -> {});
     }
     if (fresh instanceof Outcome.Unsaved unsaved && !unsaved.reason().isShareable()) {
       return;
     }
     comparisonCount++;
-    if (isMismatch) {
+    if (isMismatch && !isConclusive) {
+      logger.warn(
+          "An audit got other bytes from {} than were cached, which are now revoked. Unless it is"
+              + " being deployed, it has an untracked input.",
+          sourceEndpoint);
+    } else if (isMismatch) {
       mismatchCount++;
       if (failedEndpoints.add(endpoint)) {
         failureListener.accept(endpoint);

@@ -13,6 +13,7 @@ import dev.pulsecache.protocol.ReadSet;
 import dev.pulsecache.protocol.RequestKind;
 import dev.pulsecache.protocol.Rerun;
 import dev.pulsecache.protocol.UnsavedReason;
+import dev.pulsecache.runtime.call.ExecutionMode.CacheUse;
 import dev.pulsecache.runtime.integration.ExternalOperation;
 import dev.pulsecache.runtime.scheduler.HandlerThread;
 import dev.pulsecache.transport.WireLimits;
@@ -65,7 +66,7 @@ public final class CallScope {
   @GuardedBy("this")
   private boolean isRevoked;
 
-  /** Null unless the run is an audit. */
+  /** Null unless the run's output may be compared with a cached one. */
   private final @Nullable AuditReads auditReads;
 
   private final boolean hasHandler;
@@ -101,12 +102,18 @@ public final class CallScope {
     this.account = account;
     this.policy = policy;
     this.auditReads =
-        policy.mode() instanceof ExecutionMode.Audit(int runCount)
-            ? new AuditReads(runCount, caller.getRandom())
-            : null;
+        switch (policy.mode()) {
+          case ExecutionMode.Audit(int runCount) -> new AuditReads(runCount, caller.getRandom());
+          case ExecutionMode.ReadOnly(CacheUse use) when use == CacheUse.SHADOW ->
+              new AuditReads(0, caller.getRandom());
+          default -> null;
+        };
     this.hasHandler = handlerThread != null;
     this.startNs = caller.clock.getMonotonicNs();
     this.readSet = caller.manager.newReadSet();
+    if (auditReads != null) {
+      readSet.setAnswers(auditReads.firstOutcomes);
+    }
   }
 
   /** Returns the request's W3C trace context, for an integration to pass on. */
@@ -156,7 +163,7 @@ public final class CallScope {
     if (policy.mode() instanceof ExecutionMode.EarlyCutoff(Rerun rerun)) {
       return answerFromProbe(callee, isOverdue() ? null : rerun.findAnswer(key), decoder);
     }
-    return policy.mode().cacheUse() == ExecutionMode.CacheUse.ON || auditReads != null
+    return policy.mode().cacheUse() == CacheUse.ON || policy.mode() instanceof ExecutionMode.Audit
         ? findEntry(callee, key, routingHash, decoder)
         : null;
   }

@@ -216,7 +216,7 @@ public final class Caller {
     sendUncoalesced(
         uncachedCall,
         uncachedCall.kind,
-        fresh -> auditor.compareOutcome(uncachedCall.callee.name, hit, startNs, fresh));
+        fresh -> auditor.compareEntry(uncachedCall.callee.name, hit, startNs, fresh));
   }
 
   private void resendCall(Resend resend) {

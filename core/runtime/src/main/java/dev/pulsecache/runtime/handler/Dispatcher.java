@@ -273,7 +273,7 @@ public final class Dispatcher {
         (status, body, readSet) -> {
           if (expected != null) {
             var output = new Outcome.Unsaved(status, body, request.getUnsavedReason(readSet));
-            auditor.compareOutcome(endpoint.getName(), expected, startNs, output);
+            auditor.compareResult(endpoint.getName(), expected, startNs, output, readSet);
           }
           if (auditor.hasFailed(endpoint.getName())) {
             readSet.markUnsaved(UnsavedReason.UNTRACKED_INPUT);

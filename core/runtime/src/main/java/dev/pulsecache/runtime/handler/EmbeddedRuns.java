@@ -135,12 +135,13 @@ public final class EmbeddedRuns implements EmbeddedEndpoint {
     private Outcome saveOutput(CallKey key, byte[] output, ReadSet readSet) {
       if (expected != null && key.equals(initialKey)) {
         UnsavedReason reason = readSet.getUnsavedReason();
-        auditor.compareOutcome(
+        auditor.compareResult(
             endpoint.getName(),
             expected,
             startNs,
             new Outcome.Unsaved(
-                Status.OK, output, reason == null ? UnsavedReason.NOT_REQUESTED : reason));
+                Status.OK, output, reason == null ? UnsavedReason.NOT_REQUESTED : reason),
+            readSet);
       }
       if (hasFailedAudit()) {
         readSet.markUnsaved(UnsavedReason.UNTRACKED_INPUT);

@@ -106,8 +106,9 @@ final class ServiceRouter implements Router {
   public Route createRoute(long routingHash, RequestKind kind) {
     Subset subset =
         switch (kind) {
-          case READ -> savedReadSubset;
-          case READ_UNSAVED, READ_UNCACHED -> unsavedReadSubset;
+          // An audit must reach the instance that holds the cached result.
+          case READ, READ_UNCACHED -> savedReadSubset;
+          case READ_UNSAVED -> unsavedReadSubset;
           case WRITE -> writeSubset;
         };
     return new ServiceRoute(subset, routingHash, kind == RequestKind.WRITE, /* isResend= */ false);
