@@ -1,13 +1,17 @@
 package dev.pulsecache.api.internal;
 
+import com.fasterxml.jackson.annotation.JacksonInject;
+import com.fasterxml.jackson.annotation.JsonBackReference;
 import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.databind.BeanDescription;
@@ -20,6 +24,8 @@ import tools.jackson.databind.deser.std.DelegatingDeserializer;
 import tools.jackson.databind.exc.MismatchedInputException;
 import tools.jackson.databind.introspect.AnnotatedMember;
 import tools.jackson.databind.introspect.AnnotatedParameter;
+import tools.jackson.databind.introspect.BeanPropertyDefinition;
+import tools.jackson.databind.util.NameTransformer;
 import tools.jackson.databind.util.TokenBuffer;
 
 /**
@@ -36,11 +42,16 @@ final class RequiredFields extends ValueDeserializerModifier {
         || description.getBeanClass().isRecord()) {
       return deserializer;
     }
+    Set<String> optionalNames =
+        description.get().findProperties().stream()
+            .filter(RequiredFields::hasOptionalFieldOrGetter)
+            .map(BeanPropertyDefinition::getName)
+            .collect(Collectors.toSet());
     List<List<String>> requiredNames = new ArrayList<>();
     bean.properties()
         .forEachRemaining(
             property -> {
-              if (isRequired(property.getMember())) {
+              if (isRequired(property.getMember()) && !optionalNames.contains(property.getName())) {
                 List<String> names = new ArrayList<>(List.of(property.getName()));
                 property.findAliases(config).forEach(alias -> names.add(alias.getSimpleName()));
                 requiredNames.add(names);
@@ -49,8 +60,17 @@ final class RequiredFields extends ValueDeserializerModifier {
     return requiredNames.isEmpty() ? deserializer : new CheckingDeserializer(bean, requiredNames);
   }
 
+  private static boolean hasOptionalFieldOrGetter(BeanPropertyDefinition property) {
+    return (property.hasField()
+            && StrictJson.isOptional(property.getField().getAnnotated().getAnnotatedType()))
+        || (property.hasGetter()
+            && StrictJson.isOptional(property.getGetter().getAnnotated().getAnnotatedReturnType()));
+  }
+
   private static boolean isRequired(AnnotatedMember member) {
-    return !member.hasAnnotation(JsonSetter.class)
+    return Stream.of(
+                JsonSetter.class, JsonUnwrapped.class, JsonBackReference.class, JacksonInject.class)
+            .noneMatch(member::hasAnnotation)
         && switch (member.getMember()) {
           case Field field -> !StrictJson.isOptional(field.getAnnotatedType());
           case Method setter
@@ -75,6 +95,16 @@ final class RequiredFields extends ValueDeserializerModifier {
     }
 
     @Override
+    public ValueDeserializer<Object> unwrappingDeserializer(
+        DeserializationContext context, NameTransformer transformer) {
+      return new CheckingDeserializer(
+          _delegatee.unwrappingDeserializer(context, transformer),
+          requiredNames.stream()
+              .map(names -> names.stream().map(transformer::transform).toList())
+              .toList());
+    }
+
+    @Override
     public Object deserialize(JsonParser parser, DeserializationContext context) {
       // After a type id, the parser is already inside the object.
       JsonToken token =
@@ -83,7 +113,8 @@ final class RequiredFields extends ValueDeserializerModifier {
         return super.deserialize(parser, context);
       }
       try (TokenBuffer buffer = context.bufferForInputBuffering(parser)) {
-        Set<String> presentNames = new HashSet<>();
+        // A name in another case is an unknown field, unless the class accepts it.
+        Set<String> presentNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
         buffer.writeStartObject();
         for (; token == JsonToken.PROPERTY_NAME; token = parser.nextToken()) {
           String name = parser.currentName();
@@ -94,7 +125,7 @@ final class RequiredFields extends ValueDeserializerModifier {
         }
         buffer.writeEndObject();
         for (List<String> names : requiredNames) {
-          if (Collections.disjoint(names, presentNames)) {
+          if (names.stream().noneMatch(presentNames::contains)) {
             throw MismatchedInputException.from(parser, handledType(), "Missing required property")
                 .prependPath(handledType(), names.getFirst());
           }

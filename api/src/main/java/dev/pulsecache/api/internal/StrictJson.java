@@ -30,7 +30,9 @@ import tools.jackson.databind.cfg.MapperConfig;
 import tools.jackson.databind.deser.BeanDeserializerBuilder;
 import tools.jackson.databind.deser.ValueDeserializerModifier;
 import tools.jackson.databind.introspect.Annotated;
+import tools.jackson.databind.introspect.AnnotatedField;
 import tools.jackson.databind.introspect.AnnotatedMember;
+import tools.jackson.databind.introspect.AnnotatedMethod;
 import tools.jackson.databind.introspect.AnnotatedParameter;
 import tools.jackson.databind.introspect.JacksonAnnotationIntrospector;
 import tools.jackson.databind.json.JsonMapper;
@@ -124,11 +126,25 @@ final class StrictJson {
     public JsonSetter.Value findSetterInfo(MapperConfig<?> config, Annotated member) {
       AnnotatedType type = findParameterType(config, member);
       if (type == null) {
-        return super.findSetterInfo(config, member);
+        return refusesNullElements(member)
+            ? JsonSetter.Value.forContentNulls(Nulls.FAIL)
+            : super.findSetterInfo(config, member);
       }
       return JsonSetter.Value.construct(
           isOptional(type) ? Nulls.DEFAULT : Nulls.FAIL,
           hasOptionalElements(type) ? Nulls.DEFAULT : Nulls.FAIL);
+    }
+
+    /** Returns whether {@code member} is a field or setter whose elements are not optional. */
+    private static boolean refusesNullElements(Annotated member) {
+      return !member.hasAnnotation(JsonSetter.class)
+          && switch (member) {
+            case AnnotatedField field ->
+                !hasOptionalElements(field.getAnnotated().getAnnotatedType());
+            case AnnotatedMethod setter when setter.getParameterCount() == 1 ->
+                !hasOptionalElements(setter.getAnnotated().getAnnotatedParameterTypes()[0]);
+            default -> false;
+          };
     }
 
     /**
