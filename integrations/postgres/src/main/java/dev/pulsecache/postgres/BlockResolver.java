@@ -21,6 +21,9 @@ final class BlockResolver {
   private static final String OTHER_SERVER_SQL =
       "? NOT IN (pulse.get_start_id(), (pg_control_system()).system_identifier)";
 
+  private static final String VERSION_1_ENDED_SQL =
+      "(pg_control_system()).system_identifier = ? AND pg_visible_in_snapshot(?::text::xid8, pg_current_snapshot())";
+
   /** A prepared transaction outlasts a restart, and a promoted standby inherits it. */
   private static final String NO_PREPARED_TRANSACTION_SQL =
       "NOT EXISTS (SELECT FROM pg_catalog.pg_prepared_xacts WHERE database = current_database())";
@@ -113,7 +116,14 @@ final class BlockResolver {
   }
 
   /** Returns whether every later snapshot shows the final outcome of a transaction. */
-  boolean hasEnded(long systemId, long transactionId, boolean includesEarlier) throws SQLException {
+  boolean hasEnded(long systemId, Changes.Transaction transaction) throws SQLException {
+    return transaction.isSchemaVersion1()
+        ? queryBoolean(VERSION_1_ENDED_SQL, systemId, transaction.id())
+        : hasEnded(systemId, transaction.id(), /* includesEarlier= */ false);
+  }
+
+  private boolean hasEnded(long systemId, long transactionId, boolean includesEarlier)
+      throws SQLException {
     return queryBoolean(
         "pulse.has_ended(?, ?::text::xid8, ?)", systemId, transactionId, includesEarlier);
   }

@@ -202,8 +202,8 @@ final class BlockWriter {
       Target target, Changes.Transaction transaction, History history, Runnable releaseAction) {
     history.lastWriteNs = store.getMonotonicNs();
     return new CommitBarrier(
-        target.clusterId + ":" + transaction.digest(),
-        () -> resolver.hasEnded(target.systemId, transaction.id(), /* includesEarlier= */ false),
+        transaction.formatReceipt(target.clusterId),
+        () -> resolver.hasEnded(target.systemId, transaction),
         () -> {
           history.lastWriteNs = store.getMonotonicNs();
           releaseAction.run();

@@ -27,27 +27,37 @@ record Changes(
     Transaction transaction) {
 
   /** A result of {@code pulse.format_changes()}, and how long the transaction had been open. */
-  record Transaction(long id, List<Long> keys, String digest, long ageNs) {
+  record Transaction(
+      long id, List<Long> keys, String digest, long ageNs, boolean isSchemaVersion1) {
+    String formatReceipt(long clusterId) {
+      return isSchemaVersion1 ? digest : clusterId + ":" + digest;
+    }
+
     static Transaction parse(String text, long ageNs) {
       List<Long> fields = Arrays.stream(text.split(" ", -1)).map(Long::valueOf).toList();
       return new Transaction(
           fields.getFirst(),
           fields.stream().skip(1).distinct().toList(),
           computeDigest(text),
-          ageNs);
+          ageNs,
+          /* isSchemaVersion1= */ false);
     }
   }
 
   private static final Pattern FORMAT =
       Pattern.compile("v2 (\\S+) (\\S+) (\\S+) (\\S+) (\\S+) (\\S+)(?: (\\+\\d+ \\+\\d+))?( .+)");
 
+  private static final Pattern VERSION_1_FORMAT = Pattern.compile("(-?\\d+) (-?\\d+) (\\d+ .+)");
+
   /** Throws {@link IllegalArgumentException} if {@code text} is malformed. */
   static Changes parse(String text) {
+    Matcher version1Fields = VERSION_1_FORMAT.matcher(text);
+    if (version1Fields.matches()) {
+      return parseVersion1(version1Fields);
+    }
     Matcher fields = FORMAT.matcher(text);
     if (!fields.matches()) {
-      throw new IllegalArgumentException(
-          "changes is not a result of pulse.get_changes(), or the schema pulse is outdated (run \"pulse postgres install\"): "
-              + text);
+      throw new IllegalArgumentException("changes is not a result of pulse.get_changes(): " + text);
     }
     return new Changes(
         Long.parseLong(fields.group(1)),
@@ -58,6 +68,23 @@ record Changes(
         Transaction.parse(
             fields.group(6) + fields.group(8),
             TimeUnit.MICROSECONDS.toNanos(Long.parseLong(fields.group(3)))));
+  }
+
+  /** That schema knows no cluster, and its receipt covers the whole text. */
+  private static Changes parseVersion1(Matcher fields) {
+    Transaction transaction = Transaction.parse(fields.group(3), 0);
+    return new Changes(
+        /* clusterId= */ 0,
+        /* serverId= */ 0,
+        Long.parseLong(fields.group(1)),
+        Long.parseLong(fields.group(2)),
+        /* generation= */ null,
+        new Transaction(
+            transaction.id,
+            transaction.keys,
+            computeDigest(fields.group()),
+            0,
+            /* isSchemaVersion1= */ true));
   }
 
   private static String computeDigest(String text) {

@@ -99,16 +99,18 @@ record Commits(
     BlockWriter blockWriter = database.blockWriter;
     long deadline = deadlineNs.getAsLong();
     BlockWriter.Target target = blockWriter.findTarget(changedKeys.attachmentId);
+    Changes.Transaction transaction = changedKeys.transaction;
     if (target == null) {
       String changes = Connections.queryText(connection, "SELECT pulse.get_changes()");
       if (changes == null) {
         return null; // The database is detached.
       }
-      target =
-          blockWriter.registerTarget(changedKeys.attachmentId, Changes.parse(changes), deadline);
+      Changes parsed = Changes.parse(changes);
+      target = blockWriter.registerTarget(changedKeys.attachmentId, parsed, deadline);
+      transaction = parsed.transaction().isSchemaVersion1() ? parsed.transaction() : transaction;
     }
     database.checkGeneration(target.sourceId(), changedKeys.generation, deadline);
-    return blockWriter.passBarrier(target, changedKeys.transaction, deadline);
+    return blockWriter.passBarrier(target, transaction, deadline);
   }
 
   /** Returns null if the transaction has changed nothing that is tracked. */

@@ -1,6 +1,7 @@
 package dev.pulsecache.postgres;
 
 import static dev.pulsecache.postgres.TestSql.executeSql;
+import static dev.pulsecache.store.StoreCluster.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -26,12 +27,12 @@ final class InstallationTest extends TrackerTestBase {
         """);
     String sourceId = executeSql(connection, "SELECT source_id FROM pulse.installation");
     assertUncacheable(createPriceQuery(1), "100", UnsavedReason.DATABASE_DETACHED);
-    assertThatThrownBy(
-            () ->
-                tracker.runTransaction(
-                    cluster.getInstance(WRITER),
-                    session -> executeSql(session, "DELETE FROM prices")))
-        .hasMessageContaining("pulse postgres install");
+    commitSql("UPDATE prices SET cents = 201 WHERE id = 2");
+    CommitBarrier barrier = prepareTransaction("UPDATE prices SET cents = cents + 1 WHERE id = 2");
+    connection.setAutoCommit(true);
+    barrier.releaseIfEnded();
+    waitUntil(() -> listBlocks().isEmpty());
+    assertThat(readPrice(2)).isEqualTo("202");
 
     PostgresSchema.installSchema(connection);
     PostgresSchema.installSchema(connection);
