@@ -63,7 +63,7 @@ final class ChangeGenerator {
       sql.append(generateUpsert(TABLES.get(index % TABLES.size())));
     }
     return sql
-        + "ANALYZE a, b, c, d_parent, untracked; GRANT USAGE ON SCHEMA public TO reader; SELECT pulse.track_table('a'), pulse.track_table('b'), pulse.track_table('c')";
+        + "GRANT USAGE ON SCHEMA public TO reader; SELECT pulse.track_table('a'), pulse.track_table('b'), pulse.track_table('c')";
   }
 
   String generateWrite() {

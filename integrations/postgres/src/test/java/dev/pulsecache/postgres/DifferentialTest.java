@@ -91,7 +91,8 @@ final class DifferentialTest extends TrackerTestBase {
       sessions.add(
           DriverManager.getConnection(
               server.getUrl() + (settings.isEmpty() ? "&preferQueryMode=simple" : "")));
-      executeSql(sessions.getLast(), TRUST_ROLE_CHANGES + settings);
+      // Without statistics, the estimates of some generated joins would turn on JIT compilation.
+      executeSql(sessions.getLast(), "SET jit = off;" + TRUST_ROLE_CHANGES + settings);
     }
     List<Case> cases = new ArrayList<>();
     for (int index = 0; index < QUERY_COUNT; index++) {
