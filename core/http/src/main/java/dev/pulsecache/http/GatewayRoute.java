@@ -39,6 +39,10 @@ final class GatewayRoute {
       throw new ProblemException(400, "Only a POST without query parameters may have a body");
     }
     try {
+      if (body.length > RequestDecoder.MAX_INLINE_BODY_BYTES
+          && endpoint.getEndpoint().getRequestCodec().getContentType().equals("application/json")) {
+        return DecodingLimit.decodeWithinLimit(body, () -> endpoint.createKey(body));
+      }
       return body.length > 0 ? endpoint.createKey(body) : endpoint.createKey(parameters);
     } catch (IllegalArgumentException e) {
       throw new ProblemException(

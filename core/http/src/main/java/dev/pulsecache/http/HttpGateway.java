@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * Public methods are thread-safe.
  */
 public final class HttpGateway implements AutoCloseable {
+  private final IoLoop loop;
   private final ServiceNode node;
   private final Map<String, GatewayRoute> routesByPath = new ConcurrentHashMap<>();
   private final @Nullable GatewayAuthentication authentication;
@@ -53,6 +54,7 @@ public final class HttpGateway implements AutoCloseable {
       @Nullable Authenticator authenticator,
       UnaryOperator<OutcomeFetcher> fetcherDecorator)
       throws IOException {
+    this.loop = loop;
     this.node = node;
     this.isLoopback = address.getAddress().isLoopbackAddress();
     this.fetcher =
@@ -68,10 +70,10 @@ public final class HttpGateway implements AutoCloseable {
             HttpLimits.DEFAULT,
             this::handleExchange);
     server.setLoopPolicy(LoopPolicy.ELASTIC);
-    server.setOverloadListener(request -> countRefusal(loop, request.uri()));
+    server.setOverloadListener(request -> countRefusal(request.uri()));
   }
 
-  private void countRefusal(IoLoop loop, String target) {
+  private void countRefusal(String target) {
     HostedEndpoint endpoint = findEndpoint(target.split("\\?", 2)[0]);
     if (endpoint != null) {
       loop.execute(() -> endpoint.getCounters().recordMiss(Failures.SHED));
@@ -121,6 +123,9 @@ public final class HttpGateway implements AutoCloseable {
   }
 
   private void sendFailure(HttpExchange exchange, Throwable failure) {
+    if (failure instanceof ProblemException problem && problem.getStatusCode() == 503) {
+      countRefusal(exchange.getRequest().uri());
+    }
     server.sendFailure(
         exchange,
         failure instanceof ProblemException problem

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RequestDecoder {
   /** A larger request body would take milliseconds to decode. */
-  private static final int MAX_INLINE_BODY_BYTES = 64 << 10;
+  static final int MAX_INLINE_BODY_BYTES = 64 << 10;
 
   private static final int MAX_WORKER_COUNT = 4;
 

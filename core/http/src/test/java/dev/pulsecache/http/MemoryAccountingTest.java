@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -29,6 +30,8 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(180)
 class MemoryAccountingTest {
   record Catalog(List<String> codes) {}
+
+  record Groups(List<Set<Integer>> groups) {}
 
   @TempDir private Path directory;
   private final List<RawHttpClient> clients = new ArrayList<>();
@@ -61,6 +64,9 @@ class MemoryAccountingTest {
         WriteEndpoint.of("shop.export", Codec.json(Void.class), Codec.bytes()),
         (_, _) -> new byte[7_000_000]);
     registry.addRead(ReadEndpoint.of("shop.one", Void.class, Integer.class), (_, _) -> 1);
+    registry.addWrite(
+        WriteEndpoint.of("shop.put_groups", Groups.class, Integer.class),
+        (_, request) -> request.groups().size());
     registry.addRead(zeros, (_, _) -> new byte[200_000]);
     registry.addRead(codes, (_, _) -> Collections.nCopies(100_000, "a").toArray(String[]::new));
     registry.addWrite(
@@ -146,6 +152,23 @@ class MemoryAccountingTest {
   }
 
   @Test
+  void refusesBodyThatWouldNotFitOnceDecoded() throws Exception {
+    assertThat(fetchResponse(address, formatGroups(1_000_000)).getStatusCode()).isEqualTo(413);
+  }
+
+  @Test
+  void survivesConcurrentBodiesThatGrowWhenDecoded() throws Exception {
+    for (int index = 0; index < 24; index++) {
+      openConnection(formatGroups(36_000));
+    }
+    for (RawHttpClient client : clients) {
+      assertThat(client.readResponse().getStatusCode()).isIn(200, 413, 503, 504);
+    }
+
+    assertStillServing();
+  }
+
+  @Test
   void survivesUnreadResponsesOfWrites() throws Exception {
     for (int index = 0; index < 30; index++) {
       openConnection(formatRequest("POST /shop/export"));
@@ -197,6 +220,11 @@ class MemoryAccountingTest {
         client.sendText(formatRequest("GET /shop/" + endpoint + "?value=" + key));
       }
     }
+  }
+
+  private static String formatGroups(int groupCount) {
+    String body = "{\"groups\":[" + "[1],".repeat(groupCount) + "[1]]}";
+    return formatRequest("POST /shop/put_groups", "Content-Length: " + body.length()) + body;
   }
 
   private static String formatUpload(int declaredLength, int sentLength) {

@@ -8,7 +8,10 @@ import java.util.concurrent.TimeUnit;
 
 /** The steps of a stop that fails no request and keeps the callers' results. Event loop only. */
 final class Drain {
-  /** How long callers may take to move their entries to other instances (R16). */
+  /**
+   * How long callers may take to move their entries to other instances (R16). The drain of the
+   * process's HTTP server counts toward it.
+   */
   private static final long MIGRATION_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(15);
 
   /** In the order of their transitions. */
@@ -24,6 +27,7 @@ final class Drain {
   private final InboundLinks inboundLinks;
   private final Admission admission;
   private final long startNs;
+  private final long migrationTimeoutNs;
   private final long requestTimeoutNs;
   private long migrationEndNs;
   private State state = State.MIGRATING;
@@ -33,11 +37,13 @@ final class Drain {
       InboundLinks inboundLinks,
       Admission admission,
       long startNs,
+      long usedNs,
       long requestTimeoutNs) {
     this.manager = manager;
     this.inboundLinks = inboundLinks;
     this.admission = admission;
     this.startNs = startNs;
+    this.migrationTimeoutNs = MIGRATION_TIMEOUT_NS - usedNs;
     this.requestTimeoutNs = requestTimeoutNs;
     inboundLinks.sendGoAway();
   }
@@ -47,7 +53,7 @@ final class Drain {
     long elapsedNs = nowNs - startNs;
     // One tick lets a connection that was accepted last finish its handshake.
     boolean hasNoCallers = inboundLinks.isEmpty() && elapsedNs >= Manager.TICK_INTERVAL_NS;
-    if (state == State.MIGRATING && (hasNoCallers || elapsedNs >= MIGRATION_TIMEOUT_NS)) {
+    if (state == State.MIGRATING && (hasNoCallers || elapsedNs >= migrationTimeoutNs)) {
       state = State.RELEASING;
       migrationEndNs = nowNs;
       manager.drain(() -> state = State.FINISHING_REQUESTS);

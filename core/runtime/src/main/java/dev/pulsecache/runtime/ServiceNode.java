@@ -358,13 +358,23 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
    * request that still arrives. Idempotent.
    */
   public CompletableFuture<@Nullable Void> drain() {
+    return requestDrain(0);
+  }
+
+  /** Like {@link #drain}, once {@code serverDrain} is done. Both together have the same timeout. */
+  public CompletableFuture<@Nullable Void> drainAfter(CompletableFuture<?> serverDrain) {
+    long startNs = clock.getMonotonicNs();
+    return serverDrain.thenCompose(_ -> requestDrain(clock.getMonotonicNs() - startNs));
+  }
+
+  private CompletableFuture<@Nullable Void> requestDrain(long usedNs) {
     if (isReady.getAndSet(false)) {
-      loop.execute(this::startDrain);
+      loop.execute(() -> startDrain(usedNs));
     }
     return drained;
   }
 
-  private void startDrain() {
+  private void startDrain(long usedNs) {
     transport.stopListening();
     drain =
         new Drain(
@@ -372,6 +382,7 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
             inboundLinks,
             dispatcher.getAdmission(),
             clock.getMonotonicNs(),
+            usedNs,
             config.requestTimeout().toNanos());
   }
 

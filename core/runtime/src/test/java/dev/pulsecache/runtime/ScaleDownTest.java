@@ -11,6 +11,9 @@ import dev.pulsecache.api.Endpoint;
 import dev.pulsecache.protocol.Status;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -48,6 +51,24 @@ class ScaleDownTest {
     var _ = cluster.pause("leaf-0");
 
     assertThat(invokeConcurrently(FRONT_WRITE, 30)).containsOnly(Status.OK);
+  }
+
+  /** A paused caller takes the whole migration timeout of 15 s, and then a request timeout. */
+  @Test
+  void countsTheDrainOfAServerTowardTheMigrationTimeout() {
+    cluster.setField("request_timeout", "1s");
+    cluster.setField("lease", Map.of());
+    startTwoLeaves();
+    waitUntil(
+        () -> {
+          cluster.invoke(FRONT, 0).join();
+          return cluster.getRunCount("leaf-0", LEAF) > 0;
+        });
+    var _ = cluster.pause("front-0");
+    var serverDrain = new CompletableFuture<>().completeOnTimeout(true, 12, TimeUnit.SECONDS);
+
+    assertThat(cluster.getNode("leaf-0").drainAfter(serverDrain))
+        .succeedsWithin(Duration.ofSeconds(25));
   }
 
   @Test

@@ -104,9 +104,7 @@ public final class Sidecar implements MeterBinder, AutoCloseable {
 
   /** Completes when {@link #close} would fail no request. The outbound proxy serves until then. */
   public CompletableFuture<?> drain() {
-    return inboundServer == null
-        ? node.drain()
-        : inboundServer.drain().thenCompose(_ -> node.drain());
+    return inboundServer == null ? node.drain() : node.drainAfter(inboundServer.drain());
   }
 
   @Override

@@ -85,7 +85,7 @@ record ServiceRole(ServiceNode node, @Nullable HttpGateway gateway) implements P
     if (gateway == null) {
       return node.drain();
     }
-    return awaitDeregistration().thenCompose(_ -> gateway.drain()).thenCompose(_ -> node.drain());
+    return node.drainAfter(awaitDeregistration().thenCompose(_ -> gateway.drain()));
   }
 
   static CompletableFuture<?> awaitDeregistration() {

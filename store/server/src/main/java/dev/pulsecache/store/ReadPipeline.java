@@ -178,7 +178,7 @@ final class ReadPipeline {
       if (initialValue == null && releasedAnswer == null) {
         context.metrics().recordRead();
       }
-      if (!pacer.isBacklogged() || !ResponsePacer.isLarge(readBody().length)) {
+      if (!pacer.isBacklogged() || !pacer.mustHold(readBody().length)) {
         startRead();
       } else if (initialValue == null) {
         holdRead(0);
@@ -295,7 +295,7 @@ final class ReadPipeline {
         return;
       }
       isClassified = true;
-      if (scan.isLarge()) {
+      if (scan.isLarge() || pacer.mustHold(ResponsePacer.MIN_HELD_BYTES)) {
         largeScans.addRead(this);
       } else {
         startRead();

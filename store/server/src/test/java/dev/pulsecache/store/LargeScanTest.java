@@ -121,6 +121,18 @@ final class LargeScanTest implements Link {
   }
 
   @Test
+  void mediumScanWaitsBeforeTheSendQueueOverflows() {
+    loop.runUnlessStopped(() -> putRow(LARGE_ROW, 20_000));
+    queuedBytes = 32 << 20;
+    sendScans(LARGE_ROW);
+    advanceClock(2 * TIMEOUT_NS);
+
+    assertThat(waitForResponses(1))
+        .map(Frame.Response::status)
+        .containsExactly(Status.OUTCOME_UNKNOWN);
+  }
+
+  @Test
   void reportsCongestionOnlyBehindAResponseThatHasWaited() {
     queuedBytes = BACKLOG_BYTES;
     sendScans(LARGE_ROW, LARGE_ROW);

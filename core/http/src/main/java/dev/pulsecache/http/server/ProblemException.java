@@ -28,7 +28,7 @@ public final class ProblemException extends RuntimeException {
         statusCode, String.valueOf(getMessage()), head.withHeader(name, value));
   }
 
-  int getStatusCode() {
+  public int getStatusCode() {
     return statusCode;
   }
 

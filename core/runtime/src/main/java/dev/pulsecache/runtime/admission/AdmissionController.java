@@ -48,7 +48,12 @@ public final class AdmissionController {
   }
 
   private record WaitingRequest(
-      Request request, EndpointLoad endpoint, long arrivalNs, long maxWaitNs) {}
+      Request request, EndpointLoad endpoint, long arrivalNs, long maxWaitNs) {
+    void refuseWork() {
+      endpoint.backlog.removeRequest();
+      request.refuseWork();
+    }
+  }
 
   private final Clock clock;
   private final ConcurrencyLimit limit = new ConcurrencyLimit();
@@ -103,6 +108,10 @@ public final class AdmissionController {
   /** Starts or refuses {@code request}, now or within half of {@code timeoutNs}. */
   public void admitRequest(Request request, String endpointName, long nowNs, long timeoutNs) {
     EndpointLoad endpoint = endpoints.computeIfAbsent(endpointName, _ -> new EndpointLoad());
+    if (!endpoint.backlog.tryAddRequest(timeoutNs)) {
+      request.refuseWork();
+      return;
+    }
     if (getWaitingCount() == 0 && hasFreeSlot(endpoint, nowNs)) {
       request.startWork(new Permit(endpoint, nowNs));
       return;
@@ -149,12 +158,12 @@ public final class AdmissionController {
       long waitNs = nowNs - next.arrivalNs;
       if (waitNs > OVERLOAD_WAIT_NS && overload.isSustained(nowNs)) {
         overload.extendOverload(nowNs);
-        requests.remove().request.refuseWork();
+        requests.remove().refuseWork();
       } else if (waitNs > next.maxWaitNs) {
         if (!isWarmingUp) {
           overload.extendOverload(nowNs); // Only these refusals keep the queue from growing.
         }
-        requests.remove().request.refuseWork();
+        requests.remove().refuseWork();
       } else if (hasFreeSlot(next.endpoint, nowNs)) {
         requests.remove().request.startWork(new Permit(next.endpoint, nowNs));
       } else if (isMainQueue && !next.endpoint.hasFreeSlot()) {
@@ -180,6 +189,7 @@ public final class AdmissionController {
           slotCount, delayThreshold.pollEligibleCount(nowNs), overload.isSustained(nowNs));
       delayThreshold.updateValue(networkLatencyNs, isWarmingUp);
       updatePriorities();
+      endpoints.values().forEach(endpoint -> endpoint.backlog.tick(nowNs));
     }
     if (!isWarmingUp) {
       long waitNs = Math.max(getWaitNs(queue, nowNs), getWaitNs(lowPriorityQueue, nowNs));
@@ -211,7 +221,7 @@ public final class AdmissionController {
   /** Refuses the waiting requests. */
   public void close() {
     while (getWaitingCount() > 0) {
-      (queue.isEmpty() ? lowPriorityQueue : queue).remove().request.refuseWork();
+      (queue.isEmpty() ? lowPriorityQueue : queue).remove().refuseWork();
     }
   }
 
@@ -280,6 +290,7 @@ public final class AdmissionController {
     /** Call it once, when the request has its outcome. */
     public void finishRequest(Status status) {
       long nowNs = clock.getMonotonicNs();
+      endpoint.backlog.removeRequest();
       if (status == Status.OK) {
         endpoint.recordSuccess(nowNs - startNs);
       } else if (status == Status.OVERLOADED) {

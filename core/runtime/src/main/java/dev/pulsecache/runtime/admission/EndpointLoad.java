@@ -29,6 +29,8 @@ final class EndpointLoad {
   /** Whether a callee refuses most of its requests, while those of other endpoints are timely. */
   boolean isRefusedAlone;
 
+  final BacklogLimit backlog = new BacklogLimit();
+
   int slotCount;
   private double slotLimit = Double.POSITIVE_INFINITY;
 
@@ -44,6 +46,7 @@ final class EndpointLoad {
   }
 
   void recordSuccess(long latencyNs) {
+    backlog.recordSuccess(latencyNs);
     hadSuccess = true;
     costNs = costNs == 0 ? (double) latencyNs : Math.min(costNs, (double) latencyNs);
   }

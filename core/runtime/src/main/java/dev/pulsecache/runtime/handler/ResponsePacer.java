@@ -22,7 +22,7 @@ public final class ResponsePacer {
   private static final int MAX_MEDIUM_BACKLOG_BYTES = 12 << 20;
 
   /** Holding a smaller response would save little. */
-  static final int MIN_HELD_BYTES = 256;
+  public static final int MIN_HELD_BYTES = 256;
 
   private static final long POLL_INTERVAL_NS = 1_000_000;
 
