@@ -37,7 +37,10 @@ public final class CachedResponse extends CallRecord implements Outcome {
    */
   volatile AtomicLongArray deadlinesNs;
 
-  /** The SHA-256 of the status and dropped body of an entry, or of its last kept probe (R16). */
+  /**
+   * The SHA-256 of the status and dropped body of an entry, or those of its last kept probe and of
+   * the content before that (R16).
+   */
   byte @Nullable [] contentDigest;
 
   private final int[] stampPage;

@@ -14,9 +14,11 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** The entries of a manager and the edges of the results that depend on them. */
 final class Holder implements ResponseTable.Owner {
+  private static final int DIGEST_BYTES = 32;
 
   // Fields of an entry.
   static final int FIRST_EDGE = 1;
@@ -244,7 +246,17 @@ final class Holder implements ResponseTable.Owner {
     CachedResponse handle = entries.getHandle(entry);
     // A store key is reclaimed (R17), which needs no digest.
     if (handle.height > 0) {
-      handle.contentDigest = computeDigest(probe.status(), probe.body());
+      // The probe's write may still be aborted, so the content before it stays possible.
+      byte[] previous =
+          handle.contentDigest == null && handle.isStored
+              ? computeDigest(handle.status(), handle.body())
+              : handle.contentDigest;
+      byte[] digests = computeDigest(probe.status(), probe.body());
+      if (previous != null) {
+        digests = Arrays.copyOf(digests, 2 * DIGEST_BYTES);
+        System.arraycopy(previous, 0, digests, DIGEST_BYTES, DIGEST_BYTES);
+      }
+      handle.contentDigest = digests;
     }
   }
 
@@ -253,7 +265,16 @@ final class Holder implements ResponseTable.Owner {
     CachedResponse handle = entries.getHandle(entry);
     return (handle.isStored && entries.getState(entry) == VALID)
         ? (handle.status() == response.status() && Arrays.equals(handle.body(), response.body()))
-        : Arrays.equals(handle.contentDigest, computeDigest(response.status(), response.body()));
+        : containsDigest(handle.contentDigest, computeDigest(response.status(), response.body()));
+  }
+
+  private static boolean containsDigest(byte @Nullable [] digests, byte[] digest) {
+    for (int offset = 0; digests != null && offset < digests.length; offset += DIGEST_BYTES) {
+      if (Arrays.equals(digests, offset, offset + DIGEST_BYTES, digest, 0, DIGEST_BYTES)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static byte[] computeDigest(Status status, byte[] body) {

@@ -67,6 +67,15 @@ class MigrationTest {
   }
 
   @Test
+  void resultOfAKeptEntrySurvivesTheAbortOfItsLastProbe() {
+    saveResultOfKeptEntry();
+
+    replaceEntry(1, "130");
+
+    assertThat(manager.findResult(PAGE)).isNotNull();
+  }
+
+  @Test
   void resultOfAKeptEntryDoesNotSurviveOtherBytes() {
     saveResultOfKeptEntry();
 

@@ -39,6 +39,7 @@ class SimulationTest {
   @ParameterizedTest
   @CsvSource({
     "FAULTS, 204407",
+    "OUTAGES, 41419",
     "FAULTS, 342019",
     "FAULTS, 385430",
     "FAULTS, 415594",
