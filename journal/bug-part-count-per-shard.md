@@ -8,4 +8,4 @@
 
 **Test.** `PartCountTest.shardWithoutRowsOfATableRefusesAnotherCount`.
 
-**Cost.** With several shards, a table's first use needs shard 0, and a read fixes its count. Latency was not measured.
+**Cost.** With several shards, a table's first use needs shard 0, and [a read fixes its count](bug-read-fixes-part-count.md). Latency was not measured.

@@ -6,6 +6,7 @@ import dev.pulsecache.config.StoreConfig;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.store.client.KeyValue;
 import dev.pulsecache.store.client.PartitionMap;
+import dev.pulsecache.store.client.PartitionRange;
 import dev.pulsecache.store.client.Shard;
 import dev.pulsecache.transport.Transport;
 import java.security.SecureRandom;
@@ -274,8 +275,12 @@ final class LayoutSync {
         own.getMap()
             .mergeRanges(
                 own.getImportsBySource().values().stream().map(ShardLayout.Import::range).toList());
-    return known.getOwnershipHash(own.shardIndex)
-            != known.mergeRanges(peer.getMap().getRanges()).getOwnershipHash(own.shardIndex)
+    List<PartitionRange> foreignRanges =
+        peer.getMap().getRanges().stream()
+            .filter(range -> range.shardIndex() != own.shardIndex)
+            .toList();
+    return own.getMap().getOwnershipHash(own.shardIndex)
+            != own.getMap().mergeRanges(foreignRanges).getOwnershipHash(own.shardIndex)
         || peer.getMap().getRanges().stream()
             .anyMatch(range -> range.shardIndex() == own.shardIndex && known.isOutdatedBy(range));
   }

@@ -1,5 +1,7 @@
 package dev.pulsecache.store;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.pulsecache.api.Key;
 import dev.pulsecache.store.client.KeyValue;
 import dev.pulsecache.store.client.PartitionRange;
@@ -7,6 +9,8 @@ import dev.pulsecache.store.client.ShardClient;
 import dev.pulsecache.store.client.WriteOperation;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Writes the rows of one attempt of a {@link RangeMove} to its destination. It blocks. */
@@ -17,15 +21,26 @@ final class RangeCopier {
   private final BulkWriter writer;
   private final KeyValue importRow;
 
-  /** Fences off every earlier attempt, and deletes the rows that it has left. */
-  RangeCopier(ShardClient client, ShardLayout source, RowTable rows, ShardLayout.Import attempt) {
+  /**
+   * Fences off every earlier attempt, and deletes the rows that it has left.
+   *
+   * @param leadershipCheck returns whether the attempt's term still commits. Terms cannot tell,
+   *     because a forced recovery may repeat them.
+   */
+  RangeCopier(
+      List<ShardClient> shards,
+      ShardLayout source,
+      RowTable rows,
+      ShardLayout.Import attempt,
+      BooleanSupplier leadershipCheck) {
+    ShardClient client = shards.get(attempt.range().shardIndex());
     this.source = source;
     this.rows = rows;
     this.destination = source.fetchPeerLayout(client);
     PartitionRange range = attempt.range();
     ShardLayout.Import earlier = destination.getImportsBySource().get(source.shardIndex);
     if (!destination.getMap().isOutdatedBy(range)
-        || (earlier != null && earlier.sourceTermId() > attempt.sourceTermId())) {
+        || (earlier != null && !leadershipCheck.getAsBoolean())) {
       throw new IllegalStateException("a later leader has continued the move");
     }
     PartitionRange leaving = destination.getMove();
@@ -35,30 +50,50 @@ final class RangeCopier {
 
     this.importRow = attempt.toRow(source.shardIndex);
     List<WriteOperation> operations = new ArrayList<>(destination.createMapUpdate(List.of()));
-    operations.add(
-        new WriteOperation.Expect(
-            earlier == null
-                ? new KeyValue(importRow.key(), null)
-                : earlier.toRow(source.shardIndex)));
+    operations.add(new WriteOperation.Expect(destination.getImportRow(source.shardIndex)));
     operations.add(new WriteOperation.Put(importRow));
     if (!client.commitAsync(operations).join()) {
       throw new IllegalStateException("the layout of the destination has changed");
     }
     this.writer = new BulkWriter(client, importRow);
-    if (earlier != null) {
-      deleteRows(new RowScan(client), range);
+    if (!destination.getImportsBySource().isEmpty()) {
+      deleteAbandonedRows(client, shards.size(), range);
     }
   }
 
-  private void deleteRows(RowScan scan, PartitionRange range) {
-    while (scan.hasNext()) {
+  /**
+   * After a forced recovery of its source, an abandoned import may have any range. So this deletes
+   * every hidden row that is in {@code range} or in no other shard's import. Each batch expects all
+   * imports and the map to be unchanged.
+   */
+  private void deleteAbandonedRows(ShardClient client, int shardCount, PartitionRange range) {
+    ShardLayout fenced = source.fetchPeerLayout(client);
+    List<WriteOperation> expectations =
+        new ArrayList<>(List.of(fenced.createMapUpdate(List.of()).getFirst()));
+    IntStream.range(0, shardCount)
+        .forEach(index -> expectations.add(new WriteOperation.Expect(fenced.getImportRow(index))));
+    var deleter =
+        new BulkWriter(
+            client.getShard(),
+            batch ->
+                client.commitAsync(Stream.concat(batch.stream(), expectations.stream()).toList()),
+            importRow);
+    for (var scan = new RowScan(client); scan.hasNext(); ) {
       byte[] key = scan.takeRow().key();
-      Integer partCount = source.getPartCounts().get(Key.decodeTableName(key));
-      if (partCount != null && range.contains(source.getMap().computePartition(key, partCount))) {
-        writer.writeRow(new KeyValue(key, null));
+      if (fenced.isHidden(key)) {
+        int partition =
+            fenced
+                .getMap()
+                .computePartition(
+                    key, requireNonNull(fenced.getPartCounts().get(Key.decodeTableName(key))));
+        if (range.contains(partition)
+            || fenced.getImportsBySource().values().stream()
+                .noneMatch(other -> other.range().contains(partition))) {
+          deleter.writeRow(new KeyValue(key, null));
+        }
       }
     }
-    writer.flushRows();
+    deleter.flushRows();
   }
 
   /** Returns when the destination has the current state of each of the distinct {@code keys}. */

@@ -130,7 +130,7 @@ final class RangeMove {
 
   /** Ends a move whose destination is full, before its release. */
   private void cancelMove(ShardLayout.Import fence) {
-    new RangeCopier(shards.get(range.shardIndex()), layout, term.getRows(), fence).closeImport();
+    openCopier(fence).closeImport();
     var _ = commitInTerm(List.of(new WriteOperation.Put(ShardLayout.createMoveRow(null)))).join();
   }
 
@@ -146,11 +146,20 @@ final class RangeMove {
     };
   }
 
+  private RangeCopier openCopier(ShardLayout.Import attempt) {
+    return new RangeCopier(shards, layout, term.getRows(), attempt, this::confirmMove);
+  }
+
+  /** Returns whether the shard's move is still this one. Throws if the term cannot commit. */
+  private boolean confirmMove() {
+    return commitInTerm(List.of(new WriteOperation.Expect(ShardLayout.createMoveRow(range))))
+        .join();
+  }
+
   private void copyAndRelease(ShardLayout.Import attempt) {
-    var copier = new RangeCopier(shards.get(range.shardIndex()), layout, term.getRows(), attempt);
+    RangeCopier copier = openCopier(attempt);
     // A successor that has cancelled the move leaves no import that would fence off this one.
-    var _ =
-        commitInTerm(List.of(new WriteOperation.Expect(ShardLayout.createMoveRow(range)))).join();
+    var _ = confirmMove();
     stepListener.accept(Step.IMPORT_OPENED);
     runInTerm(() -> term.setRowListener(this::recordWrittenRow));
     copier.copyRows(term.getRows().streamKeys().filter(this::mustCopy));

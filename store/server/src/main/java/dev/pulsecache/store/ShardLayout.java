@@ -288,6 +288,14 @@ final class ShardLayout {
     return move;
   }
 
+  /** The row has a value while an import from that shard is unfinished. */
+  KeyValue getImportRow(int sourceIndex) {
+    Import pending = importsBySource.get(sourceIndex);
+    return pending == null
+        ? new KeyValue(encodeKey(IMPORT_PREFIX + sourceIndex), null)
+        : pending.toRow(sourceIndex);
+  }
+
   Map<Integer, Import> getImportsBySource() {
     return importsBySource;
   }

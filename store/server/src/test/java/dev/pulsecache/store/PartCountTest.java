@@ -8,14 +8,17 @@ import static dev.pulsecache.store.TestApplication.READER;
 import static dev.pulsecache.store.TestApplication.WRITER;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import dev.pulsecache.api.Key;
 import dev.pulsecache.api.Row;
 import dev.pulsecache.api.Table;
 import dev.pulsecache.store.client.KeyValue;
 import dev.pulsecache.store.client.PartitionMap;
+import dev.pulsecache.store.client.PartitionRange;
 import dev.pulsecache.store.client.WriteOperation;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -177,6 +180,40 @@ final class PartCountTest extends StoreScenario {
     restoreBackup(WRITER, directory.resolve("released/backup"), Map.of());
 
     assertOrdersRefuseAnotherCount();
+  }
+
+  @Test
+  void rowsOfAnImportThatItsSourceHasLostDoNotReappear() throws Exception {
+    startCluster(2);
+    List<Key<Long>> keys = createKeys(COUNTERS, 200);
+    putRows(keys, 7);
+    cluster.resizeStore(3);
+    // What a forced recovery of shard 1 leaves of a move of all its partitions, in a later term.
+    PartitionRange owned = PartitionMap.createInitial(2).getRanges().getLast();
+    var lost =
+        new ShardLayout.Import(
+            new PartitionRange(owned.start(), owned.end(), 2, 1), Long.MAX_VALUE, 1);
+    List<WriteOperation> operations = new ArrayList<>();
+    operations.add(new WriteOperation.Put(lost.toRow(1)));
+    operations.add(
+        new WriteOperation.Put(ShardLayout.createTableRow("counters", Integer.MAX_VALUE)));
+    cluster
+        .listShardClients(WRITER)
+        .get(1)
+        .scanRange(ShardLayout.DATA_KEYS, 200)
+        .rows()
+        .forEach(row -> operations.add(new WriteOperation.Put(row)));
+    assertThat(cluster.listShardClients(WRITER).getLast().commitAsync(operations).join()).isTrue();
+    cluster.evaluate(
+        WRITER,
+        context -> context.joinAll(keys.stream().map(context.getStore()::deleteAsync).toList()));
+
+    assertTimeoutPreemptively(
+        StoreCluster.TIMEOUT, () -> cluster.reshardStore(WRITER, 3, Map.of()));
+
+    List<Row<Long>> rows =
+        cluster.evaluate(READER, context -> context.getStore().scan(COUNTERS.getKey()));
+    assertThat(rows).isEmpty();
   }
 
   /** All orders are on one shard, and the first read goes to the other. */

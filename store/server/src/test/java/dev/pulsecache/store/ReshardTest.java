@@ -18,7 +18,6 @@ import dev.pulsecache.store.client.ExternalKeys;
 import dev.pulsecache.store.client.KeyValue;
 import dev.pulsecache.store.client.PartitionRange;
 import dev.pulsecache.store.client.Shard;
-import dev.pulsecache.store.client.ShardClient;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,6 +26,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
@@ -231,7 +231,7 @@ final class ReshardTest {
   void laterAttemptRemovesTheRowsOfAnEarlierOneAndFencesItOff() {
     startCluster(1);
     cluster.resizeStore(2);
-    ShardClient destination = cluster.listShardClients(WRITER).getLast();
+    var currentTermId = new AtomicLong(1);
     var source = new ShardLayout(new Shard(0, 1));
     source.applyRow(ShardLayout.createTableRow(COUNTERS.getName(), 1));
     var rows = new RowTable();
@@ -239,12 +239,17 @@ final class ReshardTest {
     var range = new PartitionRange(0, source.getMap().getRanges().getLast().end(), 1, 1);
     LongFunction<RangeCopier> openCopier =
         termId ->
-            new RangeCopier(destination, source, rows, new ShardLayout.Import(range, termId, 1));
+            new RangeCopier(
+                cluster.listShardClients(WRITER),
+                source,
+                rows,
+                new ShardLayout.Import(range, termId, 1),
+                () -> termId == currentTermId.get());
     RangeCopier deposed = openCopier.apply(1);
     deposed.copyRows(rows.streamKeys());
     assertThat(countRows(1)).isOne();
 
-    var _ = openCopier.apply(2);
+    var _ = openCopier.apply(currentTermId.incrementAndGet());
 
     assertThatThrownBy(() -> deposed.copyRows(rows.streamKeys()))
         .hasMessageContaining("has changed");

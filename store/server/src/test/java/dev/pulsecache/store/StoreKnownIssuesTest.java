@@ -1,12 +1,19 @@
 package dev.pulsecache.store;
 
 import static dev.pulsecache.store.StoreCluster.TIMEOUT;
+import static dev.pulsecache.store.TestApplication.ACCOUNTS;
 import static dev.pulsecache.store.TestApplication.COUNTERS;
+import static dev.pulsecache.store.TestApplication.GET;
+import static dev.pulsecache.store.TestApplication.INCREMENT;
+import static dev.pulsecache.store.TestApplication.READER;
 import static dev.pulsecache.store.TestApplication.WRITER;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.pulsecache.api.Update;
 import dev.pulsecache.api.UpdateFunction;
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -53,6 +60,32 @@ final class StoreKnownIssuesTest extends StoreScenario {
         .forEach(CompletableFuture::join);
 
     assertThat(startUpdate(4, false)).succeedsWithin(TIMEOUT);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "With several shards, a read fixes the partition part count of an empty table",
+      withExceptions = AssertionError.class)
+  void firstWriteOfATableMayUseAnotherCountThanAnEarlierRead() {
+    startCluster(2);
+    var _ = getRows(WRITER, List.of(ACCOUNTS.getKey("shop", 1)));
+
+    assertThatCode(() -> putRows(List.of(ACCOUNTS.withPartitionParts(2).getKey("shop", 1)), 7))
+        .doesNotThrowAnyException();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A write waits for the default lease of 4 s, and the storefront's objective is 3.5 s",
+      withExceptions = AssertionError.class)
+  void writeMeetsTheStorefrontObjectiveWhenAHolderAndTheLeaderFail() {
+    startCluster(1);
+    cluster.callUntilCached(READER, GET, "key");
+    cluster.getNetwork().isolateProcess(READER);
+    cluster.stopProcess(cluster.awaitLeaderId(0));
+
+    assertThat(cluster.invoke(WRITER, INCREMENT, "key", TIMEOUT))
+        .succeedsWithin(Duration.ofMillis(3500));
   }
 
   private CompletableFuture<Boolean> startUpdate(int key, boolean isEndless) {
