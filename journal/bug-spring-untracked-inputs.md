@@ -7,9 +7,7 @@ Found by a model tester. Each stayed a hit after its input had changed.
 **Fix.** A read by code outside the frameworks prevents the save, unless the application sets an expiry.
 `System.currentTimeMillis` is native, so its call sites are rewritten. A future belongs to the run that created it.
 
-**Still open.** Mutable memory that requests share, `System.nanoTime()` and native I/O. A hook cannot tell a map that is a cache
-from a constant table, or a measured duration that is logged from one that is returned, and native code passes no Java method.
-`SpringKnownIssuesTest` shows them.
+[Shared fields](bug-spring-shared-fields.md), and [the monotonic clock and native code](bug-spring-native-inputs.md), have their own fixes.
 
 **Test.** `VolatileInputTest` and `TaskTest.doesNotCacheValueOfAnotherRequest`, which failed before the fix.
 

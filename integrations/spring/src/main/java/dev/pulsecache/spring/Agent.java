@@ -1,5 +1,8 @@
 package dev.pulsecache.spring;
 
+import static dev.pulsecache.spring.VolatileInputs.MONOTONIC_TIME_METHOD;
+import static dev.pulsecache.spring.VolatileInputs.SYSTEM_TIME_METHOD;
+
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.CodeModel;
@@ -19,6 +22,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import net.bytebuddy.agent.ByteBuddyAgent;
 import org.jspecify.annotations.Nullable;
@@ -49,8 +54,8 @@ final class Agent implements ClassFileTransformer {
             .flatMap(CodeModel::elementStream)
             .anyMatch(
                 element ->
-                    VolatileInputs.isSystemTimeCall(element)
-                        || VolatileInputs.isSystemTimeReference(element));
+                    VolatileInputs.isTimeCall(element, SYSTEM_TIME_METHOD)
+                        || VolatileInputs.isTimeReference(element, SYSTEM_TIME_METHOD));
       }
       String name = method.methodName().stringValue();
       return methodNames.contains(name)
@@ -103,6 +108,35 @@ final class Agent implements ClassFileTransformer {
     }
   }
 
+  /** Instruments the loaded classes that {@code filter} accepts again. */
+  static synchronized void retransformClasses(Predicate<Class<?>> filter) {
+    if (failure != null) {
+      return;
+    }
+    Instrumentation instrumentation = ByteBuddyAgent.getInstrumentation();
+    Class<?>[] types =
+        Stream.<Class<?>>of(instrumentation.getAllLoadedClasses())
+            .filter(instrumentation::isModifiableClass)
+            .filter(filter)
+            .filter(Agent::canLink)
+            .toArray(Class<?>[]::new);
+    try {
+      instrumentation.retransformClasses(types);
+    } catch (UnmodifiableClassException | RuntimeException | LinkageError | InternalError e) {
+      recordFailure(e);
+    }
+  }
+
+  /** A class that lacks an optional dependency never runs, and would fail the retransformation. */
+  private static boolean canLink(Class<?> type) {
+    try {
+      var _ = type.getConstructors(); // Links the class without initializing it.
+      return true;
+    } catch (LinkageError _) {
+      return false;
+    }
+  }
+
   private static void recordFailure(Throwable exception) {
     failure = exception.toString();
     logger.error(
@@ -127,7 +161,11 @@ final class Agent implements ClassFileTransformer {
                 LISTENERS,
                 builder -> {
                   builder.withFlags(AccessFlag.PUBLIC, AccessFlag.FINAL);
-                  HookInserter.addTimeMethod(LISTENERS, builder);
+                  HookInserter.addTimeMethod(
+                      LISTENERS, builder, SYSTEM_TIME_METHOD, Hook.SYSTEM_TIME_READ);
+                  HookInserter.addTimeMethod(
+                      LISTENERS, builder, MONOTONIC_TIME_METHOD, Hook.MONOTONIC_TIME_READ);
+                  ApplicationHookInserter.addHookMethods(LISTENERS, builder);
                   for (Hook hook : Hook.values()) {
                     builder.withField(
                         hook.name(),
@@ -148,11 +186,12 @@ final class Agent implements ClassFileTransformer {
       throws ClassNotFoundException, UnmodifiableClassException {
     // A JDK class that first loaded inside the transformer would not be transformed.
     for (Target target : targets) {
-      if (target.classPattern.matches("(java|sun)/.*")) {
+      if (target.classPattern.matches("(java|sun|jdk/internal/foreign)/.*")) {
         Class.forName(ClassUtils.convertResourcePathToClassName(target.classPattern), false, null);
       }
     }
     var _ = findTargets("", List.of());
+    var _ = ApplicationClasses.contains("", null);
     var _ = VolatileInputs.mayReadSystemTime("", null, new byte[0]);
     instrumentation.addTransformer(this, true);
     instrumentation.retransformClasses(
@@ -207,21 +246,36 @@ final class Agent implements ClassFileTransformer {
           && VolatileInputs.mayReadSystemTime(className.replace('/', '.'), domain, bytes)) {
         matches.add(new Target(Hook.SYSTEM_TIME_READ, className, className, List.of()));
       }
-      return matches.isEmpty() ? null : insertHooks(bytes, matches);
+      if (loader != null && ApplicationClasses.contains(className.replace('/', '.'), domain)) {
+        return insertHooks(
+            bytes,
+            matches,
+            method ->
+                ApplicationHookInserter.supportsMethod(method)
+                    ? new ApplicationHookInserter(LISTENERS, method, loader, domain)
+                    : null);
+      }
+      return matches.isEmpty() ? null : insertHooks(bytes, matches, null);
     } catch (RuntimeException | LinkageError e) {
       recordFailure(e); // The JVM would ignore it.
       return null;
     }
   }
 
-  private static byte[] insertHooks(byte[] bytes, List<Target> matches) {
+  private static byte[] insertHooks(
+      byte[] bytes,
+      List<Target> matches,
+      @Nullable Function<MethodModel, @Nullable CodeTransform> firstInserters) {
     // Generating stack maps would need every class that a method mentions, optional ones too.
     ClassFile classFile = ClassFile.of(ClassFile.StackMapsOption.DROP_STACK_MAPS);
     ClassModel model = classFile.parse(bytes);
     return classFile.transformClass(
         model,
         (builder, element) -> {
-          CodeTransform inserters = null;
+          CodeTransform inserters =
+              firstInserters != null && element instanceof MethodModel method
+                  ? firstInserters.apply(method)
+                  : null;
           for (Target target : matches) {
             if (element instanceof MethodModel method && target.matchesMethod(method)) {
               var inserter = new HookInserter(LISTENERS, target.hook, method);

@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import org.aopalliance.aop.Advice;
@@ -54,10 +53,6 @@ final class CacheablePostProcessor implements BeanPostProcessor {
       "org.springframework.transaction.interceptor.TransactionInterceptor";
   private static final String VALIDATION_ADVICE =
       "org.springframework.validation.beanvalidation.MethodValidationInterceptor";
-
-  /** The scopes in which all requests share one instance. The default scope has an empty name. */
-  private static final Set<String> SHARED_SCOPES =
-      Set.of("", "singleton", "application", "refresh");
 
   private final ConfigurableApplicationContext context;
   private final List<ResultHandler> resultHandlers = new CopyOnWriteArrayList<>();
@@ -106,7 +101,7 @@ final class CacheablePostProcessor implements BeanPostProcessor {
     if (chain.stream().anyMatch(CacheInterceptor.class::isInstance)) {
       return;
     }
-    CallerClassifier.addApplicationClass(type);
+    ApplicationClasses.addOrganization(type.getName());
     int index = findAdvisorIndex(chain);
     List<MethodInterceptor> validators =
         chain.stream().skip(index + 1L).map(MethodInterceptor.class::cast).toList();
@@ -152,11 +147,8 @@ final class CacheablePostProcessor implements BeanPostProcessor {
   }
 
   private @Nullable MissCause findBypassCause(Class<?> type, String beanName) {
-    String scope =
-        context.containsBeanDefinition(beanName)
-            ? context.getBeanFactory().getMergedBeanDefinition(beanName).getScope()
-            : "unknown";
-    if (scope != null && !SHARED_SCOPES.contains(scope)) {
+    String scope = SharedBeanPostProcessor.findUnsharedScope(context.getBeanFactory(), beanName);
+    if (scope != null) {
       return MissCause.create("bean_scope", "its bean has the scope " + scope);
     }
     boolean isGenerated = type.getResource(ClassUtils.getClassFileName(type)) == null;

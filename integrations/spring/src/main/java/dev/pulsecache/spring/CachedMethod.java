@@ -1,5 +1,8 @@
 package dev.pulsecache.spring;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
 import dev.pulsecache.bridge.CachePolicy;
 import dev.pulsecache.config.CacheMode;
 import java.lang.reflect.Method;
@@ -10,6 +13,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.aopalliance.intercept.MethodInterceptor;
@@ -41,6 +45,12 @@ final class CachedMethod {
   final SideEffects sideEffects = new SideEffects();
 
   final BeanTraits traits;
+  private final RepeatedOutputs repeatedOutputs = new RepeatedOutputs();
+  private final AtomicReference<FieldReads> savedFieldReads =
+      new AtomicReference<>(new FieldReads());
+
+  /** The last field that kept a result from its caller. */
+  private volatile @Nullable SharedField localField;
 
   /** The lower-case header name of each {@code @RequestHeader} parameter, or * for all headers. */
   final List<String> boundHeaderNames;
@@ -136,6 +146,50 @@ final class CachedMethod {
       }
     }
     return names;
+  }
+
+  /** Returns the field reads of the saved results, after dropping those if a field has changed. */
+  FieldReads refreshFieldReads() {
+    while (true) {
+      FieldReads reads = requireNonNull(savedFieldReads.get());
+      if (reads.findChangedField() == null) {
+        return reads;
+      }
+      savedFieldReads.compareAndSet(reads, new FieldReads());
+    }
+  }
+
+  /** Checks a run that has ended, and whose key contains the id of {@code savedReads}. */
+  void checkLocalRun(TrackingScope scope, FieldReads savedReads, byte[] key, byte[] output) {
+    scope.checkFields();
+    repeatedOutputs.checkRun(scope, key, output);
+    if (scope.findContext() != null) {
+      savedReads.addAll(scope.fieldReads);
+      scope.checkFields(); // A lookup may have missed a change of a field that was not yet listed.
+    }
+  }
+
+  /** Checks the run of a forwarded request, whose hits compare no field. */
+  void checkRunForCaller(TrackingScope scope, byte[] body) {
+    repeatedOutputs.checkRun(scope, String.valueOf(scope.encodedArguments).getBytes(UTF_8), body);
+    scope.checkFields();
+    SharedField field = scope.findContext() == null ? null : scope.fieldReads.findLocalField();
+    if (field != null) {
+      localField = field;
+      scope.markUncacheable(
+          MissCause.create(
+              "shared_state",
+              "it read the field " + field.getName() + ", so callers do not cache its results"));
+    } else if (scope.findContext() != null) {
+      scope.fieldReads.addGrantingNode(node);
+      scope.checkFields(); // An earlier assignment has revoked nothing.
+    }
+  }
+
+  /** Returns whether only this instance can cache the results, since its hits compare fields. */
+  boolean readsLocalField() {
+    SharedField field = localField;
+    return field != null && !field.permitsCallers();
   }
 
   /** Returns why no call of this method may use the cache now, or null. */

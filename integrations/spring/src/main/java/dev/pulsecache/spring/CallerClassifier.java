@@ -5,12 +5,9 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.function.Predicate;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.springframework.scheduling.concurrent.ThreadPoolTaskExecutor;
@@ -70,11 +67,6 @@ final class CallerClassifier {
           "reactor.core.scheduler.ParallelScheduler",
           "reactor.core.scheduler.Schedulers",
           "reactor.core.scheduler.SingleScheduler");
-
-  private static final Pattern ORGANIZATION_PREFIX = Pattern.compile("([^.]+\\.){1,2}");
-
-  /** The first two package components of each class that has a cacheable method. */
-  private static final Set<String> applicationPrefixes = new CopyOnWriteArraySet<>();
 
   /** Expression languages and Groovy call through these. */
   private static final List<String> REFLECTION_PREFIXES =
@@ -160,11 +152,6 @@ final class CallerClassifier {
         frames -> listCallers(frames).limit(1).noneMatch(type -> isInfrastructure(type.getName())));
   }
 
-  static void addApplicationClass(Class<?> type) {
-    Matcher prefix = ORGANIZATION_PREFIX.matcher(type.getName());
-    applicationPrefixes.add(prefix.lookingAt() ? prefix.group() : type.getName());
-  }
-
   /**
    * Returns whether the submitter of a task is an unknown library or an executor of the
    * application. The task may then be a worker that drains a queue, which other requests fill too.
@@ -185,7 +172,7 @@ final class CallerClassifier {
     return !Executor.class.isAssignableFrom(type)
         && !Executor.class.isAssignableFrom(type.getNestHost())
         && (type.getPackageName().equals(Hook.class.getPackageName())
-            || applicationPrefixes.stream().anyMatch(type.getName()::startsWith));
+            || ApplicationClasses.hasPrefix(type.getName()));
   }
 
   private static boolean isInWrappedExecutor() {

@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
 
@@ -67,6 +68,19 @@ final class EmbeddedNode implements MeterBinder, AutoCloseable {
 
   long getTimeoutNs() {
     return serviceNode.getConfig().requestTimeout().toNanos();
+  }
+
+  /** Drops every result, including those being computed, and waits until the callers have. */
+  void dropResults() {
+    if (!serviceNode.getTermination().isDone()) {
+      serviceNode
+          .clearCache(_ -> true)
+          .thenCompose(_ -> serviceNode.awaitRevocations())
+          .orTimeout(
+              getTimeoutNs() + serviceNode.getConfig().lease().leaseDurationNs(),
+              TimeUnit.NANOSECONDS)
+          .join();
+    }
   }
 
   /** Returns why the node has stopped itself, or null. Only a restart recovers from that. */

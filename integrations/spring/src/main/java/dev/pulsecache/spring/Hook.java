@@ -155,6 +155,21 @@ enum Hook {
   /** Precedes each call of the native {@code System.currentTimeMillis} outside the frameworks. */
   SYSTEM_TIME_READ,
 
+  /** Precedes the application's calls of {@code System.nanoTime}. */
+  MONOTONIC_TIME_READ,
+
+  /** Precedes each foreign function, and the application's calls of its own native methods. */
+  NATIVE_CALL("jdk/internal/foreign/abi/SharedUtils checkSymbol"),
+
+  /** Has the object, or the class of a static field, and the field's name as its arguments. */
+  FIELD_READ,
+
+  /** Follows an assignment, with the same arguments. */
+  FIELD_WRITE,
+
+  /** Starts a method of the application that is too long for the hooks above. */
+  UNOBSERVED_METHOD,
+
   FILE_READ(
       "java/io/File exists isFile isDirectory length lastModified normalizedList",
       "java/io/FileInputStream open",

@@ -1,5 +1,6 @@
 package dev.pulsecache.spring;
 
+import static dev.pulsecache.spring.VolatileInputs.SYSTEM_TIME_METHOD;
 import static java.lang.constant.ConstantDescs.CD_Boolean;
 import static java.lang.constant.ConstantDescs.CD_Long;
 import static java.lang.constant.ConstantDescs.CD_Object;
@@ -35,21 +36,28 @@ record HookInserter(ClassDesc listeners, Hook hook, MethodModel method) implemen
   private static final MethodTypeDesc ACCEPT_TYPE =
       MethodTypeDesc.of(CD_void, CD_Object, CD_Object);
 
-  /** Adds the method that replaces {@code System.currentTimeMillis} in method references. */
-  static void addTimeMethod(ClassDesc listeners, ClassBuilder builder) {
+  /** Adds the method that replaces {@code System::name} in method references. */
+  static void addTimeMethod(ClassDesc listeners, ClassBuilder builder, String name, Hook hook) {
     var type = MethodTypeDesc.of(CD_long);
     builder.withMethodBody(
-        VolatileInputs.SYSTEM_TIME_METHOD,
+        name,
         type,
         ClassFile.ACC_PUBLIC | ClassFile.ACC_STATIC,
         code ->
-            code.getstatic(listeners, Hook.SYSTEM_TIME_READ.name(), LISTENER_TYPE)
+            code.getstatic(listeners, hook.name(), LISTENER_TYPE)
                 .aconst_null()
                 .aconst_null()
                 .invokeinterface(LISTENER_TYPE, "accept", ACCEPT_TYPE)
-                .invokestatic(
-                    ClassDesc.of("java.lang.System"), VolatileInputs.SYSTEM_TIME_METHOD, type)
+                .invokestatic(ClassDesc.of("java.lang.System"), name, type)
                 .lreturn());
+  }
+
+  static void redirectTimeReference(
+      CodeBuilder code, CodeElement element, ClassDesc listeners, String name) {
+    var call = (InvokeDynamicInstruction) element;
+    ConstantDesc[] arguments = call.bootstrapArgs().toArray(ConstantDesc[]::new);
+    arguments[1] = VolatileInputs.describeTimeMethod(listeners, name);
+    code.invokedynamic(call.invokedynamic().asSymbol().withArgs(arguments));
   }
 
   @Override
@@ -72,13 +80,11 @@ record HookInserter(ClassDesc listeners, Hook hook, MethodModel method) implemen
 
   @Override
   public void accept(CodeBuilder code, CodeElement element) {
-    if (hook == Hook.SYSTEM_TIME_READ && VolatileInputs.isSystemTimeReference(element)) {
-      var call = (InvokeDynamicInstruction) element;
-      ConstantDesc[] arguments = call.bootstrapArgs().toArray(ConstantDesc[]::new);
-      arguments[1] = VolatileInputs.describeTimeMethod(listeners);
-      code.invokedynamic(call.invokedynamic().asSymbol().withArgs(arguments));
+    if (hook == Hook.SYSTEM_TIME_READ
+        && VolatileInputs.isTimeReference(element, SYSTEM_TIME_METHOD)) {
+      redirectTimeReference(code, element, listeners, SYSTEM_TIME_METHOD);
     } else if (hook == Hook.SYSTEM_TIME_READ) {
-      if (VolatileInputs.isSystemTimeCall(element)) {
+      if (VolatileInputs.isTimeCall(element, SYSTEM_TIME_METHOD)) {
         callListener(code.aconst_null(), hook);
       }
       code.with(element);
@@ -138,9 +144,13 @@ record HookInserter(ClassDesc listeners, Hook hook, MethodModel method) implemen
     code.swap().invokeinterface(LISTENER_TYPE, "accept", ACCEPT_TYPE);
   }
 
-  /** The new code has no branch and no local variable, so the original frames stay valid. */
   @Override
   public void atEnd(CodeBuilder code) {
+    copyFrames(method, code);
+  }
+
+  /** The new code has no branch and no local variable, so the original frames stay valid. */
+  static void copyFrames(MethodModel method, CodeBuilder code) {
     method
         .code()
         .flatMap(original -> original.findAttribute(Attributes.stackMapTable()))

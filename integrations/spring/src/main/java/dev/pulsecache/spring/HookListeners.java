@@ -23,6 +23,8 @@ final class HookListeners {
 
   static BiConsumer<@Nullable Object, @Nullable Object> createListener(Hook hook) {
     return switch (hook) {
+      case FIELD_READ -> SharedFields::handleRead;
+      case FIELD_WRITE -> SharedFields::handleWrite;
       case TASK_SUBMISSION -> ScopedTask::handleSubmission;
       case TASK_START -> ScopedTask::handleStart;
       case TASK_END -> ScopedTask::handleEnd;
@@ -228,6 +230,18 @@ final class HookListeners {
               hook == Hook.FILE_READ ? MissCause.FILE : MissCause.CLOCK_OR_RANDOM);
         }
       }
+      case NATIVE_CALL -> {
+        // Only a foreign function has an argument, and frameworks call those too.
+        if (scope.isInMethod && (argument == null || VolatileInputs.isReadByApplication())) {
+          scope.recordVolatileInput(MissCause.NATIVE_CODE);
+        }
+      }
+      case MONOTONIC_TIME_READ -> {
+        if (scope.isInMethod) {
+          scope.hasReadMonotonicTime = true;
+        }
+      }
+      case UNOBSERVED_METHOD -> scope.markUncacheable(MissCause.UNOBSERVED_METHOD);
       case CACHE_READ -> scope.markUncacheable(MissCause.OTHER_CACHE);
       case EXCEPTION_CREATION -> {
         if (receiver != null && !DeterministicExceptions.contains(receiver.getClass())) {

@@ -70,6 +70,7 @@ final class LinkServer implements SmartLifecycle {
               HttpMessage.CODEC.encode(response), TracingIds.parseIds(context.getTraceContext()))) {
         scope.markUncacheable(MissCause.TRACING_ID);
       }
+      scope.outputChecker.accept(response);
       return response;
     } finally {
       readScopes.remove(context);

@@ -91,7 +91,8 @@ final class MethodCall {
         handler != null
             && method.traits.isOnlyRendered().test(handler)
             && HandlerFrames.isCalledBySpringMvc();
-    Lookup lookup = thread.callUnobserved(() -> lookUpResult(isRendered));
+    FieldReads savedReads = thread.callUnobserved(method::refreshFieldReads);
+    Lookup lookup = thread.callUnobserved(() -> lookUpResult(isRendered, savedReads));
     if (lookup.output != null && endpoint.results.admitHit(lookup.inputs.getInitialKey())) {
       byte[] key = lookup.inputs.getInitialKey();
       endpoint.budget.recordHit(key);
@@ -108,6 +109,7 @@ final class MethodCall {
         new MethodRun(
             method,
             lookup.inputs,
+            savedReads,
             invocation.getArguments(),
             completion,
             /* isAudit= */ lookup.output != null);
@@ -155,6 +157,8 @@ final class MethodCall {
         && method.findBypassCause() == null
         && endpoint.results.getMode() == CacheMode.ON
         && thread.forwardedRequest != null
+        && !thread.callUnobserved(
+            () -> method.readsLocalField() || thread.scope.fieldReads.findLocalField() != null)
         && thread.forwardedRequest.permitCachingAtCaller(
             method.boundHeaderNames, requireNonNull(request));
   }
@@ -164,6 +168,7 @@ final class MethodCall {
     Map<String, String> arguments = formatArguments();
     scope.causeListener = cause -> endpoint.reportForwardedCall(arguments, cause);
     scope.encodedArguments = KeyEncoder.encodeValue(invocation.getArguments());
+    scope.outputChecker = message -> method.checkRunForCaller(scope, message.getBody());
     scope.isCacheable = true;
     scope.isInMethod = true;
     // Spring MVC runs this callback after the rendering, and before it returns to the filters.
@@ -189,7 +194,7 @@ final class MethodCall {
     }
   }
 
-  private Lookup lookUpResult(boolean isRendered) {
+  private Lookup lookUpResult(boolean isRendered, FieldReads savedReads) {
     var source = new Input.Source(thread, request, response);
     MissCause cause = hasForeignAttributes ? MissCause.FOREIGN_REQUEST : method.findBypassCause();
     String arguments = null;
@@ -200,6 +205,7 @@ final class MethodCall {
           KeyEncoder.encodeValue(
               Arrays.asList(
                   method.id,
+                  savedReads.id,
                   isRendered,
                   statusCode,
                   handler == null

@@ -41,6 +41,8 @@ final class MethodRun {
 
   final TrackingScope scope;
 
+  private final CachedMethod method;
+  private final FieldReads savedReads;
   private final MethodEndpoint endpoint;
   private final ResultCodec resultCodec;
   private final boolean isAudit;
@@ -62,9 +64,12 @@ final class MethodRun {
   MethodRun(
       CachedMethod method,
       RecordedInputs inputs,
+      FieldReads savedReads,
       @Nullable Object[] arguments,
       CountDownLatch completion,
       boolean isAudit) {
+    this.method = method;
+    this.savedReads = savedReads;
     this.endpoint = method.endpoint;
     this.resultCodec = method.resultCodec;
     this.inputs = inputs;
@@ -192,6 +197,7 @@ final class MethodRun {
       }
     }
     byte[] key = inputs.computeFinalKey(scope);
+    method.checkLocalRun(scope, savedReads, key, output);
     MissCause cause = scope.close();
     UnsavedReason reason = saveOutput(key, output, cause);
     endpoint.completeRun(inputs.getInitialKey(), completion, reason == null || isAudit);
@@ -227,7 +233,11 @@ final class MethodRun {
       // The saved run had no untracked input, so one in an audit run does not excuse a difference.
       boolean isCompared =
           cause == null || (isAudit && output.length > 0 && cause.reason() != UnsavedReason.ERROR);
-      var saving = run.finish(key, output, isCompared ? null : requireNonNull(cause).reason());
+      UnsavedReason reason = isCompared ? null : requireNonNull(cause).reason();
+      if (isAudit && savedReads.findChangedField() != null) {
+        reason = UnsavedReason.ERROR; // The saved output is no longer the expected one.
+      }
+      var saving = run.finish(key, output, reason);
       return cause == null ? saving.get(SAVE_TIMEOUT_MS, TimeUnit.MILLISECONDS) : cause.reason();
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();

@@ -83,6 +83,20 @@ record MissCause(String tag, String description, UnsavedReason reason) {
           "it read the wall clock or a random number, and set no expiry; measure durations with System.nanoTime()",
           UnsavedReason.NONDETERMINISTIC);
   static final MissCause FILE = create("file", "it read a file, and set no expiry");
+  static final MissCause NATIVE_CODE =
+      create("native_code", "it called native code, and set no expiry");
+  static final MissCause ELAPSED_TIME =
+      new MissCause(
+          "nondeterministic",
+          "it read System.nanoTime() and a shared field that may hold an earlier time, and set no expiry",
+          UnsavedReason.NONDETERMINISTIC);
+  static final MissCause UNREPEATED_OUTPUT =
+      new MissCause(
+          "nondeterministic",
+          "it read System.nanoTime(), and the previous run did not have the same output",
+          UnsavedReason.NONDETERMINISTIC);
+  static final MissCause UNOBSERVED_METHOD =
+      create("shared_state", "it ran a method that is too long for its field reads to be observed");
   static final MissCause EXCEPTION = createError("error", "it threw an exception");
 
   static final MissCause NEW_INPUT =
@@ -109,6 +123,21 @@ record MissCause(String tag, String description, UnsavedReason reason) {
   static MissCause createProhibition(UnsavedReason reason) {
     String tag = toTag(reason);
     return new MissCause(tag, "its status or headers prohibit it (" + tag + ")", reason);
+  }
+
+  static MissCause createUncomparableState(String fieldName) {
+    return create(
+        "shared_state",
+        "it read the field "
+            + fieldName
+            + ", whose content is being modified or has more than "
+            + StateSnapshot.MAX_MUTABLE_PART_COUNT
+            + " mutable parts");
+  }
+
+  /** An error, since an audit must not compare such a run. */
+  static MissCause createChangedState(SharedField field) {
+    return createError("shared_state", "the field " + field.getName() + " changed during its run");
   }
 
   static MissCause createSideEffect(String state) {

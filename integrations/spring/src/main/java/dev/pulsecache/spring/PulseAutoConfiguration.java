@@ -12,6 +12,7 @@ import javax.sql.DataSource;
 import org.springframework.beans.factory.ObjectProvider;
 import org.springframework.beans.factory.SmartInitializingSingleton;
 import org.springframework.boot.autoconfigure.AutoConfiguration;
+import org.springframework.boot.autoconfigure.AutoConfigurationPackages;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnBooleanProperty;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnClass;
 import org.springframework.boot.availability.AvailabilityChangeEvent;
@@ -163,7 +164,17 @@ public final class PulseAutoConfiguration {
       ConfigurableApplicationContext context) {
     // Precedes the application's beans: a pool's running worker would keep its original code.
     Agent.install();
+    if (AutoConfigurationPackages.has(context.getBeanFactory())) {
+      AutoConfigurationPackages.get(context.getBeanFactory())
+          .forEach(name -> ApplicationClasses.addOrganization(name + "."));
+    }
     return new CacheablePostProcessor(context);
+  }
+
+  @Bean
+  static SharedBeanPostProcessor pulseSharedBeanPostProcessor(
+      ConfigurableApplicationContext context) {
+    return new SharedBeanPostProcessor(context.getBeanFactory());
   }
 
   @Bean

@@ -1,7 +1,6 @@
 package dev.pulsecache.spring;
 
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import org.springframework.context.ApplicationEvent;
 import org.springframework.context.event.SmartApplicationListener;
 
@@ -24,14 +23,7 @@ record RefreshListener(EmbeddedNode node, Credentials credentials)
   @Override
   public void onApplicationEvent(ApplicationEvent event) {
     credentials.reloadConfiguration();
-    if (node.findFailure() == null) {
-      node.serviceNode
-          .clearCache(_ -> true)
-          .thenCompose(_ -> node.serviceNode.awaitRevocations())
-          .orTimeout(
-              node.getTimeoutNs() + node.serviceNode.getConfig().lease().leaseDurationNs(),
-              TimeUnit.NANOSECONDS)
-          .join();
-    }
+    SharedField.forgetRevocations();
+    node.dropResults();
   }
 }

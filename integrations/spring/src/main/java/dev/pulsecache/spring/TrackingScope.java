@@ -3,6 +3,7 @@ package dev.pulsecache.spring;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.pulsecache.runtime.integration.IntegrationContext;
+import dev.pulsecache.sidecar.api.HttpMessage;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -57,6 +58,12 @@ final class TrackingScope {
    * Set by the method that makes a forwarded request cacheable. It gets {@link #close}'s result.
    */
   volatile Consumer<@Nullable MissCause> causeListener = _ -> {};
+
+  final FieldReads fieldReads = new FieldReads();
+  volatile boolean hasReadMonotonicTime;
+
+  /** Set by the method that makes a forwarded request cacheable. It gets the response. */
+  volatile Consumer<HttpMessage> outputChecker = _ -> {};
 
   private final long initialOperationCount = unattributedOperationCount.get();
   private final long initialClosedSharingCount = closedSharingScopeCount.get();
@@ -183,6 +190,20 @@ final class TrackingScope {
     }
   }
 
+  void recordFieldRead(SharedField field) {
+    if (!fieldReads.addField(field)) {
+      markUncacheable(MissCause.createUncomparableState(field.getName()));
+    }
+  }
+
+  /** Prevents the save if a field that the run has read has changed since. */
+  void checkFields() {
+    SharedField changedField = findContext() == null ? null : fieldReads.findChangedField();
+    if (changedField != null) {
+      markUncacheable(MissCause.createChangedState(changedField));
+    }
+  }
+
   void recordThreadExchange() {
     usesOtherThread = true;
   }
@@ -244,6 +265,10 @@ final class TrackingScope {
     int ownCount = usesUnknownExecutor ? 1 : 0;
     if (usesOtherThread && sharingScopeCount.get() - initialClosedSharingCount > ownCount) {
       markUncacheable(MissCause.SHARED_EXECUTOR);
+    }
+    // The monotonic clock has no fixed origin, so only an earlier reading makes it a time of day.
+    if (hasReadMonotonicTime && fieldReads.hasLong()) {
+      volatileReads.inputCause = MissCause.ELAPSED_TIME;
     }
     MissCause volatileInputCause = volatileReads.findCause();
     if (volatileInputCause != null) {

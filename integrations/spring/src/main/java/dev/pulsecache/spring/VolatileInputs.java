@@ -27,17 +27,18 @@ final class VolatileInputs {
           "(com\\.github\\.benmanes|com\\.sun|feign|io\\.github\\.resilience4j|io\\.micrometer|io\\.netty"
               + "|jakarta|javax|net\\.bytebuddy|org\\.apache\\.juli|org\\.aspectj|org\\.hibernate(?!\\.validator)"
               + "|org\\.HdrHistogram|org\\.jboss\\.logging|org\\.springframework(?!\\.expression)|reactor"
-              + "|dev\\.pulsecache\\.(bridge|config|http|postgres|protocol|runtime|store|transport))\\.");
+              + "|dev\\.pulsecache\\.(api|bridge|config|http|postgres|protocol|runtime|store|transport))\\.");
 
   /** These pass what they read on to their caller. */
   private static final Pattern ACCESSOR_CLASS =
       Pattern.compile(
           "java\\.(io|nio|time|math|lang\\.(Math|StrictMath|invoke|reflect)|security\\.SecureRandom"
               + "|util\\.(?!logging|Currency|ResourceBundle|ServiceLoader))"
-              + "|java\\.net\\.URL$|sun\\.(nio|net\\.www)|jdk\\.internal\\.(reflect|random|util\\.random)|tools\\.jackson|com\\.fasterxml"
+              + "|java\\.net\\.URL$|sun\\.(nio|net\\.www)|jdk\\.internal\\.(foreign|reflect|random|util\\.random)|tools\\.jackson|com\\.fasterxml"
               + "|org\\.springframework\\.(core\\.io\\.\\w*Resource$|util\\.(FileCopyUtils|\\w*IdGenerator)|security\\.crypto)");
 
   static final String SYSTEM_TIME_METHOD = "currentTimeMillis";
+  static final String MONOTONIC_TIME_METHOD = "nanoTime";
 
   private VolatileInputs() {}
 
@@ -75,23 +76,22 @@ final class VolatileInputs {
     }
   }
 
-  /**
-   * Returns whether {@code element} creates the method reference {@code System::currentTimeMillis}.
-   */
-  static boolean isSystemTimeReference(CodeElement element) {
+  /** Returns whether {@code element} creates the method reference {@code System::name}. */
+  static boolean isTimeReference(CodeElement element, String name) {
     return element instanceof InvokeDynamicInstruction call
         && call.bootstrapMethod().methodName().equals("metafactory")
-        && call.bootstrapArgs().contains(describeTimeMethod(ClassDesc.of("java.lang.System")));
+        && call.bootstrapArgs()
+            .contains(describeTimeMethod(ClassDesc.of("java.lang.System"), name));
   }
 
-  static DirectMethodHandleDesc describeTimeMethod(ClassDesc owner) {
+  static DirectMethodHandleDesc describeTimeMethod(ClassDesc owner, String name) {
     return MethodHandleDesc.ofMethod(
-        DirectMethodHandleDesc.Kind.STATIC, owner, SYSTEM_TIME_METHOD, MethodTypeDesc.of(CD_long));
+        DirectMethodHandleDesc.Kind.STATIC, owner, name, MethodTypeDesc.of(CD_long));
   }
 
-  static boolean isSystemTimeCall(CodeElement element) {
+  static boolean isTimeCall(CodeElement element, String name) {
     return element instanceof InvokeInstruction call
-        && call.name().equalsString(SYSTEM_TIME_METHOD)
+        && call.name().equalsString(name)
         && call.owner().name().equalsString("java/lang/System");
   }
 }

@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -44,7 +45,8 @@ import org.springframework.web.servlet.config.annotation.WebMvcConfigurer;
 /** What a caller may cache or share of a callee's responses. */
 @ExtendWith(TestServices.Extension.class)
 class CallerCacheTest {
-  private static final AtomicBoolean isRevoked = new AtomicBoolean();
+  private static final Supplier<AtomicBoolean> isRevoked =
+      Unobserved.hideState(new AtomicBoolean());
 
   static class TokenFilter extends OncePerRequestFilter {
     @Override
@@ -58,7 +60,7 @@ class CallerCacheTest {
                   request.getHeader("Market"),
                   request.getParameter("token"))
               .anyMatch(Objects::nonNull);
-      if (hasToken && isRevoked.get()) {
+      if (hasToken && isRevoked.get().get()) {
         response.getWriter().write("refused");
       } else {
         request.setAttribute("requestId", request.getHeader("X-Request-Id"));
@@ -85,7 +87,7 @@ class CallerCacheTest {
                         case "/callee/query/parameter" -> request.getParameter("key");
                         default -> null;
                       };
-                  if (key != null && isRevoked.get()) {
+                  if (key != null && isRevoked.get().get()) {
                     response.getWriter().write("refused");
                     return false;
                   }
@@ -152,7 +154,7 @@ class CallerCacheTest {
       var _ = new IllegalStateException("caught");
       PulseCache.markUncacheable();
       Thread.sleep(100);
-      return ResultController.runCount.incrementAndGet();
+      return ResultController.runCount.get().incrementAndGet();
     }
   }
 
@@ -201,7 +203,7 @@ class CallerCacheTest {
 
   @AfterEach
   void restoreTokens() {
-    isRevoked.set(false);
+    isRevoked.get().set(false);
   }
 
   @ParameterizedTest
@@ -217,7 +219,7 @@ class CallerCacheTest {
     for (int index = 0; index < 5; index++) {
       assertThat(getBody(front, path + "?token=test")).isEqualTo("account");
     }
-    isRevoked.set(true);
+    isRevoked.get().set(true);
     assertThat(getBody(front, path + "?token=test")).isEqualTo("refused");
   }
 
@@ -229,7 +231,7 @@ class CallerCacheTest {
     for (int index = 0; index < 5; index++) {
       assertThat(getBody(front, target)).isEqualTo("account");
     }
-    isRevoked.set(true);
+    isRevoked.get().set(true);
     assertThat(getBody(front, target)).isEqualTo("refused");
   }
 

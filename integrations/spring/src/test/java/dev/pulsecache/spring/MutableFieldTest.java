@@ -11,50 +11,53 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.sql.SQLException;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.springframework.web.bind.annotation.GetMapping;
 import org.springframework.web.bind.annotation.RestController;
 
-/** The starter cannot observe a field, so the audit must find results that depend on one. */
+/** The audit must find results that depend on a field that the starter cannot observe. */
 @ExtendWith(TestServices.Extension.class)
 class MutableFieldTest {
   /** A failed audit ends the caching of a method, so each test has its own. */
   @RestController
   static class FieldController {
-    private final Map<Integer, String> pricesById = new ConcurrentHashMap<>();
+    private final Supplier<Map<Integer, String>> pricesById =
+        Unobserved.hideState(new ConcurrentHashMap<>());
     private final PriceController prices;
-    private volatile boolean isAvailable;
+    private final Supplier<AtomicBoolean> isAvailable = Unobserved.hideState(new AtomicBoolean());
 
     FieldController(PriceController prices) {
       this.prices = prices;
     }
 
     void setAvailable(boolean isAvailable) {
-      this.isAvailable = isAvailable;
+      this.isAvailable.get().set(isAvailable);
     }
 
     void clearMap() {
-      pricesById.clear();
+      pricesById.get().clear();
     }
 
     @PulseCacheable
     @GetMapping("/field/map")
     String readThroughMap() {
-      return pricesById.computeIfAbsent(1, _ -> prices.getPrice());
+      return pricesById.get().computeIfAbsent(1, _ -> prices.getPrice());
     }
 
     @PulseCacheable
     @GetMapping("/field/tracked")
     String readTrackedIfAvailable() {
-      return isAvailable ? prices.getPrice() : "fallback";
+      return isAvailable.get().get() ? prices.getPrice() : "fallback";
     }
 
     @PulseCacheable
     @GetMapping("/field/untracked")
     String readUntrackedIfAvailable() throws SQLException {
-      return isAvailable ? prices.getPrice("own-connection") : "fallback";
+      return isAvailable.get().get() ? prices.getPrice("own-connection") : "fallback";
     }
 
     @PulseCacheable(cacheAtCallers = true)

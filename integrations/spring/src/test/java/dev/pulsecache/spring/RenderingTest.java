@@ -85,7 +85,7 @@ class RenderingTest {
     @PulseCacheable
     @GetMapping("/rendering/counter")
     int getCounter() {
-      return ResultController.runCount.incrementAndGet();
+      return ResultController.runCount.get().incrementAndGet();
     }
 
     @PulseCacheable

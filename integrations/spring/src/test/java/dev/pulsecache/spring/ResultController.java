@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.springframework.core.MethodParameter;
 import org.springframework.http.HttpStatus;
 import org.springframework.http.MediaType;
@@ -36,7 +37,7 @@ import reactor.core.publisher.Mono;
 @Validated
 @RestController
 class ResultController {
-  static final AtomicInteger runCount = new AtomicInteger();
+  static final Supplier<AtomicInteger> runCount = Unobserved.hideState(new AtomicInteger());
 
   record Echo(List<Integer> ids, OffsetDateTime time) {}
 
@@ -78,14 +79,14 @@ class ResultController {
   @GetMapping("/response")
   ResponseEntity<Integer> createResponse(
       @RequestParam @Max(599) int status, @RequestParam String name, @RequestParam String value) {
-    return ResponseEntity.status(status).header(name, value).body(runCount.incrementAndGet());
+    return ResponseEntity.status(status).header(name, value).body(runCount.get().incrementAndGet());
   }
 
   @PulseCacheable
   @GetMapping("/slow")
   int runSlowly() throws InterruptedException {
     Thread.sleep(200);
-    return runCount.incrementAndGet();
+    return runCount.get().incrementAndGet();
   }
 
   @PulseCacheable
@@ -116,7 +117,7 @@ class ResultController {
 
   @GetMapping("/unannotated")
   String getRunCount() {
-    return "run " + runCount.incrementAndGet();
+    return "run " + runCount.get().incrementAndGet();
   }
 
   @PulseCacheable
@@ -157,7 +158,7 @@ class ResultController {
         Class<? extends HttpMessageConverter<?>> writer,
         ServerHttpRequest request,
         ServerHttpResponse response) {
-      return List.of(body, runCount.incrementAndGet());
+      return List.of(body, runCount.get().incrementAndGet());
     }
   }
 }

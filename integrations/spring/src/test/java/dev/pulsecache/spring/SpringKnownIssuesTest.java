@@ -7,11 +7,8 @@ import static dev.pulsecache.spring.Requests.waitForHit;
 import static dev.pulsecache.spring.TestServices.back;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.lang.foreign.ValueLayout;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
+import io.micrometer.core.instrument.Clock;
+import jakarta.servlet.ServletContext;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -21,34 +18,24 @@ import org.springframework.web.bind.annotation.RestController;
 
 @ExtendWith(TestServices.Extension.class)
 class SpringKnownIssuesTest {
-  private static final Map<String, String> SETTINGS =
-      new ConcurrentHashMap<>(Map.of("banner", "old"));
-
   @RestController
   static class UntrackedController {
-    @PulseCacheable
-    @GetMapping("/untracked/map")
-    String readMap() {
-      return SETTINGS.get("banner");
+    private final ServletContext servletContext;
+
+    UntrackedController(ServletContext servletContext) {
+      this.servletContext = servletContext;
     }
 
     @PulseCacheable
-    @GetMapping("/untracked/monotonic-clock")
-    long readMonotonicClock() {
-      return System.nanoTime();
+    @GetMapping("/untracked/library-state")
+    String readLibraryState() {
+      return (String) servletContext.getAttribute("banner");
     }
 
     @PulseCacheable
-    @GetMapping("/untracked/native")
-    @SuppressWarnings("restricted")
-    long callNativeFunction() throws Throwable {
-      Linker linker = Linker.nativeLinker();
-      return (long)
-          linker
-              .downcallHandle(
-                  linker.defaultLookup().findOrThrow("random"),
-                  FunctionDescriptor.of(ValueLayout.JAVA_LONG))
-              .invokeExact();
+    @GetMapping("/untracked/library-clock")
+    long readLibraryClock() {
+      return Clock.SYSTEM.monotonicTime();
     }
   }
 
@@ -64,29 +51,24 @@ class SpringKnownIssuesTest {
 
   @Test
   @ExpectedToFail(
-      value = "a result survives a change of shared memory that it read",
+      value = "a result survives a change inside an object of a library",
       withExceptions = AssertionError.class)
-  void noticesChangeOfSharedMap() {
-    readRepeatedly("/untracked/map");
-    SETTINGS.put("banner", "new");
-    assertThat(getBody(back, "/untracked/map")).isEqualTo("new");
+  void noticesChangeInsideLibraryObject() {
+    ServletContext servletContext = back.getBean(ServletContext.class);
+    servletContext.setAttribute("banner", "old");
+    readRepeatedly("/untracked/library-state");
+
+    servletContext.setAttribute("banner", "new");
+
+    assertThat(getBody(back, "/untracked/library-state")).isEqualTo("new");
   }
 
   @Test
   @ExpectedToFail(
-      value = "a result that depends on System.nanoTime() is cached",
+      value = "a result that depends on a clock that a framework reads is cached",
       withExceptions = AssertionError.class)
-  void doesNotCacheMonotonicTime() {
-    assertThat(readRepeatedly("/untracked/monotonic-clock"))
-        .isNotEqualTo(getBody(back, "/untracked/monotonic-clock"));
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "a result that depends on native code is cached",
-      withExceptions = AssertionError.class)
-  void doesNotCacheResultOfNativeFunction() {
-    assertThat(readRepeatedly("/untracked/native"))
-        .isNotEqualTo(getBody(back, "/untracked/native"));
+  void doesNotCacheClockOfFramework() {
+    assertThat(readRepeatedly("/untracked/library-clock"))
+        .isNotEqualTo(getBody(back, "/untracked/library-clock"));
   }
 }

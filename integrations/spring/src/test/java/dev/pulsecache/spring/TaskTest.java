@@ -18,6 +18,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -53,18 +54,19 @@ class TaskTest {
 
   @RestController
   static class TaskController {
-    private final Executor pairingExecutor = new PairingExecutor();
+    private final Supplier<Executor> pairingExecutor = Unobserved.hideState(new PairingExecutor());
     private final Map<Integer, String> cacheView =
         Caffeine.newBuilder().maximumSize(1).<Integer, String>build().asMap();
     private final PriceController prices;
-    private volatile CompletableFuture<String> sharedFuture;
+    private final Supplier<AtomicReference<CompletableFuture<String>>> sharedFuture =
+        Unobserved.hideState(new AtomicReference<>());
 
     TaskController(PriceController prices) {
       this.prices = prices;
     }
 
     void setPrice(String cents) {
-      sharedFuture = CompletableFuture.completedFuture(cents);
+      sharedFuture.get().set(CompletableFuture.completedFuture(cents));
       cacheView.put(1, cents);
     }
 
@@ -73,15 +75,17 @@ class TaskTest {
     String readOnPairingExecutor(@PathVariable String handoff, @PathVariable int id) {
       CompletableFuture.runAsync(() -> {}).join();
       if (handoff.equals("future")) {
-        return CompletableFuture.supplyAsync(prices::getPrice, pairingExecutor).join();
+        return CompletableFuture.supplyAsync(prices::getPrice, pairingExecutor.get()).join();
       }
       var price = new AtomicReference<String>();
       var completion = new Semaphore(0);
-      pairingExecutor.execute(
-          () -> {
-            price.set(prices.getPrice());
-            completion.release();
-          });
+      pairingExecutor
+          .get()
+          .execute(
+              () -> {
+                price.set(prices.getPrice());
+                completion.release();
+              });
       completion.acquireUninterruptibly();
       return price.get();
     }
@@ -92,8 +96,8 @@ class TaskTest {
       CompletableFuture<String> own = CompletableFuture.supplyAsync(() -> "");
       return own.join()
           + switch (kind) {
-            case "joined" -> sharedFuture.join();
-            case "combined" -> own.thenCombine(sharedFuture, String::concat).join();
+            case "joined" -> sharedFuture.get().get().join();
+            case "combined" -> own.thenCombine(sharedFuture.get().get(), String::concat).join();
             default -> cacheView.get(1);
           };
     }

@@ -1,0 +1,139 @@
+package dev.pulsecache.spring;
+
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A static field, or a field of a bean or of an enum constant, that a run has read. Thread-safe.
+ *
+ * <p>The identity of a snapshot is the field's version: once a change has been seen, the earlier
+ * snapshot never becomes current again. A local hit checks that version. A caller's hit cannot, so
+ * callers get only results whose fields change by assignment alone, and an assignment revokes them.
+ */
+final class SharedField {
+  /** Content up to this size is compared at every read, which reveals a change that is undone. */
+  private static final int MAX_EAGER_PART_COUNT = 32;
+
+  private static final Set<SharedField> revokedFields = ConcurrentHashMap.newKeySet();
+
+  private final Field field;
+  private final @Nullable Object owner;
+  private final AtomicReference<@Nullable StateSnapshot> current = new AtomicReference<>();
+
+  /** The nodes whose callers may hold a result that depends on this field. */
+  private final Set<EmbeddedNode> grantingNodes = ConcurrentHashMap.newKeySet();
+
+  /** Set by the first assignment that affects callers. They get no further result. */
+  private final AtomicReference<@Nullable CompletableFuture<Void>> revocation =
+      new AtomicReference<>();
+
+  SharedField(Field field, @Nullable Object owner) {
+    this.field = field;
+    this.owner = owner;
+    field.trySetAccessible();
+  }
+
+  /** Forgets the assignments of a refresh, which revokes all results itself. */
+  static void forgetRevocations() {
+    for (SharedField revoked : List.copyOf(revokedFields)) {
+      revokedFields.remove(revoked);
+      revoked.revocation.set(null);
+    }
+  }
+
+  String getName() {
+    return field.getDeclaringClass().getName() + "." + field.getName();
+  }
+
+  /** Returns the current version, or null if the content cannot be read now. */
+  @Nullable StateSnapshot findSnapshot() {
+    StateSnapshot snapshot = current.get();
+    if (snapshot != null && isCurrent(snapshot)) {
+      return snapshot;
+    }
+    try {
+      var created = new StateSnapshot(field.get(owner));
+      return current.compareAndSet(null, created) ? created : current.get();
+    } catch (IllegalAccessException | RuntimeException | LinkageError _) {
+      return null;
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // The identity is the version.
+  boolean isCurrent(StateSnapshot snapshot) {
+    try {
+      if (current.get() == snapshot && snapshot.matches(field.get(owner))) {
+        return true;
+      }
+    } catch (IllegalAccessException | RuntimeException | LinkageError _) {
+      // Another thread is modifying the content.
+    }
+    current.compareAndSet(snapshot, null);
+    return false;
+  }
+
+  /** Precedes a read by any thread, which may go on to modify the content. */
+  void handleRead() {
+    StateSnapshot snapshot = current.get();
+    if (snapshot != null
+        && snapshot.isMutable()
+        && snapshot.isComplete()
+        && snapshot.getPartCount() <= MAX_EAGER_PART_COUNT) {
+      ThreadState.callWithState(thread -> thread.callUnobserved(() -> isCurrent(snapshot)));
+    }
+  }
+
+  /** Follows an assignment, and returns once no caller serves a result of the earlier value. */
+  void handleWrite() {
+    discardSnapshot();
+    if (grantingNodes.isEmpty()) {
+      return;
+    }
+    var own = new CompletableFuture<Void>();
+    CompletableFuture<Void> other = revocation.compareAndExchange(null, own);
+    if (other != null) {
+      other.join();
+      return;
+    }
+    try {
+      revokedFields.add(this);
+      for (EmbeddedNode node : List.copyOf(grantingNodes)) {
+        try {
+          node.dropResults();
+        } catch (CompletionException | RejectedExecutionException _) {
+          // The node has stopped, or the leases of its callers have expired.
+        }
+        grantingNodes.remove(node);
+      }
+    } finally {
+      own.complete(null);
+    }
+  }
+
+  void discardSnapshot() {
+    current.set(null);
+  }
+
+  /** Returns whether {@link #handleWrite} follows every change, and has not yet had to revoke. */
+  boolean permitsCallers() {
+    StateSnapshot snapshot = findSnapshot();
+    // A field updater or a VarHandle may write a volatile field.
+    boolean mayHaveUpdater = owner != null && Modifier.isVolatile(field.getModifiers());
+    return snapshot != null && !snapshot.isMutable() && !mayHaveUpdater && revocation.get() == null;
+  }
+
+  /** Makes the next assignment revoke the results of {@code node}. */
+  void addGrantingNode(EmbeddedNode node) {
+    if (!Modifier.isFinal(field.getModifiers())) {
+      grantingNodes.add(node);
+    }
+  }
+}

@@ -1,0 +1,133 @@
+package dev.pulsecache.spring;
+
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Maps the application's field accesses to {@link SharedField}s. The owner of such a field is a
+ * class, an enum constant or a bean that all requests share. Any other object that outlives a run
+ * is a part of some field's {@link StateSnapshot}. Thread-safe.
+ */
+final class SharedFields {
+  /** By the owner's class, so that an access to an entity needs no identity hash code. */
+  private static final ClassValue<Map<Identity, Map<String, List<SharedField>>>> OWNERS =
+      new ClassValue<>() {
+        @Override
+        protected Map<Identity, Map<String, List<SharedField>>> computeValue(Class<?> type) {
+          return new ConcurrentHashMap<>();
+        }
+      };
+
+  private SharedFields() {}
+
+  static void addBean(Object bean) {
+    OWNERS.get(bean.getClass()).putIfAbsent(new Identity(bean), new ConcurrentHashMap<>());
+  }
+
+  static void removeBean(Object bean) {
+    var fieldsByName = OWNERS.get(bean.getClass()).remove(new Identity(bean));
+    if (fieldsByName != null) {
+      fieldsByName.values().forEach(fields -> fields.forEach(SharedField::discardSnapshot));
+    }
+  }
+
+  /** Returns whether the agent reports the accesses to the fields of {@code object}. */
+  static boolean isOwner(Object object) {
+    return !object.getClass().isHidden() && findFieldsByName(object) != null;
+  }
+
+  private static @Nullable Map<String, List<SharedField>> findFieldsByName(@Nullable Object owner) {
+    if (owner == null) {
+      return null;
+    }
+    var owners = OWNERS.get(owner instanceof Class<?> type ? type : owner.getClass());
+    var fieldsByName = owners.isEmpty() ? null : owners.get(new Identity(owner));
+    return fieldsByName == null && (owner instanceof Class || owner instanceof Enum)
+        ? owners.computeIfAbsent(new Identity(owner), _ -> new ConcurrentHashMap<>())
+        : fieldsByName;
+  }
+
+  /** The listener of {@link Hook#FIELD_READ}. */
+  static void handleRead(@Nullable Object owner, @Nullable Object name) {
+    var fieldsByName = findFieldsByName(owner);
+    if (fieldsByName == null || owner == null || !(name instanceof String fieldName)) {
+      return;
+    }
+    ThreadState thread = ThreadState.find();
+    if (thread != null && thread.ignoresEvents) {
+      return;
+    }
+    fieldsByName.getOrDefault(fieldName, List.of()).forEach(SharedField::handleRead);
+    if (thread != null && thread.scope.findContext() != null) {
+      thread.ignoresEvents = true;
+      try {
+        listFields(owner, fieldName).forEach(thread.scope::recordFieldRead);
+      } catch (LinkageError _) {
+        thread.scope.markUncacheable(MissCause.createUncomparableState(fieldName));
+      } finally {
+        thread.ignoresEvents = false;
+      }
+    }
+  }
+
+  /** The listener of {@link Hook#FIELD_WRITE}. */
+  static void handleWrite(@Nullable Object owner, @Nullable Object name) {
+    if (owner != null && name instanceof String fieldName && findFieldsByName(owner) != null) {
+      try {
+        ThreadState.callWithState(
+            thread ->
+                thread.callUnobserved(
+                    () -> {
+                      listFields(owner, fieldName).forEach(SharedField::handleWrite);
+                      return true;
+                    }));
+      } catch (LinkageError _) {
+        // No run that read a field of this class was saved.
+      }
+    }
+  }
+
+  /** Returns several fields if one hides another. */
+  private static List<SharedField> listFields(Object owner, String name) {
+    var fieldsByName = findFieldsByName(owner);
+    if (fieldsByName == null) {
+      return List.of();
+    }
+    List<SharedField> fields = fieldsByName.get(name);
+    if (fields != null) {
+      return fields;
+    }
+    List<SharedField> created =
+        owner instanceof Class<?> type
+            ? createStaticFields(type, name)
+            : KeyEncoder.FIELDS.get(owner.getClass()).stream()
+                .filter(field -> field.getName().equals(name))
+                .map(field -> new SharedField(field, owner))
+                .toList();
+    return fieldsByName.computeIfAbsent(name, _ -> created);
+  }
+
+  private static List<SharedField> createStaticFields(Class<?> type, String name) {
+    if (!ApplicationClasses.contains(type)) {
+      return List.of();
+    }
+    for (Field field : type.getDeclaredFields()) {
+      if (field.getName().equals(name) && Modifier.isStatic(field.getModifiers())) {
+        return List.of(new SharedField(field, null));
+      }
+    }
+    List<SharedField> inherited = new ArrayList<>();
+    for (Class<?> supertype : type.getInterfaces()) {
+      inherited.addAll(listFields(supertype, name));
+    }
+    if (type.getSuperclass() != null) {
+      inherited.addAll(listFields(type.getSuperclass(), name));
+    }
+    return inherited;
+  }
+}

@@ -1,0 +1,230 @@
+package dev.pulsecache.spring;
+
+import java.lang.ref.Reference;
+import java.lang.reflect.Array;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Date;
+import java.util.Deque;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.atomic.AtomicMarkableReference;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.concurrent.atomic.AtomicStampedReference;
+import java.util.concurrent.atomic.DoubleAccumulator;
+import java.util.concurrent.atomic.DoubleAdder;
+import java.util.concurrent.atomic.LongAccumulator;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.springframework.aop.SpringProxy;
+import org.springframework.util.ClassUtils;
+import org.springframework.util.ReflectionUtils;
+
+/**
+ * The value of a {@link SharedField}, with everything that is reachable from it through arrays,
+ * collections, atomics and the application's objects. Beans and the objects of libraries count by
+ * identity. Immutable once constructed.
+ */
+final class StateSnapshot {
+  /** Every hit compares mutable content, so this bounds its cost. */
+  static final int MAX_MUTABLE_PART_COUNT = 20_000;
+
+  private static final int MAX_PART_COUNT = 2_000_000;
+  private static final Object NULL = new Object();
+
+  /** A collection of any other library may be remote or lazy. */
+  private static final Pattern LOCAL_COLLECTION_CLASS =
+      Pattern.compile(
+          "(java\\.util|org\\.springframework\\.util|com\\.google\\.common\\.collect)\\.");
+
+  private static final Pattern IMMUTABLE_COLLECTION_CLASS =
+      Pattern.compile(
+          "java\\.util\\.(ImmutableCollections|Collections\\$(Empty|Singleton))"
+              + "|com\\.google\\.common\\.collect\\.\\w*Immutable");
+
+  /** {@code fields} are the instance fields that the application's classes declare. */
+  private record Layout(List<Field> fields, boolean isCollection, boolean isMutable) {}
+
+  private static final ClassValue<Layout> LAYOUTS =
+      new ClassValue<>() {
+        @Override
+        protected Layout computeValue(Class<?> type) {
+          if (!ApplicationClasses.contains(type)) {
+            boolean isCollection =
+                (Collection.class.isAssignableFrom(type) || Map.class.isAssignableFrom(type))
+                    && !Modifier.isAbstract(type.getModifiers())
+                    && LOCAL_COLLECTION_CLASS.matcher(type.getName()).lookingAt();
+            return new Layout(
+                List.of(),
+                isCollection,
+                isCollection && !IMMUTABLE_COLLECTION_CLASS.matcher(type.getName()).lookingAt());
+          }
+          List<Field> fields =
+              KeyEncoder.FIELDS.get(type).stream()
+                  .filter(field -> ApplicationClasses.contains(field.getDeclaringClass()))
+                  .filter(field -> !ApplicationClasses.isGeneratedField(field.getName()))
+                  .toList();
+          Layout inherited = get(type.getSuperclass());
+          return new Layout(
+              fields,
+              inherited.isCollection,
+              inherited.isMutable
+                  || fields.stream().anyMatch(field -> !Modifier.isFinal(field.getModifiers())));
+        }
+      };
+
+  /** Empty unless the content is mutable and complete. */
+  private final ArrayList<Object> parts = new ArrayList<>();
+
+  private final Object root;
+  private boolean isMutable;
+  private boolean hasLong;
+  private boolean isComplete = true;
+
+  /** Throws if another thread modifies a collection meanwhile. */
+  StateSnapshot(@Nullable Object value) {
+    root = toPart(value);
+    Set<Object> visited = Collections.newSetFromMap(new IdentityHashMap<>(4));
+    Deque<Object> pending = new ArrayDeque<>(4);
+    addPart(value, pending);
+    while (isComplete && !pending.isEmpty()) {
+      Object object = pending.pop();
+      if (visited.add(object)) {
+        addContent(object, pending);
+        parts.add(NULL); // Separates the content of two objects.
+      }
+    }
+    if (!isMutable || !isComplete) {
+      parts.clear();
+      parts.trimToSize();
+    }
+  }
+
+  /** Returns whether the content can change without a write to the field. */
+  boolean isMutable() {
+    return isMutable;
+  }
+
+  /** Returns whether a part can be an earlier result of {@link System#nanoTime}. */
+  boolean hasLong() {
+    return hasLong;
+  }
+
+  /** Returns false if the content is too large to compare. */
+  boolean isComplete() {
+    return isComplete;
+  }
+
+  int getPartCount() {
+    return parts.size();
+  }
+
+  boolean matches(@Nullable Object value) {
+    return root.equals(toPart(value))
+        && (parts.isEmpty() || parts.equals(new StateSnapshot(value).parts));
+  }
+
+  private static Object toPart(@Nullable Object value) {
+    if (value == null) {
+      return NULL;
+    }
+    return value instanceof String || ClassUtils.isPrimitiveWrapper(value.getClass())
+        ? value
+        : new Identity(value);
+  }
+
+  private void addPart(@Nullable Object value, Deque<Object> pending) {
+    Object part = toPart(value);
+    parts.add(part);
+    hasLong |= value instanceof Long;
+    isComplete &= parts.size() <= (isMutable ? MAX_MUTABLE_PART_COUNT : MAX_PART_COUNT);
+    if (value != null && part instanceof Identity) {
+      pending.push(value);
+    }
+  }
+
+  private void addParts(Iterable<?> values, Deque<Object> pending) {
+    for (var iterator = values.iterator(); isComplete && iterator.hasNext(); ) {
+      addPart(iterator.next(), pending);
+    }
+  }
+
+  private void addContent(Object object, Deque<Object> pending) {
+    if (object instanceof SpringProxy) {
+      return;
+    } else if (object instanceof Optional<?> optional) {
+      addPart(optional.orElse(null), pending);
+      return;
+    }
+    Iterable<?> cells = findCells(object);
+    if (cells != null) {
+      isMutable = true;
+      addParts(cells, pending);
+      return;
+    }
+    Layout layout = LAYOUTS.get(object.getClass());
+    if (!layout.isCollection && (layout.fields.isEmpty() || SharedFields.isOwner(object))) {
+      return; // The reads of an owner's fields are recorded one by one.
+    }
+    isMutable |= layout.isMutable;
+    layout.fields.forEach(field -> addPart(ReflectionUtils.getField(field, object), pending));
+    if (layout.isCollection && object instanceof Map<?, ?> map) {
+      addParts(map.keySet(), pending);
+      addParts(map.values(), pending);
+    } else if (layout.isCollection) {
+      addParts((Collection<?>) object, pending);
+    }
+  }
+
+  /** Returns the content of an array or of a mutable holder of the JDK, or else null. */
+  @SuppressWarnings("JavaUtilDate") // Applications use it.
+  private static @Nullable Iterable<?> findCells(Object object) {
+    if (object.getClass().isArray()) {
+      int length = Array.getLength(object);
+      // One part beyond the limit makes the snapshot incomplete.
+      return length == 0
+          ? null
+          : IntStream.range(0, Math.min(length, MAX_MUTABLE_PART_COUNT + 1))
+              .mapToObj(index -> Array.get(object, index))
+              .toList();
+    }
+    return switch (object) {
+      case AtomicReference<?> cell -> Collections.singleton(cell.get());
+      case Reference<?> cell -> Collections.singleton(cell.get());
+      case AtomicMarkableReference<?> cell -> Arrays.asList(cell.getReference(), cell.isMarked());
+      case AtomicStampedReference<?> cell -> Arrays.asList(cell.getReference(), cell.getStamp());
+      case AtomicReferenceArray<?> cells ->
+          IntStream.range(0, cells.length()).mapToObj(cells::get).toList();
+      case AtomicLong _, LongAdder _, LongAccumulator _ -> List.of(((Number) object).longValue());
+      case Date date -> List.of(date.getTime());
+      case AtomicBoolean _,
+          AtomicInteger _,
+          DoubleAdder _,
+          DoubleAccumulator _,
+          AtomicIntegerArray _,
+          AtomicLongArray _,
+          BitSet _,
+          StringBuilder _,
+          StringBuffer _ ->
+          List.of(object.toString());
+      default -> null;
+    };
+  }
+}
