@@ -121,13 +121,19 @@ final class DataCheck {
       return new Problem(replica, (exists ? "is empty" : "does not exist") + location, exists);
     }
     for (Path latest : latestCandidates) {
-      boolean isMoved = !DataDirectory.isInitialized(latest) && !history.contains(directory);
+      boolean isMoved =
+          !DataDirectory.isInitialized(latest)
+              && (!history.contains(directory)
+                  || (entry != null && entry.hasLatestStart(directory)));
       if (!latest.equals(directory) && !isMoved) {
         return new Problem(replica, "may be older than " + latest, false);
       }
     }
     if (entry != null && !entry.directoryId().isEmpty() && !entry.hasDirectoryId(directory)) {
       return new Problem(replica, "is not the directory that this cluster last used", false);
+    }
+    if (entry != null && entry.hasEarlierStart(directory)) {
+      return new Problem(replica, "is a copy from before the last start", false);
     }
     return null;
   }

@@ -33,9 +33,11 @@ final class DataLocations {
    *
    * @param paths the directories that it has used; the last is the current one
    * @param directoryId that of the current directory; empty if it is unknown
+   * @param startNumber its {@link DataDirectory#readStartNumber}, which an earlier copy lacks
    * @param isCreated false while the replica's shard still has to be created
    */
-  record Entry(int shardIndex, List<Path> paths, String directoryId, boolean isCreated) {
+  record Entry(
+      int shardIndex, List<Path> paths, String directoryId, long startNumber, boolean isCreated) {
     boolean hasDirectoryId(Path path) {
       try {
         return directoryId.equals(DataDirectory.readDirectoryId(path));
@@ -44,8 +46,27 @@ final class DataLocations {
       }
     }
 
+    /** Returns whether {@code path} is known to have the data of the latest recorded start. */
+    boolean hasLatestStart(Path path) {
+      return startNumber > 0 && hasDirectoryId(path) && readStartNumber(path) >= startNumber;
+    }
+
+    /** Returns whether {@code path} is known to have the data of an earlier start. */
+    boolean hasEarlierStart(Path path) {
+      long number = readStartNumber(path);
+      return number > 0 && number < startNumber;
+    }
+
+    private static long readStartNumber(Path path) {
+      try {
+        return DataDirectory.readStartNumber(path);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+
     private Entry withPaths(List<Path> newPaths) {
-      return new Entry(shardIndex, newPaths, directoryId, isCreated);
+      return new Entry(shardIndex, newPaths, directoryId, startNumber, isCreated);
     }
   }
 
@@ -139,7 +160,14 @@ final class DataLocations {
     paths.removeIf(directory::equals);
     paths.add(directory);
     String directoryId = requireNonNullElse(DataDirectory.readDirectoryId(directory), "");
-    entries.put(replica.id(), new Entry(replica.shardIndex(), paths, directoryId, isCreated));
+    entries.put(
+        replica.id(),
+        new Entry(
+            replica.shardIndex(),
+            paths,
+            directoryId,
+            DataDirectory.readStartNumber(directory),
+            isCreated));
     if (!Objects.equals(previous, entries.get(replica.id()))) {
       write();
     }
@@ -159,6 +187,8 @@ final class DataLocations {
                         entry.paths,
                         "directory_id",
                         entry.directoryId,
+                        "start_number",
+                        entry.startNumber,
                         "created",
                         entry.isCreated))));
     YamlFiles.write(
@@ -177,17 +207,19 @@ final class DataLocations {
   /** Up to version 0.3.0, an entry was only its list of paths. */
   private static Entry decodeEntry(YamlNode node) {
     return node.isList()
-        ? new Entry(UNKNOWN_SHARD_INDEX, node.asList(YamlNode::asPath), "", true)
+        ? new Entry(UNKNOWN_SHARD_INDEX, node.asList(YamlNode::asPath), "", 0, true)
         : new Entry(
             node.get("shard").asInt(UNKNOWN_SHARD_INDEX, StoreConfig.MAX_SHARD_COUNT),
             node.get("paths").asList(YamlNode::asPath),
             node.get("directory_id").asString(),
+            node.get("start_number").orDefault(0).asLong(0, Long.MAX_VALUE),
             node.get("created").asBoolean());
   }
 
   private void addListedDirectory(ReplicaConfig replica) {
     entries.putIfAbsent(
-        replica.id(), new Entry(replica.shardIndex(), List.of(replica.dataDirectory()), "", true));
+        replica.id(),
+        new Entry(replica.shardIndex(), List.of(replica.dataDirectory()), "", 0, true));
   }
 
   /** Version 0.1.0 kept no record. */

@@ -12,6 +12,7 @@ import dev.pulsecache.replication.Member;
 import dev.pulsecache.replication.ReplicaSettings;
 import dev.pulsecache.replication.disk.DataDirectory;
 import dev.pulsecache.replication.disk.LogWriter;
+import dev.pulsecache.replication.disk.StartIds;
 import dev.pulsecache.replication.disk.StoredState;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -19,6 +20,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -29,6 +33,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class DataLocationsTest {
   private static final ClusterFile COUNTS = ClusterFile.parse("store: {shards: 1}");
 
+  private final AtomicLong startCount = new AtomicLong();
   private Path directory;
   private StateDirectory state;
   private ClusterFile original;
@@ -91,6 +96,44 @@ final class DataLocationsTest {
     assertRefusal(original, "does not exist");
     assertThatThrownBy(this::checkForegroundStart).hasMessageContaining("does not exist");
     assertThat(checkStart(moved)).isEmpty();
+  }
+
+  @Test
+  void acceptsDataThatWasMovedBack() throws IOException {
+    Path data = state.root().resolve("data");
+    Files.move(data, directory.resolve("disk"));
+    runOnNewDisk();
+
+    Files.move(directory.resolve("disk"), data);
+
+    assertThat(checkStart(original)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void refusesCopiesFromBeforeTheLastStart(boolean hasRunElsewhere) throws IOException {
+    Path data = state.root().resolve("data");
+    Path disk = directory.resolve("disk");
+    StateDirectoryTest.copyDirectory(data, disk);
+    if (hasRunElsewhere) {
+      runOnNewDisk();
+      Directories.deleteRecursively(disk);
+    } else {
+      runReplicas(original);
+      Directories.deleteRecursively(data);
+      Files.move(disk, data);
+    }
+
+    assertRefusal(original, "without its latest data");
+  }
+
+  private void runOnNewDisk() throws IOException {
+    ClusterFile moved = original.mapPaths(this::moveToNewDisk);
+    moved.write(state.getClusterFile());
+    for (ReplicaConfig replica : DataLocations.listReplicas(moved.getConfig())) {
+      initializeDirectory(replica.dataDirectory(), /* isComplete= */ true);
+      DataLocations.load(state).recordDirectory(replica, /* isCreated= */ true);
+    }
   }
 
   @Test
@@ -204,10 +247,12 @@ final class DataLocationsTest {
     }
   }
 
-  private static void initializeDirectory(Path path, boolean isComplete) throws IOException {
+  private void initializeDirectory(Path path, boolean isComplete) throws IOException {
     try (var data = new DataDirectory(path, "shard", "replica", List.of("replica"))) {
       new LogWriter(data, StoredState.loadFrom(data)).close();
       if (isComplete) {
+        data.writeStartIds(
+            new StartIds(List.of(new UUID(startCount.incrementAndGet(), 0)), Map.of()));
         data.markComplete();
       }
     }

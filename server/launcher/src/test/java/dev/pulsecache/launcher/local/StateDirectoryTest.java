@@ -229,7 +229,7 @@ final class StateDirectoryTest {
     LocalCluster.startOwned(file.resolveSibling(".pulse"), ClusterFile.read(file), OPTIONS).close();
   }
 
-  private static void copyDirectory(Path source, Path target) throws IOException {
+  static void copyDirectory(Path source, Path target) throws IOException {
     try (Stream<Path> files = Files.walk(source)) {
       for (Path file : files.toList()) {
         Files.copy(file, target.resolve(source.relativize(file)));

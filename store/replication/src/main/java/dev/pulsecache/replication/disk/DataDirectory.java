@@ -81,6 +81,21 @@ public final class DataDirectory implements Closeable {
     return Files.exists(file) ? new String(Files.readAllBytes(file), UTF_8) : null;
   }
 
+  /**
+   * Returns a number that rises with each start of a replica that joins its group on the data in
+   * {@code path}, or 0 if that is unknown.
+   */
+  public static long readStartNumber(Path path) throws IOException {
+    if (!isInitialized(path)) {
+      return 0;
+    }
+    try {
+      return StartIds.findStartNumber(readIdentity(path.resolve("identity")));
+    } catch (CorruptDataException e) {
+      return 0;
+    }
+  }
+
   /** Returns whether the replica in {@code path} has caught up with a group since it was empty. */
   public static boolean hasCompleteData(Path path) {
     return isInitialized(path) && Files.notExists(path.resolve(INCOMPLETE_FILE_NAME));
@@ -248,12 +263,17 @@ public final class DataDirectory implements Closeable {
     return resolveFile("identity");
   }
 
-  private void checkIdentity(Path file) throws IOException {
+  private static String readIdentity(Path file) throws IOException {
     String content = new String(Files.readAllBytes(file), UTF_8);
     String storedIdentity = content.substring(0, Math.max(0, content.lastIndexOf(CHECKSUM_KEY)));
     if (!content.equals(appendChecksum(storedIdentity))) {
       throw new CorruptDataException(file, "checksum mismatch");
     }
+    return storedIdentity;
+  }
+
+  private void checkIdentity(Path file) throws IOException {
+    String storedIdentity = readIdentity(file);
     if (IntStream.range(1, FORMAT_VERSION)
         .anyMatch(
             version ->

@@ -35,6 +35,15 @@ public record StartIds(List<UUID> localIds, Map<String, UUID> peerIds) {
     return new StartIds(localIds, peerIds);
   }
 
+  /** Returns the high half of the latest local id among the lines of {@code text}, or 0. */
+  static long findStartNumber(String text) {
+    return text.lines()
+        .filter(line -> line.startsWith(LOCAL_KEY + "="))
+        .mapToLong(line -> parseLines(line).localIds.getFirst().getMostSignificantBits())
+        .max()
+        .orElse(0);
+  }
+
   public String formatLines() {
     var text = new StringBuilder();
     localIds.forEach(id -> text.append(LOCAL_KEY + "=" + id + "\n"));
