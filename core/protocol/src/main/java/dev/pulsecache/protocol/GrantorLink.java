@@ -22,6 +22,9 @@ public final class GrantorLink extends ProtocolLink {
   /** Whether an origin has committed {@link #holderLinkId} (R10). */
   boolean isRegistered;
 
+  /** Whether a read has relied on the registration since the last {@link #tick}. */
+  boolean hasNewRead;
+
   private final LongArrayList pendingInvalidations = new LongArrayList();
   private final LongArrayList pendingSuspensions = new LongArrayList();
   private final LongArrayList pendingResumptions = new LongArrayList();
@@ -31,6 +34,9 @@ public final class GrantorLink extends ProtocolLink {
 
   /** Whether the holder has stopped answering, so that it gets neither leases nor grants (R9). */
   private boolean isSilent;
+
+  private long lastReadNs;
+  private boolean wasUnregisteredWhileIdle;
 
   /** The samples after the one that asked for the lease. */
   private long sampleCount;
@@ -154,6 +160,7 @@ public final class GrantorLink extends ProtocolLink {
     if (isLeased) {
       manager.onLeaseRequested();
       manager.requestLeaseRenewal();
+      renewLeaseIfDue(manager.clock.getMonotonicNs()); // Reads at the holder may be waiting.
     }
   }
 
@@ -176,6 +183,7 @@ public final class GrantorLink extends ProtocolLink {
     }
     if (!isLeased) {
       isLeased = true;
+      isSilent |= wasUnregisteredWhileIdle && !isRegistered; // No lease before the registration.
       manager.onLeaseRequested();
     }
     // The second sample corrects the first, which may have waited for a connection or an election.
@@ -239,6 +247,7 @@ public final class GrantorLink extends ProtocolLink {
 
   void tick(long nowNs) {
     monitor.tick(nowNs);
+    unregisterIfIdle(nowNs);
     if (isLeased
         && !isClosed
         && (getSilenceNs(nowNs) > manager.settings.getSilenceTimeoutNs()
@@ -248,6 +257,19 @@ public final class GrantorLink extends ProtocolLink {
         manager.unregisterLink(this);
       }
       closeIfSilent(nowNs, manager.retentionNs);
+    }
+  }
+
+  /** R10: the holder of an idle link would not notice a new leader, and so would not retire it. */
+  private void unregisterIfIdle(long nowNs) {
+    if (hasNewRead) {
+      hasNewRead = false;
+      lastReadNs = nowNs;
+    }
+    boolean isIdle = !isLeased && nowNs - lastReadNs > manager.settings.leaseDurationNs();
+    if (isIdle && haveLimitsPassed(nowNs) && isRegistered) {
+      wasUnregisteredWhileIdle = true;
+      manager.unregisterLink(this);
     }
   }
 

@@ -145,6 +145,26 @@ public final class HolderLink extends ProtocolLink {
         });
   }
 
+  /**
+   * R10: returns whether a store leader may have registered this link, although no lease would show
+   * the failure of that leader.
+   *
+   * @param lastReadNs when the link last carried a read
+   */
+  public boolean needsLeaderCheck(long lastReadNs, long nowNs) {
+    long registrationEndNs =
+        Math.max(lease.deadlines.getNs(0), lastReadNs + manager.settings.leaseDurationNs());
+    return group.leaderRead != null
+        && !isClosed
+        && !isRenewed()
+        && nowNs < registrationEndNs + manager.settings.leaseIntervalNs();
+  }
+
+  /** R18: looks for a successor of this link's leader, which waits until the link is retired. */
+  public void searchLeader() {
+    manager.runStep(group::searchLeader);
+  }
+
   /** Returns whether a saved response on this link becomes an entry. */
   public boolean acceptsEntries() {
     return !isClosed && !isGoingAway;

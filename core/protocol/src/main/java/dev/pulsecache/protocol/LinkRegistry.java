@@ -89,6 +89,7 @@ final class LinkRegistry {
 
   /** Registers {@code link} if necessary, and runs {@code read} once that is committed. */
   void runWhenRegistered(GrantorLink link, Runnable read) {
+    link.hasNewRead = true;
     if (link.isRegistered) {
       read.run();
     } else if (link.holderLinkId == null) {

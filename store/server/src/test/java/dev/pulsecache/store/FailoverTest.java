@@ -16,12 +16,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * With a lease that no test can wait out, a write after a failover proves that the wait ended
@@ -122,5 +124,72 @@ class FailoverTest {
     assertThat(cluster.call(READER, GET, "changed")).isOne();
     cluster.call(WRITER, INCREMENT, "kept");
     assertThat(cluster.call(READER, GET, "kept")).isEqualTo(2);
+  }
+
+  @Test
+  void retriesFirstWriteAfterEvictionOfAnotherSession() {
+    cluster = TestApplication.startCluster(directory, 1, Map.of());
+    cluster.callUntilCached(READER, GET, "key");
+    String leaderId = cluster.awaitLeaderId(0);
+    // Concurrent writes do not release each other's replies, so these exceed the session budget.
+    cluster.getNetwork().delayTraffic(leaderId, WRITER, Duration.ofMillis(100));
+    for (int round = 0; round < 2; round++) {
+      cluster
+          .evaluateAsync(
+              WRITER,
+              StoreCluster.TIMEOUT,
+              context ->
+                  LongStream.range(0, 10)
+                      .mapToObj(
+                          index ->
+                              context
+                                  .getStore()
+                                  .updateAsync(
+                                      TestApplication.COUNTERS.getKey(index),
+                                      TestApplication.CREATE_REPLY,
+                                      2_200_000))
+                      .toList()
+                      .getLast()
+                      .join())
+          .handle((_, _) -> true)
+          .join();
+    }
+    String currentLeaderId = cluster.awaitLeaderId(0);
+    cluster
+        .getNetwork()
+        .blockTraffic(
+            (sender, receiver) -> sender.equals(currentLeaderId) && receiver.equals(READER));
+
+    assertThat(
+            cluster.evaluateAsync(
+                READER,
+                StoreCluster.TIMEOUT,
+                context ->
+                    context
+                        .getStore()
+                        .update(TestApplication.COUNTERS.getKey("other"), TestApplication.ADD, 1L)))
+        .succeedsWithin(StoreCluster.TIMEOUT);
+  }
+
+  /** A lease is no longer renewed after 10 s without use, and passes 16 s later. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void idleClientRetiresItsLinkToAPartitionedLeader(boolean hadLease) throws InterruptedException {
+    cluster =
+        TestApplication.startCluster(directory, 1, Map.of("lease", Map.of("duration", "16s")));
+    if (hadLease) {
+      cluster.callUntilCached(READER, GET, "key");
+      cluster.call(WRITER, INCREMENT, "key");
+      Thread.sleep(Duration.ofSeconds(12));
+    } else {
+      StoreClient.fromNode(cluster.getInstance(READER))
+          .createDetachedStore(StoreCluster.TIMEOUT.toNanos())
+          .get(TestApplication.COUNTERS.getKey("key"));
+    }
+
+    cluster.getNetwork().isolateProcess(cluster.awaitLeaderId(0));
+
+    assertThat(cluster.invoke(WRITER, INCREMENT, "other", Duration.ofSeconds(12)).join().status())
+        .isEqualTo(Status.OK);
   }
 }

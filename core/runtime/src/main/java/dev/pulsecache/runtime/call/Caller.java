@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * the event loop unless a method says otherwise.
  */
 public final class Caller {
+  private static final long LEADER_SCAN_INTERVAL_NS = 100_000_000;
   private static final long IDLE_SCAN_INTERVAL_NS = 5_000_000_000L;
 
   /** Names can come from clients, so further ones are retained only once they have answered. */
@@ -46,6 +47,7 @@ public final class Caller {
 
   final TransitMonitor transitMonitor = new TransitMonitor();
   final Set<Connection> connections = new LinkedHashSet<>();
+  final Set<Connection> storeConnections = new LinkedHashSet<>();
 
   /** The connections with something outstanding. A tick may append to it. */
   final List<Connection> activeConnections = new ArrayList<>();
@@ -60,6 +62,7 @@ public final class Caller {
   private final Coalescer<Call<?>> coalescer;
   private final RandomGenerator random;
   private final RetryBudget retryBudget;
+  private long nextLeaderScanNs = Long.MIN_VALUE;
   private long nextIdleScanNs = Long.MIN_VALUE;
 
   public Caller(Transport transport, CacheManager manager, Clock clock, RandomGenerator random) {
@@ -173,6 +176,10 @@ public final class Caller {
       activeConnections.get(index).tick(nowNs);
     }
     activeConnections.removeIf(Connection::tryDeactivate);
+    if (nowNs >= nextLeaderScanNs) {
+      nextLeaderScanNs = nowNs + LEADER_SCAN_INTERVAL_NS;
+      List.copyOf(storeConnections).forEach(connection -> connection.checkLeaderIfDue(nowNs));
+    }
     if (nowNs >= nextIdleScanNs) {
       nextIdleScanNs = nowNs + IDLE_SCAN_INTERVAL_NS;
       connections.forEach(connection -> connection.closeIfIdle(nowNs));

@@ -6,6 +6,7 @@ import dev.pulsecache.protocol.Frame;
 import dev.pulsecache.protocol.HolderLink;
 import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.RequestKind;
+import dev.pulsecache.protocol.Status;
 import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.runtime.admission.CongestionSource;
 import dev.pulsecache.runtime.admission.TransitMonitor;
@@ -35,6 +36,9 @@ final class Connection implements LinkListener {
   private static final long PATH_CHECK_DELAY_NS = 3_000_000_000L;
   private static final long IDLE_TIMEOUT_NS = 60_000_000_000L;
 
+  private static final long LEADER_CHECK_INTERVAL_NS = 400_000_000;
+  private static final long TRANSIT_SAMPLE_INTERVAL_NS = 1_000_000_000;
+
   /** Both ping times grow by this multiple of the process's mean transit time. */
   private static final int TRANSIT_MULTIPLIER = 4;
 
@@ -55,6 +59,8 @@ final class Connection implements LinkListener {
 
   private long lastRequestId;
   private long lastRequestNs;
+  private long lastReadNs = Long.MIN_VALUE;
+  private long lastResponseNs = Long.MIN_VALUE;
   private boolean isActive;
 
   /** When the link last proved timely, or got a request while it had none. */
@@ -64,6 +70,7 @@ final class Connection implements LinkListener {
   private long pingSentNs;
   private boolean isPingDelayed;
   private boolean isPingOverdue;
+  private boolean isCheckingLeader;
 
   private boolean isGoingAway;
   private boolean isPeerRemoved;
@@ -90,6 +97,9 @@ final class Connection implements LinkListener {
     this.protocolLink = caller.manager.openHolderLink(link, peer.toString(), peer.leaderRead);
     this.lastRequestNs = caller.clock.getMonotonicNs();
     caller.connections.add(this);
+    if (peer.leaderRead != null) {
+      caller.storeConnections.add(this);
+    }
   }
 
   /** Makes {@link #tick} run until nothing is outstanding. */
@@ -125,6 +135,24 @@ final class Connection implements LinkListener {
     return !isPingOverdue && !protocolLink.isLate() && link.isOpen();
   }
 
+  /** Returns whether the peer has answered nothing for twice the stall timeout, as in a pause. */
+  boolean isSilent() {
+    return isPingOutstanding
+        && caller.clock.getMonotonicNs() - Math.max(pingSentNs, lastResponseNs)
+            >= extendTimeout(2 * STALL_TIMEOUT_NS);
+  }
+
+  /** Pings a store leader whose failure nothing else would show. Its successor waits for us. */
+  void checkLeaderIfDue(long nowNs) {
+    if (protocolLink.needsLeaderCheck(lastReadNs, nowNs)
+        && nowNs - lastProgressNs >= extendTimeout(LEADER_CHECK_INTERVAL_NS)
+        && requestsById.isEmpty()
+        && !isPingOverdue) {
+      isCheckingLeader = true;
+      sendPing();
+    }
+  }
+
   boolean isGoingAway() {
     return isGoingAway;
   }
@@ -150,6 +178,9 @@ final class Connection implements LinkListener {
     }
     if (kind == RequestKind.READ) {
       kind = protocolLink.prepareRead();
+    }
+    if (kind != RequestKind.WRITE) {
+      lastReadNs = nowNs;
     }
     lastRequestNs = nowNs;
     activate();
@@ -262,9 +293,22 @@ final class Connection implements LinkListener {
       case Frame.Pong _ -> handlePong();
       case Frame.Congestion notice -> handleCongestion(notice);
       case Frame.GoAway _ -> beginMigration();
+      case Frame.Invalidate _ -> {
+        protocolLink.receive(frame);
+        sampleTransitIfDue();
+      }
       default -> protocolLink.receive(frame);
     }
     closeIfDrained();
+  }
+
+  /** R21: writes wait for this instance, and a caller with only hits has no other sample. */
+  private void sampleTransitIfDue() {
+    if (peer.leaderRead == null
+        && caller.clock.getMonotonicNs()
+            >= lastResponseNs + extendTimeout(TRANSIT_SAMPLE_INTERVAL_NS)) {
+      sendPing();
+    }
   }
 
   private void beginMigration() {
@@ -283,18 +327,22 @@ final class Connection implements LinkListener {
   }
 
   private void handleResponse(Frame.Response response) {
+    long nowNs = caller.clock.getMonotonicNs();
+    lastResponseNs = nowNs;
     peer.recordResponse(this);
     SentRequest request = requestsById.remove(response.requestId());
     if (request == null) {
       protocolLink.discard(response);
       if (response.requestId() == probeRequestId) {
+        if (response.status() != Status.NOT_LEADER) {
+          lastReadNs = nowNs;
+        }
         completeProbe(
             new Outcome.Unsaved(response.status(), response.body(), UnsavedReason.NOT_REQUESTED));
       }
       return;
     }
     if (response.serviceTimeNs() != Frame.Response.UNKNOWN_SERVICE_TIME) {
-      long nowNs = caller.clock.getMonotonicNs();
       long transitNs = Math.max(0, nowNs - request.sentNs - response.serviceTimeNs());
       peer.getKeyShare().recordCall(caller.transitMonitor.isOutlier(transitNs), nowNs);
       recordTransit(transitNs, nowNs);
@@ -307,6 +355,8 @@ final class Connection implements LinkListener {
     recordTransit(nowNs - pingSentNs, nowNs);
     peer.recordResponse(this);
     lastProgressNs = nowNs;
+    lastResponseNs = nowNs;
+    isCheckingLeader = false;
     isPingOutstanding = false;
     isPingDelayed = false;
     isPingOverdue &= nowNs - pingSentNs >= STALL_TIMEOUT_NS;
@@ -341,6 +391,7 @@ final class Connection implements LinkListener {
   public void onClosed(String reason) {
     protocolLink.onClosed();
     caller.connections.remove(this);
+    caller.storeConnections.remove(this);
     peer.detachConnection(this);
     completeProbe(peer.createLinkFailure(reason));
     redirectUnsentWrites(_ -> true, reason);
@@ -371,6 +422,10 @@ final class Connection implements LinkListener {
     isPingOverdue |= pingAgeNs >= extendTimeout(STALL_TIMEOUT_NS);
     if (isPingOverdue && !unsentWrites.isEmpty()) {
       redirectUnsentWrites(write -> write.hasAlternative(peer), "the link is not established");
+    }
+    if (isCheckingLeader && isPingOverdue) {
+      isCheckingLeader = false;
+      protocolLink.searchLeader();
     }
     if (!isPingDelayed && pingAgeNs >= extendTimeout(PING_DELAY_NS)) {
       isPingDelayed = true;

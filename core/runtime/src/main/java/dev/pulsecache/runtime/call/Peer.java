@@ -95,6 +95,11 @@ public final class Peer {
     return false;
   }
 
+  /** Returns whether the peer answers nothing, unlike one that is merely overloaded. */
+  public boolean isSilent() {
+    return connection != null && connection.isSilent();
+  }
+
   /** Makes the peer unhealthy for one probe interval. Its link and its responses stay. */
   public void recordApplicationDown() {
     applicationRetryNs = caller.clock.getMonotonicNs() + PROBE_INTERVAL_NS;

@@ -238,7 +238,10 @@ final class ServiceRouter implements Router {
 
     @Override
     public boolean shouldRetryStalled(Peer peer) {
-      if (isWrite || lostAttemptCount > 0 || !tryAcquireAlternative(peer)) {
+      // The calls of a silent instance are lost like those of a crashed one, so they take no token.
+      if (isWrite
+          || lostAttemptCount > 0
+          || !(peer.isSilent() ? hasAlternative(peer) : tryAcquireAlternative(peer))) {
         return false;
       }
       lostAttemptCount++;

@@ -16,6 +16,10 @@ public final class ClientSession {
     this.sessionId = new SessionId(UUID.randomUUID(), generation);
   }
 
+  long getGeneration() {
+    return sessionId.generation();
+  }
+
   WriteId openWrite() {
     pendingSequences.add(nextSequence);
     return new WriteId(sessionId, nextSequence++, pendingSequences.firstLong());

@@ -27,10 +27,18 @@ import org.jspecify.annotations.Nullable;
 final class ShardRouter implements Router {
   private static final long SESSION_RETRY_DELAY_NS = 10_000_000;
 
+  /** A session that has been idle for this long may have been evicted. */
+  private static final long SESSION_CHECK_INTERVAL_NS = 60_000_000_000L;
+
   private final Clock clock;
   private final WaitingCalls waitingCalls;
   private final LeaderLocator locator;
+
+  /** No shard has this generation, so it refuses these ids and names its own generation. */
+  private final ClientSession checkSession = new ClientSession(-1);
+
   private ClientSession session = new ClientSession(0);
+  private long nextSessionCheckNs = Long.MIN_VALUE;
 
   ShardRouter(Caller caller, Clock clock, Shard shard, List<ReplicaConfig> configs) {
     this.clock = clock;
@@ -107,8 +115,13 @@ final class ShardRouter implements Router {
     }
   }
 
+  /**
+   * A write that is in doubt cannot move to a new session. So one whose session may be closed first
+   * asks for the shard's generation, with an id under which it cannot apply.
+   */
   private final class WriteRoute extends LeaderRoute {
-    private WriteId id = session.openWrite();
+    private WriteId id =
+        (clock.getMonotonicNs() < nextSessionCheckNs ? session : checkSession).openWrite();
     private boolean isInDoubt;
 
     @Override
@@ -123,8 +136,14 @@ final class ShardRouter implements Router {
       if (status != Status.SESSION_EXPIRED) {
         return super.handleFailedResponse(peer, status, body);
       }
-      if (session.containsWrite(id)) {
-        session = new ClientSession(ByteBuffer.wrap(body).getLong());
+      long generation = ByteBuffer.wrap(body).getLong();
+      if (session.containsWrite(id) || generation > session.getGeneration()) {
+        session = new ClientSession(generation);
+      }
+      if (checkSession.containsWrite(id)) {
+        checkSession.closeWrite(id);
+        id = session.openWrite();
+        return 0;
       }
       if (isInDoubt) {
         return NO_RETRY; // Under a new id, the write could apply twice.
@@ -134,7 +153,16 @@ final class ShardRouter implements Router {
     }
 
     @Override
+    public void handleAnswer(Peer peer) {
+      super.handleAnswer(peer);
+      if (session.containsWrite(id)) {
+        nextSessionCheckNs = clock.getMonotonicNs() + SESSION_CHECK_INTERVAL_NS;
+      }
+    }
+
+    @Override
     public void handleCompletion() {
+      checkSession.closeWrite(id);
       session.closeWrite(id);
     }
   }
