@@ -13,12 +13,12 @@ import dev.pulsecache.api.Row;
 import dev.pulsecache.api.Scan;
 import dev.pulsecache.api.StoreReader;
 import dev.pulsecache.api.Table;
-import dev.pulsecache.api.internal.BoundedJsonFactory;
 import dev.pulsecache.bridge.Messages;
 import dev.pulsecache.bridge.RequestContexts.RequestContext;
 import dev.pulsecache.http.server.HttpExchange;
 import dev.pulsecache.http.server.ProblemException;
 import dev.pulsecache.http.server.RequestTarget;
+import dev.pulsecache.runtime.integration.ClientJson;
 import dev.pulsecache.sidecar.api.HttpMessage;
 import java.util.Collections;
 import java.util.HashMap;
@@ -30,7 +30,6 @@ import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
-import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.cfg.JsonNodeFeature;
 import tools.jackson.databind.json.JsonMapper;
@@ -40,9 +39,7 @@ import tools.jackson.databind.util.RawValue;
 record StoreOperations(Map<String, Integer> partitionPartCounts) {
   /** Keeps decimal numbers exact. */
   static final JsonMapper MAPPER =
-      JsonMapper.builder(new BoundedJsonFactory(new JsonFactory()))
-          .enable(JsonNodeFeature.USE_BIG_DECIMAL_FOR_FLOATS)
-          .build();
+      ClientJson.createMapperBuilder().enable(JsonNodeFeature.USE_BIG_DECIMAL_FOR_FLOATS).build();
 
   private static final byte[] ABSENT_VALUE = "null".getBytes(UTF_8);
 

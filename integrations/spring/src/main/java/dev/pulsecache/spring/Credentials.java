@@ -2,7 +2,7 @@ package dev.pulsecache.spring;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import dev.pulsecache.api.internal.BoundedJsonFactory;
+import dev.pulsecache.runtime.integration.ClientJson;
 import jakarta.servlet.http.HttpServletRequest;
 import java.time.Instant;
 import java.util.Base64;
@@ -21,7 +21,6 @@ import org.springframework.core.env.PropertySource;
 import org.springframework.http.HttpHeaders;
 import org.springframework.util.StringUtils;
 import tools.jackson.core.JacksonException;
-import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -31,8 +30,7 @@ import tools.jackson.databind.json.JsonMapper;
  * unless it is known not to. Thread-safe.
  */
 final class Credentials {
-  private static final JsonMapper MAPPER =
-      JsonMapper.builder(new BoundedJsonFactory(new JsonFactory())).build();
+  private static final JsonMapper MAPPER = ClientJson.createMapperBuilder().build();
 
   /** Lists the headers that the caller knows not to hold credentials of its own client. */
   private static final String SERVICE_HEADER = "Pulse-Service-Headers";
