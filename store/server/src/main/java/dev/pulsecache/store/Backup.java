@@ -48,7 +48,6 @@ public final class Backup {
       Path directory, ClusterConfig config, LeaderFinder finder)
       throws IOException, InterruptedException {
     int shardCount = config.store().shardCount();
-    int initialShardCount = config.store().initialShardCount();
     if (Files.exists(directory)) {
       throw new InvalidInputException(directory + " exists; name a new directory for the backup");
     }
@@ -56,26 +55,7 @@ public final class Backup {
     Runtime.getRuntime().addShutdownHook(cleanup);
     try {
       Files.createDirectories(directory);
-      List<View> views = openViews(shardCount, finder);
-      String time = Instant.now().toString();
-      List<ShardLayout> layouts =
-          IntStream.range(0, shardCount)
-              .mapToObj(index -> new ShardLayout(new Shard(index, initialShardCount)))
-              .toList();
-      var manifest =
-          new BackupManifest(
-              config.name(),
-              time,
-              initialShardCount,
-              ShardTasks.runAll(
-                  shardCount,
-                  index ->
-                      copyView(
-                          views.get(index),
-                          layouts.get(index),
-                          BackupManifest.getShardPath(directory, index))));
-      Restore.checkNoRestore(layouts);
-      checkEveryPartitionIsOwned(layouts);
+      BackupManifest manifest = copyShards(directory, config, finder);
       manifest.writeTo(directory);
       for (Path path :
           List.of(
@@ -93,10 +73,47 @@ public final class Backup {
     }
   }
 
-  private static void deleteBackup(Path directory, int shardCount) throws IOException {
+  /** Starts again if a range had left one shard, and not yet reached the other. */
+  private static BackupManifest copyShards(
+      Path directory, ClusterConfig config, LeaderFinder finder)
+      throws IOException, InterruptedException {
+    int shardCount = config.store().shardCount();
+    int initialShardCount = config.store().initialShardCount();
+    for (int attempt = 1; ; attempt++) {
+      List<View> views = openViews(shardCount, finder);
+      String time = Instant.now().toString();
+      List<ShardLayout> layouts =
+          IntStream.range(0, shardCount)
+              .mapToObj(index -> new ShardLayout(new Shard(index, initialShardCount)))
+              .toList();
+      List<ShardFile> files =
+          ShardTasks.runAll(
+              shardCount,
+              index ->
+                  copyView(
+                      views.get(index),
+                      layouts.get(index),
+                      BackupManifest.getShardPath(directory, index)));
+      Restore.checkNoRestore(layouts);
+      if (isEveryPartitionOwned(layouts)) {
+        return new BackupManifest(config.name(), time, initialShardCount, files);
+      }
+      if (attempt == MAX_ATTEMPT_COUNT) {
+        throw new IOException("partitions are still passing between two shards; try again");
+      }
+      deleteShardFiles(directory, shardCount);
+      Thread.sleep(RETRY_DELAY_MS);
+    }
+  }
+
+  private static void deleteShardFiles(Path directory, int shardCount) throws IOException {
     for (int index = 0; index < shardCount; index++) {
       Files.deleteIfExists(BackupManifest.getShardPath(directory, index));
     }
+  }
+
+  private static void deleteBackup(Path directory, int shardCount) throws IOException {
+    deleteShardFiles(directory, shardCount);
     Files.deleteIfExists(directory.resolve(BackupManifest.FILE_NAME));
     Files.deleteIfExists(directory);
   }
@@ -139,15 +156,13 @@ public final class Backup {
     }
   }
 
-  private static void checkEveryPartitionIsOwned(List<ShardLayout> layouts) throws IOException {
+  private static boolean isEveryPartitionOwned(List<ShardLayout> layouts) throws IOException {
     PartitionMap map = ShardLayout.mergeMaps(layouts);
-    for (ShardLayout layout : layouts) {
-      if (layout.getMap().getOwnershipHash(layout.shardIndex)
-          != map.getOwnershipHash(layout.shardIndex)) {
-        throw new IOException(
-            "partitions were just passing to shard %d; try again".formatted(layout.shardIndex));
-      }
-    }
+    return layouts.stream()
+        .allMatch(
+            layout ->
+                layout.getMap().getOwnershipHash(layout.shardIndex)
+                    == map.getOwnershipHash(layout.shardIndex));
   }
 
   /** The layout rows come first, and tell which other rows the shard owns. */

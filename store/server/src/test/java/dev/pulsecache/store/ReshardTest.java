@@ -25,7 +25,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -225,6 +227,33 @@ final class ReshardTest {
     cluster.reshardStore(WRITER, 2, Map.of());
 
     assertThat(rowCounts.values()).containsExactly(50L, 50L);
+  }
+
+  @Test
+  void backupIsRepeatedIfARangeHasNoOwner() throws Exception {
+    startCluster(1);
+    IntStream.range(0, 50).forEach(index -> cluster.call(WRITER, INCREMENT, "key-" + index));
+    cluster.resizeStore(2);
+    var attemptCount = new AtomicInteger();
+    Backup.LeaderFinder finder =
+        index -> {
+          attemptCount.addAndGet(index == 0 ? 1 : 0);
+          return cluster.getReplica(cluster.awaitLeaderId(index)).getBackupSource();
+        };
+    var backup =
+        new FutureTask<>(
+            () -> Backup.writeBackup(directory.resolve("backup"), cluster.getConfig(), finder));
+    observeSteps(
+        step -> {
+          if (step == Step.RELEASED && attemptCount.get() == 0) {
+            Thread.startVirtualThread(backup);
+            waitUntil(() -> backup.isDone() || attemptCount.get() > 1);
+          }
+        });
+
+    cluster.reshardStore(WRITER, 2, Map.of());
+
+    assertThat(backup.get().getRowCount()).isEqualTo(50);
   }
 
   @Test
