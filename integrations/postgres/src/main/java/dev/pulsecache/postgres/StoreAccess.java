@@ -23,7 +23,8 @@ import org.slf4j.LoggerFactory;
  * Waits for the store with a circuit breaker, so that an outage of the store holds no database
  * connection for long. While it is open, reads skip the store. Commits still wait for the time that
  * an election takes, unless {@link StalledCommits} sheds them, and then fail at once. A probe
- * closes it. Thread-safe.
+ * closes it, but if a timeout opened it, reads skip the store for at least {@link #READ_PAUSE_NS}.
+ * Thread-safe.
  */
 final class StoreAccess {
   static final long READ_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
@@ -33,6 +34,10 @@ final class StoreAccess {
 
   private static final Logger logger = LoggerFactory.getLogger(StoreAccess.class);
   private static final long OUTAGE_THRESHOLD_NS = TimeUnit.SECONDS.toNanos(3);
+
+  /** A leader without a majority still answers probes, while reads of written keys wait. */
+  private static final long READ_PAUSE_NS = TimeUnit.SECONDS.toNanos(3);
+
   private static final long PROBE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
   private static final long BACKGROUND_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
   private static final long CHECK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -50,6 +55,7 @@ final class StoreAccess {
   private final AtomicBoolean isOutageLogged = new AtomicBoolean();
 
   private volatile long nextProbeNs;
+  private volatile long readsPausedUntilNs = Long.MIN_VALUE;
 
   StoreAccess(StoreClient client) {
     this.client = client;
@@ -75,7 +81,7 @@ final class StoreAccess {
 
   /** Throws {@link ServiceException} if the breaker is open. */
   void checkReadable() {
-    if (isFailing()) {
+    if (isFailing() || getMonotonicNs() < readsPausedUntilNs) {
       throw reportOutage();
     }
   }
@@ -107,8 +113,11 @@ final class StoreAccess {
       }
       return wereAllHeld;
     } catch (ServiceException e) {
-      if (e.getKind() != ServiceException.Kind.OVERLOADED) {
-        failingSinceNs.compareAndSet(NOT_FAILING, startNs);
+      // The deadline of a probe's call ends just before READ_TIMEOUT_NS.
+      if (e.getKind() != ServiceException.Kind.OVERLOADED
+          && failingSinceNs.compareAndSet(NOT_FAILING, startNs)
+          && getMonotonicNs() - startNs >= READ_TIMEOUT_NS / 2) {
+        readsPausedUntilNs = getMonotonicNs() + READ_PAUSE_NS;
       }
       throw e;
     }

@@ -4,10 +4,12 @@ import static dev.pulsecache.postgres.TestSql.executeSql;
 import static dev.pulsecache.store.StoreCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.zaxxer.hikari.HikariDataSource;
 import dev.pulsecache.api.Batch;
 import dev.pulsecache.api.ServiceException;
+import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.runtime.ServiceNode;
 import dev.pulsecache.store.StoreCluster;
@@ -101,6 +103,25 @@ final class AttachmentTest extends TrackerTestBase {
     assertThat(cacheQuery(createPriceQuery(1))).isEqualTo("100");
     waitUntil(() -> tracker.findProblem().isEmpty());
     assertFresh(createPriceQuery(1), "100", UPDATE, "5");
+  }
+
+  /** A request that has waited for another one's run would otherwise wait for the store again. */
+  @Test
+  void readsSkipTheStoreAfterTimeoutAlthoughProbeSucceeds() throws Exception {
+    cacheQuery(createPriceQuery(1));
+    long startNs = System.nanoTime();
+    cluster.getNetwork().isolateProcess(READER);
+    try (AutoCloseable _ = cluster.getNetwork()::unblockTraffic) {
+      assertUncacheable(createPriceQuery(2), "200", UnsavedReason.STORE_UNAVAILABLE);
+    }
+    waitUntil(() -> tracker.findProblem().isEmpty());
+
+    Outcome outcome =
+        cluster.invoke(READER, QUERY, createPriceQuery(2), StoreCluster.TIMEOUT).join();
+
+    assumeTrue(System.nanoTime() - startNs < TimeUnit.SECONDS.toNanos(3), "the pause has ended");
+    assertThat(outcome).hasFieldOrPropertyWithValue("reason", UnsavedReason.STORE_UNAVAILABLE);
+    cacheQuery(createPriceQuery(2));
   }
 
   /** The pool's timeout is shorter than the time for which commits otherwise await an election. */
