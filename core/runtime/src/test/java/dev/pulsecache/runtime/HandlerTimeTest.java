@@ -90,4 +90,19 @@ class HandlerTimeTest {
 
     assertThat(writtenValues).containsExactly(1, 3);
   }
+
+  @Test
+  void resumedInstanceStartsWriteThatHasTimeLeft() throws InterruptedException {
+    cluster.addWrite(LEAF_WRITE, (_, value) -> value);
+    cluster.addWrite(FRONT_WRITE, (context, value) -> context.call(LEAF_WRITE, value));
+    cluster.start("front-0", "leaf-0");
+    cluster.call(FRONT_WRITE, 1);
+    Runnable resume = cluster.pause("leaf-0");
+    var write = cluster.invoke(FRONT_WRITE, 2, Duration.ofSeconds(5));
+
+    Thread.sleep(2700);
+    resume.run();
+
+    assertThat(write.join().status()).isEqualTo(Status.OK);
+  }
 }

@@ -59,4 +59,9 @@ public abstract class ForwardingLink implements Link {
   public void closeIfPathFailed() {
     delegate.closeIfPathFailed();
   }
+
+  @Override
+  public long getLastWriteDelayNs() {
+    return delegate.getLastWriteDelayNs();
+  }
 }

@@ -33,6 +33,11 @@ public interface Link extends FrameSink {
    */
   default void closeIfPathFailed() {}
 
+  /** Returns the delay that was subtracted from the timeout of the last write that arrived. */
+  default long getLastWriteDelayNs() {
+    return 0;
+  }
+
   /** Returns whether the link is a Unix socket, which sends no packets. */
   default boolean isUnixSocket() {
     return false;

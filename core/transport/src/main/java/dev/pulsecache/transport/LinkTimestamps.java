@@ -31,6 +31,7 @@ final class LinkTimestamps {
   private long clockOffsetNs;
   private long stableOffsetNs;
   private long stableSinceNs;
+  private long lastDelayNs;
 
   /** Call it when the handshake with {@code peerTimestampNs} arrives. */
   LinkTimestamps(Clock clock, long peerTimestampNs) {
@@ -84,13 +85,17 @@ final class LinkTimestamps {
     if (!(frame instanceof Frame.Request request) || request.kind() != RequestKind.WRITE) {
       return frame;
     }
-    long delayNs = clock.getMonotonicNs() - peerTimestampNs - clockOffsetNs;
+    lastDelayNs = clock.getMonotonicNs() - peerTimestampNs - clockOffsetNs;
     return new Frame.Request(
         request.requestId(),
         request.kind(),
         request.key(),
-        Math.max(0, request.timeoutNs() - delayNs),
+        Math.max(0, request.timeoutNs() - lastDelayNs),
         request.traceContext(),
         request.clockSample());
+  }
+
+  long getLastDelayNs() {
+    return lastDelayNs;
   }
 }

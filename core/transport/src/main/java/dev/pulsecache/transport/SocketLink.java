@@ -108,6 +108,11 @@ final class SocketLink extends FramedConnection<Frame> implements Link {
   }
 
   @Override
+  public long getLastWriteDelayNs() {
+    return timestamps == null ? 0 : timestamps.getLastDelayNs();
+  }
+
+  @Override
   protected void writeHandshake(ByteBuf output) {
     transport.getHandshake().withTimestamp(SystemClock.INSTANCE.getMonotonicNs()).encode(output);
   }

@@ -179,7 +179,9 @@ public final class Dispatcher {
       link.sendResponse(frame, hit);
     } else if (endpoint.isWrite()) {
       // The timeout is relative, and the caller may have given up during a pause of this process.
-      long timeoutNs = frame.timeoutNs() - caller.getMaxReadDelayNs(nowNs);
+      // The link's delay includes that pause, if it has been measured.
+      long pauseNs = caller.getMaxReadDelayNs(nowNs);
+      long timeoutNs = frame.timeoutNs() - Math.max(0, pauseNs - link.getLastWriteDelayNs());
       var write =
           new Frame.Request(
               frame.requestId(), frame.kind(), frame.key(), timeoutNs, frame.traceContext());

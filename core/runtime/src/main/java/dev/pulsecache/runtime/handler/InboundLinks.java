@@ -80,6 +80,10 @@ public final class InboundLinks {
       this.pacer = new ResponsePacer(link, services.loop(), services.caller().getClock());
     }
 
+    long getLastWriteDelayNs() {
+      return link.getLastWriteDelayNs();
+    }
+
     void sendCongestionNotice(Frame.Request request, int sourceId) {
       link.send(new Frame.Congestion(request.requestId(), sourceId));
     }
