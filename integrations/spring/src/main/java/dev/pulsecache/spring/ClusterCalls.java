@@ -11,8 +11,11 @@ import java.io.IOException;
 import java.net.URI;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
+import org.springframework.boot.http.client.HttpClientSettings;
+import org.springframework.boot.http.client.HttpRedirects;
 import org.springframework.http.HttpHeaders;
 import org.springframework.util.ClassUtils;
 
@@ -27,12 +30,21 @@ final class ClusterCalls {
           ClassUtils.getMethod(HttpServletRequest.class, "getHeader", String.class),
           List.of(BAGGAGE));
 
+  private static final Set<Integer> REDIRECT_STATUS_CODES = Set.of(301, 302, 303, 307, 308);
+  private static final int MAX_REDIRECT_COUNT = 20;
+
+  private final boolean followsRedirectsByDefault;
   private final EmbeddedNode node;
   private final Credentials credentials;
   private final Input tracerBaggage;
   private final Map<String, HttpService> servicesByName = new ConcurrentHashMap<>();
 
-  ClusterCalls(EmbeddedNode node, Credentials credentials, TracingBaggage baggage) {
+  ClusterCalls(
+      EmbeddedNode node,
+      Credentials credentials,
+      TracingBaggage baggage,
+      HttpClientSettings settings) {
+    followsRedirectsByDefault = settings.redirects() != HttpRedirects.DONT_FOLLOW;
     this.credentials = credentials;
     this.tracerBaggage = new Input.Baggage(baggage);
     this.node = node;
@@ -44,8 +56,56 @@ final class ClusterCalls {
         && node.serviceNode.getConfig().services().containsKey(uri.getAuthority());
   }
 
-  /** Blocks until the response has arrived, and makes the current result depend on it. */
-  HttpMessage sendRequest(String method, URI uri, HttpHeaders originalHeaders, byte[] body)
+  /** Like the other overload, with the redirect setting of Spring Boot's HTTP clients. */
+  HttpMessage sendRequest(String method, URI uri, HttpHeaders headers, byte[] body)
+      throws IOException {
+    return sendRequest(method, uri, headers, body, followsRedirectsByDefault);
+  }
+
+  /**
+   * Blocks until the response has arrived, and makes the current result depend on it. Only a read
+   * follows redirects, and only within its service, for which its credentials are meant.
+   */
+  HttpMessage sendRequest(
+      String method, URI uri, HttpHeaders headers, byte[] body, boolean followsRedirects)
+      throws IOException {
+    URI target = uri;
+    for (int redirectCount = 0; ; redirectCount++) {
+      HttpMessage response = sendOnce(method, target, headers, body);
+      target =
+          followsRedirects && isRead(method) && redirectCount < MAX_REDIRECT_COUNT
+              ? findRedirectTarget(target, response)
+              : null;
+      if (target == null) {
+        return response;
+      }
+    }
+  }
+
+  private static boolean isRead(String method) {
+    return method.equals("GET") || method.equals("HEAD");
+  }
+
+  private @Nullable URI findRedirectTarget(URI uri, HttpMessage response) {
+    if (!REDIRECT_STATUS_CODES.contains(response.getStatusCode())) {
+      return null;
+    }
+    try {
+      return response.getHeaderValues(HttpHeaders.LOCATION).stream()
+          .map(
+              location ->
+                  uri.resolve(location.startsWith("?") ? uri.getRawPath() + location : location))
+          .filter(
+              target ->
+                  isClusterService(target) && target.getAuthority().equals(uri.getAuthority()))
+          .findFirst()
+          .orElse(null);
+    } catch (IllegalArgumentException _) {
+      return null;
+    }
+  }
+
+  private HttpMessage sendOnce(String method, URI uri, HttpHeaders originalHeaders, byte[] body)
       throws IOException {
     TrackingScope scope = TrackingScope.attributeOperation();
     HttpService service = servicesByName.computeIfAbsent(uri.getAuthority(), HttpService::of);
@@ -60,7 +120,7 @@ final class ClusterCalls {
     try {
       return ThreadState.callTracked(
           () -> {
-            if (method.equals("GET") || method.equals("HEAD")) {
+            if (isRead(method)) {
               return sendRead(service, request, scope, traceContext);
             }
             scope.markUncacheable(MissCause.WRITE);

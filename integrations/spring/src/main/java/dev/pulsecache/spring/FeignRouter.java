@@ -29,16 +29,18 @@ public final class FeignRouter implements Capability {
     return (request, options) -> {
       URI uri = URI.create(request.url());
       return calls.isClusterService(uri)
-          ? sendRequest(uri, request)
+          ? sendRequest(uri, request, options.isFollowRedirects())
           : client.execute(request, options);
     };
   }
 
-  private Response sendRequest(URI uri, Request request) throws IOException {
+  private Response sendRequest(URI uri, Request request, boolean followsRedirects)
+      throws IOException {
     var headers = new HttpHeaders();
     request.headers().forEach((name, values) -> headers.addAll(name, List.copyOf(values)));
     byte[] body = request.body() == null ? new byte[0] : request.body();
-    HttpMessage response = calls.sendRequest(request.httpMethod().name(), uri, headers, body);
+    HttpMessage response =
+        calls.sendRequest(request.httpMethod().name(), uri, headers, body, followsRedirects);
     Map<String, Collection<String>> responseHeaders = new LinkedHashMap<>();
     SpringHeaders.copyFrom(response).forEach(responseHeaders::put);
     return Response.builder()

@@ -1,6 +1,7 @@
 package dev.pulsecache.spring;
 
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +54,10 @@ final class FieldReads {
 
   void addGrantingNode(EmbeddedNode node) {
     snapshots.keySet().forEach(field -> field.addGrantingNode(node));
+  }
+
+  boolean containsAny(Set<Object> objects) {
+    return snapshots.values().stream().anyMatch(snapshot -> snapshot.containsAny(objects));
   }
 
   boolean hasLong() {

@@ -152,7 +152,13 @@ enum Hook {
       "java/util/concurrent/ThreadLocalRandom nextSeed",
       "java/security/SecureRandom nextBytes"),
 
-  /** Precedes each call of the native {@code System.currentTimeMillis} outside the frameworks. */
+  /** Has the new id as its argument. */
+  ID_CREATION("java/util/UUID randomUUID"),
+
+  /**
+   * Precedes each call of the native {@code System.currentTimeMillis} outside the frameworks. The
+   * argument is the name of the calling class, or null for a method reference.
+   */
   SYSTEM_TIME_READ,
 
   /** Precedes the application's calls of {@code System.nanoTime}. */

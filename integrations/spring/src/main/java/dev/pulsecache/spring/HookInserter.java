@@ -72,7 +72,7 @@ record HookInserter(ClassDesc listeners, Hook hook, MethodModel method) implemen
     } else if (!isConstructor()
         && hook != Hook.SYSTEM_TIME_READ
         && hook != Hook.TASK_START
-        && hook != Hook.STATUS_CHECK) {
+        && !reportsResult()) {
       loadArgument(code);
       callListener(code, hook);
     }
@@ -85,7 +85,8 @@ record HookInserter(ClassDesc listeners, Hook hook, MethodModel method) implemen
       redirectTimeReference(code, element, listeners, SYSTEM_TIME_METHOD);
     } else if (hook == Hook.SYSTEM_TIME_READ) {
       if (VolatileInputs.isTimeCall(element, SYSTEM_TIME_METHOD)) {
-        callListener(code.aconst_null(), hook);
+        String className = method.parent().orElseThrow().thisClass().asInternalName();
+        callListener(code.ldc(className.replace('/', '.')), hook);
       }
       code.with(element);
     } else if (hook == Hook.TIMED_WAIT_START && element instanceof ReturnInstruction) {
@@ -94,7 +95,7 @@ record HookInserter(ClassDesc listeners, Hook hook, MethodModel method) implemen
     } else if (isConstructor() && element instanceof ReturnInstruction) {
       callListener(code.aconst_null(), hook); // The receiver is initialized only now.
       code.with(element);
-    } else if (hook == Hook.STATUS_CHECK
+    } else if (reportsResult()
         && element instanceof ReturnInstruction exit
         && (exit.typeKind() == TypeKind.INT || exit.typeKind() == TypeKind.REFERENCE)) {
       code.dup();
@@ -115,6 +116,10 @@ record HookInserter(ClassDesc listeners, Hook hook, MethodModel method) implemen
     } else {
       code.with(element);
     }
+  }
+
+  private boolean reportsResult() {
+    return hook == Hook.STATUS_CHECK || hook == Hook.ID_CREATION;
   }
 
   private boolean isConstructor() {

@@ -223,16 +223,27 @@ final class HookListeners {
                   "found a " + receiver.getClass().getName() + " unavailable"));
         }
       }
-      case VOLATILE_READ, SYSTEM_TIME_READ, FILE_READ -> {
-        if (scope.isInMethod
-            && (hook == Hook.SYSTEM_TIME_READ || VolatileInputs.isReadByApplication())) {
+      case VOLATILE_READ, FILE_READ -> {
+        if (VolatileInputs.isReadByApplication(scope.isInMethod)) {
           scope.recordVolatileInput(
               hook == Hook.FILE_READ ? MissCause.FILE : MissCause.CLOCK_OR_RANDOM);
         }
       }
+      case SYSTEM_TIME_READ -> {
+        if (scope.isInMethod
+            || argument == null
+            || ApplicationClasses.hasPrefix((String) argument)) {
+          scope.recordVolatileInput(MissCause.CLOCK_OR_RANDOM);
+        }
+      }
+      case ID_CREATION -> {
+        if (!scope.isInMethod) {
+          scope.filterIds.add(TracingIds.abbreviateId(String.valueOf(argument)));
+        }
+      }
       case NATIVE_CALL -> {
         // Only a foreign function has an argument, and frameworks call those too.
-        if (scope.isInMethod && (argument == null || VolatileInputs.isReadByApplication())) {
+        if (argument == null || VolatileInputs.isReadByApplication(scope.isInMethod)) {
           scope.recordVolatileInput(MissCause.NATIVE_CODE);
         }
       }

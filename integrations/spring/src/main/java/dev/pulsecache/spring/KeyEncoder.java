@@ -138,7 +138,7 @@ final class KeyEncoder {
     return isEncoded;
   }
 
-  private static boolean isMutable(Object value) {
+  static boolean isMutable(Object value) {
     Class<?> type = value.getClass();
     if (type.isArray()) {
       return Array.getLength(value) > 0;

@@ -9,6 +9,8 @@ import dev.pulsecache.sidecar.api.HttpService;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
@@ -65,9 +67,9 @@ final class LinkServer implements SmartLifecycle {
     readScopes.put(context, scope);
     try {
       HttpMessage response = forwarding.get();
-      if (scope.isCacheable
-          && TracingIds.containsAny(
-              HttpMessage.CODEC.encode(response), TracingIds.parseIds(context.getTraceContext()))) {
+      List<String> ids = new ArrayList<>(scope.filterIds);
+      ids.addAll(TracingIds.parseIds(context.getTraceContext()));
+      if (scope.isCacheable && TracingIds.containsAny(HttpMessage.CODEC.encode(response), ids)) {
         scope.markUncacheable(MissCause.TRACING_ID);
       }
       scope.outputChecker.accept(response);

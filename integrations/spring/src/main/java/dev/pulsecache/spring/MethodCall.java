@@ -157,10 +157,18 @@ final class MethodCall {
         && method.findBypassCause() == null
         && endpoint.results.getMode() == CacheMode.ON
         && thread.forwardedRequest != null
-        && !thread.callUnobserved(
-            () -> method.readsLocalField() || thread.scope.fieldReads.findLocalField() != null)
+        && !thread.callUnobserved(this::hasLocalInput)
         && thread.forwardedRequest.permitCachingAtCaller(
             method.boundHeaderNames, requireNonNull(request));
+  }
+
+  /** Returns whether an input that a caller's hit would skip is known before the run. */
+  private boolean hasLocalInput() {
+    TrackingScope scope = thread.scope;
+    return method.readsLocalField()
+        || scope.fieldReads.findLocalField() != null
+        || scope.filterReads.findCause() != null
+        || TracingIds.hasHeaderWithAny(requireNonNull(response), scope.filterIds);
   }
 
   private @Nullable Object runForCaller() throws Throwable {

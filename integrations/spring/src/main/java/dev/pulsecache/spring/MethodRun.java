@@ -14,13 +14,17 @@ import io.micrometer.observation.Observation;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
+import org.springframework.http.ResponseEntity;
 import org.springframework.web.context.request.RequestAttributes;
 import org.springframework.web.context.request.RequestContextHolder;
 import org.springframework.web.context.request.ServletRequestAttributes;
@@ -43,6 +47,7 @@ final class MethodRun {
 
   private final CachedMethod method;
   private final FieldReads savedReads;
+  private final @Nullable Object[] arguments;
   private final MethodEndpoint endpoint;
   private final ResultCodec resultCodec;
   private final boolean isAudit;
@@ -69,6 +74,7 @@ final class MethodRun {
       CountDownLatch completion,
       boolean isAudit) {
     this.method = method;
+    this.arguments = arguments;
     this.savedReads = savedReads;
     this.endpoint = method.endpoint;
     this.resultCodec = method.resultCodec;
@@ -142,8 +148,28 @@ final class MethodRun {
         && callRecorded(() -> PersistenceState.containsManagedObject(result))) {
       abort(MissCause.MANAGED_ENTITY);
     } else {
-      saveMessage(callRecorded(() -> resultCodec.encodeResult(result)), MissCause.LOSSY_ENCODING);
+      HttpMessage message = callRecorded(() -> resultCodec.encodeResult(result));
+      // This comes second, since an encodable result has no lazy association.
+      boolean isShared = message != null && result != null && hasSharedPart(result);
+      saveMessage(isShared ? null : message, MissCause.LOSSY_ENCODING);
     }
+  }
+
+  /** Returns whether a change of {@code result} can reach an argument or a shared field. */
+  private boolean hasSharedPart(Object result) {
+    if (scope.findContext() == null) {
+      return false;
+    }
+    Set<Object> parts =
+        ObjectGraph.findMutableObjects(
+            result instanceof ResponseEntity<?> entity
+                ? Optional.ofNullable(entity.getBody())
+                : result,
+            _ -> true);
+    parts.removeIf(part -> !KeyEncoder.isMutable(part));
+    return !parts.isEmpty()
+        && (scope.fieldReads.containsAny(parts)
+            || !Collections.disjoint(parts, ObjectGraph.findMutableObjects(arguments, _ -> true)));
   }
 
   /** Ends the run. Returns whether the status and headers of {@code message} permit caching. */

@@ -80,8 +80,11 @@ public final class PulseAutoConfiguration {
 
   @Bean
   ClusterCalls pulseClusterCalls(
-      EmbeddedNode node, Credentials credentials, ApplicationContext context) {
-    return new ClusterCalls(node, credentials, new TracingBaggage(context));
+      EmbeddedNode node,
+      Credentials credentials,
+      ApplicationContext context,
+      HttpClientSettings settings) {
+    return new ClusterCalls(node, credentials, new TracingBaggage(context), settings);
   }
 
   /** Declared first, so that it also counts the refusals of the next filter. */

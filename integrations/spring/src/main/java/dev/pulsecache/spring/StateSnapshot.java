@@ -32,6 +32,7 @@ import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.springframework.aop.SpringProxy;
 import org.springframework.util.ClassUtils;
@@ -130,6 +131,12 @@ final class StateSnapshot {
   /** Returns false if the content is too large to compare. */
   boolean isComplete() {
     return isComplete;
+  }
+
+  /** Returns whether one of {@code objects} is the value, or a part of its mutable content. */
+  boolean containsAny(Set<Object> objects) {
+    return Stream.concat(Stream.of(root), parts.stream())
+        .anyMatch(part -> part instanceof Identity identity && objects.contains(identity.value()));
   }
 
   int getPartCount() {

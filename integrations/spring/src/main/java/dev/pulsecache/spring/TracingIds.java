@@ -2,6 +2,7 @@ package dev.pulsecache.spring;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import jakarta.servlet.http.HttpServletResponse;
 import java.util.List;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
@@ -26,6 +27,19 @@ final class TracingIds {
     return traceContext == null
         ? List.of()
         : ID.matcher(traceContext).results().map(MatchResult::group).toList();
+  }
+
+  /** Returns the part of {@code uuid} that remains if it is shortened or loses its hyphens. */
+  static String abbreviateId(String uuid) {
+    return uuid.substring(0, Math.min(uuid.length(), 8));
+  }
+
+  /** Returns whether a header that would be cached with {@code response} has one of {@code ids}. */
+  static boolean hasHeaderWithAny(HttpServletResponse response, List<String> ids) {
+    return response.getHeaderNames().stream()
+        .filter(name -> !isTracingHeader(name))
+        .flatMap(name -> response.getHeaders(name).stream())
+        .anyMatch(value -> ids.stream().anyMatch(value::contains));
   }
 
   static List<String> listMdcIds() {

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -58,6 +59,13 @@ final class TrackingScope {
    * Set by the method that makes a forwarded request cacheable. It gets {@link #close}'s result.
    */
   volatile Consumer<@Nullable MissCause> causeListener = _ -> {};
+
+  /**
+   * What the code around a forwarded request's method has read, and the ids that it has created.
+   */
+  final VolatileReads filterReads = new VolatileReads(this);
+
+  final List<String> filterIds = new CopyOnWriteArrayList<>();
 
   final FieldReads fieldReads = new FieldReads();
   volatile boolean hasReadMonotonicTime;
@@ -216,7 +224,10 @@ final class TrackingScope {
   private VolatileReads getVolatileReads() {
     ThreadState thread = ThreadState.find();
     VolatileReads nested = thread == null ? null : thread.nestedReads;
-    return nested != null && nested.scope.equals(this) ? nested : volatileReads;
+    if (nested != null && nested.scope.equals(this)) {
+      return nested;
+    }
+    return isInMethod ? volatileReads : filterReads;
   }
 
   /** Applies an expiry that the application has chosen for this result. */
@@ -270,9 +281,11 @@ final class TrackingScope {
     if (hasReadMonotonicTime && fieldReads.hasLong()) {
       volatileReads.inputCause = MissCause.ELAPSED_TIME;
     }
-    MissCause volatileInputCause = volatileReads.findCause();
-    if (volatileInputCause != null) {
-      markUncacheable(volatileInputCause);
+    for (VolatileReads reads : List.of(volatileReads, filterReads)) {
+      MissCause inputCause = reads.findCause();
+      if (inputCause != null) {
+        markUncacheable(inputCause);
+      }
     }
     if (usesUnknownExecutor && !isClosed) {
       closedSharingScopeCount.incrementAndGet();

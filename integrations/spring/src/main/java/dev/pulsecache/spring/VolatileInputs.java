@@ -13,6 +13,7 @@ import java.lang.constant.DirectMethodHandleDesc;
 import java.lang.constant.MethodHandleDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.security.ProtectionDomain;
+import java.util.UUID;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.springframework.util.ClassUtils;
@@ -26,7 +27,8 @@ final class VolatileInputs {
       Pattern.compile(
           "(com\\.github\\.benmanes|com\\.sun|feign|io\\.github\\.resilience4j|io\\.micrometer|io\\.netty"
               + "|jakarta|javax|net\\.bytebuddy|org\\.apache\\.juli|org\\.aspectj|org\\.hibernate(?!\\.validator)"
-              + "|org\\.HdrHistogram|org\\.jboss\\.logging|org\\.springframework(?!\\.expression)|reactor"
+              + "|org\\.HdrHistogram|org\\.jboss\\.logging|reactor"
+              + "|org\\.springframework(?!\\.(expression|security\\.(oauth2\\.jwt|authentication\\.ott)))"
               + "|dev\\.pulsecache\\.(api|bridge|config|http|postgres|protocol|runtime|store|transport))\\.");
 
   /** These pass what they read on to their caller. */
@@ -42,11 +44,24 @@ final class VolatileInputs {
 
   private VolatileInputs() {}
 
-  /** Must be called inside the {@link Hook} of the read. */
-  static boolean isReadByApplication() {
-    return CallerClassifier.findCaller(type -> ACCESSOR_CLASS.matcher(type.getName()).lookingAt())
-        .filter(type -> !isFrameworkClass(type.getName(), type.getProtectionDomain()))
+  /**
+   * Must be called inside the {@link Hook} of the read. Outside the method, libraries do not count,
+   * since they check a service's token by the clock. Nor does a random UUID, which is a request id
+   * and matters only if the response contains it.
+   */
+  static boolean isReadByApplication(boolean isInMethod) {
+    return CallerClassifier.findCaller(
+            type -> isAccessor(type) && (isInMethod || type != UUID.class))
+        .filter(
+            type ->
+                isInMethod
+                    ? !isFrameworkClass(type.getName(), type.getProtectionDomain())
+                    : ApplicationClasses.contains(type))
         .isPresent();
+  }
+
+  private static boolean isAccessor(Class<?> type) {
+    return ACCESSOR_CLASS.matcher(type.getName()).lookingAt();
   }
 
   static boolean isFrameworkClass(String name, @Nullable ProtectionDomain domain) {

@@ -37,6 +37,8 @@ import org.springframework.data.jpa.repository.config.EnableJpaRepositories;
   CallerCacheTest.TokenFilter.class,
   CallerCacheTest.CalleeController.class,
   TaskTest.TaskController.class,
+  FilterInputTest.FilteredController.class,
+  RedirectTest.RedirectController.class,
   SharedStateTest.SharedStateController.class,
   NativeInputTest.NativeController.class,
   SpringKnownIssuesTest.UntrackedController.class,

@@ -40,6 +40,9 @@ import reactor.core.publisher.Mono;
 class CallController {
   @FeignClient(name = "back", url = "http://back")
   interface FeignBack {
+    @GetMapping("/moved/twice")
+    String getMovedPrice();
+
     @GetMapping("/price")
     String getPrice();
 
@@ -126,6 +129,9 @@ class CallController {
     String url = "http://back/price";
     return switch (kind) {
       case "feign" -> feignBack.getPrice();
+      case "moved-feign" -> feignBack.getMovedPrice();
+      case "moved-rest-client" -> readBody("http://back/moved/twice");
+      case "moved-web-client" -> fetchBody("http://back/moved/twice").block();
       case "http-interface" -> httpBack.getPrice();
       case "web-client" -> fetchBody(url).block();
       case "web-client-chain" ->

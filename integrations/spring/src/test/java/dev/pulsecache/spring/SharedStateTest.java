@@ -25,6 +25,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.springframework.web.bind.annotation.GetMapping;
 import org.springframework.web.bind.annotation.PathVariable;
+import org.springframework.web.bind.annotation.RequestParam;
 import org.springframework.web.bind.annotation.RestController;
 
 /** A result hits while the fields that it read keep their content, and no longer. */
@@ -62,6 +63,7 @@ class SharedStateTest {
     private final Holder holder = new Holder();
     private final Holder capturedHolder = new Holder();
     private final Supplier<Integer> lambda = createSupplier(capturedHolder);
+    private final List<String> names = new ArrayList<>();
     private volatile int volatileValue;
     private long wideValue;
     private int plainValue;
@@ -139,6 +141,18 @@ class SharedStateTest {
     }
 
     @PulseCacheable
+    @GetMapping("/shared/names")
+    List<String> listNames() {
+      return names;
+    }
+
+    @PulseCacheable
+    @GetMapping("/shared/filtered-names")
+    List<String> filterNames(@RequestParam List<String> candidates) {
+      return candidates;
+    }
+
+    @PulseCacheable
     @GetMapping("/shared/undone")
     boolean readUndoneChange() {
       isToggled.set(true);
@@ -210,6 +224,19 @@ class SharedStateTest {
   @Test
   void cachesConstantsAndCountedRunsAtCaller() {
     assertThat(waitForHit(front, "/relay?path=/shared/constant")).isEqualTo("value 7");
+  }
+
+  @Test
+  void returnsSharedListOrArgumentItselfToJavaCaller() {
+    SharedStateController controller = back.getBean(SharedStateController.class);
+    waitForHit(back, "/price");
+    List<String> names = controller.listNames();
+    List<String> candidates = new ArrayList<>(List.of("ada"));
+
+    for (int index = 0; index < 4; index++) {
+      assertThat(controller.listNames()).isSameAs(names);
+      assertThat(controller.filterNames(candidates)).isSameAs(candidates);
+    }
   }
 
   @Test

@@ -19,6 +19,8 @@ import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
+import javax.crypto.SecretKey;
+import javax.crypto.spec.SecretKeySpec;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,6 +30,11 @@ import org.springframework.core.io.UrlResource;
 import org.springframework.expression.spel.standard.SpelExpressionParser;
 import org.springframework.http.ResponseEntity;
 import org.springframework.security.crypto.keygen.KeyGenerators;
+import org.springframework.security.oauth2.jwt.JwtClaimsSet;
+import org.springframework.security.oauth2.jwt.JwtDecoder;
+import org.springframework.security.oauth2.jwt.JwtEncoderParameters;
+import org.springframework.security.oauth2.jwt.NimbusJwtDecoder;
+import org.springframework.security.oauth2.jwt.NimbusJwtEncoder;
 import org.springframework.web.bind.annotation.GetMapping;
 import org.springframework.web.bind.annotation.PathVariable;
 import org.springframework.web.bind.annotation.RestController;
@@ -37,6 +44,19 @@ import org.springframework.web.bind.annotation.RestController;
 class VolatileInputTest {
   @RestController
   static class VolatileController {
+    private static final SecretKey KEY = new SecretKeySpec(new byte[32], "HmacSHA256");
+    private static final JwtDecoder DECODER = NimbusJwtDecoder.withSecretKey(KEY).build();
+    private static final String TOKEN =
+        NimbusJwtEncoder.withSecretKey(KEY)
+            .build()
+            .encode(
+                JwtEncoderParameters.from(
+                    JwtClaimsSet.builder()
+                        .subject("ada")
+                        .expiresAt(Instant.parse("2100-01-01T00:00:00Z"))
+                        .build()))
+            .getTokenValue();
+
     private final LongSupplier clock = System::currentTimeMillis;
     private final RandomGenerator generator = RandomGenerator.getDefault();
 
@@ -66,6 +86,7 @@ class VolatileInputTest {
             case "local-date" -> LocalDate.now(ZoneOffset.UTC);
             case "date" -> new Date();
             case "millis" -> System.currentTimeMillis();
+            case "jwt" -> DECODER.decode(TOKEN).getSubject();
             case "uuid" -> UUID.randomUUID();
             case "random" -> Math.random();
             case "thread-local-random" -> ThreadLocalRandom.current().nextInt(10);
@@ -97,6 +118,7 @@ class VolatileInputTest {
         "local-date",
         "date",
         "millis",
+        "jwt",
         "uuid",
         "random",
         "thread-local-random",
