@@ -7,7 +7,7 @@ served to later requests.
 
 **Fix.** `CredentialHeaders` lists the headers that hold no credential, and any other is treated like a cookie. A response that
 contains an id of its trace context is not saved. A compressed response is saved only if the previous run, with other ids, returned the same
-bytes. An id that the application itself encodes stays a known issue; the same rule for all responses would cost every key a second miss.
+bytes, and until then concurrent requests do not share it either. An id that the application itself encodes stays a known issue; the same rule for all responses would cost every key a second miss.
 Putting the ids in the key would end all hits behind a load balancer, and removing them would end tracing.
 
 **Test.** `RequestChecksTest.unknownHeaderCountsAsACredential` and `responseThatContainsATracingIdIsNotCached`, and `compressedResponseIsCachedOnlyIfItIsTheSameForAnotherTracingId`.

@@ -186,6 +186,7 @@ public final class ApplicationClient {
   }
 
   private void expireExchanges() {
+    buffers.tick();
     long nowNs = System.nanoTime();
     while (!exchanges.isEmpty() && nowNs - exchanges.getFirst().startNs >= timeoutNs) {
       failExchange(exchanges.getFirst(), new TimeoutException("request_timeout has passed"));

@@ -5,8 +5,8 @@ import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 
 /**
- * Limits the memory of the large responses that are being received. Above the limit only the oldest
- * is read, and the others wait in their sockets. Confined to the event loop.
+ * Limits the memory of the large responses that are being received. Above the limit one at a time
+ * is read, in turns, and the others wait in their sockets. Confined to the event loop.
  */
 final class ResponseBuffers {
   /** Smaller bodies are neither counted nor delayed. */
@@ -25,6 +25,15 @@ final class ResponseBuffers {
     bodySizes.put(request, bodyBytes);
     if (usedBytes > limitBytes && !request.equals(bodySizes.firstEntry().getKey())) {
       request.setReading(false);
+    }
+  }
+
+  /** Ends the turn of a slow response, unless the slow ones already hold a second limit. */
+  void tick() {
+    if (usedBytes > limitBytes && usedBytes <= 2 * limitBytes) {
+      var slowEntry = bodySizes.pollFirstEntry();
+      bodySizes.putLast(slowEntry.getKey(), slowEntry.getValue());
+      bodySizes.firstEntry().getKey().setReading(true);
     }
   }
 

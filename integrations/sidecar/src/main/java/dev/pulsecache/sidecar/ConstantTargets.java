@@ -3,6 +3,7 @@ package dev.pulsecache.sidecar;
 import dev.pulsecache.api.Batch;
 import dev.pulsecache.api.Key;
 import dev.pulsecache.api.Row;
+import dev.pulsecache.api.Scan;
 import dev.pulsecache.api.ServiceException;
 import dev.pulsecache.api.Table;
 import dev.pulsecache.protocol.Clock;
@@ -14,6 +15,7 @@ import dev.pulsecache.sidecar.api.HttpMessage;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 
 /**
@@ -27,20 +29,21 @@ final class ConstantTargets {
   /** For how long a write that got no response may still take effect. */
   private static final long MAX_WRITE_DURATION_MS = TimeUnit.MINUTES.toMillis(10);
 
-  /**
-   * By service, bucket and write id: the epoch millisecond until which the write may be running.
-   */
+  /** By service, bucket, the epoch millisecond until which a write may be running, and its id. */
   private static final Table<Long> WRITES =
       Table.of("pulse.constant_writes", Long.class).withPartitionParts(2);
 
-  /** Its value is random and negative, so that a bucket's rows never return to earlier bytes. */
-  private static final String VERSION_ID = "";
+  /** A bucket's last row has a random value, so that its rows never return to earlier bytes. */
+  private static final long VERSION_PART = Long.MAX_VALUE;
+
+  private static final int MAX_DELETED_ROW_COUNT = 100;
 
   private final ServiceNode node;
   private final Clock clock;
   private final String serviceName;
 
-  /** Takes the place of the rows in a cluster without a store. */
+  // These take the place of the rows in a cluster without a store.
+  private final AtomicInteger localWriteCount = new AtomicInteger();
   private volatile long localWriteEndMs;
 
   ConstantTargets(ServiceNode node, Clock clock, String serviceName) {
@@ -54,8 +57,13 @@ final class ConstantTargets {
     long nowMs = System.currentTimeMillis();
     try {
       if (hasStore()
-          ? context.getStore().scan(getPrefix(target)).stream().anyMatch(row -> row.value() > nowMs)
-          : localWriteEndMs > nowMs) {
+          ? context
+              .getStore()
+              .scanPage(Scan.of(getPrefix(target), 2).withDescendingOrder())
+              .rows()
+              .stream()
+              .anyMatch(row -> getEndMs(row) != VERSION_PART && getEndMs(row) > nowMs)
+          : localWriteCount.get() > 0 || localWriteEndMs > nowMs) {
         context.markUnsaved(UnsavedReason.WRITE_IN_PROGRESS);
       }
     } catch (ServiceException _) {
@@ -70,9 +78,14 @@ final class ConstantTargets {
 
   /** Returns the result of {@code write} once no earlier response for {@code target} is served. */
   HttpMessage runWrite(IntegrationContext context, String target, Supplier<HttpMessage> write) {
-    Key<Long> writeKey = WRITES.getKey(serviceName, getBucket(target), "" + UUID.randomUUID());
+    long endMs = System.currentTimeMillis() + MAX_WRITE_DURATION_MS;
+    Key<Long> writeKey =
+        WRITES.getKey(serviceName, getBucket(target), endMs, "" + UUID.randomUUID());
     if (hasStore()) {
       addWrite(writeKey, target);
+    } else {
+      localWriteCount.incrementAndGet();
+      node.clearCache(_ -> true).thenCompose(_ -> node.awaitRevocations()).join();
     }
     boolean hasEnded = true;
     try {
@@ -98,16 +111,16 @@ final class ConstantTargets {
     var store = node.createDetachedContext().getStore();
     try {
       var batch = new Batch();
-      store.scan(getPrefix(target)).stream()
-          .filter(row -> row.value() >= 0 && row.value() <= nowMs)
+      store.scanPage(Scan.of(getPrefix(target), MAX_DELETED_ROW_COUNT)).rows().stream()
+          .filter(row -> getEndMs(row) <= nowMs)
           .map(Row::key)
           .forEach(batch::delete);
       store.commit(
           batch
-              .put(writeKey, nowMs + MAX_WRITE_DURATION_MS)
+              .put(writeKey, 0L)
               .put(
-                  WRITES.getKey(serviceName, getBucket(target), VERSION_ID),
-                  ThreadLocalRandom.current().nextLong(Long.MIN_VALUE, 0)));
+                  WRITES.getKey(serviceName, getBucket(target), VERSION_PART, ""),
+                  ThreadLocalRandom.current().nextLong()));
     } catch (ServiceException e) {
       throw new ServiceException(
           ServiceException.Kind.UNAVAILABLE,
@@ -120,7 +133,7 @@ final class ConstantTargets {
       if (!hasEnded) {
         localWriteEndMs = System.currentTimeMillis() + MAX_WRITE_DURATION_MS;
       }
-      node.clearCache(_ -> true).thenCompose(_ -> node.awaitRevocations()).join();
+      localWriteCount.decrementAndGet();
     } else if (hasEnded) {
       try {
         node.createDetachedContext().getStore().delete(writeKey);
@@ -128,6 +141,10 @@ final class ConstantTargets {
         // The row only prevents hits, until it expires.
       }
     }
+  }
+
+  private static long getEndMs(Row<Long> row) {
+    return (Long) row.key().getParts().get(2);
   }
 
   private Key<Long> getPrefix(String target) {

@@ -94,7 +94,10 @@ final class RouteHandlers {
       markUncached(handlerContext, request, UnsavedReason.UNTRACKED_INPUT);
     } else if (!slowResponses.confirmResponse(
         request, response, startNs, handlerContext.getTraceContext())) {
-      handlerContext.markUnsaved(UnsavedReason.INVALIDATED);
+      handlerContext.markUnsaved(
+          SlowResponses.mayHideId(response, handlerContext.getTraceContext())
+              ? UnsavedReason.UNTRACKED_INPUT
+              : UnsavedReason.INVALIDATED);
     }
     return response;
   }

@@ -30,8 +30,7 @@ final class SlowResponses {
   boolean confirmResponse(
       HttpMessage request, HttpMessage response, long startNs, @Nullable String traceContext) {
     long endNs = System.nanoTime();
-    boolean mayHideId =
-        traceContext != null && !response.getHeaderValues("Content-Encoding").isEmpty();
+    boolean mayHideId = mayHideId(response, traceContext);
     if (endNs - startNs < MIN_DURATION_NS && !mayHideId) {
       observationsByRequestHash.remove(hashMessage(request));
       return true;
@@ -43,6 +42,10 @@ final class SlowResponses {
         && previous.responseHash == current.responseHash
         && startNs - previous.endNs >= 0
         && !(mayHideId && Messages.sharesTracingId(traceContext, previous.traceContext));
+  }
+
+  static boolean mayHideId(HttpMessage response, @Nullable String traceContext) {
+    return traceContext != null && !response.getHeaderValues("Content-Encoding").isEmpty();
   }
 
   private static long hashMessage(HttpMessage message) {

@@ -5,7 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.pulsecache.api.Batch;
 import dev.pulsecache.api.ReadEndpoint;
+import dev.pulsecache.api.Table;
 import dev.pulsecache.sidecar.api.HttpService;
 import dev.pulsecache.store.StoreCluster;
 import java.io.IOException;
@@ -49,6 +51,52 @@ class ConstantWriteTest {
       banner.set("new");
 
       assertThat(shop.sendInbound("GET /constant/banner").body()).isEqualTo("new");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void pathIsNotCachedDuringAWrite(int shardCount) throws Exception {
+    var bodyDuringWrite = new CompletableFuture<String>();
+    try (var store = startCluster(shardCount);
+        var shop = new TestSidecar(store, Map.of())) {
+      shop.addRoute(
+          "/",
+          exchange -> {
+            if (exchange.getRequestMethod().equals("PUT")) {
+              shop.sendInbound("GET /constant/banner");
+              banner.set("new");
+              bodyDuringWrite.complete(shop.sendInbound("GET /constant/banner").body());
+            }
+            sendResponse(exchange, 200, banner.get());
+          });
+      shop.fetchUntilHit("/constant/banner");
+
+      shop.sendInbound("PUT /constant/banner");
+
+      assertThat(bodyDuringWrite.join()).isEqualTo("new");
+      assertThat(shop.fetchUntilHit("/constant/banner")).isEqualTo("new");
+    }
+  }
+
+  @Test
+  void writeSucceedsAfterManyExpiredWrites() throws Exception {
+    try (var store = startCluster(1);
+        var shop = new TestSidecar(store, Map.of())) {
+      shop.addRoute("/", exchange -> sendResponse(exchange, 200, banner.get()));
+      shop.fetchUntilHit("/constant/banner");
+      var table = Table.of("pulse.constant_writes", Long.class).withPartitionParts(2);
+      int bucket = Math.floorMod(PathPatterns.normalizePath("/constant/banner").hashCode(), 4096);
+      for (int endMs = 0; endMs < 2; endMs++) {
+        var batch = new Batch();
+        for (int index = 0; index < 6000; index++) {
+          batch.put(table.getKey("shop", bucket, endMs, "" + index), 0L);
+        }
+        shop.sidecar.getNode().createDetachedContext().getStore().commit(batch);
+      }
+
+      assertThat(shop.sendInbound("PUT /constant/banner").statusCode()).isEqualTo(200);
+      assertThat(shop.fetchUntilHit("/constant/banner")).isEqualTo("old");
     }
   }
 

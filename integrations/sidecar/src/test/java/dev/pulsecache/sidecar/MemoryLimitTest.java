@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.platform.commons.support.ReflectionSupport;
@@ -65,6 +66,38 @@ class MemoryLimitTest extends SidecarTestBase {
                     .during(Duration.ofSeconds(5))
                     .until(() -> writtenCount.get() < RESPONSE_COUNT));
     assertThat(statusCodes).contains(200).isSubsetOf(200, 504);
+  }
+
+  @Test
+  void stalledResponseDoesNotBlockOthersAtTheLimit() throws Exception {
+    addLargeRoute();
+    var stallEnd = new CompletableFuture<Void>();
+    var stallStart = new CompletableFuture<Void>();
+    shop.addRoute(
+        "/stalled",
+        exchange -> {
+          try (exchange) {
+            exchange.sendResponseHeaders(200, 0);
+            exchange.getResponseBody().write(new byte[100_000]);
+            exchange.getResponseBody().flush();
+            stallStart.complete(null);
+            stallEnd.join();
+          }
+        });
+    shop.waitForReadiness(true);
+    Thread.startVirtualThread(new FutureTask<>(() -> shop.sendInbound("POST /stalled")));
+    stallStart.join();
+    long startNs = System.nanoTime();
+    try {
+      var _ =
+          sendLargeRequests(
+              shop.httpAddress.port(),
+              "POST /large",
+              () -> await().pollDelay(Duration.ofSeconds(2)).until(() -> true));
+      assertThat(Duration.ofNanos(System.nanoTime() - startNs)).isLessThan(Duration.ofSeconds(45));
+    } finally {
+      stallEnd.complete(null);
+    }
   }
 
   @Test

@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -117,6 +119,34 @@ class RequestChecksTest extends SidecarTestBase {
     for (String digit : List.of("1", "1", "1", "2", "3")) {
       assertThat(shop.sendInbound("GET /constant/id", "X-Request-Id", "request-" + digit).body())
           .isEqualTo(digit + "-tseuqer");
+    }
+  }
+
+  @Test
+  void concurrentRequestsShareNoCompressedResponse() throws Exception {
+    shop.addRoute(
+        "/constant/id",
+        exchange -> {
+          String id =
+              FallbackTest.returnAfterPause(exchange.getRequestHeaders().getFirst("X-Request-Id"));
+          exchange.getResponseHeaders().add("Content-Encoding", "reversed");
+          sendResponse(exchange, 200, new StringBuilder(id).reverse().toString());
+        });
+    shop.waitForReadiness(true);
+    try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      var bodies =
+          IntStream.range(0, 10)
+              .mapToObj(
+                  index ->
+                      executor.submit(
+                          () ->
+                              shop.sendInbound(
+                                      "GET /constant/id", "X-Request-Id", "request-" + index)
+                                  .body()))
+              .toList();
+      for (int index = 0; index < bodies.size(); index++) {
+        assertThat(bodies.get(index).get()).isEqualTo(index + "-tseuqer");
+      }
     }
   }
 }
