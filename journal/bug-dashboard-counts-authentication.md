@@ -6,3 +6,5 @@
 - **Fix:** An authentication counts only if its request ends with it.
 - **Test:** `ClusterViewTest`
 - **Cost:** None.
+
+The tester's script was rerun with the dashboard's token added to its URL.

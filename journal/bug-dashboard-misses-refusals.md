@@ -6,3 +6,5 @@
 - **Fix:** The gateway counts each as an overloaded miss of the endpoint that it names.
 - **Test:** `MemoryAccountingTest.countsRefusedUploads`
 - **Cost:** A request whose response is replaced counts twice.
+
+The tester's script was rerun with the dashboard's token added to its URL.

@@ -40,6 +40,11 @@ public final class AdmissionController {
   /** The longest wait in sustained overload. */
   private static final long OVERLOAD_WAIT_NS = 20_000_000;
 
+  /** The same for other endpoints, while the one with low priority still gets their spare slots. */
+  private static final long PRIORITY_WAIT_NS = 250_000_000;
+
+  private static final long RECENT_SLOT_NS = 500_000_000;
+
   /** A client's request. The controller calls exactly one of these methods. */
   public interface Request {
     void startWork(Permit permit);
@@ -156,7 +161,13 @@ public final class AdmissionController {
     Queue<WaitingRequest> requests = isMainQueue ? queue : lowPriorityQueue;
     for (WaitingRequest next = requests.peek(); next != null; next = requests.peek()) {
       long waitNs = nowNs - next.arrivalNs;
-      if (waitNs > OVERLOAD_WAIT_NS && overload.isSustained(nowNs)) {
+      boolean hasPriority =
+          isMainQueue
+              && lowPriorityEndpoint != null
+              && nowNs < lowPriorityEndpoint.lastReleaseNs + RECENT_SLOT_NS
+              && !next.endpoint.equals(lowPriorityEndpoint);
+      if (waitNs > (hasPriority ? PRIORITY_WAIT_NS : OVERLOAD_WAIT_NS)
+          && overload.isSustained(nowNs)) {
         overload.extendOverload(nowNs);
         requests.remove().refuseWork();
       } else if (waitNs > next.maxWaitNs) {
@@ -293,6 +304,8 @@ public final class AdmissionController {
       endpoint.backlog.removeRequest();
       if (status == Status.OK) {
         endpoint.recordSuccess(nowNs - startNs);
+      } else if (status == Status.OUTCOME_UNKNOWN) {
+        endpoint.backlog.recordTimeout();
       } else if (status == Status.OVERLOADED) {
         endpoint.refusedCount++;
         if (endpoint.isRefusedAlone) {
@@ -328,6 +341,7 @@ public final class AdmissionController {
         endpoint.timelyCount += isTimely ? 1 : 0;
         slotCount--;
         endpoint.slotCount--;
+        endpoint.lastReleaseNs = nowNs;
         lastReleaseNs = nowNs;
         lastSlotDurationNs = nowNs - startNs;
       }

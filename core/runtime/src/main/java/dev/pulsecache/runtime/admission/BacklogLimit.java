@@ -4,54 +4,57 @@ import java.util.Arrays;
 
 /**
  * Limits the requests of one entry endpoint that queue where no process reports it, as for the
- * connection pool of an outside system. Without a limit, every request would time out there. Event
- * loop only.
+ * connection pool of an outside system. Without a limit, every request would time out there for as
+ * long as the overload lasts. Event loop only.
  *
- * <p>Such a queue shows as a steady growth of the latency of even the fastest success. A slow
- * handler has a constant latency, and after a stall the latency falls. While the limit is active,
- * it is what the endpoint completes in half of a timeout (Little's law).
+ * <p>Latency alone cannot tell such a queue from slow handlers. So the limit starts only when most
+ * requests time out, after a steady growth of the latency of even the fastest success. It lets the
+ * queue drain, and is then what the endpoint completed in 60% of a timeout (Little's law).
  */
 final class BacklogLimit {
   private static final long WINDOW_NS = 500_000_000;
   private static final int RATE_WINDOW_COUNT = 4;
-  private static final int TREND_WINDOW_COUNT = 3;
-
-  /** A smaller change of the least latency between two windows is no trend. */
-  private static final long MIN_CHANGE_NS = 10_000_000;
+  private static final int GROWING_WINDOW_COUNT = 3;
+  private static final int UNNEEDED_WINDOW_COUNT = 60;
+  private static final int INEFFECTIVE_WINDOW_COUNT = 12;
 
   /** These requests show when the queue has drained. */
-  private static final int MIN_LIMIT = 8;
+  private static final int DRAINING_LIMIT = 8;
 
-  /** If the latency stays high at this share of the highest limit, no queue causes it. */
-  private static final double INEFFECTIVE_LIMIT_SHARE = 0.7;
+  // Shares of the timeout.
+  private static final double FAST_SHARE = 0.1;
+  private static final double TARGET_SHARE = 0.6;
+  private static final double INEFFECTIVE_SHARE = 0.7;
 
   private static final long NO_LATENCY = Long.MAX_VALUE;
 
   private final int[] successCounts = new int[RATE_WINDOW_COUNT];
   private long timeoutNs;
   private int requestCount;
-  private boolean isActive;
-  private double limit;
-  private double peakLimit;
+  private double limit = Double.POSITIVE_INFINITY;
+
+  // Successes per nanosecond: in the last windows in which most succeeded, and before the timeouts.
+  private double recentRate;
+  private double capacityRate;
 
   // Consecutive windows.
   private int growingCount;
-  private int steadyCount;
   private int unneededCount;
+  private int ineffectiveCount;
 
-  private long previousLatencyNs = NO_LATENCY;
+  /** The least latency in the last window with a success. */
+  private long lastLatencyNs = NO_LATENCY;
 
   // The current window.
   private int windowIndex;
   private long windowEndNs = Long.MIN_VALUE;
   private long minLatencyNs = NO_LATENCY;
-  private boolean hasRefused;
+  private int timeoutCount;
 
   /** Counts a request until {@link #removeRequest}, unless it must be refused. */
   boolean tryAddRequest(long requestTimeoutNs) {
     timeoutNs = Math.max(timeoutNs, requestTimeoutNs);
-    if (isActive && requestCount >= limit) {
-      hasRefused = true;
+    if (requestCount >= limit) {
       return false;
     }
     requestCount++;
@@ -67,47 +70,60 @@ final class BacklogLimit {
     minLatencyNs = Math.min(minLatencyNs, latencyNs);
   }
 
+  void recordTimeout() {
+    timeoutCount++;
+  }
+
   void tick(long nowNs) {
     if (nowNs < windowEndNs) {
       return;
     }
     windowEndNs = nowNs + WINDOW_NS;
     if (minLatencyNs != NO_LATENCY) {
-      updateTrend();
+      growingCount = minLatencyNs > lastLatencyNs ? growingCount + 1 : 0;
+      lastLatencyNs = minLatencyNs;
     }
-    updateLimit();
+    if (timeoutCount > successCounts[windowIndex] && isAbove(minLatencyNs, FAST_SHARE)) {
+      handleTimeouts();
+    } else if (minLatencyNs != NO_LATENCY) {
+      handleSuccesses();
+    } else if (requestCount == 0 && ++unneededCount >= UNNEEDED_WINDOW_COUNT) {
+      limit = Double.POSITIVE_INFINITY;
+      growingCount = 0;
+    }
     windowIndex = (windowIndex + 1) % RATE_WINDOW_COUNT;
     successCounts[windowIndex] = 0;
     minLatencyNs = NO_LATENCY;
-    hasRefused = false;
+    timeoutCount = 0;
   }
 
-  private void updateTrend() {
-    long changeNs = minLatencyNs - previousLatencyNs;
-    growingCount = changeNs > MIN_CHANGE_NS ? growingCount + 1 : 0;
-    steadyCount = Math.abs(changeNs) < WINDOW_NS / 4 ? steadyCount + 1 : 0;
-    previousLatencyNs = minLatencyNs;
-  }
-
-  private void updateLimit() {
-    double successRate =
-        (double) Arrays.stream(successCounts).sum() / (RATE_WINDOW_COUNT * WINDOW_NS);
-    limit = Math.max(MIN_LIMIT, successRate * (double) timeoutNs / 2);
-    boolean isSlow = minLatencyNs > timeoutNs / 10;
-    if (!isActive) {
-      isActive = isSlow && minLatencyNs != NO_LATENCY && growingCount >= TREND_WINDOW_COUNT;
-      peakLimit = limit;
+  private void handleTimeouts() {
+    boolean hasGrown = growingCount >= GROWING_WINDOW_COUNT && isAbove(lastLatencyNs, TARGET_SHARE);
+    if (hasGrown || Double.isFinite(limit)) {
+      limit = DRAINING_LIMIT;
+      capacityRate = recentRate;
       unneededCount = 0;
-      return;
+      ineffectiveCount = 0;
     }
-    peakLimit = Math.max(peakLimit, limit);
-    boolean isNeeded = isSlow && (hasRefused || (growingCount > 0 && requestCount > 0));
-    unneededCount = isNeeded ? 0 : unneededCount + 1;
-    boolean isIneffective =
-        steadyCount >= TREND_WINDOW_COUNT
-            && previousLatencyNs > timeoutNs / 2
-            && (limit < INEFFECTIVE_LIMIT_SHARE * peakLimit || limit == MIN_LIMIT)
-            && minLatencyNs != NO_LATENCY;
-    isActive = unneededCount < RATE_WINDOW_COUNT && !isIneffective;
+  }
+
+  private void handleSuccesses() {
+    recentRate = (double) Arrays.stream(successCounts).sum() / (RATE_WINDOW_COUNT * WINDOW_NS);
+    if (Double.isFinite(limit)) {
+      boolean isNeeded =
+          isAbove(minLatencyNs, FAST_SHARE) && (growingCount > 1 || requestCount > 0.8 * limit);
+      unneededCount = isNeeded ? 0 : unneededCount + 1;
+      ineffectiveCount = isAbove(minLatencyNs, INEFFECTIVE_SHARE) ? ineffectiveCount + 1 : 0;
+      limit =
+          unneededCount >= UNNEEDED_WINDOW_COUNT || ineffectiveCount >= INEFFECTIVE_WINDOW_COUNT
+              ? Double.POSITIVE_INFINITY
+              : Math.max(
+                  DRAINING_LIMIT,
+                  Math.max(capacityRate, recentRate) * TARGET_SHARE * (double) timeoutNs);
+    }
+  }
+
+  private boolean isAbove(long latencyNs, double timeoutShare) {
+    return (double) latencyNs > timeoutShare * (double) timeoutNs;
   }
 }

@@ -32,6 +32,7 @@ final class EndpointLoad {
   final BacklogLimit backlog = new BacklogLimit();
 
   int slotCount;
+  long lastReleaseNs = Long.MIN_VALUE;
   private double slotLimit = Double.POSITIVE_INFINITY;
 
   // The current interval.

@@ -80,7 +80,7 @@ final class Call<R> implements CallFuture<R>, Runnable, DeadlineList.Operation {
       scope.waiter.awaitAll(List.of(this));
     }
     scope.recordJoin(this);
-    if (isCharged) {
+    if (isCharged || decoder.isIntermediate()) {
       return decodeOutcome();
     }
     byte[] body = requireNonNull(outcome).body();

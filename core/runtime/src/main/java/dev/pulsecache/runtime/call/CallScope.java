@@ -69,6 +69,9 @@ public final class CallScope {
   /** Null unless the run's output may be compared with a cached one. */
   private final @Nullable AuditReads auditReads;
 
+  @GuardedBy("this")
+  private long pageBytes;
+
   private final boolean hasHandler;
   private final long startNs;
   private volatile boolean isClosed;
@@ -242,6 +245,22 @@ public final class CallScope {
   public void chargeValue(String sourceName, @Nullable Object value, long encodedLength) {
     if (account != null) {
       chargeOrThrow(sourceName, ValueSize.measureBytes(value, encodedLength));
+    }
+  }
+
+  /**
+   * Like {@link #chargeValue}, for one page of a scan. A handler that reads many has usually
+   * dropped the earlier ones, so together they count only up to a limit, or as much as the largest.
+   */
+  public void chargePage(String sourceName, Object page, long encodedLength) {
+    if (account != null) {
+      long byteCount = ValueSize.measureBytes(page, encodedLength);
+      synchronized (this) {
+        long totalBytes =
+            Math.max(byteCount, Math.min(pageBytes + byteCount, account.getMaxPageBytes()));
+        chargeOrThrow(sourceName, Math.max(0, totalBytes - pageBytes));
+        pageBytes = Math.max(pageBytes, totalBytes);
+      }
     }
   }
 
@@ -582,7 +601,7 @@ public final class CallScope {
     @Override
     public R join() {
       R value = decodeReserved(callee.name, hit.body(), () -> Call.decode(callee, hit, decoder));
-      if (!isCharged) {
+      if (!isCharged && !decoder.isIntermediate()) {
         int length = hit.body().length;
         long byteCount = ValueSize.measureBytes(value, length);
         chargeOrThrow(callee.name, Math.max(0, byteCount - length));

@@ -114,6 +114,11 @@ public final class ResponseBudget {
       return Math.clamp(largeLimitBytes - Math.max(0, chargedBytes.get()), 0, largeLimitBytes / 4);
     }
 
+    /** Returns how much of the pages that a run has read is assumed to be still in use. */
+    long getMaxPageBytes() {
+      return largeLimitBytes / 8;
+    }
+
     /** Adds a reference for {@link #release} to remove, unless the last one has been removed. */
     boolean tryRetain() {
       return referenceCount.getAndUpdate(count -> count == 0 ? 0 : count + 1) > 0;

@@ -16,6 +16,11 @@ public interface ResponseDecoder<R> {
     throw new NotFoundException(new String(body, UTF_8));
   }
 
+  /** Returns whether the value is only a step toward another one, which its caller counts. */
+  default boolean isIntermediate() {
+    return false;
+  }
+
   /** Returns whether {@code value} is deeply immutable, so that hits can share one object. */
   default boolean isShareable(R value) {
     return false;

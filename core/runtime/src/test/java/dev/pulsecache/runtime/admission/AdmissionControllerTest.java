@@ -283,6 +283,29 @@ class AdmissionControllerTest {
   }
 
   @Test
+  void refusesOnlyTheExpensiveEndpointWhenBothAreDelayed() {
+    var random = new Random(1);
+    downstream =
+        endpoint ->
+            new Behavior(
+                endpoint.equals(first) ? random.nextInt(200, 400) : random.nextInt(1, 100),
+                CongestionSource.QUEUE);
+    Runnable client =
+        () -> {
+          offerRequest(first);
+          if (random.nextInt(5) == 0) {
+            offerRequest(second);
+          }
+        };
+    runEachMillisecond(5000, client);
+    refusalCounts.clear();
+
+    runEachMillisecond(20_000, client);
+
+    assertThat(refusalCounts).containsOnlyKeys(first);
+  }
+
+  @Test
   void toleratesAMinorityOfDelayedRequestsAgainAfterAnOverload() {
     downstream =
         _ ->

@@ -33,18 +33,11 @@ class BacklogLimitTest {
   private int refusalCount;
   private int timeoutCount;
 
-  @Test
-  void limitsBacklogAtTwiceTheCapacity() {
-    offerLoad(2000, 4000, () -> enterPool(1000));
-
-    assertThat(poolFreeMs - nowMs).as("the callee's backlog in milliseconds").isLessThan(2600);
-  }
-
   @ParameterizedTest
   @CsvSource({"200, 240", "200, 400", "200, 800", "20, 40", "2000, 5000"})
   void keepsThroughputAboveTheCapacityAndThenRecovers(int capacity, int rate) {
     offerLoad(capacity / 2, 5000, () -> enterPool(capacity));
-    offerLoad(rate, 30_000, () -> enterPool(capacity));
+    offerLoad(rate, 45_000, () -> enterPool(capacity));
 
     offerLoad(rate, 60_000, () -> enterPool(capacity));
 
@@ -66,11 +59,42 @@ class BacklogLimitTest {
 
   @ParameterizedTest
   @ValueSource(ints = {2000, 3000, 4500})
-  void refusesNothingOnceALatencyWithoutAQueueHasStoppedGrowing(int finalLatencyMs) {
-    DoubleSupplier latencyMs = () -> Math.min(finalLatencyMs, 50 + nowMs / 3.0);
-    offerLoad(200, 35_000, latencyMs);
+  void refusesNothingWhileALatencyGrowsWithoutTimeouts(int finalLatencyMs) {
+    DoubleSupplier latencyMs = () -> Math.min(finalLatencyMs, 50 + (double) nowMs / 3);
+    offerLoad(200, 65_000, latencyMs);
 
-    offerLoad(200, 30_000, latencyMs);
+    assertThat(refusalCount).isZero();
+  }
+
+  @Test
+  void refusesNothingOfSlowHandlersWithJitterOrInBursts() {
+    offerLoad(10, 600_000, () -> random.nextInt(2500, 3500));
+    assertThat(refusalCount).isZero();
+
+    for (int burst = 0; burst < 20; burst++) {
+      offerLoad(10_000, 10, () -> random.nextInt(600, 2400));
+      assertThat(refusalCount).isZero();
+      offerLoad(1, 4000, () -> random.nextInt(600, 2400));
+      assertThat(refusalCount).isZero();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {50, 2000, 4500})
+  void refusesNothingSoonAfterALatencyWithoutAQueueHasExceededTheTimeout(int finalLatencyMs) {
+    offerLoad(200, 25_000, () -> 50 + (double) nowMs / 3);
+    offerLoad(200, 25_000, () -> finalLatencyMs);
+
+    offerLoad(200, 30_000, () -> finalLatencyMs);
+
+    assertThat(refusalCount).isZero();
+  }
+
+  @Test
+  void refusesNothingWhileEveryRequestTimesOutAtOnce() {
+    offerLoad(200, 5000, () -> 50);
+
+    offerLoad(200, 30_000, () -> 60_000);
 
     assertThat(refusalCount).isZero();
   }

@@ -71,34 +71,37 @@ final class ScopedStore implements StoreWriter {
 
   @Override
   public <V> CallFuture<List<Row<V>>> scanAsync(Key<V> prefix) {
-    CallFuture<Page<V>> page = startScans(prefix, Scans.createRequest(prefix));
+    CallFuture<Page<V>> page =
+        startScans(prefix, Scans.createRequest(prefix), /* isPaged= */ false);
     return () -> page.join().rows();
   }
 
   @Override
   public <V> CallFuture<Page<V>> scanPageAsync(Scan<V> scan) {
-    return startScans(scan.prefix(), Scans.createRequest(scan));
+    return startScans(scan.prefix(), Scans.createRequest(scan), /* isPaged= */ true);
   }
 
-  private <V> CallFuture<Page<V>> startScans(Key<V> prefix, ScanRequest request) {
+  private <V> CallFuture<Page<V>> startScans(Key<V> prefix, ScanRequest request, boolean isPaged) {
     if (!prefix.isWithinOnePartition()) {
       CallFuture<List<ScanAnswer>> answers = startShardScans(request);
-      return decodeOnJoin(prefix, request, answers);
+      return decodeOnJoin(prefix, request, isPaged, answers);
     }
     CallExtent.Partition extent = computeExtent(prefix.getTable(), prefix.toBytes());
     CallFuture<ScanAnswer> answer = startScan(findTarget(extent), extent, request);
-    return decodeOnJoin(prefix, request, () -> scope.joinAll(List.of(answer)));
+    return decodeOnJoin(prefix, request, isPaged, () -> scope.joinAll(List.of(answer)));
   }
 
   private <V> CallFuture<Page<V>> decodeOnJoin(
-      Key<V> prefix, ScanRequest request, CallFuture<List<ScanAnswer>> answers) {
+      Key<V> prefix, ScanRequest request, boolean isPaged, CallFuture<List<ScanAnswer>> answers) {
     var isCharged = new AtomicBoolean();
     return () -> {
       Page<V> page = Scans.mergeAnswers(prefix, request, answers.join());
-      if (!isCharged.get()) {
+      if (!isCharged.get() && isPaged) {
+        scope.chargePage(prefix.getTable().getName(), page, WireLimits.MAX_PAYLOAD_BYTES);
+      } else if (!isCharged.get()) {
         scope.chargeValue(prefix.getTable().getName(), page, WireLimits.MAX_PAYLOAD_BYTES);
-        isCharged.set(true);
       }
+      isCharged.set(true);
       return page;
     };
   }
@@ -132,7 +135,7 @@ final class ScopedStore implements StoreWriter {
 
   CallFuture<ScanAnswer> startScan(ShardTarget target, CallExtent extent, ScanRequest request) {
     return scope.startRead(
-        target.scan(), target.shard().createScanCall(request), extent.encode(), ScanAnswer::decode);
+        target.scan(), target.shard().createScanCall(request), extent.encode(), new ScanDecoder());
   }
 
   @Override
@@ -255,6 +258,18 @@ final class ScopedStore implements StoreWriter {
     @Override
     public boolean isShareable(Optional<V> value) {
       return value.map(codec::isShareable).orElse(true);
+    }
+  }
+
+  private record ScanDecoder() implements ResponseDecoder<ScanAnswer> {
+    @Override
+    public ScanAnswer decode(byte[] body) {
+      return ScanAnswer.decode(body);
+    }
+
+    @Override
+    public boolean isIntermediate() {
+      return true;
     }
   }
 

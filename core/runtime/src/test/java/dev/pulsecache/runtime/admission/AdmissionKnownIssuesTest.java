@@ -1,0 +1,106 @@
+package dev.pulsecache.runtime.admission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pulsecache.protocol.Manager;
+import dev.pulsecache.protocol.ManualClock;
+import dev.pulsecache.protocol.Status;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Open bugs of admission control, in simulated time. */
+class AdmissionKnownIssuesTest {
+  private static final long MILLISECOND_NS = 1_000_000;
+
+  private record Completion(long dueNs, Runnable task) {}
+
+  private final ManualClock clock = new ManualClock(0);
+  private final AdmissionController admission = new AdmissionController(clock);
+  private final Queue<Completion> completions =
+      new PriorityQueue<>(Comparator.comparingLong(Completion::dueNs));
+  private final Set<String> refusedEndpoints = new HashSet<>();
+
+  @Test
+  @ExpectedToFail(
+      value = "An overload that no queue reports is shed only once requests time out",
+      withExceptions = AssertionError.class)
+  void limitsBacklogAtTwiceTheCapacityWithoutCongestionReports() {
+    for (int timeMs = 0; timeMs < 4000; timeMs++) {
+      advanceOneMillisecond();
+      // The callee completes one request per millisecond.
+      offerRequest("front.get", completions.size() + 1, /* isQueued= */ false);
+      offerRequest("front.get", completions.size() + 1, /* isQueued= */ false);
+    }
+
+    assertThat(completions.size()).as("the callee's backlog in milliseconds").isLessThan(2500);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Delayed requests of all endpoints share one limit",
+      withExceptions = AssertionError.class)
+  void admitsCheapEndpointOnAStarvedHost() {
+    for (int timeMs = 0; timeMs < 20_000; timeMs++) {
+      advanceOneMillisecond();
+      offerRequest("front.page", 1000, /* isQueued= */ true);
+      if (timeMs % 5 == 0) {
+        offerRequest("front.row", timeMs % 100 == 0 ? 1 : 150, /* isQueued= */ true);
+      }
+    }
+
+    assertThat(refusedEndpoints).doesNotContain("front.row");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A load above the capacity of new JVMs is refused until they have warmed up",
+      withExceptions = AssertionError.class)
+  void admitsEveryRequestDuringAColdStart() {
+    admission.setCompilerCheck(() -> clock.nowNs < 10_000 * MILLISECOND_NS);
+    for (int timeMs = 0; timeMs < 15_000; timeMs++) {
+      advanceOneMillisecond();
+      // For 10 s, the cluster completes half of the offered rate.
+      boolean isCold = timeMs < 10_000;
+      offerRequest("front.get", isCold ? 2 * (completions.size() + 1) : 2, isCold);
+    }
+
+    assertThat(refusedEndpoints).isEmpty();
+  }
+
+  private void advanceOneMillisecond() {
+    clock.nowNs += MILLISECOND_NS;
+    while (!completions.isEmpty() && completions.element().dueNs <= clock.nowNs) {
+      completions.remove().task.run();
+    }
+    if (clock.nowNs % Manager.TICK_INTERVAL_NS == 0) {
+      admission.tick(clock.nowNs);
+    }
+  }
+
+  private void offerRequest(String endpoint, int latencyMs, boolean isQueued) {
+    var request =
+        new AdmissionController.Request() {
+          @Override
+          public void startWork(AdmissionController.Permit permit) {
+            if (isQueued) {
+              permit.recordCongestion(CongestionSource.QUEUE);
+            }
+            completions.add(
+                new Completion(
+                    clock.nowNs + latencyMs * MILLISECOND_NS,
+                    () -> permit.finishRequest(Status.OK)));
+          }
+
+          @Override
+          public void refuseWork() {
+            refusedEndpoints.add(endpoint);
+          }
+        };
+    admission.admitRequest(request, endpoint, clock.nowNs, 5000 * MILLISECOND_NS);
+  }
+}
