@@ -5,10 +5,12 @@
 - **Cause:** The agent saw no read of memory. Refusing every such read would end all caching, since an injected field is not final, and a
   hook cannot tell a constant table from a cache.
 - **Fix:** The two need not be told apart. The agent reports the field accesses of the application's classes. A run takes a snapshot of each
-  static field, and each field of a bean or an enum, that it reads, and a hit requires that the snapshots still match. A caller's hit
+  static field, and each field of a bean, an enum or a filter, that it reads, and a hit requires that the snapshots still match. A caller's hit
   cannot compare them, so callers get only results whose fields change by assignment alone, and that assignment revokes them before it returns.
 - **Test:** `SharedStateTest`. Tests that need state that the starter misses now hide it with `Unobserved`.
-- **Cost:** A call before each field access of the application, and a comparison of up to 20,000 parts per field on each hit; neither was measured.
+- **Cost:** Each field access of the application calls a listener, in every request. In one run with the C1 compiler only, on a loaded machine, a loop took
+  about 60 ns per read of an entity's field, 160 ns for a static field, and 1.5 µs for a small map that a cached method had read. A map of 9,000 entries added
+  about 1.4 ms to a hit.
   A method that changes a field that it reads has no hits, except for an increment whose value it discards. With mutable content, results are
   cached only at the callee. One assignment per field may wait for callers, up to a lease if one is unreachable.
 
@@ -18,5 +20,5 @@
   repository, client and logger leads to pools and counters that each request changes, so comparing their content would leave no hit.
   An application's object that only a library refers to has no field from which a snapshot could start.
 - **A change that is undone within one run.** An assignment always ends a snapshot, and content of up to 32 parts is compared whenever any
-  thread reads the field. Larger content, or a change through a local variable, is compared only at the start and the end.
+  thread reads the field. An array, larger content, or a change through a local variable, is compared only at the start and the end.
 - **A write by reflection** reaches callers only once they call again. Spring Cloud's refresh revokes them itself.

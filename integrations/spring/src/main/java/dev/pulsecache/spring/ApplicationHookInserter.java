@@ -38,8 +38,10 @@ final class ApplicationHookInserter implements CodeTransform {
 
   private static final MethodTypeDesc HOOK_TYPE = MethodTypeDesc.of(CD_void, CD_Object, CD_Object);
 
-  /** With its hooks, a longer method might need wide jumps, and those need new stack map frames. */
-  private static final int MAX_CODE_LENGTH = 7000;
+  /** A longer method might need wide jumps, and those need new stack map frames. */
+  private static final int MAX_CODE_LENGTH = 30_000;
+
+  private static final int MAX_HOOK_LENGTH = 13;
 
   private static final Pattern COUNTING_METHOD =
       Pattern.compile("(in|de)crement(AndGet)?|getAnd(In|De)crement");
@@ -62,12 +64,17 @@ final class ApplicationHookInserter implements CodeTransform {
     this.loader = loader;
     this.domain = domain;
     CodeAttribute code = method.findAttribute(Attributes.code()).orElseThrow();
-    isTooLong = code.codeLength() > MAX_CODE_LENGTH;
+
     instructions =
         code.elementStream()
             .filter(Instruction.class::isInstance)
             .map(Instruction.class::cast)
             .toList();
+    long hookCount =
+        instructions.stream()
+            .filter(instruction -> isReported(instruction) || findCallHook(instruction) != null)
+            .count();
+    isTooLong = hookCount > 0 && code.codeLength() + hookCount * MAX_HOOK_LENGTH > MAX_CODE_LENGTH;
   }
 
   static boolean supportsMethod(MethodModel method) {
@@ -104,28 +111,41 @@ final class ApplicationHookInserter implements CodeTransform {
     }
     if (isTooLong) {
       code.with(element);
-    } else if (element instanceof FieldInstruction access && isReported(access)) {
+    } else if (element instanceof FieldInstruction access
+        && isReported(access)
+        && !isOnlyCounted()) {
       reportAccess(code, access);
     } else if (VolatileInputs.isTimeReference(element, VolatileInputs.MONOTONIC_TIME_METHOD)) {
       HookInserter.redirectTimeReference(
           code, element, listeners, VolatileInputs.MONOTONIC_TIME_METHOD);
     } else {
-      if (VolatileInputs.isTimeCall(element, VolatileInputs.MONOTONIC_TIME_METHOD)) {
-        callHook(code.aconst_null().aconst_null(), Hook.MONOTONIC_TIME_READ);
-      } else if (element instanceof InvokeInstruction call
-          && isApplicationClass(call.owner().asInternalName())
-          && NativeMethods.isNative(call, method.parent().orElseThrow(), loader)) {
-        callHook(code.aconst_null().aconst_null(), Hook.NATIVE_CALL);
+      Hook hook = findCallHook(element);
+      if (hook != null) {
+        callHook(code.aconst_null().aconst_null(), hook);
       }
       code.with(element);
     }
+  }
+
+  private @Nullable Hook findCallHook(CodeElement element) {
+    if (VolatileInputs.isTimeCall(element, VolatileInputs.MONOTONIC_TIME_METHOD)) {
+      return Hook.MONOTONIC_TIME_READ;
+    }
+    return element instanceof InvokeInstruction call
+            && isApplicationClass(call.owner().asInternalName())
+            && NativeMethods.isNative(call, method.parent().orElseThrow(), loader)
+        ? Hook.NATIVE_CALL
+        : null;
   }
 
   private boolean isApplicationClass(String internalName) {
     return ApplicationClasses.contains(internalName.replace('/', '.'), domain);
   }
 
-  private boolean isReported(FieldInstruction access) {
+  private boolean isReported(Instruction instruction) {
+    if (!(instruction instanceof FieldInstruction access)) {
+      return false;
+    }
     // A constructor may write a field before its receiver can be passed to a method.
     boolean isInitialization =
         access.opcode() == Opcode.PUTFIELD
@@ -133,8 +153,7 @@ final class ApplicationHookInserter implements CodeTransform {
             && access.owner().equals(method.parent().orElseThrow().thisClass());
     return !isInitialization
         && !ApplicationClasses.isGeneratedField(access.name().stringValue())
-        && isApplicationClass(access.owner().asInternalName())
-        && !isOnlyCounted();
+        && isApplicationClass(access.owner().asInternalName());
   }
 
   /** Returns whether the next instructions increment an atomic, and discard its value. */

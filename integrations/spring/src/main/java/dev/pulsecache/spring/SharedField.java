@@ -84,6 +84,7 @@ final class SharedField {
   void handleRead() {
     StateSnapshot snapshot = current.get();
     if (snapshot != null
+        && !field.getType().isArray() // Tight loops read lookup tables.
         && snapshot.isMutable()
         && snapshot.isComplete()
         && snapshot.getPartCount() <= MAX_EAGER_PART_COUNT) {

@@ -1,5 +1,6 @@
 package dev.pulsecache.spring;
 
+import jakarta.servlet.Filter;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
@@ -7,13 +8,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
+import org.springframework.web.method.support.HandlerMethodArgumentResolver;
+import org.springframework.web.servlet.HandlerInterceptor;
 
 /**
  * Maps the application's field accesses to {@link SharedField}s. The owner of such a field is a
- * class, an enum constant or a bean that all requests share. Any other object that outlives a run
- * is a part of some field's {@link StateSnapshot}. Thread-safe.
+ * class, an enum constant, a bean that all requests share, a filter, an interceptor or an argument
+ * resolver. Any other object that outlives a run is a part of some field's {@link StateSnapshot}.
+ * Thread-safe.
  */
 final class SharedFields {
+  private static final int MAX_COMPONENT_COUNT = 256;
+
   /** By the owner's class, so that an access to an entity needs no identity hash code. */
   private static final ClassValue<Map<Identity, Map<String, List<SharedField>>>> OWNERS =
       new ClassValue<>() {
@@ -47,9 +53,19 @@ final class SharedFields {
     }
     var owners = OWNERS.get(owner instanceof Class<?> type ? type : owner.getClass());
     var fieldsByName = owners.isEmpty() ? null : owners.get(new Identity(owner));
-    return fieldsByName == null && (owner instanceof Class || owner instanceof Enum)
+    return fieldsByName == null && isAlwaysShared(owner, owners.size())
         ? owners.computeIfAbsent(new Identity(owner), _ -> new ConcurrentHashMap<>())
         : fieldsByName;
+  }
+
+  private static boolean isAlwaysShared(Object owner, int ownerCount) {
+    return switch (owner) {
+      case Class<?> _, Enum<?> _ -> true;
+      // These are often no beans. The limit bounds the memory if each request creates its own.
+      case Filter _, HandlerInterceptor _, HandlerMethodArgumentResolver _ ->
+          ownerCount < MAX_COMPONENT_COUNT;
+      default -> false;
+    };
   }
 
   /** The listener of {@link Hook#FIELD_READ}. */

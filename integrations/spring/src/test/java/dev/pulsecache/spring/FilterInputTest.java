@@ -60,6 +60,7 @@ class FilterInputTest {
         "millis/checked",
         "random/checked",
         "file/checked",
+        "counter/checked",
         "id/returned",
         "id-header/checked"
       })

@@ -8,10 +8,13 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.springframework.web.servlet.HandlerInterceptor;
 
 /** Reads the input that the path names. Stack walks skip the starter's own package. */
 public final class InputInterceptor implements HandlerInterceptor {
+  private final AtomicInteger requestCount = new AtomicInteger();
+
   @Override
   public boolean preHandle(
       HttpServletRequest request, HttpServletResponse response, Object handler) {
@@ -19,6 +22,7 @@ public final class InputInterceptor implements HandlerInterceptor {
     Object input =
         switch (kind) {
           case "instant", "expiring" -> Instant.now();
+          case "counter" -> requestCount.incrementAndGet();
           case "millis" -> System.currentTimeMillis();
           case "random" -> ThreadLocalRandom.current().nextBoolean();
           case "file" -> Files.exists(Path.of("maintenance"));
