@@ -6,4 +6,4 @@
 - **Fix:** The runtime schedules the handler's virtual thread, so it sees who wakes it. If a timer ends a wait other than a sleep, the result is not saved, whatever the timeout's length. For timers that the handler's thread never sees, a run of over 20 ms is not saved if it may have tasks and tasks were blocked in calls meanwhile. Refusing every handler that waits for another thread would also have uncached parallel computations.
 - **Test:** `AbandonedWorkTest.doesNotCacheFallbackOfTaskThatNeverUsesContext`, `doesNotCacheFallbackOfTaskQueuedBehindBlockedTask`.
 - **Cost:** One stack trace per wake-up from a future or lock. Slow handlers with tasks are uncached while tasks miss slowly. Speed was not measured.
-- **Still open:** A handler that polls a task that never uses the context, while no task is blocked in a call, does nothing that the runtime can observe. See `FallbackKnownIssuesTest`.
+- **Still open:** A handler that polls a task, in an endpoint whose tasks never use the context, does nothing that the runtime can observe. See `FallbackKnownIssuesTest`.

@@ -331,6 +331,13 @@ public final class CacheManager extends Manager {
         });
   }
 
+  /**
+   * Revokes the saved results whose key matches {@code filter}. Running handlers are still saved.
+   */
+  public void revokeResults(Predicate<CallKey> filter) {
+    runStep(() -> work.add(grantor.createRevocationScan(filter, Revocation.CLEARED)));
+  }
+
   /** Revokes the results that {@code observer} observes and that have had no hit. */
   public void revokeUnusedResults(ReuseObserver observer) {
     runStep(

@@ -195,6 +195,47 @@ class AbandonedWorkTest {
     }
   }
 
+  @Test
+  void cachesComputationOnScheduledExecutor() {
+    try (var executor = Executors.newSingleThreadScheduledExecutor()) {
+      startCluster(
+          (_, key) -> {
+            Thread handlerThread = Thread.currentThread();
+            return CompletableFuture.supplyAsync(
+                    () -> {
+                      waitUntil(() -> handlerThread.getState() == Thread.State.WAITING);
+                      return key;
+                    },
+                    executor)
+                .join();
+          });
+
+      assertThat(cluster.invoke(FRONT, 7).join()).isInstanceOf(CachedResponse.class);
+    }
+  }
+
+  /** A negative key stands for a task that is refused, and one above 100 for an unseen timeout. */
+  @Test
+  void doesNotCacheRunThatMayLackOneOfItsTasks() {
+    gate.countDown();
+    startCluster(
+        (context, key) -> {
+          if (key < 0) {
+            return FALLBACK;
+          }
+          if (key > 100) {
+            Thread.sleep(100);
+          }
+          return CompletableFuture.supplyAsync(() -> context.call(LEAF, 0)).join();
+        });
+    Outcome earlyFallback = cluster.invoke(FRONT, -1).join();
+    waitUntil(() -> cluster.invoke(FRONT, 7).join() instanceof CachedResponse);
+
+    assertThat(cluster.invoke(FRONT, -2).join()).isInstanceOf(Outcome.Unsaved.class);
+    assertThat(cluster.invoke(FRONT, 101).join()).isInstanceOf(Outcome.Unsaved.class);
+    assertThat(((CachedResponse) earlyFallback).isValid()).isFalse();
+  }
+
   private void awaitRevocations() {
     cluster.getNode("front-0").clearCache(_ -> false).join();
   }

@@ -5,7 +5,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Tracks when the tasks of an instance's handlers are blocked in calls or queries. They then occupy
- * their executors, in whose queues the tasks of other runs can time out unseen. Thread-safe.
+ * their executors, which may refuse the tasks of other runs, or queue them past a timeout.
+ * Thread-safe.
  */
 final class BlockedTasks {
   private final Clock clock;
@@ -37,12 +38,10 @@ final class BlockedTasks {
     blockedCount.decrementAndGet();
   }
 
-  /**
-   * Returns whether blocked tasks may have delayed another past a timeout since {@code startNs}.
-   */
-  boolean mayHaveDelayedTaskSince(long startNs) {
-    long latestStartNs = clock.getMonotonicNs() - ConcurrentWork.MIN_TIMEOUT_NS;
-    return startNs < latestStartNs
-        && ((blockedCount.get() > 0 && blockedSinceNs < latestStartNs) || lastSlowEndNs > startNs);
+  /** Returns whether tasks have been blocked for long at any time since {@code startNs}. */
+  boolean wereBlockedSince(long startNs) {
+    return lastSlowEndNs > startNs
+        || (blockedCount.get() > 0
+            && clock.getMonotonicNs() - blockedSinceNs > ConcurrentWork.MIN_TIMEOUT_NS);
   }
 }

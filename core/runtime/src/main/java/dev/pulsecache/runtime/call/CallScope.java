@@ -72,7 +72,7 @@ public final class CallScope {
   @GuardedBy("this")
   private long pageBytes;
 
-  private final boolean hasHandler;
+  private final @Nullable HandlerThread handlerThread;
   private final long startNs;
   private volatile boolean isClosed;
 
@@ -111,7 +111,7 @@ public final class CallScope {
               new AuditReads(0, caller.getRandom());
           default -> null;
         };
-    this.hasHandler = handlerThread != null;
+    this.handlerThread = handlerThread;
     this.startNs = caller.clock.getMonotonicNs();
     this.readSet = caller.manager.newReadSet();
     if (auditReads != null) {
@@ -327,7 +327,7 @@ public final class CallScope {
           WireLimits.MAX_PAYLOAD_BYTES);
     }
     synchronized (this) {
-      checkOpen();
+      recordUse(/* hasWaited= */ false);
       chargeOrThrow(call.callee.name, (long) ResponseBudget.CALL_OVERHEAD_BYTES + requestBytes);
       call.span = startSpan(call.callee);
       call.traceContext = call.span == null ? callTraceContext : call.span.getTraceContext();
@@ -367,9 +367,17 @@ public final class CallScope {
   private void recordUse(boolean hasWaited) {
     checkOpen();
     if (checksThreads && waiter.isOtherThread()) {
-      waiter.recordTaskUse();
+      recordTaskUse(requireNonNull(handlerThread));
       concurrentWork.hasOtherThread = true;
       concurrentWork.hasDelayedThread |= hasWaited || Thread.currentThread().isInterrupted();
+    }
+  }
+
+  /** The endpoint's earlier results were saved without the checks for tasks that never ran. */
+  private void recordTaskUse(HandlerThread thread) {
+    if (thread.recordTaskUse() && !allowsWrites()) {
+      caller.loop.execute(
+          () -> caller.manager.revokeResults(key -> key.getEndpoint().equals(thread.getName())));
     }
   }
 
@@ -403,7 +411,7 @@ public final class CallScope {
 
   /** Returns whether a handler's deadline has passed, after which its reads fail even if cached. */
   boolean isOverdue() {
-    return hasHandler && caller.clock.getMonotonicNs() >= policy.deadlineNs();
+    return handlerThread != null && caller.clock.getMonotonicNs() >= policy.deadlineNs();
   }
 
   /** Event loop only. */
@@ -501,7 +509,11 @@ public final class CallScope {
 
   /** A task that the handler abandoned has used the closed scope. */
   private synchronized void revokeResult() {
-    if (hasHandler && checksThreads && !isRevoked && !allowsWrites() && !caller.isClosed) {
+    if (handlerThread != null
+        && checksThreads
+        && !isRevoked
+        && !allowsWrites()
+        && !caller.isClosed) {
       isRevoked = true;
       ReadSet closedReadSet = readSet;
       caller.loop.execute(() -> caller.manager.revokeResult(closedReadSet));
@@ -542,7 +554,9 @@ public final class CallScope {
   public synchronized ReadSet close() {
     isClosed = true;
     if (concurrentWork.mayBeAbandoned(caller.clockMonitor, startNs)
-        || (checksThreads && waiter.mayHaveAbandonedTask(startNs))) {
+        || (checksThreads
+            && handlerThread != null
+            && concurrentWork.mayLackTask(handlerThread, caller, startNs))) {
       readSet.markUnsaved(UnsavedReason.ERROR);
     }
 

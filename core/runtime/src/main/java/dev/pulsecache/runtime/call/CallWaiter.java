@@ -99,22 +99,8 @@ final class CallWaiter {
     if (!isOtherThread()) {
       return () -> {};
     }
-    recordTaskUse();
     long startNs = blockedTasks.startWait();
     return () -> blockedTasks.endWait(startNs);
-  }
-
-  void recordTaskUse() {
-    requireNonNull(handlerThread).recordTaskUse();
-  }
-
-  /**
-   * Returns whether the handler may have stopped waiting for a task that never used its context.
-   */
-  boolean mayHaveAbandonedTask(long runStartNs) {
-    return handlerThread != null
-        && (handlerThread.hasTimedOut()
-            || (handlerThread.mayHaveTasks() && blockedTasks.mayHaveDelayedTaskSince(runStartNs)));
   }
 
   boolean isOtherThread() {

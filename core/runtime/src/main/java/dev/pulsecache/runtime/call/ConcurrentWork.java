@@ -1,5 +1,7 @@
 package dev.pulsecache.runtime.call;
 
+import dev.pulsecache.runtime.scheduler.HandlerThread;
+
 /**
  * The work of one run that its handler may have stopped waiting for: what other threads do with its
  * context, and operations on outside systems. Not all of the handler's own timers are visible, so
@@ -26,5 +28,17 @@ final class ConcurrentWork {
     return openCount > 0
         || hasDelayedThread
         || (hasOtherThread && clockMonitor.hasPausedSince(runStartNs));
+  }
+
+  /**
+   * Returns whether a task may have been refused or have timed out before it used the context. That
+   * leaves no trace, so a run of an endpoint with tasks is trusted only if one of them ran, and the
+   * run was too short for a timeout.
+   */
+  boolean mayLackTask(HandlerThread handlerThread, Caller caller, long runStartNs) {
+    return handlerThread.hasTimedOut()
+        || (handlerThread.mayHaveTasks() && caller.blockedTasks.wereBlockedSince(runStartNs))
+        || (handlerThread.usesTasks()
+            && (!hasOtherThread || caller.clock.getMonotonicNs() - runStartNs > MIN_TIMEOUT_NS));
   }
 }

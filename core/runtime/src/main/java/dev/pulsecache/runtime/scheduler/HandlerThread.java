@@ -12,6 +12,7 @@ public final class HandlerThread implements Executor, PreemptibleTask {
   private final HandlerScheduler scheduler;
   private final EndpointSchedule schedule;
   private final Thread thread;
+  private final String name;
 
   /** The next slice, while it waits for the event loop. Confined to the event loop. */
   private @Nullable Runnable continuation;
@@ -29,6 +30,7 @@ public final class HandlerThread implements Executor, PreemptibleTask {
       HandlerScheduler scheduler, EndpointSchedule schedule, String name, Runnable task) {
     this.scheduler = scheduler;
     this.schedule = schedule;
+    this.name = name;
     this.thread = VirtualThreads.createThread(this, name, task);
   }
 
@@ -59,14 +61,23 @@ public final class HandlerThread implements Executor, PreemptibleTask {
     return thread.getStackTrace();
   }
 
-  /** Records that another thread has used the handler's context. */
-  public void recordTaskUse() {
-    schedule.usesTasks = true;
+  /** Records that another thread has used the context. Returns true for the endpoint's first. */
+  public boolean recordTaskUse() {
+    return !schedule.usesTasks.get() && schedule.usesTasks.compareAndSet(false, true);
+  }
+
+  /** Returns whether another thread has used the context of any run of the endpoint. */
+  public boolean usesTasks() {
+    return schedule.usesTasks.get();
+  }
+
+  public String getName() {
+    return name;
   }
 
   /** Returns whether the handler may have given work to other threads, even if it never ran. */
   public boolean mayHaveTasks() {
-    return hasAwaitedOtherThread || schedule.usesTasks;
+    return hasAwaitedOtherThread || usesTasks();
   }
 
   /** Returns whether a timer has ended one of the handler's own waits. */

@@ -15,6 +15,14 @@ final class TimerWakeups {
           "java.util.TimerThread",
           "io.netty.util.HashedWheelTimer$Worker");
 
+  /** A scheduled executor also runs ordinary tasks, which complete their own futures in these. */
+  private static final Set<String> OWN_COMPLETIONS =
+      Set.of(
+          "java.util.concurrent.FutureTask.set",
+          "java.util.concurrent.CompletableFuture$AsyncSupply.run",
+          "java.util.concurrent.CompletableFuture$AsyncRun.run",
+          "java.util.concurrent.CompletableFuture$Completion.run");
+
   private TimerWakeups() {}
 
   /**
@@ -32,6 +40,9 @@ final class TimerWakeups {
           ? TIMER_CLASS_NAMES.contains(frame.getClassName())
           : frame.getMethodName().equals("waitTimeoutExpired")) {
         return true;
+      }
+      if (OWN_COMPLETIONS.contains(frame.getClassName() + "." + frame.getMethodName())) {
+        return false;
       }
     }
     return false;
