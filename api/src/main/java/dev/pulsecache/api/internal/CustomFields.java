@@ -1,15 +1,18 @@
 package dev.pulsecache.api.internal;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.pulsecache.api.Codec;
-import dev.pulsecache.api.internal.RowSchema.Node;
+import dev.pulsecache.api.internal.RemovedFields.Member;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Function;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,122 +31,117 @@ public final class CustomFields {
   /**
    * Returns a copy of {@code schema} that lets {@code replacement} remove fields of {@code stored}.
    *
-   * @throws UnknownFieldException if {@code stored} has a field that {@code codec} ignores
+   * @throws UnknownFieldException if {@code stored} has a field that {@code codec} does not read
    */
   public static RowSchema permitRemovals(
       RowSchema schema, Codec<?> codec, byte[] stored, byte[] replacement, String description) {
-    Set<String> paths = listRemovedPaths(schema, stored, replacement);
-    if (paths.isEmpty()) {
+    Object tree = JsonTrees.tryParseStructure(stored);
+    List<Member> removed =
+        tree == null ? List.of() : RemovedFields.listUnpermitted(schema, tree, replacement);
+    if (tree == null || removed.isEmpty()) {
       return schema;
     }
-    checkNoIgnoredField(schema, codec, stored, description);
+    byte[] reencoded = tryReencode(codec, stored);
+    if (reencoded == null) {
+      throw createLossError(description, removed.getFirst());
+    }
+    checkNoIgnoredField(schema, codec, tree, reencoded, description);
+    Set<String> testedPaths = new HashSet<>();
+    Set<String> paths = new HashSet<>();
+    for (Member member : removed) {
+      // The keys of a map differ from write to write, so one permit covers them all.
+      if (testedPaths.add(member.getWildcardPath()) && isMapEntry(codec, tree, member)) {
+        paths.add(member.getWildcardPath());
+      }
+      if (!paths.contains(member.getWildcardPath())) {
+        paths.add(member.getPath());
+      }
+    }
     return schema.withRemovablePaths(paths);
   }
 
   /** Throws {@link UnknownFieldException} if {@code codec} ignores a field of {@code json}. */
   public static void checkNoIgnoredField(
       RowSchema schema, Codec<?> codec, byte[] json, String description) {
-    byte[] reencoded = mayHaveFields(json) ? tryReencode(codec, json) : null;
-    if (reencoded == null) {
-      return; // The bytes are no value of this type, so a write replaces them.
+    Object tree = JsonTrees.tryParseStructure(json);
+    byte[] reencoded = tree == null ? null : tryReencode(codec, json);
+    if (tree != null && reencoded != null) {
+      checkNoIgnoredField(schema, codec, tree, reencoded, description);
     }
-    for (String path : listRemovedPaths(schema, json, reencoded)) {
+  }
+
+  private static void checkNoIgnoredField(
+      RowSchema schema, Codec<?> codec, Object tree, byte[] reencoded, String description) {
+    Map<String, List<Member>> droppedByPath = new LinkedHashMap<>();
+    RemovedFields.listDropped(schema, tree, reencoded)
+        .forEach(
+            member ->
+                droppedByPath
+                    .computeIfAbsent(member.getPath(), _ -> new ArrayList<>())
+                    .add(member));
+    for (List<Member> members : droppedByPath.values()) {
       // A field that is read under an earlier name is dropped too, but is not lost.
-      if (Arrays.equals(reencoded, tryReencode(codec, replaceField(json, path, _ -> null)))
+      if (Arrays.equals(
+              reencoded,
+              tryReencodeChanged(
+                  codec, tree, members, member -> member.owner().remove(member.name())))
           && Arrays.equals(
-              reencoded, tryReencode(codec, replaceField(json, path, CustomFields::mutateValue)))) {
-        throw new UnknownFieldException(
-            ("%s has the field '%s', which this version's codec or deserializer ignores and would"
-                    + " lose; finish the deployment, or delete and put the row in one batch")
-                .formatted(description, path));
+              reencoded,
+              tryReencodeChanged(
+                  codec,
+                  tree,
+                  members,
+                  member ->
+                      member
+                          .owner()
+                          .compute(
+                              member.name(), (_, value) -> mutateValue(requireNonNull(value)))))) {
+        throw createLossError(description, members.getFirst());
       }
     }
   }
 
-  /** Returns the outermost custom fields that are not null in {@code stored}, and are omitted. */
-  static Set<String> listRemovedPaths(RowSchema schema, byte[] stored, byte[] replacement) {
-    Object storedTree = JsonTrees.tryParseStructure(stored);
-    Object newTree = storedTree == null ? null : JsonTrees.tryParseStructure(replacement);
-    if (storedTree == null || newTree == null) {
-      return Set.of();
-    }
-    Set<String> newPaths = new HashSet<>();
-    collectPaths(newTree, "", newPaths);
-    Set<String> removedPaths = new LinkedHashSet<>();
-    collectRemovedPaths(schema, schema.getRootIndex(), storedTree, "", newPaths, removedPaths);
-    return removedPaths;
+  /** Returns whether the codec preserves a new name beside {@code member}, for some type of key. */
+  private static boolean isMapEntry(Codec<?> codec, Object tree, Member member) {
+    String name = member.name();
+    return member.owner().containsKey(name)
+        && Stream.of("?" + name, "-7", name.substring(0, Math.max(0, name.length() - 1)) + "7")
+            .filter(newName -> !member.owner().containsKey(newName))
+            .anyMatch(
+                newName -> {
+                  byte[] reencoded =
+                      tryReencodeChanged(
+                          codec,
+                          tree,
+                          List.of(member),
+                          _ -> member.owner().put(newName, member.owner().get(name)));
+                  return reencoded != null
+                      && RemovedFields.listPaths(JsonTrees.parseTree(reencoded))
+                          .contains(JsonTrees.appendName(member.ownerPath(), newName));
+                });
   }
 
-  /** Adds the path of each member of {@code value}, at any depth, to {@code paths}. */
-  static void collectPaths(Object value, String path, Set<String> paths) {
-    if (value instanceof Map<?, ?> fields) {
-      fields.forEach(
-          (name, field) -> {
-            String fieldPath = JsonTrees.appendName(path, name);
-            paths.add(fieldPath);
-            collectPaths(field, fieldPath, paths);
-          });
-    } else if (value instanceof List<?> elements) {
-      elements.forEach(element -> collectPaths(element, path, paths));
+  /** Applies {@code change} to each of the {@code members} of {@code tree}, and undoes it again. */
+  private static byte @Nullable [] tryReencodeChanged(
+      Codec<?> codec, Object tree, List<Member> members, Consumer<Member> change) {
+    List<Map<String, Object>> originals =
+        members.stream()
+            .<Map<String, Object>>map(member -> new LinkedHashMap<>(member.owner()))
+            .toList();
+    members.forEach(change);
+    byte[] changed = JsonTrees.formatTree(tree);
+    for (int index = 0; index < members.size(); index++) {
+      members.get(index).owner().clear();
+      members.get(index).owner().putAll(originals.get(index));
     }
+    return tryReencode(codec, changed);
   }
 
-  private static void collectRemovedPaths(
-      RowSchema schema,
-      int index,
-      Object value,
-      String path,
-      Set<String> newPaths,
-      Set<String> removedPaths) {
-    Node node = schema.resolveNode(index, value);
-    if (value instanceof Map<?, ?> fields) {
-      fields.forEach(
-          (name, field) -> {
-            Integer child =
-                node == null ? (Integer) RowSchema.OPAQUE : RowSchema.findChildIndex(node, name);
-            String fieldPath = JsonTrees.appendName(path, name);
-            if (child == null || JsonTrees.NULL.equals(field)) {
-              return; // The merger preserves a field that a bean does not declare.
-            }
-            if (newPaths.contains(fieldPath)) {
-              collectRemovedPaths(schema, child, field, fieldPath, newPaths, removedPaths);
-            } else if (!(node instanceof Node.Bean)) {
-              removedPaths.add(fieldPath);
-            }
-          });
-    } else if (value instanceof List<?> elements) {
-      int content = node == null ? RowSchema.OPAQUE : RowSchema.getElementIndex(node, elements);
-      elements.forEach(
-          element -> collectRemovedPaths(schema, content, element, path, newPaths, removedPaths));
-    }
-  }
-
-  /** Gives the members at {@code targetPath} the result of {@code mapper}; null removes them. */
-  private static byte[] replaceField(
-      byte[] json, String targetPath, Function<Object, @Nullable Object> mapper) {
-    return JsonTrees.formatTree(replaceField(JsonTrees.parseTree(json), "", targetPath, mapper));
-  }
-
-  private static Object replaceField(
-      Object value, String path, String targetPath, Function<Object, @Nullable Object> mapper) {
-    if (value instanceof Map<?, ?> fields) {
-      Map<Object, Object> copy = new LinkedHashMap<>();
-      fields.forEach(
-          (name, field) -> {
-            String fieldPath = JsonTrees.appendName(path, name);
-            Object newField =
-                fieldPath.equals(targetPath)
-                    ? mapper.apply(field)
-                    : replaceField(field, fieldPath, targetPath, mapper);
-            if (newField != null) {
-              copy.put(name, newField);
-            }
-          });
-      return copy;
-    }
-    return value instanceof List<?> elements
-        ? elements.stream().map(element -> replaceField(element, path, targetPath, mapper)).toList()
-        : value;
+  private static UnknownFieldException createLossError(String description, Member member) {
+    return new UnknownFieldException(
+        ("%s has the field '%s', which this version's codec or deserializer does not read and would"
+                + " lose; finish the deployment, or delete and put the row in one batch")
+            .formatted(description, member.getPath()));
   }
 
   /** Returns another value of the same JSON type, so that only a reader of the field notices. */

@@ -81,8 +81,8 @@ public final class MissingArgumentFields {
     Object decoded = JsonTrees.tryParseStructure(reencoded);
     Map<String, Object> missing = new TreeMap<>();
     if (sent != null && decoded != null) {
-      Set<String> sentPaths = new HashSet<>(Set.of(""));
-      CustomFields.collectPaths(sent, "", sentPaths);
+      Set<String> sentPaths = RemovedFields.listPaths(sent);
+      sentPaths.add("");
       visitLeaves(decoded, "", missing::put);
       missing.keySet().removeAll(sentPaths);
     }

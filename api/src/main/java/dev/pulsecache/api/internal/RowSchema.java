@@ -84,6 +84,10 @@ public final class RowSchema {
     return document.removablePaths() != null;
   }
 
+  boolean isRemovable(String path) {
+    return requireNonNull(document.removablePaths()).contains(path);
+  }
+
   int getRootIndex() {
     return document.root();
   }
@@ -100,12 +104,13 @@ public final class RowSchema {
    * @throws UnknownFieldException if a field cannot be preserved
    */
   public byte[] mergeUnknownFields(byte @Nullable [] stored, byte[] replacement) {
-    if (stored != null && document.removablePaths() != null) {
-      for (String path : CustomFields.listRemovedPaths(this, stored, replacement)) {
-        if (!document.removablePaths().contains(path)) {
-          throw UnknownFieldException.createForRemoval(path);
-        }
-      }
+    Object tree = stored != null && hasCustomMapping() ? JsonTrees.tryParseStructure(stored) : null;
+    var removed =
+        tree == null
+            ? List.<RemovedFields.Member>of()
+            : RemovedFields.listUnpermitted(this, tree, replacement);
+    if (!removed.isEmpty()) {
+      throw UnknownFieldException.createForRemoval(removed.getFirst().getPath());
     }
     try {
       if (stored == null

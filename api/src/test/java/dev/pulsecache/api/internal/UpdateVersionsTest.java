@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonValue;
 import dev.pulsecache.api.Codec;
 import dev.pulsecache.api.Table;
@@ -63,6 +64,17 @@ class UpdateVersionsTest {
   }
 
   record Offer(ParsedPrice price) {}
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "t")
+  sealed interface Line {}
+
+  record Gift(String note) implements Line {}
+
+  record Food() implements Line {}
+
+  record Order(List<Line> lines) {}
+
+  record Counts(Map<Integer, Integer> byId) {}
 
   /** A custom codec, whose fields the store cannot list. */
   record WrappedCodec<T>(Codec<T> delegate) implements Codec<T> {
@@ -189,6 +201,54 @@ class UpdateVersionsTest {
     assertThat(rewriteRow(codec, stored)).isEqualTo(stored);
     assertThatThrownBy(() -> rewriteRow(codec, "{\"price\":{\"cents\":1,\"x\":7}}"))
         .hasMessageContaining("/price/x");
+  }
+
+  @Test
+  void refusesToReplaceRowThatStrictCodecCannotRead() {
+    Codec<Price> json = Codec.json(Price.class);
+    var strict =
+        new Codec<Price>() {
+          @Override
+          public byte[] encode(Price price) {
+            return json.encode(price);
+          }
+
+          @Override
+          public Price decode(byte[] bytes) {
+            return json.decodeRequestBody(bytes);
+          }
+        };
+    byte[] stored = "{\"cents\":1,\"discount\":30}".getBytes(UTF_8);
+
+    assertThatThrownBy(
+            () ->
+                CustomFields.permitRemovals(
+                    RowSchema.CUSTOM, strict, stored, json.encode(new Price(2)), "row"))
+        .hasMessageContaining("/discount");
+  }
+
+  @Test
+  void refusesToDropFieldThatOnlyAnotherElementDeclares() {
+    String stored = "{\"lines\":[{\"t\":\"Gift\",\"note\":\"a\"},{\"t\":\"Food\",\"note\":\"b\"}]}";
+
+    assertThatThrownBy(() -> rewriteRow(new WrappedCodec<>(Codec.json(Order.class)), stored))
+        .hasMessageContaining("/lines/note");
+  }
+
+  @Test
+  void onePermitCoversAllKeysOfMapButNoFieldBesideIt() {
+    var codec = new WrappedCodec<>(Codec.json(Counts.class));
+    byte[] empty = codec.encode(new Counts(Map.of()));
+
+    RowSchema schema =
+        CustomFields.permitRemovals(
+            RowSchema.CUSTOM, codec, codec.encode(new Counts(Map.of(1, 1))), empty, "row");
+
+    assertThat(schema.mergeUnknownFields(codec.encode(new Counts(Map.of(2, 1))), empty))
+        .isEqualTo(empty);
+    assertThatThrownBy(
+            () -> schema.mergeUnknownFields("{\"byId\":{},\"x\":1}".getBytes(UTF_8), empty))
+        .hasMessageContaining("/x");
   }
 
   @Test
