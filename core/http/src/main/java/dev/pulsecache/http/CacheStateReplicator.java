@@ -46,7 +46,8 @@ public final class CacheStateReplicator implements AutoCloseable {
   private static final int MAX_ATTEMPT_COUNT = 100;
 
   /** The instances that answered a request, and those that may be running but did not. */
-  private record Responses(List<CacheState> states, List<InstanceConfig> silentInstances) {}
+  private record Responses(
+      Map<InstanceConfig, CacheState> states, List<InstanceConfig> silentInstances) {}
 
   private final ServiceNode node;
   private final InstanceConfig self;
@@ -113,15 +114,41 @@ public final class CacheStateReplicator implements AutoCloseable {
     List<InstanceConfig> peers = new ArrayList<>(resolveService(self.service()));
     peers.removeIf(this::isSelf);
     Collections.shuffle(peers);
-    List<InstanceConfig> sources =
-        Stream.concat(peers.stream().limit(SOURCE_COUNT), listBackups(node.getConfig()).stream())
-            .filter(instance -> !isSelf(instance))
-            .distinct()
-            .toList();
-    Responses responses =
-        sendRequests(sources, (client, address) -> client.getJson(address, PATH, CacheState.class));
-    responses.states().forEach(this::mergeState);
-    return !responses.states().isEmpty() || responses.silentInstances().isEmpty();
+    List<InstanceConfig> backups =
+        listBackups(node.getConfig()).stream().filter(backup -> !isSelf(backup)).toList();
+    peers.removeAll(backups);
+    int sampleSize = Math.min(peers.size(), SOURCE_COUNT);
+    List<InstanceConfig> sources = new ArrayList<>(backups);
+    sources.addAll(peers.subList(0, sampleSize));
+    Responses responses = fetchStates(sources);
+    boolean hasSilentSource = !responses.silentInstances().isEmpty();
+    if (responses.states().isEmpty()) {
+      responses = fetchStates(peers.subList(sampleSize, peers.size()));
+    }
+    boolean hasBackupState = !Collections.disjoint(responses.states().keySet(), backups);
+    responses
+        .states()
+        .forEach(
+            (source, state) ->
+                mergeState(
+                    hasBackupState && !backups.contains(source) ? narrowToService(state) : state));
+    return !responses.states().isEmpty()
+        || (!hasSilentSource && responses.silentInstances().isEmpty());
+  }
+
+  private Responses fetchStates(List<InstanceConfig> sources) {
+    return sendRequests(
+        sources, (client, address) -> client.getJson(address, PATH, CacheState.class));
+  }
+
+  /** Only a backup knows where a later override has replaced that of the whole cluster. */
+  private CacheState narrowToService(CacheState state) {
+    Map<String, CacheMode> modes = new HashMap<>(state.overrides().modesByTarget());
+    CacheMode clusterMode = modes.remove(CacheModes.CLUSTER);
+    if (clusterMode != null) {
+      modes.putIfAbsent(self.service(), clusterMode);
+    }
+    return new CacheState(new CacheModes(modes), state.failedEndpoints());
   }
 
   /** Keeps only the targets whose later changes this instance will receive. */
@@ -187,7 +214,7 @@ public final class CacheStateReplicator implements AutoCloseable {
   private Responses sendRequests(
       List<InstanceConfig> instances,
       BiFunction<AdminClient, Address, CompletableFuture<CacheState>> sender) {
-    var responses = new Responses(new ArrayList<>(), new ArrayList<>());
+    var responses = new Responses(new HashMap<>(), new ArrayList<>());
     if (instances.isEmpty()) {
       return responses;
     }
@@ -198,7 +225,7 @@ public final class CacheStateReplicator implements AutoCloseable {
               .toList();
       for (int index = 0; index < instances.size(); index++) {
         try {
-          responses.states().add(futures.get(index).join());
+          responses.states().put(instances.get(index), futures.get(index).join());
         } catch (CompletionException e) {
           if (!isFinalFailure(e.getCause())) {
             responses.silentInstances().add(instances.get(index));

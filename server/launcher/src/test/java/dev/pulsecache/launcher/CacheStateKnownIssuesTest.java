@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CacheStateKnownIssuesTest {
-  @AutoClose private final UntrackedCluster cluster = new UntrackedCluster();
+  @AutoClose private final UntrackedCluster cluster = new UntrackedCluster(2);
 
   @Test
   @ExpectedToFail(

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.pulsecache.config.CacheMode;
+import dev.pulsecache.config.CacheModes;
 import dev.pulsecache.runtime.ServiceNode;
 import java.io.IOException;
 import java.time.Duration;
@@ -14,7 +15,7 @@ import org.junit.jupiter.api.Test;
 class CacheStateTest {
   private static final String ENDPOINT = UntrackedCluster.UNTRACKED.getName();
 
-  @AutoClose private final UntrackedCluster cluster = new UntrackedCluster();
+  @AutoClose private UntrackedCluster cluster = new UntrackedCluster(2);
 
   @Test
   void auditFailureRevokesResultsOfOtherAndRestartedInstances() throws IOException {
@@ -32,6 +33,29 @@ class CacheStateTest {
 
     await().until(() -> UntrackedCluster.readValue(second) != cached);
     assertThat(cluster.startInstance("shop-0").hasFailedAudit(ENDPOINT)).isTrue();
+  }
+
+  @Test
+  void copiesOverrideFromTheOnlyRunningInstance() throws IOException {
+    cluster = new UntrackedCluster(40);
+    cluster.startInstance("shop-39").overrideCacheMode("", CacheMode.OFF).join();
+
+    for (int startCount = 0; startCount < 3; startCount++) {
+      assertThat(cluster.startInstance("shop-0").findEndpoint(ENDPOINT).getMode())
+          .isEqualTo(CacheMode.OFF);
+    }
+  }
+
+  @Test
+  void restartedBackupKeepsAnotherServicesException() throws IOException {
+    ServiceNode backup = cluster.startInstance("admin-0");
+    cluster.startInstance("shop-1").overrideCacheMode("", CacheMode.OFF).join();
+    backup.overrideCacheMode("", CacheMode.OFF).join();
+    backup.overrideCacheMode("admin", CacheMode.ON).join();
+
+    CacheModes overrides = cluster.startInstance("shop-0").getCacheState().overrides();
+
+    assertThat(overrides.findMode("admin.get")).isEqualTo(CacheMode.ON);
   }
 
   @Test

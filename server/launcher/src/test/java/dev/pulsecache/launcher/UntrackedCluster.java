@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 
 /** Processes in this JVM, without a store, of a service whose handler has an untracked input. */
 final class UntrackedCluster implements AutoCloseable {
@@ -39,24 +40,30 @@ final class UntrackedCluster implements AutoCloseable {
               ThreadLocalRandom.current().nextInt(1, 255),
               ThreadLocalRandom.current().nextInt(256));
 
-  private final ClusterConfig config =
-      ClusterFile.of(
-              Map.of(
-                  "application",
-                  Map.of("class", CounterApplication.class.getName()),
-                  "store",
-                  Map.of("shards", 0),
-                  "audit_sample_rate",
-                  1,
-                  "services",
-                  Map.of(
-                      "admin", Map.of("instances", List.of(createInstance("admin-0", 0))),
-                      "shop",
-                          Map.of(
-                              "instances",
-                              List.of(createInstance("shop-0", 1), createInstance("shop-1", 2))))))
-          .getConfig();
+  private final ClusterConfig config;
   private final Map<String, PulseProcess> processes = new HashMap<>();
+
+  UntrackedCluster(int shopInstanceCount) {
+    config =
+        ClusterFile.of(
+                Map.of(
+                    "application",
+                    Map.of("class", CounterApplication.class.getName()),
+                    "store",
+                    Map.of("shards", 0),
+                    "audit_sample_rate",
+                    1,
+                    "services",
+                    Map.of(
+                        "admin", Map.of("instances", List.of(createInstance("admin-0", 0))),
+                        "shop",
+                            Map.of(
+                                "instances",
+                                IntStream.range(0, shopInstanceCount)
+                                    .mapToObj(index -> createInstance("shop-" + index, index + 1))
+                                    .toList()))))
+            .getConfig();
+  }
 
   private Map<String, String> createInstance(String id, int index) {
     int port = 21_900 + 2 * index;
