@@ -77,7 +77,7 @@ final class FunctionRunner {
 
     boolean isDisabled() {
       return abandonedRuns.size() >= MAX_BLOCKED_RUN_COUNT
-          || countRuns(run -> run.wasComputing) >= MAX_ABANDONED_RUN_COUNT;
+          || countRuns(run -> run.thread.isRunnable()) >= MAX_ABANDONED_RUN_COUNT;
     }
 
     long countRuns(Predicate<Run> filter) {
@@ -91,9 +91,8 @@ final class FunctionRunner {
     final long deadlineNs = getUnpausedNs(clock.getMonotonicNs()) + timeoutNs;
     @Nullable Error error;
 
-    // Set when the run is abandoned.
+    /** Set when the run is abandoned. */
     @Nullable RowKey key;
-    boolean wasComputing;
 
     Run(Task task) {
       this.task = task;
@@ -180,7 +179,7 @@ final class FunctionRunner {
   private void abandonRun(Run run) {
     String name = run.task.getFunctionName();
     run.key = run.task.getKey();
-    run.wasComputing = run.thread.isRunnable();
+
     getState(name).abandonedRuns.add(run);
     var stack = new Throwable("the stack of the function");
     stack.setStackTrace(run.thread.getStackTrace());

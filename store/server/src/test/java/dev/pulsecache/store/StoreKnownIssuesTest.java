@@ -82,10 +82,13 @@ final class StoreKnownIssuesTest extends StoreScenario {
     startCluster(1);
     cluster.callUntilCached(READER, GET, "key");
     cluster.getNetwork().isolateProcess(READER);
-    cluster.stopProcess(cluster.awaitLeaderId(0));
+    String leaderId = cluster.awaitLeaderId(0);
+    long startNs = System.nanoTime();
 
-    assertThat(cluster.invoke(WRITER, INCREMENT, "key", TIMEOUT))
-        .succeedsWithin(Duration.ofMillis(3500));
+    cluster.stopProcess(leaderId);
+    cluster.call(WRITER, INCREMENT, "key");
+
+    assertThat(Duration.ofNanos(System.nanoTime() - startNs)).isLessThan(Duration.ofMillis(3500));
   }
 
   private CompletableFuture<Boolean> startUpdate(int key, boolean isEndless) {
