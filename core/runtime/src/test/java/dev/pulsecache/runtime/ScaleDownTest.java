@@ -72,6 +72,28 @@ class ScaleDownTest {
   }
 
   @Test
+  void drainsInstanceThatWasRemovedDuringAShortStallWithoutWaitingForLease() {
+    startTwoLeaves();
+    var nextKey = new AtomicInteger();
+    waitUntil(
+        () -> {
+          cluster.invoke(FRONT, nextKey.getAndIncrement()).join();
+          return cluster.getNode("leaf-0").getStats().join().grantCount() > 0;
+        });
+    Runnable resumption = cluster.pause("leaf-0");
+    cluster.invoke(FRONT, nextKey.get()).join(); // Ends once its caller has noticed the stall.
+
+    var removal = CompletableFuture.runAsync(() -> cluster.removeMember("leaf-0"));
+    ServiceNode front = cluster.getNode("front-0");
+    waitUntil(() -> front.getConfig().services().get("leaf").instances().size() == 1);
+    cluster.invoke(FRONT, nextKey.get() + 1).join();
+    resumption.run();
+    removal.join();
+
+    assertThat(cluster.getNode("leaf-0").drain()).succeedsWithin(Duration.ofSeconds(20));
+  }
+
+  @Test
   void drainsRemovedInstanceWithoutWaitingForLease() {
     startTwoLeaves();
     var nextKey = new AtomicInteger();

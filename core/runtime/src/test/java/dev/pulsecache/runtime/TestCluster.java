@@ -232,13 +232,8 @@ final class TestCluster implements AutoCloseable {
 
   private void publishConfig() {
     ClusterConfig config = createConfig();
-    instances
-        .values()
-        .forEach(
-            instance -> {
-              instance.node.updateConfig(config);
-              instance.loop.submit(() -> true).join();
-            });
+    instances.values().forEach(instance -> instance.node.updateConfig(config));
+    instances.values().forEach(instance -> instance.loop.submit(() -> true).join());
   }
 
   private ClusterConfig createConfig() {

@@ -85,7 +85,7 @@ public final class RawHttpClient implements AutoCloseable {
     return input.read() < 0;
   }
 
-  void shutdownOutput() throws IOException {
+  public void shutdownOutput() throws IOException {
     socket.shutdownOutput();
   }
 

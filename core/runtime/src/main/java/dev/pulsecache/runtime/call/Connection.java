@@ -249,8 +249,9 @@ final class Connection implements LinkListener {
 
   /** Implements {@link Peer#releaseLink}. */
   void releaseAndClose() {
-    if (isHealthy() && link.wasEstablished()) {
-      releaseDeadlineNs = caller.clock.getMonotonicNs() + caller.getLeaseDurationNs();
+    if (link.isOpen() && link.wasEstablished()) {
+      // The entries end within one lease. The second leaves a busy process time for the releases.
+      releaseDeadlineNs = caller.clock.getMonotonicNs() + 2 * caller.getLeaseDurationNs();
       protocolLink.abandonEntries();
       List<Exchange> reads =
           listExchanges().stream().filter(exchange -> exchange.kind != RequestKind.WRITE).toList();
@@ -265,9 +266,7 @@ final class Connection implements LinkListener {
     isPeerRemoved = true;
     activate();
     boolean isReleasing =
-        caller.clock.getMonotonicNs() < releaseDeadlineNs
-            && isHealthy()
-            && !protocolLink.isUnused();
+        caller.clock.getMonotonicNs() < releaseDeadlineNs && !protocolLink.isUnused();
     if (!isReleasing
         && listExchanges().stream()
             .noneMatch(exchange -> exchange.kind == RequestKind.WRITE && !exchange.isDone())) {

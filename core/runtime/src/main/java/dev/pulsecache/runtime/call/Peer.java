@@ -121,8 +121,8 @@ public final class Peer {
   }
 
   /**
-   * Like {@link #closeLink}, but first returns a healthy peer's grants, which its writes would
-   * otherwise await for a lease.
+   * Like {@link #closeLink}, but first returns the peer's grants, which its writes would otherwise
+   * await for a lease.
    */
   public void releaseLink() {
     if (connection != null) {
