@@ -163,32 +163,43 @@ class JsonCodecTest {
     assertThat(isShareable(Instant[].class, "[]")).isFalse();
   }
 
+  record KeyedMaps(
+      Map<Currency, Integer> currencies,
+      Map<Locale, Integer> locales,
+      Map<BigDecimal, Integer> decimals,
+      Map<Integer, Integer> integers) {}
+
   @Test
   void sortsEveryKindOfMapKey() {
-    var mapper = CanonicalJson.MAPPER;
     var reversed = new TreeMap<Integer, Integer>(Comparator.reverseOrder());
     reversed.putAll(Map.of(2, 0, 10, 0));
+    var maps =
+        new KeyedMaps(
+            createMap(Currency.getInstance("USD"), Currency.getInstance("EUR")),
+            createMap(Locale.US, Locale.GERMANY),
+            createMap(new BigDecimal("1.00"), new BigDecimal("1.0")),
+            reversed);
 
-    assertThat(
-            mapper.writeValueAsBytes(
-                createMap(Currency.getInstance("USD"), Currency.getInstance("EUR"))))
+    assertThat(Codec.json(KeyedMaps.class).encode(maps))
         .asString(UTF_8)
-        .isEqualTo("{\"EUR\":0,\"USD\":0}");
-    assertThat(mapper.writeValueAsBytes(createMap(Locale.US, Locale.GERMANY)))
-        .asString(UTF_8)
-        .isEqualTo("{\"de-DE\":0,\"en-US\":0}");
-    assertThat(mapper.writeValueAsBytes(createMap(new BigDecimal("1.00"), new BigDecimal("1.0"))))
-        .asString(UTF_8)
-        .isEqualTo("{\"1.0\":0,\"1.00\":0}");
-    assertThat(mapper.writeValueAsBytes(createMap("a", 1)))
-        .asString(UTF_8)
-        .isEqualTo("{\"1\":0,\"a\":0}");
-    assertThat(mapper.writeValueAsBytes(reversed)).asString(UTF_8).isEqualTo("{\"2\":0,\"10\":0}");
+        .isEqualTo(
+            "{\"currencies\":{\"EUR\":0,\"USD\":0},\"locales\":{\"de-DE\":0,\"en-US\":0},"
+                + "\"decimals\":{\"1.0\":0,\"1.00\":0},\"integers\":{\"2\":0,\"10\":0}}");
   }
 
-  private static Map<Object, Integer> createMap(Object... keys) {
-    Map<Object, Integer> map = new LinkedHashMap<>();
-    List.of(keys).forEach(key -> map.put(key, 0));
+  @Test
+  void sortsKeysOfMixedTypesButRefusesThemBecauseTheyDecodeAsText() {
+    Map<Object, Integer> map = createMap("a", 1);
+
+    assertThat(CanonicalJson.MAPPER.writeValueAsString(map)).isEqualTo("{\"1\":0,\"a\":0}");
+    assertThatThrownBy(() -> Codec.json(Object.class).encode(map))
+        .isInstanceOf(IllegalArgumentException.class);
+  }
+
+  private static <K> Map<K, Integer> createMap(K firstKey, K secondKey) {
+    Map<K, Integer> map = new LinkedHashMap<>();
+    map.put(firstKey, 0);
+    map.put(secondKey, 0);
     return map;
   }
 

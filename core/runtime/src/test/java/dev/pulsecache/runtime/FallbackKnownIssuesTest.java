@@ -1,10 +1,14 @@
 package dev.pulsecache.runtime;
 
 import static dev.pulsecache.runtime.TestEndpoints.FRONT;
+import static dev.pulsecache.runtime.TestEndpoints.LEAF;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pulsecache.protocol.Outcome;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -21,5 +25,33 @@ class FallbackKnownIssuesTest {
     cluster.start("front-0");
 
     assertThat(cluster.invoke(FRONT, 7).join()).isInstanceOf(Outcome.Unsaved.class);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A refused task leaves no trace in a short run whose other task ran",
+      withExceptions = AssertionError.class)
+  void doesNotCacheFallbackOfOneRefusedTask() {
+    Executor fullExecutor =
+        _ -> {
+          throw new RejectedExecutionException();
+        };
+    cluster.addRead(LEAF, (_, key) -> key);
+    cluster.addRead(
+        FRONT,
+        (context, key) -> {
+          int base = CompletableFuture.supplyAsync(() -> context.call(LEAF, 0)).join();
+          try {
+            return CompletableFuture.supplyAsync(() -> context.call(LEAF, key), fullExecutor)
+                .join();
+          } catch (RejectedExecutionException _) {
+            return base;
+          }
+        });
+    cluster.start("front-0", "leaf-0");
+
+    // The first run misses, and a slow one is not saved either.
+    assertThat(IntStream.range(0, 500).mapToObj(_ -> cluster.invoke(FRONT, 7).join()))
+        .allMatch(Outcome.Unsaved.class::isInstance);
   }
 }
