@@ -11,7 +11,7 @@
 - **Cost:** Each field access of the application calls a listener, in every request. In one run with the C1 compiler only, on a loaded machine, a loop took
   about 60 ns per read of an entity's field, 160 ns for a static field, and 1.5 µs for a small map that a cached method had read. A map of 9,000 entries added
   about 1.4 ms to a hit.
-  A method that changes a field that it reads has no hits, except for an increment whose value it discards. With mutable content, results are
+  A method that assigns a shared field or changes its content has no hits, except for an increment whose value it discards. With mutable content, results are
   cached only at the callee. One assignment per field may wait for callers, up to a lease if one is unreachable.
 
 ## Still open
@@ -21,4 +21,4 @@
   An application's object that only a library refers to has no field from which a snapshot could start.
 - **A change that is undone within one run.** An assignment always ends a snapshot, and content of up to 32 parts is compared whenever any
   thread reads the field. An array, larger content, or a change through a local variable, is compared only at the start and the end.
-- **A write by reflection** reaches callers only once they call again. Spring Cloud's refresh revokes them itself.
+- **Reflection.** Such a read of a bean's field is not seen, and such a write reaches callers only once they call again. Spring Cloud's refresh revokes them itself.

@@ -99,7 +99,12 @@ final class SharedFields {
             thread ->
                 thread.callUnobserved(
                     () -> {
-                      listFields(owner, fieldName).forEach(SharedField::handleWrite);
+                      for (SharedField field : listFields(owner, fieldName)) {
+                        field.handleWrite();
+                        if (thread.scope.isInMethod) {
+                          thread.scope.markUncacheable(MissCause.createChangedState(field));
+                        }
+                      }
                       return true;
                     }));
       } catch (LinkageError _) {

@@ -82,15 +82,14 @@ class OperationTest {
 
   @Test
   void findsUntrackedInputInShadowMode() throws IOException {
-    setMode("back.createResponse", CacheMode.SHADOW);
+    setMode("back.countShadowRuns", CacheMode.SHADOW);
     try {
-      assertThat(readUncached("audit_failed", back, "/response?status=200&name=X&value=1"))
-          .isNotEmpty();
+      assertThat(readUncached("audit_failed", back, "/shadow-runs")).isNotEmpty();
       var backup = front.getBean(EmbeddedNode.class).serviceNode;
-      StoreCluster.waitUntil(() -> backup.hasFailedAudit("back.createResponse"));
-      backup.overrideCacheMode("back.createResponse", null).join();
+      StoreCluster.waitUntil(() -> backup.hasFailedAudit("back.countShadowRuns"));
+      backup.overrideCacheMode("back.countShadowRuns", null).join();
     } finally {
-      setMode("back.createResponse", null);
+      setMode("back.countShadowRuns", null);
     }
   }
 

@@ -82,6 +82,13 @@ class ResultController {
     return ResponseEntity.status(status).header(name, value).body(runCount.get().incrementAndGet());
   }
 
+  /** A failed audit is shared with other instances, so no other test may use this method. */
+  @PulseCacheable
+  @GetMapping("/shadow-runs")
+  int countShadowRuns() {
+    return runCount.get().incrementAndGet();
+  }
+
   @PulseCacheable
   @GetMapping("/slow")
   int runSlowly() throws InterruptedException {

@@ -67,6 +67,7 @@ class SharedStateTest {
     private volatile int volatileValue;
     private long wideValue;
     private int plainValue;
+    private int lastId;
     private int assignedValue;
     private int auditedValue;
     private String lazyValue;
@@ -138,6 +139,17 @@ class SharedStateTest {
         lazyValue = "value ";
       }
       return lazyValue + CONSTANT_MAP.get("key");
+    }
+
+    @PulseCacheable
+    @GetMapping("/shared/view/{id}")
+    int recordView(@PathVariable int id) {
+      lastId = id;
+      return id;
+    }
+
+    int getLastId() {
+      return lastId;
     }
 
     @PulseCacheable
@@ -236,6 +248,16 @@ class SharedStateTest {
     for (int index = 0; index < 4; index++) {
       assertThat(controller.listNames()).isSameAs(names);
       assertThat(controller.filterNames(candidates)).isSameAs(candidates);
+    }
+  }
+
+  @Test
+  void repeatsAssignmentOnEveryCall() {
+    waitForHit(back, "/price");
+    for (int index = 0; index < 8; index++) {
+      getBody(back, "/shared/view/" + index % 2);
+
+      assertThat(back.getBean(SharedStateController.class).getLastId()).isEqualTo(index % 2);
     }
   }
 
