@@ -6,7 +6,8 @@ for up to 290 ms.
 **Cause.** PostgreSQL fires no trigger for these commands, so they cannot be made to pass the barrier, and only the poll saw them.
 
 **Fix.** A query is not cached if roles decide which rows it returns: it reads a table with row security, or a name that two schemas of
-the `search_path` have while the right to use the first depends on roles. A user whose role changes all pass the barrier can declare that
+the `search_path` have while the right to use the first depends on roles. A second model tester showed that operators, functions
+and types count too. A user whose role changes all pass the barrier can declare that
 with `pulse.trust_role_changes`.
 
 **Open.** A role that loses all access to a table gets hits with the table's current rows, instead of errors, until the poll. Every role can
@@ -14,7 +15,12 @@ lose its access in this way except through a direct grant, so the same rule woul
 which is nearly every application. Holding a lock on `pg_authid` while results are cached was rejected without being built: a paused
 instance would block the role changes of the whole server, and a broken connection would release the lock while hits continue.
 
-**Tests.** `CatalogChangeTest.rowSecurityFollowsRoleChangeOnPlainConnection` and `searchPathFollowsRoleChangeOnPlainConnection`; the open
+A reload of the configuration is also seen only by the poll. The server gives it no completion: `pg_reload_conf()` sends a signal, and a
+hit is the answer of a session that has not handled it yet. Not caching what a reloadable setting can affect would cover every query,
+since `search_path` is one.
+
+**Tests.** `CatalogChangeTest.rowSecurityFollowsRoleChangeOnPlainConnection`, `searchPathFollowsRoleChangeOnPlainConnection` and
+`operatorFollowsRoleChangeOnPlainConnection`; the open
 part in `PostgresKnownIssuesTest`. The earlier tests of policies now make the declaration.
 
 **Cost.** Those queries run uncached without the declaration. An analysis has one more catalog query. Speed was not measured.

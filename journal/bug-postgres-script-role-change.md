@@ -5,9 +5,10 @@ was open, or a later statement failed.
 
 **Cause.** The catalog was compared before and after such a text only on an idle auto-commit connection, and only if the text succeeded.
 
-**Fix.** It is compared around every text or batch that can end a transaction, also after a failure, and around `COMMIT PREPARED`. While the
-connection has an open or failed transaction, a second one does that.
+**Fix.** It is compared around every text or batch that can end a transaction, also after a failure, and around `COMMIT PREPARED`. If the text
+begins inside a transaction, the store's record stands for the earlier catalog. The first fix borrowed a second connection for that, and a
+model tester showed that concurrent transactions then deadlocked the pool.
 
-**Test.** `CatalogChangeTest.invalidatesResultsAfterScriptThatHidesRoleChange`.
+**Tests.** `CatalogChangeTest.invalidatesResultsAfterScriptThatHidesRoleChange` and `scriptInTransactionNeedsNoSecondConnectionOfThePool`.
 
-**Cost.** Inside a transaction, such a text needs a second connection of the pool.
+**Cost.** A text that commits and leaves a transaction open needs a second connection: a new one, or one of a pool of an unknown class.

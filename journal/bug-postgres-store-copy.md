@@ -14,10 +14,16 @@ Binding the database to the store's leader was rejected without being built: a f
 for the old leases. The first version queried the generation for each commit through the sidecar, which made those depend on
 its pool; `pulse.get_changes` now includes it, in a form that earlier sidecars take for two more keys.
 
-**Limit.** The generation is that of the transaction's first change. A transaction that is open on one copy while the other advances
-first can still commit there. That needs two copies that both start from one generation within the time of that transaction.
+A second model tester found two gaps. A long transaction was judged by the generation of its first change; it now reads it again before the
+barrier. And after a restore of the database, the original kept caching beside a copy that matched the restored generation; an instance
+that sees the number go back now drops its results until it has advanced again.
 
-**Tests.** `StoreCopyTest`. The tester's script ran with a plain `HikariDataSource`.
+**Open.** Two copies that both match the database can still both commit for a moment: a transaction whose snapshot or barrier precedes
+the other copy's first advance, or a commit of a store that is ahead of a restored database before any of its instances has polled. A
+snapshot shows no newer generation, and the database cannot tell which store advanced it. Blocking all keys at a cluster's first advance
+until the open transactions end would close part of this, and was not built.
+
+**Tests.** `StoreCopyTest`; the open part in `PostgresKnownIssuesTest`. The tester's script ran with a plain `HikariDataSource`.
 
 **Cost.** One store write and one database commit a second for each database, and one store read a second in each instance. A transaction
 reads one more row. A store that has lost writes needs `detach`

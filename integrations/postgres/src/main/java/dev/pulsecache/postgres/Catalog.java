@@ -153,7 +153,7 @@ final class Catalog {
   /**
    * A role's attributes, memberships and ownerships select the policies of a table. They also
    * decide whether a schema of the {@code search_path} is usable, and so which of two namesakes is
-   * read.
+   * used.
    */
   private static final String ROLE_DEPENDENCE_SQL =
       """
@@ -165,13 +165,29 @@ final class Catalog {
             WITH ORDINALITY AS entries(entry, position),
           pg_catalog.pg_namespace
         WHERE CASE WHEN entry[1] IN ('$user', '"$user"') THEN nspname = current_user
-          ELSE entry[1] = '"' || replace(nspname, '"', '""') || '"' OR lower(entry[1] COLLATE "C") = nspname END)
+          ELSE entry[1] = '"' || replace(nspname, '"', '""') || '"' OR lower(entry[1] COLLATE "C") = nspname END),
+        used AS (SELECT * FROM pg_catalog.pg_class WHERE oid = ANY (?::oid[]))
       SELECT format(CASE WHEN relrowsecurity THEN 'table %s has row security'
         ELSE 'privileges on a schema decide which relation named %s is read' END, relname)
-      FROM pg_catalog.pg_class used WHERE oid = ANY (?::oid[]) AND (relrowsecurity OR (
+      FROM used WHERE relrowsecurity OR (
         SELECT count(DISTINCT path.oid) > 1 AND NOT (array_agg(is_granted ORDER BY position))[1]
         FROM path JOIN pg_catalog.pg_class namesake ON namesake.relnamespace = path.oid
-        WHERE namesake.relname = used.relname))
+        WHERE namesake.relname = used.relname)
+      UNION ALL
+      SELECT format('privileges on schema %s decide which operator, function or type is used', oid::regnamespace)
+      FROM path revocable WHERE CASE WHEN NOT is_granted AND oid <> 'pg_catalog'::regnamespace
+          -- Without the schema of all its relations, the query fails.
+          AND (SELECT bool_and(relnamespace = revocable.oid) FROM used) IS NOT TRUE THEN EXISTS (
+        SELECT FROM (
+          SELECT tableoid, oprname, oprnamespace, oid = ANY (?::oid[]) FROM pg_catalog.pg_operator
+          UNION ALL SELECT tableoid, proname, pronamespace, oid = ANY (?::oid[]) FROM pg_catalog.pg_proc
+          UNION ALL SELECT tableoid, typname, typnamespace, oid = ANY (?::oid[]) FROM pg_catalog.pg_type
+          UNION ALL SELECT tableoid, collname, collnamespace, true FROM pg_catalog.pg_collation
+          UNION ALL SELECT tableoid, cfgname, cfgnamespace, true FROM pg_catalog.pg_ts_config
+          ) AS objects(class, name, namespace, is_used)
+        WHERE namespace = 'pg_catalog'::regnamespace OR namespace IN (SELECT oid FROM path)
+        GROUP BY class, name HAVING count(DISTINCT namespace) > 1
+          AND bool_or(namespace = revocable.oid AND (is_used OR NOT has_schema_privilege(namespace, 'USAGE')))) END
       """;
 
   private final Map<Long, Relation> relations = new HashMap<>();
@@ -204,7 +220,10 @@ final class Catalog {
             operatorIds,
             relationIds,
             relationIds,
-            formatArray(inputs.relationIds.stream())),
+            formatArray(inputs.relationIds.stream()),
+            operatorIds,
+            formatArray(inputs.functionIds.stream()),
+            formatArray(inputs.typeIds.stream())),
         List.of(
             _ -> {},
             Catalog::rejectFunction,

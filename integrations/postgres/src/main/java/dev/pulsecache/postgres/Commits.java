@@ -37,6 +37,9 @@ record Commits(
 
   private static final String CONFIRM_SQL = "SELECT pulse.confirm_barrier(?)";
 
+  /** An older transaction reads the generation again, since it recorded it at its first change. */
+  private static final long MAX_GENERATION_AGE_NS = Duration.ofMillis(20).toNanos();
+
   private record ChangedKeys(
       String attachmentId, @Nullable Generation generation, Changes.Transaction transaction) {}
 
@@ -60,6 +63,11 @@ record Commits(
     BlockWriter.Target target = database.blockWriter.registerTarget("", parsed, deadline);
     database.checkGeneration(target.sourceId(), parsed.generation(), deadline);
     return notifyListener(database.blockWriter.passBarrier(target, parsed.transaction(), deadline));
+  }
+
+  /** Waits until no result is servable that was derived under an earlier catalog. */
+  void registerServer(Session.Database database) {
+    monitor.get().registerServer(database, deadlineNs.getAsLong());
   }
 
   private CommitBarrier notifyListener(CommitBarrier barrier) {
@@ -109,7 +117,11 @@ record Commits(
       target = blockWriter.registerTarget(changedKeys.attachmentId, parsed, deadline);
       transaction = parsed.transaction().isSchemaVersion1() ? parsed.transaction() : transaction;
     }
-    database.checkGeneration(target.sourceId(), changedKeys.generation, deadline);
+    Generation generation =
+        changedKeys.generation != null && transaction.ageNs() > MAX_GENERATION_AGE_NS
+            ? Generation.parse(Connections.queryText(connection, "SELECT pulse.get_generation()"))
+            : changedKeys.generation;
+    database.checkGeneration(target.sourceId(), generation, deadline);
     return blockWriter.passBarrier(target, transaction, deadline);
   }
 

@@ -1,8 +1,8 @@
 package dev.pulsecache.postgres;
 
-import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import javax.sql.DataSource;
 
@@ -31,21 +31,22 @@ final class DataSources {
     return UNIFORM_CLASS_NAMES.contains(type.getName());
   }
 
-  /** Opens a connection as {@code pool} would. Throws if the pool is of an unknown class. */
-  static Connection openUnpooledConnection(DataSource pool) throws SQLException {
+  /**
+   * Returns the data source from which {@code pool} gets its connections, if its class is known.
+   */
+  static Optional<DataSource> findUnpooled(DataSource pool) throws SQLException {
     for (String className : UNPOOLED_CLASS_NAMES) {
       try {
         Class<?> type = Class.forName(className, false, pool.getClass().getClassLoader());
         if (pool.isWrapperFor(type)
             && pool.unwrap(type) instanceof DataSource source
             && source.getClass() == type) {
-          return source.getConnection();
+          return Optional.of(source);
         }
       } catch (ClassNotFoundException _) {
         // The application does not use that library.
       }
     }
-    throw new SQLException(
-        "data source " + pool.getClass().getName() + " opens no connection outside its pool");
+    return Optional.empty();
   }
 }

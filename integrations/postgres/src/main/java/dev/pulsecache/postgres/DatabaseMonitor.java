@@ -278,7 +278,11 @@ final class DatabaseMonitor implements AutoCloseable {
       throw reportDetached(GenerationGuard.COPY_MESSAGE);
     }
     attachmentProblem = null;
-    if (needsBinding(database) || !generationRenewer.hasAdvanced(database.sourceId())) {
+    if (!generationRenewer.hasAdvanced(database.sourceId())) {
+      revokeConfirmation();
+      return false;
+    }
+    if (needsBinding(database)) {
       return false;
     }
     confirmedAtNs.accumulateAndGet(startNs, Math::max);
@@ -291,12 +295,18 @@ final class DatabaseMonitor implements AutoCloseable {
   }
 
   private long registerServer(Session.Database database) {
+    return registerServer(database, store.getMonotonicNs() + StoreAccess.READ_TIMEOUT_NS);
+  }
+
+  /** Invalidates every result of another server or catalog, and returns this cluster's id. */
+  @CanIgnoreReturnValue
+  long registerServer(Session.Database database, long deadlineNs) {
     return registry.registerServer(
         database.sourceId(),
         database.serverId(),
         database.startId(),
         database.clusterId(),
-        store.getMonotonicNs() + StoreAccess.READ_TIMEOUT_NS);
+        deadlineNs);
   }
 
   private long getLeaseMs() {

@@ -33,6 +33,7 @@ final class GenerationRenewer {
   private volatile long refusedSourceId;
 
   private volatile boolean hasCheckFailed;
+  private volatile long highestNumber;
 
   @GuardedBy("this")
   private Generation lastRecorded = Generation.INITIAL;
@@ -48,6 +49,10 @@ final class GenerationRenewer {
 
   /** Records the generation of a database that is attached to this cluster, or about to be. */
   void observeGeneration(long sourceId, long clusterId, Generation recorded) {
+    // The database has lost commits, so a copy may match it again. Sessions can be 1 out of order.
+    if (hasAdvanced(sourceId) && recorded.number() < highestNumber - 1) {
+      advancedSourceId = 0;
+    }
     pendingObservation.set(new Observation(sourceId, clusterId, recorded));
   }
 
@@ -73,6 +78,7 @@ final class GenerationRenewer {
     long nowNs = store.getMonotonicNs();
     if (!observation.recorded.equals(lastRecorded)) {
       lastRecorded = observation.recorded;
+      highestNumber = Math.max(highestNumber, lastRecorded.number());
       dueAtNs = nowNs + 2 * INTERVAL_NS;
     }
     if (hasAdvanced(observation.sourceId) && nowNs < dueAtNs) {
@@ -87,6 +93,7 @@ final class GenerationRenewer {
             connection -> advanceDatabase(connection, observation, stored));
     if (recorded.number() > observation.recorded.number()
         && checkRecorded(observation.sourceId, recorded)) {
+      highestNumber = recorded.number();
       advancedSourceId = observation.sourceId;
       lastRecorded = recorded;
       dueAtNs = nowNs + INTERVAL_NS;

@@ -258,8 +258,12 @@ public final class PostgresTracker implements AutoCloseable {
     }
   }
 
-  <T> T borrowConnection(SqlFunction<T> function) throws SQLException {
-    return Connections.useConnectionWithTimeout(dataSource, DatabaseMonitor.POLL_TIMEOUT, function);
+  /** Avoids the pool if it can, since all its borrowers may be waiting for a second connection. */
+  <T> T useSecondConnection(SqlFunction<T> function) throws SQLException {
+    return Connections.useConnectionWithTimeout(
+        DataSources.findUnpooled(dataSource).orElse(dataSource),
+        DatabaseMonitor.POLL_TIMEOUT,
+        function);
   }
 
   void inspectConnection(Connection connection) throws SQLException {

@@ -67,13 +67,6 @@ final class RoleChanges {
     }
   }
 
-  /** Returns {@code pulse.hash_catalog()}, or an empty string without the schema. */
-  static String fetchCatalogHash(Connection connection) throws SQLException {
-    return Connections.queryBoolean(connection, "to_regproc('pulse.hash_catalog') IS NOT NULL")
-        ? Long.toString(Connections.queryLong(connection, "SELECT pulse.hash_catalog()"))
-        : "";
-  }
-
   /** Returns the words and semicolons of {@code sql}, each followed by a space. */
   private static String formatWords(String sql) {
     return SqlLexer.listTokens(sql).stream()

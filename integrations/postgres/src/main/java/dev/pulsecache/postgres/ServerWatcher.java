@@ -30,6 +30,13 @@ final class ServerWatcher {
     this.clock = clock;
   }
 
+  private Connection openConnection() throws SQLException {
+    return DataSources.findUnpooled(pool)
+        .orElseThrow(
+            () -> new SQLException("the pool's class is unknown: " + pool.getClass().getName()))
+        .getConnection();
+  }
+
   /** Blocks while it watches a server. Returns true if the connection to it has failed. */
   boolean awaitDisconnection() {
     long startId = startIdSupplier.getAsLong();
@@ -38,7 +45,7 @@ final class ServerWatcher {
       return false;
     }
     boolean isWatching = false;
-    try (Connection connection = DataSources.openUnpooledConnection(pool)) {
+    try (Connection connection = openConnection()) {
       connection.setNetworkTimeout(Runnable::run, (int) DatabaseMonitor.POLL_TIMEOUT.toMillis());
       if (Connections.queryLong(connection, "SELECT pulse.get_start_id()") != startId) {
         throw new SQLException("a new connection leads to another server than those of the pool");

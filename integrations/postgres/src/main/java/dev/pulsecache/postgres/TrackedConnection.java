@@ -190,35 +190,29 @@ final class TrackedConnection extends JdbcProxy {
     if (!hasScriptedTransactionEnd && !(connection.getAutoCommit() && isIdle())) {
       return script.run();
     }
-    String previousHash = useIdleConnection(RoleChanges::fetchCatalogHash);
-    try (SqlCloseable _ = () -> invalidateIfCatalogChanged(previousHash)) {
+    Session previous = isIdle() ? fetchSession().orElse(null) : null;
+    try (SqlCloseable _ = () -> invalidateIfCatalogChanged(previous)) {
       return script.run();
     }
   }
 
-  private void invalidateIfCatalogChanged(String previousHash) throws SQLException {
-    if (previousHash.isEmpty() || !(hasScriptedTransactionEnd || isIdle())) {
-      return;
-    }
-    String hash = useIdleConnection(RoleChanges::fetchCatalogHash);
-    if (hash.isEmpty() || hash.equals(previousHash)) {
+  /** Without a {@code previous} session, the store's record shows whether the catalog changed. */
+  private void invalidateIfCatalogChanged(@Nullable Session previous) throws SQLException {
+    Session current = hasScriptedTransactionEnd || isIdle() ? fetchSession().orElse(null) : null;
+    if (current == null
+        || current.isStandby()
+        || current.database().clusterId() == 0
+        || (previous != null && previous.database().equals(current.database()))) {
       return;
     }
     try {
-      useIdleConnection(
-          idle -> Connections.useInMode(idle, /* isAutoCommit= */ false, this::commitSchemaChange));
+      commits.registerServer(current.database());
     } catch (RuntimeException e) {
       throw new SQLException(
-          "the statement has committed a change of the catalog, but the write barrier failed: "
+          "the statement may have committed a change of roles, but the write barrier failed: "
               + e.getMessage(),
           e);
     }
-  }
-
-  private boolean commitSchemaChange(Connection idle) throws SQLException {
-    Connections.executeSql(idle, "SELECT pulse.mark_schema_changed()");
-    commits.commitTransaction(idle);
-    return true;
   }
 
   private boolean isIdle() throws SQLException {
@@ -227,13 +221,20 @@ final class TrackedConnection extends JdbcProxy {
   }
 
   /**
-   * Runs {@code function} outside a transaction: on this connection, or else on one of the pool.
+   * Needs a second connection while this one has a transaction. Returns empty without the schema.
    */
-  @CanIgnoreReturnValue
-  private <T> T useIdleConnection(SqlFunction<T> function) throws SQLException {
+  private Optional<Session> fetchSession() throws SQLException {
+    SqlFunction<Optional<Session>> fetch =
+        idle -> {
+          try {
+            return Optional.of(Session.fetch(new InternalQueries(idle, 0)));
+          } catch (UncacheableException _) {
+            return Optional.empty();
+          }
+        };
     return isIdle()
-        ? Connections.useInMode(connection, /* isAutoCommit= */ true, function)
-        : tracker.borrowConnection(function);
+        ? Connections.useInMode(connection, /* isAutoCommit= */ true, fetch)
+        : tracker.useSecondConnection(fetch);
   }
 
   /** Precedes each statement. */

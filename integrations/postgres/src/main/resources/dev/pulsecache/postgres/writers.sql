@@ -77,6 +77,7 @@ CREATE OR REPLACE FUNCTION pulse.get_changes() RETURNS text LANGUAGE plpgsql AS 
 BEGIN
   PERFORM pulse.mark_catalog_changes();
   IF current_setting('pulse.keys', true) <> '' THEN
+    PERFORM set_config('pulse.generation', pulse.get_generation(), true);
     -- No join: these tables have no statistics, and a large estimate would turn on JIT compilation.
     RETURN (SELECT concat_ws(' ', 'v2', coalesce(cluster_id, 0), pulse.get_server_id(),
                      (extract(epoch FROM clock_timestamp() - now()) * 1000000)::bigint,

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.zaxxer.hikari.HikariDataSource;
 import dev.pulsecache.protocol.UnsavedReason;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -108,6 +109,19 @@ final class CatalogChangeTest extends TrackerTestBase {
       assertThat(cluster.callUntilCached(READER, SCRIPT, addQueryScript(pathTracker, sql)))
           .isEqualTo("0");
     }
+  }
+
+  @Test
+  void operatorFollowsRoleChangeOnPlainConnection() throws SQLException {
+    commitSql(
+        """
+        CREATE SCHEMA first; CREATE EXTENSION citext SCHEMA first; GRANT USAGE ON SCHEMA first TO staff;
+        ALTER TABLE prices ADD name first.citext DEFAULT 'Milk'
+        """);
+    pool.setupSql = "SET ROLE reader; SET search_path = public, first";
+
+    assertCountFollowsRoleChanges(
+        COUNT_SQL + " WHERE name = 'milk'", "GRANT staff TO reader", REVOKE);
   }
 
   private PostgresTracker createPathTracker() {
@@ -235,8 +249,9 @@ final class CatalogChangeTest extends TrackerTestBase {
   void invalidatesResultsAfterScriptThatHidesRoleChange(
       boolean isAutoCommit, String earlierSql, String sql) throws SQLException {
     int script = cacheCount();
-    String versionSql = "SELECT schema_version FROM pulse.installation";
-    String version = executeSql(connection, versionSql);
+    var key =
+        SourceRecord.TABLE.getKey(
+            Connections.queryLong(connection, "SELECT source_id FROM pulse.installation"));
     try (Connection writer =
         tracker.wrapConnection(server.openConnection(), cluster.getInstance(WRITER), () -> null)) {
       writer.setAutoCommit(isAutoCommit);
@@ -245,10 +260,35 @@ final class CatalogChangeTest extends TrackerTestBase {
       Throwable failure = catchThrowable(() -> executeSql(writer, sql));
 
       assertThat(cluster.isCached(READER, SCRIPT, script)).isFalse();
-      assertThat(executeSql(connection, versionSql)).isNotEqualTo(version);
+      assertThat(
+              cluster
+                  .evaluate(WRITER, context -> context.getStore().get(key))
+                  .orElseThrow()
+                  .serverId())
+          .isEqualTo(Connections.queryLong(connection, "SELECT pulse.get_server_id()"));
       assertThat(failure != null).isEqualTo(sql.endsWith("1 / 0"));
       assertThat(writer.getAutoCommit()).isEqualTo(isAutoCommit);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SELECT 1; COMMIT", "COMMIT; BEGIN"})
+  void scriptInTransactionNeedsNoSecondConnectionOfThePool(String sql) throws SQLException {
+    try (var smallPool = new HikariDataSource();
+        var pooledTracker = new PostgresTracker(smallPool)) {
+      smallPool.setJdbcUrl(server.getUrl());
+      smallPool.setMaximumPoolSize(1);
+      smallPool.setConnectionTimeout(5000);
+      try (Connection writer =
+          pooledTracker.wrapConnection(
+              smallPool.getConnection(), cluster.getInstance(WRITER), () -> null)) {
+        writer.setAutoCommit(false);
+        executeSql(writer, "CREATE TABLE log (id int)");
+
+        executeSql(writer, sql);
+      }
+    }
+    assertThat(executeSql(connection, "TABLE log")).isEqualTo("none");
   }
 
   @Test

@@ -1,16 +1,22 @@
 package dev.pulsecache.postgres;
 
 import static dev.pulsecache.postgres.TestSql.executeSql;
+import static dev.pulsecache.store.StoreCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.pulsecache.store.StoreCluster;
+import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Open bugs. A poll can hide them by chance, so each alternates between two states. */
+/** Open bugs. Where a poll can hide one by chance, the test alternates between two states. */
 final class PostgresKnownIssuesTest extends TrackerTestBase {
   private static final String SUM_SQL = "SELECT sum(cents) FROM prices";
   private static final int CHANGE_COUNT = 20;
@@ -57,5 +63,45 @@ final class PostgresKnownIssuesTest extends TrackerTestBase {
         assertThat(cluster.call(READER, SCRIPT, script)).isNotEqualTo(previous);
       }
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A snapshot from before a copy of the store fell behind still commits through it",
+      withExceptions = AssertionError.class)
+  void refusesOldSnapshotThroughCopyOfTheStore(@TempDir Path directory) throws SQLException {
+    cacheQuery(createPriceQuery(1));
+    executeSql(connection, "BEGIN ISOLATION LEVEL REPEATABLE READ; DELETE FROM prices");
+    try (var copy =
+            new StoreCluster(
+                directory, 1, Map.of("app", 1), Map.of(), TrackerTestBase::registerHandlers);
+        Connection admin = server.openConnection()) {
+      long sourceId = Connections.queryLong(admin, "SELECT source_id FROM pulse.installation");
+      long number = StoreCopyTest.copyRows(copy, sourceId).number();
+      waitUntil(() -> Connections.queryLong(admin, "SELECT number FROM pulse.generation") > number);
+
+      assertThatThrownBy(() -> tracker.prepareCommit(copy.getInstance(READER), connection));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A reload of the configuration leaves hits in the old format until the next poll",
+      withExceptions = AssertionError.class)
+  void readIsFreshAfterReloadOfConfiguration() throws Exception {
+    int script = addQueryScript(readerTracker, "SELECT id::text::bytea FROM prices WHERE id = 1");
+    try (AutoCloseable _ = () -> setByteaOutput("hex")) {
+      for (int index = 0; index < CHANGE_COUNT; index++) {
+        String previous = cluster.callUntilCached(READER, SCRIPT, script);
+        setByteaOutput(index % 2 == 0 ? "escape" : "hex");
+        assertThat(cluster.call(READER, SCRIPT, script)).isNotEqualTo(previous);
+      }
+    }
+  }
+
+  private void setByteaOutput(String format) throws SQLException {
+    executeSql(connection, "ALTER SYSTEM SET bytea_output = " + format);
+    executeSql(connection, "SELECT pg_reload_conf()");
+    waitUntil(() -> executeSql(connection, "SHOW bytea_output").equals(format));
   }
 }

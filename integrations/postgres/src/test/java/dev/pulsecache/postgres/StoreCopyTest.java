@@ -9,6 +9,7 @@ import dev.pulsecache.api.Batch;
 import dev.pulsecache.api.Key;
 import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.UnsavedReason;
+import dev.pulsecache.runtime.ServiceNode;
 import dev.pulsecache.store.StoreCluster;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -18,6 +19,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A second store with the rows of the first, as copied data directories have them. */
 final class StoreCopyTest extends TrackerTestBase {
@@ -36,12 +39,12 @@ final class StoreCopyTest extends TrackerTestBase {
   }
 
   /** Returns the copied generation. */
-  private Generation copyRows() {
-    var _ = copyRow(SourceRecord.TABLE.getKey(sourceId));
-    return copyRow(Generation.TABLE.getKey(sourceId));
+  static Generation copyRows(StoreCluster copy, long sourceId) {
+    var _ = copyRow(copy, SourceRecord.TABLE.getKey(sourceId));
+    return copyRow(copy, Generation.TABLE.getKey(sourceId));
   }
 
-  private <V> V copyRow(Key<V> key) {
+  private static <V> V copyRow(StoreCluster copy, Key<V> key) {
     V value = cluster.evaluate(WRITER, context -> context.getStore().get(key).orElseThrow());
     copy.evaluate(
         READER, context -> context.getStore().commitAsync(new Batch().put(key, value)).join());
@@ -50,7 +53,7 @@ final class StoreCopyTest extends TrackerTestBase {
 
   private void copyRunningStore() {
     cacheQuery(createPriceQuery(1));
-    long number = copyRows().number();
+    long number = copyRows(copy, sourceId).number();
     waitUntil(
         () -> Connections.queryLong(connection, "SELECT number FROM pulse.generation") > number);
   }
@@ -80,7 +83,7 @@ final class StoreCopyTest extends TrackerTestBase {
   void firstOfTwoIdleCopiesToCacheExcludesTheOther() throws Exception {
     Attachment.detachDatabase(connection, _ -> {});
     Attachment.attachDatabase(connection, cluster.getInstance(WRITER));
-    var _ = copyRows();
+    var _ = copyRows(copy, sourceId);
 
     var isCopyCaching = new AtomicBoolean();
     waitUntil(
@@ -127,6 +130,48 @@ final class StoreCopyTest extends TrackerTestBase {
 
     assertFresh(createPriceQuery(1), "100", UPDATE, "5");
     waitUntil(() -> Connections.queryLong(connection, "SELECT number FROM pulse.generation") > 2);
+  }
+
+  @Test
+  void advancesBeforeCachingAfterDatabaseReturnsToGenerationOfCopy() throws SQLException {
+    cacheQuery(createPriceQuery(1));
+    Generation copied = copyRows(copy, sourceId);
+    String numberSql = "SELECT number FROM pulse.generation";
+    waitUntil(() -> Connections.queryLong(connection, numberSql) > copied.number() + 3);
+    String restoreSql = "UPDATE pulse.generation SET number = %d, token = %d";
+
+    // Like a running copy, this keeps the generation changing.
+    waitUntil(
+        () -> {
+          executeSql(connection, restoreSql.formatted(copied.number(), System.nanoTime() >>> 1));
+          return !isCached(createPriceQuery(1));
+        });
+    executeSql(connection, restoreSql.formatted(copied.number(), copied.token()));
+    cacheQuery(createPriceQuery(1));
+
+    assertThatThrownBy(() -> copy.call(READER, EXECUTE, UPDATE)).hasMessageContaining(COPY_REFUSAL);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesTransactionThatWasOpenWhenTheCopyFellBehind(boolean isExternal) throws SQLException {
+    connection.setAutoCommit(false);
+    cacheQuery(createPriceQuery(1));
+    executeSql(connection, UPDATE);
+    long number = copyRows(copy, sourceId).number();
+    waitUntil(
+        () -> Connections.queryLong(connection, "SELECT number FROM pulse.generation") > number);
+    ServiceNode node = copy.getInstance(READER);
+
+    assertThatThrownBy(
+            () -> {
+              var _ =
+                  isExternal
+                      ? tracker.passBarrier(
+                          node, executeSql(connection, "SELECT pulse.get_changes()"))
+                      : tracker.prepareCommit(node, connection).orElseThrow();
+            })
+        .hasMessageContaining(COPY_REFUSAL);
   }
 
   private static void assertDetached(StoreCluster reader) {
