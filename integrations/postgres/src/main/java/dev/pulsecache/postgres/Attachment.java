@@ -111,8 +111,12 @@ public final class Attachment {
   }
 
   private static Generation fetchGeneration(Connection connection) throws SQLException {
-    return requireNonNull(
-        Generation.parse(Connections.queryText(connection, "SELECT pulse.get_generation()")));
+    Generation generation =
+        Generation.parse(Connections.queryText(connection, "SELECT pulse.get_generation()"));
+    if (generation == null) {
+      throw new SQLException(Session.INSTALLATION_HINT);
+    }
+    return generation;
   }
 
   private static boolean isAttached(Connection connection, long clusterId) throws SQLException {

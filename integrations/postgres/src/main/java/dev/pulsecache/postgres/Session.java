@@ -1,7 +1,5 @@
 package dev.pulsecache.postgres;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.pulsecache.protocol.UnsavedReason;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -86,7 +84,11 @@ record Session(
     return sessions.getFirst();
   }
 
-  private static Session readRow(ResultSet row) throws SQLException {
+  private static Session readRow(ResultSet row) throws SQLException, UncacheableException {
+    Generation generation = Generation.parse(row.getString("get_generation"));
+    if (generation == null) {
+      throw new UncacheableException(UnsavedReason.DATABASE_DETACHED, INSTALLATION_HINT);
+    }
     return new Session(
         new Database(
             row.getLong("source_id"),
@@ -96,7 +98,7 @@ record Session(
             row.getLong("schema_version"),
             row.getBoolean("is_detached"),
             row.getLong("lease_ms")),
-        requireNonNull(Generation.parse(row.getString("get_generation"))),
+        generation,
         row.getLong("fingerprint"),
         row.getLong("session_hash"),
         row.getLong("membership_count"),

@@ -83,10 +83,11 @@ END $$;
 DO $$
 BEGIN
   IF to_regclass('pulse.generation') IS NULL THEN
-    CREATE TABLE pulse.generation AS SELECT 1::bigint AS number, 1::bigint AS token;
+    CREATE TABLE pulse.generation (number bigint NOT NULL, token bigint NOT NULL);
     ALTER TABLE pulse.generation REPLICA IDENTITY FULL;
     CREATE UNIQUE INDEX generation_single_row ON pulse.generation ((true));
   END IF;
+  INSERT INTO pulse.generation SELECT 1, 1 WHERE NOT EXISTS (SELECT FROM pulse.generation);
 END $$;
 
 CREATE OR REPLACE FUNCTION pulse.get_generation() RETURNS text LANGUAGE plpgsql STABLE AS $$

@@ -130,6 +130,18 @@ final class InstallationTest extends TrackerTestBase {
         .hasMessageContaining(REFUSAL);
   }
 
+  /** A data-only restore of an earlier version has no row for that table. */
+  @Test
+  void readsUncachedUntilEmptyGenerationIsRepaired() throws SQLException {
+    executeSql(connection, "TRUNCATE pulse.generation");
+    assertThat(readPrice(1)).isEqualTo("100");
+    assertUncacheable(createPriceQuery(1), "100", UnsavedReason.DATABASE_DETACHED);
+
+    PostgresSchema.installSchema(connection);
+
+    assertFresh(createPriceQuery(1), "100", "DELETE FROM prices", "none");
+  }
+
   @Test
   void refusesRoleThatCannotCreateEventTriggers() throws SQLException {
     executeSql(
