@@ -169,18 +169,30 @@ public final class ChannelFactory implements TransportFactory {
   public Channel listen(
       IoLoop loop, InetSocketAddress address, int maxConnectionCount, Consumer<Channel> initializer)
       throws IOException {
+    return listen(loop, address, maxConnectionCount, initializer, () -> {});
+  }
+
+  /** Also runs {@code refusalListener} on {@code loop}, before it closes an excess connection. */
+  public Channel listen(
+      IoLoop loop,
+      InetSocketAddress address,
+      int maxConnectionCount,
+      Consumer<Channel> initializer,
+      Runnable refusalListener)
+      throws IOException {
     return bind(
         loop,
         EpollServerSocketChannel.class,
         resolveAddress(address),
-        new Acceptor(maxConnectionCount, /* acceptsPeers= */ false, initializer));
+        new Acceptor(maxConnectionCount, /* acceptsPeers= */ false, initializer, refusalListener));
   }
 
   /** Like {@link #listen}, but also accepts the {@link LocalSockets} of {@link #connectToPeer}. */
   public Channel listenToPeers(
       IoLoop loop, InetSocketAddress address, int maxConnectionCount, Consumer<Channel> initializer)
       throws IOException {
-    var acceptor = new Acceptor(maxConnectionCount, /* acceptsPeers= */ true, initializer);
+    var acceptor =
+        new Acceptor(maxConnectionCount, /* acceptsPeers= */ true, initializer, () -> {});
     Channel server = bind(loop, EpollServerSocketChannel.class, resolveAddress(address), acceptor);
     SocketAddress localAddress =
         LocalSockets.findAddress((InetSocketAddress) server.localAddress());
@@ -356,10 +368,16 @@ public final class ChannelFactory implements TransportFactory {
     private final int maxConnectionCount;
     private final boolean acceptsPeers;
     private final Consumer<Channel> initializer;
+    private final Runnable refusalListener;
     private final AtomicInteger connectionCount = new AtomicInteger();
     private long refusedCount;
 
-    Acceptor(int maxConnectionCount, boolean acceptsPeers, Consumer<Channel> initializer) {
+    Acceptor(
+        int maxConnectionCount,
+        boolean acceptsPeers,
+        Consumer<Channel> initializer,
+        Runnable refusalListener) {
+      this.refusalListener = refusalListener;
       this.maxConnectionCount = maxConnectionCount;
       this.acceptsPeers = acceptsPeers;
       this.initializer = initializer;
@@ -388,6 +406,7 @@ public final class ChannelFactory implements TransportFactory {
               connectionCount.get(),
               refusedCount);
         }
+        refusalListener.run();
         channel.close();
         return;
       }

@@ -11,6 +11,7 @@ import dev.pulsecache.http.server.ResponseHead;
 import dev.pulsecache.transport.ChannelFactory;
 import dev.pulsecache.transport.EpollLoop;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -52,6 +53,28 @@ class ReplacedResponseTest {
         socket.getOutputStream().write("GET / HTTP/1.1\r\nHost: localhost\r\n\r\n".getBytes(UTF_8));
       }
       assertThat(countAfterResponses.get()).isOne();
+    }
+  }
+
+  @Test
+  void serverReportsAConnectionAboveItsLimit() throws Exception {
+    var rejectionCount = new AtomicInteger();
+    try (var loop = new EpollLoop("server");
+        var server =
+            new HttpServer(
+                loop,
+                ChannelFactory.LOOPBACK,
+                Address.ofLoopback(0).toSocketAddress(),
+                new HttpLimits(1024, 1024, 1, Duration.ofMinutes(1)),
+                _ -> {});
+        var first = new Socket();
+        var second = new Socket()) {
+      server.setRejectionListener(rejectionCount::incrementAndGet);
+      first.connect(server.getAddress());
+      second.connect(server.getAddress());
+
+      assertThat(second.getInputStream().read()).isEqualTo(-1);
+      assertThat(rejectionCount).hasValue(1);
     }
   }
 }

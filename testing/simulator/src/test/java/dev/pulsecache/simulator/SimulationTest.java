@@ -23,7 +23,9 @@ class SimulationTest {
         .as("--scenario outages")
         .isSubsetOf(SimulationKnownIssuesTest.LATE_SURVIVAL_SEED);
     assertThat(outages.failuresBySeed.values())
-        .allMatch(failure -> failure.toString().contains("SURVIVAL"));
+        .allSatisfy(
+            failure ->
+                assertThat(failure.toString()).contains("SURVIVAL", "after PARTITION_WITH_RESET"));
     assertThat(Coverage.getCounters())
         .allMatch(
             counter -> faults.coverage.getCount(counter) + outages.coverage.getCount(counter) > 0);

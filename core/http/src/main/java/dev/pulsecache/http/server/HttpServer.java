@@ -89,7 +89,12 @@ public final class HttpServer implements AutoCloseable {
     this.mainGroup = new ConnectionGroup(loop, this::handleTimer);
     try {
       this.serverChannel =
-          channelFactory.listen(loop, address, limits.maxConnectionCount(), this::addConnection);
+          channelFactory.listen(
+              loop,
+              address,
+              limits.maxConnectionCount(),
+              this::addConnection,
+              this::reportRejection);
     } catch (IOException e) {
       loop.runUnlessStopped(mainGroup::close);
       throw e;
@@ -101,8 +106,8 @@ public final class HttpServer implements AutoCloseable {
   }
 
   /**
-   * Sets what runs on the loop when a malformed or oversized request bypasses the handler, and when
-   * the handler's response is replaced or cut off.
+   * Sets what runs on the loop when a connection is refused, when a malformed or oversized request
+   * bypasses the handler, and when the handler's response is replaced or cut off.
    */
   public void setRejectionListener(Runnable listener) {
     rejectionListener = listener;
