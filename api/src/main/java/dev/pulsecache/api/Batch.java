@@ -1,6 +1,7 @@
 package dev.pulsecache.api;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.pulsecache.api.internal.JsonCodec;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +48,9 @@ public final class Batch {
   /** Runs {@code function} on {@code key} and discards its result. */
   @CanIgnoreReturnValue
   public <V, A> Batch update(Key<V> key, UpdateFunction<V, A, ?> function, A argument) {
-    return add(new Apply(key, function.name(), function.argumentCodec().encode(argument)));
+    return add(
+        new Apply(
+            key, function.name(), JsonCodec.encodeAllFields(function.argumentCodec(), argument)));
   }
 
   public List<Operation> getOperations() {

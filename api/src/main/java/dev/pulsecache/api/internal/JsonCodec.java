@@ -83,22 +83,42 @@ public final class JsonCodec<T> implements Codec<T> {
     return codec.equals(Codec.bytes()) ? null : RowSchema.CUSTOM;
   }
 
+  /**
+   * Encodes the argument of an update function. It includes the fields that {@code @JsonInclude}
+   * omits, so that the store can tell a cleared field from one that the caller does not declare.
+   */
+  public static <A> byte[] encodeAllFields(Codec<A> codec, A value) {
+    if (codec instanceof JsonCodec<A> json && json.schema != null && json.flatEncoder == null) {
+      try {
+        return json.encodeWith(AllFieldsJson.MAPPER.writerFor(json.reader.getValueType()), value);
+      } catch (IllegalArgumentException | JacksonException e) {
+        return codec.encode(value); // The type refuses an explicit null, or the value is invalid.
+      }
+    }
+    return codec.encode(value);
+  }
+
   @Override
   public byte[] encode(T value) {
+    return encodeWith(writer, value);
+  }
+
+  private byte[] encodeWith(ObjectWriter valueWriter, T value) {
     var comparator = new ValueComparator(classListener);
     byte[] json = flatEncoder == null || value == null ? null : flatEncoder.tryEncode(value);
     if (json != null) {
       checkUnchanged(value, requireNonNull(flatEncoder).copyRecord(value), comparator);
       return json;
     }
-    json = encodeAndCompare(checkNull(value), writer, comparator);
+    json = encodeAndCompare(checkNull(value), valueWriter, comparator);
     // Jackson's serializers see only run-time classes, so the comparison finds the declared types.
     Set<Object> sequenced = comparator.getSequencedCollections();
     if (sequenced == null) {
       return json;
     }
     comparator.enableOrderChecks();
-    return encodeAndCompare(value, CollectionSorter.preserveOrder(writer, sequenced), comparator);
+    return encodeAndCompare(
+        value, CollectionSorter.preserveOrder(valueWriter, sequenced), comparator);
   }
 
   private byte[] encodeAndCompare(T value, ObjectWriter valueWriter, ValueComparator comparator) {

@@ -73,7 +73,7 @@ public final class MissingArgumentFields {
   /** Returns the values that decoding adds to {@code argument}, by path. */
   private static Map<String, Object> findMissingFields(Codec<?> codec, byte[] argument) {
     byte[] reencoded =
-        JsonTrees.startsWithStructure(argument) ? CustomFields.tryReencode(codec, argument) : null;
+        JsonTrees.startsWithStructure(argument) ? tryAddMissingFields(codec, argument) : null;
     if (reencoded == null || Arrays.equals(reencoded, argument)) {
       return Map.of();
     }
@@ -87,6 +87,15 @@ public final class MissingArgumentFields {
       missing.keySet().removeAll(sentPaths);
     }
     return missing;
+  }
+
+  /** Returns null if the application's code refuses {@code argument}, with any exception. */
+  private static <A> byte @Nullable [] tryAddMissingFields(Codec<A> codec, byte[] argument) {
+    try {
+      return JsonCodec.encodeAllFields(codec, codec.decode(argument));
+    } catch (RuntimeException e) {
+      return null;
+    }
   }
 
   private static Map<String, List<Object>> groupValuesByPath(

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonValue;
 import dev.pulsecache.api.Codec;
@@ -255,5 +256,59 @@ class UpdateVersionsTest {
   void customCodecRenamesFieldThatItReads() {
     assertThat(rewriteRow(new WrappedCodec<>(Codec.json(Price.class)), "{\"amount\":0}"))
         .isEqualTo("{\"cents\":0}");
+  }
+
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  record SparseProduct(String name, @Nullable String allergens) {}
+
+  /** Reads the first of the comma-separated fields. */
+  static final class NameCodec implements Codec<String> {
+    @Override
+    public byte[] encode(String name) {
+      return name.getBytes(UTF_8);
+    }
+
+    @Override
+    public String decode(byte[] bytes) {
+      return new String(bytes, UTF_8).split(",", -1)[0];
+    }
+  }
+
+  @Test
+  void refusesRowWithFieldThatBinaryCodecIgnores() {
+    assertThatThrownBy(
+            () ->
+                applyUpdate(
+                    new NameCodec(), "cake,nuts", Codec.json(Long.class), "1", (row, _) -> row))
+        .isInstanceOf(UnknownFieldException.class);
+  }
+
+  @Test
+  void refusesOldArgumentOfTypeThatOmitsNulls() {
+    Codec<SparseProduct> codec = Codec.json(SparseProduct.class);
+    String stored = "{\"name\":\"cake\",\"allergens\":\"nuts\"}";
+
+    assertThatThrownBy(
+            () -> applyUpdate(codec, stored, codec, "{\"name\":\"pie\"}", (_, value) -> value))
+        .isInstanceOf(UnknownFieldException.class);
+  }
+
+  @Test
+  void currentArgumentOfTypeThatOmitsNullsClearsField() {
+    Codec<SparseProduct> codec = Codec.json(SparseProduct.class);
+    var argument =
+        new String(JsonCodec.encodeAllFields(codec, new SparseProduct("pie", null)), UTF_8);
+
+    assertThat(applyUpdate(codec, CAKE, codec, argument, (_, value) -> value))
+        .isEqualTo(OLD_ARGUMENT);
+  }
+
+  @Test
+  void refusesArgumentWithFieldThatBinaryCodecIgnores() {
+    var codec = new NameCodec();
+
+    assertThat(applyUpdate(codec, "cake", codec, "pie", (_, name) -> name)).isEqualTo("pie");
+    assertThatThrownBy(() -> applyUpdate(codec, "cake", codec, "pie,nuts", (_, name) -> name))
+        .isInstanceOf(UnknownFieldException.class);
   }
 }

@@ -1,5 +1,7 @@
 package dev.pulsecache.runtime.handler;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.pulsecache.api.CallFuture;
 import dev.pulsecache.api.Codec;
 import dev.pulsecache.api.ContextClock;
@@ -18,6 +20,7 @@ import dev.pulsecache.runtime.integration.IntegrationContext;
 import dev.pulsecache.runtime.integration.ProxiedRequest;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +31,9 @@ public final class HandlerContext implements IntegrationContext {
   private final HandlerServices services;
   private final CallScope scope;
   private volatile @Nullable Identity identity;
+
+  /** One per run, because it checks the run's puts against its reads. */
+  private final AtomicReference<@Nullable StoreWriter> store = new AtomicReference<>();
 
   HandlerContext(HandlerServices services, CallScope scope) {
     this.services = services;
@@ -140,7 +146,9 @@ public final class HandlerContext implements IntegrationContext {
   @Override
   public StoreWriter getStore() {
     scope.checkOpen();
-    return services.storeFactory().apply(scope);
+    return requireNonNull(
+        store.updateAndGet(
+            current -> current != null ? current : services.storeFactory().apply(scope)));
   }
 
   @Override

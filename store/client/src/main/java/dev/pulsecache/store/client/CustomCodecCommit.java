@@ -102,15 +102,22 @@ final class CustomCodecCommit implements CallFuture<Boolean> {
   @GuardedBy("this")
   private void permitRemovals(Batch.Put put, byte[] previous) {
     Table<?> table = put.key().getTable();
+    RowSchema schema = requireNonNull(ScopedStore.findSchema(put));
+    byte[] value = requireNonNull(put.value());
+    String description = "the row of table " + table;
     try {
+      if (!store.readRows.containsKey(put.key())) {
+        CustomFields.checkNoForeignEntryRemoved(
+            schema, table.getCodec(), previous, value, description);
+      }
       schemas.put(
           table.getCodec(),
           CustomFields.permitRemovals(
-              schemas.getOrDefault(table.getCodec(), requireNonNull(ScopedStore.findSchema(put))),
+              schemas.getOrDefault(table.getCodec(), schema),
               table.getCodec(),
               previous,
-              requireNonNull(put.value()),
-              "the row of table " + table));
+              value,
+              description));
     } catch (UnknownFieldException e) {
       throw new ServiceException(ServiceException.Kind.UNAVAILABLE, String.valueOf(e.getMessage()));
     }

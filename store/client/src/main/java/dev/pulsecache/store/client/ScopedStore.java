@@ -1,5 +1,7 @@
 package dev.pulsecache.store.client;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.pulsecache.api.Batch;
 import dev.pulsecache.api.CallFuture;
 import dev.pulsecache.api.Codec;
@@ -14,6 +16,8 @@ import dev.pulsecache.api.UpdateFunction;
 import dev.pulsecache.api.internal.CustomFields;
 import dev.pulsecache.api.internal.JsonCodec;
 import dev.pulsecache.api.internal.RowSchema;
+import dev.pulsecache.api.internal.UnknownFieldException;
+import dev.pulsecache.api.internal.UnnamedFields;
 import dev.pulsecache.runtime.call.CallScope;
 import dev.pulsecache.runtime.call.ResponseDecoder;
 import dev.pulsecache.store.client.StoreClient.ShardTarget;
@@ -32,6 +36,8 @@ final class ScopedStore implements StoreWriter {
 
   final StoreClient client;
 
+  final ReadRows readRows = new ReadRows();
+
   private final CallScope scope;
 
   ScopedStore(StoreClient client, CallScope scope) {
@@ -41,18 +47,23 @@ final class ScopedStore implements StoreWriter {
 
   @Override
   public <V> CallFuture<Optional<V>> getAsync(Key<V> key) {
-    return startGet(key, key.getTable().getCodec());
+    return startGet(
+        key,
+        recordsReads(key.getTable())
+            ? new RecordingDecoder<>(key, readRows)
+            : new ValueDecoder<>(key.getTable().getCodec()));
   }
 
-  private <V> CallFuture<Optional<V>> startGet(Key<?> key, Codec<V> codec) {
+  private boolean recordsReads(Table<?> table) {
+    return scope.allowsWrites() && UnnamedFields.hasCustomFormat(table.getCodec());
+  }
+
+  private <V> CallFuture<Optional<V>> startGet(Key<?> key, ResponseDecoder<Optional<V>> decoder) {
     byte[] bytes = key.toBytes();
     CallExtent.Partition extent = computeExtent(key.getTable(), bytes);
     ShardTarget target = findTarget(extent);
     return scope.startRead(
-        target.get(),
-        target.shard().createGetCall(bytes),
-        extent.encode(),
-        new ValueDecoder<>(codec));
+        target.get(), target.shard().createGetCall(bytes), extent.encode(), decoder);
   }
 
   private CallExtent.Partition computeExtent(Table<?> table, byte[] key) {
@@ -95,7 +106,15 @@ final class ScopedStore implements StoreWriter {
       Key<V> prefix, ScanRequest request, boolean isPaged, CallFuture<List<ScanAnswer>> answers) {
     var isCharged = new AtomicBoolean();
     return () -> {
-      Page<V> page = Scans.mergeAnswers(prefix, request, answers.join());
+      List<ScanAnswer> shardAnswers = answers.join();
+      Page<V> page = Scans.mergeAnswers(prefix, request, shardAnswers);
+      if (recordsReads(prefix.getTable())) {
+        shardAnswers.stream()
+            .flatMap(answer -> answer.rows().stream())
+            .forEach(
+                row ->
+                    readRows.recordRead(prefix.getTable(), row.key(), requireNonNull(row.value())));
+      }
       if (!isCharged.get() && isPaged) {
         scope.chargePage(prefix.getTable().getName(), page, WireLimits.MAX_PAYLOAD_BYTES);
       } else if (!isCharged.get()) {
@@ -141,7 +160,8 @@ final class ScopedStore implements StoreWriter {
   @Override
   public <V, A, R> CallFuture<R> updateAsync(
       Key<V> key, UpdateFunction<V, A, R> function, A argument) {
-    var operand = new KeyValue(key.toBytes(), function.argumentCodec().encode(argument));
+    var operand =
+        new KeyValue(key.toBytes(), JsonCodec.encodeAllFields(function.argumentCodec(), argument));
     return startWrite(
         key,
         List.of(new WriteOperation.Apply(operand, function.name())),
@@ -165,6 +185,7 @@ final class ScopedStore implements StoreWriter {
   }
 
   CallFuture<Boolean> startCommit(List<Batch.Operation> operations) {
+    checkNoDroppedField(readRows.listIncompleteKeys(operations));
     CallFuture<Boolean> attempt = sendCommit(operations, Map.of());
     if (operations.stream().noneMatch(CustomCodecCommit::putsCustomFields)) {
       return attempt;
@@ -172,6 +193,24 @@ final class ScopedStore implements StoreWriter {
     var commit = new CustomCodecCommit(this, operations, attempt);
     scope.addDeferredCall(commit::finish);
     return commit;
+  }
+
+  /** Reads the rows again, because they may have been replaced since the handler read them. */
+  private void checkNoDroppedField(List<Key<?>> keys) {
+    for (Key<?> key : keys) {
+      Table<?> table = key.getTable();
+      try {
+        getAllEncoded(List.of(key))
+            .getFirst()
+            .ifPresent(
+                row ->
+                    UnnamedFields.checkNoDroppedField(
+                        table.getCodec(), row, "the row of table " + table));
+      } catch (UnknownFieldException e) {
+        throw new ServiceException(
+            ServiceException.Kind.UNAVAILABLE, String.valueOf(e.getMessage()));
+      }
+    }
   }
 
   /** {@code schemas} replace those that their codecs have by default. */
@@ -194,7 +233,8 @@ final class ScopedStore implements StoreWriter {
 
   /** Returns the stored bytes of each key. */
   List<Optional<byte[]>> getAllEncoded(List<? extends Key<?>> keys) {
-    return scope.joinAll(keys.stream().map(key -> startGet(key, Codec.bytes())).toList());
+    return scope.joinAll(
+        keys.stream().map(key -> startGet(key, new ValueDecoder<>(Codec.bytes()))).toList());
   }
 
   private <R> CallFuture<R> startWrite(
@@ -258,6 +298,22 @@ final class ScopedStore implements StoreWriter {
     @Override
     public boolean isShareable(Optional<V> value) {
       return value.map(codec::isShareable).orElse(true);
+    }
+  }
+
+  /** Its values are not shared, so it sees the bytes of every hit. */
+  private record RecordingDecoder<V>(Key<V> key, ReadRows readRows)
+      implements ResponseDecoder<Optional<V>> {
+    @Override
+    public Optional<V> decode(byte[] body) {
+      V value = key.getTable().getCodec().decode(body);
+      readRows.recordRead(key.getTable(), key.toBytes(), body);
+      return Optional.of(value);
+    }
+
+    @Override
+    public Optional<V> decodeNotFound(byte[] body) {
+      return Optional.empty();
     }
   }
 
