@@ -7,9 +7,12 @@ the `node` file, reloads went unnoticed.
 or socket. Workers were recognized by their executable's link, to which the kernel appends ` (deleted)`.
 
 **Fix.** Nothing is cached while there are more processes than before, until the number falls or 30 s pass without a change. The
-suffix is ignored. A change within a process, or behind another proxy, cannot be seen from outside and stays a known issue, as
-does the poll's delay.
+suffix is ignored. Behind another proxy, a restart changed no watched socket or process. `ClientProcesses` now finds the owner of one outbound connection per second,
+and its exit drops the results. Looking up every connection was rejected, since a client without keep-alive would scan `/proc` for each request.
 
-**Test.** `ApplicationReloadTest.dropsResultsOfAnOldWorkerThatStaysAlive` and `dropsResultsAfterAnUpgradeOfTheExecutable`
+**Still open.** A change within a process cannot be seen from outside. Nor can the poll's delay (4 to 110 ms on processes) be removed: an application
+takes over without asking the sidecar, so no barrier precedes it, and callers' hits do not reach the sidecar at all.
 
-**Cost.** No hits for 30 s after a worker is added for good.
+**Test.** `ApplicationReloadTest.dropsResultsOfAnOldWorkerThatStaysAlive`, `dropsResultsAfterAnUpgradeOfTheExecutable` and `dropsResultsWhenTheServerBehindAProxyRestarts`
+
+**Cost.** No hits for 30 s after a worker is added for good. One outbound request per second waits for the lookup.

@@ -46,6 +46,7 @@ final class ApplicationMonitor implements AutoCloseable {
   private final IoLoop loop;
   private final ServiceNode node;
   private final ApplicationClient client;
+  private final ClientProcesses clientProcesses;
   private final InetSocketAddress address;
   private final ListeningSockets sockets;
   private final ScheduledExecutorService executor =
@@ -70,16 +71,22 @@ final class ApplicationMonitor implements AutoCloseable {
   private volatile boolean isResponsive = true;
 
   ApplicationMonitor(
-      IoLoop loop, ServiceNode node, ApplicationClient client, InetSocketAddress address)
+      IoLoop loop,
+      ServiceNode node,
+      ApplicationClient client,
+      ClientProcesses clientProcesses,
+      InetSocketAddress address)
       throws IOException {
     this.loop = loop;
     this.node = node;
     this.client = client;
+    this.clientProcesses = clientProcesses;
     this.address = address;
     this.sockets = new ListeningSockets(address);
     lastListeners = sockets.listListeners();
     processes = new ApplicationProcesses(lastListeners);
     lastPids = processes.pollPids();
+    clientProcesses.restartSampling(lastPids);
     stableProcessCount = lastPids.size();
     isListening = !lastListeners.isEmpty();
     isObservable = !lastPids.isEmpty();
@@ -143,6 +150,9 @@ final class ApplicationMonitor implements AutoCloseable {
   }
 
   private void pollKernel() {
+    if (clientProcesses.pollExits()) {
+      reportChange(lastPids);
+    }
     Set<Listener> listeners = listListeners();
     if (!listeners.equals(lastListeners)) {
       lastListeners = listeners;
@@ -177,6 +187,7 @@ final class ApplicationMonitor implements AutoCloseable {
 
   private void reportChange(Set<String> pids) {
     lastPids = pids;
+    clientProcesses.restartSampling(pids);
     unchangedPollCount = 0;
     int listenerCount = lastListeners.size();
     logger.info(

@@ -57,7 +57,7 @@ final class ApplicationProcesses {
         .forEach(applicationPids::add);
   }
 
-  private boolean holdsSocket(String pid) {
+  boolean holdsSocket(String pid) {
     return listDirectory("/proc/" + pid + "/fd").stream()
         .flatMap(descriptor -> readLink(pid, "fd/" + descriptor).stream())
         .anyMatch(socketLinks::contains);

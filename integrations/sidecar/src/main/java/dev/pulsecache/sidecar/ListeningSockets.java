@@ -66,8 +66,8 @@ final class ListeningSockets implements AutoCloseable {
     return listeners;
   }
 
-  /** Returns the user that owns the client's end of an IPv4 connection, or null if it is closed. */
-  @Nullable Long findClientUserId(InetSocketAddress client, InetSocketAddress server)
+  /** Returns the client's end of an IPv4 connection, or null if it is closed. */
+  @Nullable Listener findClientSocket(InetSocketAddress client, InetSocketAddress server)
       throws IOException {
     // inet_diag_sockid: two ports, two addresses of 16 bytes, an interface and INET_DIAG_NOCOOKIE.
     ByteBuffer socketId =
@@ -85,7 +85,7 @@ final class ListeningSockets implements AutoCloseable {
         buffer.getShort(TYPE_OFFSET) == SOCK_DIAG_BY_FAMILY
             && buffer.slice(SOURCE_PORT_OFFSET, 4).equals(socketId.slice(0, 4))
             && buffer.getInt(INODE_OFFSET) != 0;
-    return isOpen ? Integer.toUnsignedLong(buffer.getInt(USER_ID_OFFSET)) : null;
+    return isOpen ? parseSocket(0) : null;
   }
 
   @Override
@@ -127,14 +127,17 @@ final class ListeningSockets implements AutoCloseable {
       buffer.get(offset + SOURCE_ADDRESS_OFFSET, addressBytes);
       InetAddress boundAddress = InetAddress.getByAddress(addressBytes);
       if (boundAddress.isAnyLocalAddress() || boundAddress.equals(address.getAddress())) {
-        listeners.add(
-            new Listener(
-                buffer.getLong(offset + COOKIE_OFFSET),
-                Integer.toUnsignedLong(buffer.getInt(offset + INODE_OFFSET)),
-                Integer.toUnsignedLong(buffer.getInt(offset + USER_ID_OFFSET))));
+        listeners.add(parseSocket(offset));
       }
     }
     return true;
+  }
+
+  private Listener parseSocket(int offset) {
+    return new Listener(
+        buffer.getLong(offset + COOKIE_OFFSET),
+        Integer.toUnsignedLong(buffer.getInt(offset + INODE_OFFSET)),
+        Integer.toUnsignedLong(buffer.getInt(offset + USER_ID_OFFSET)));
   }
 
   private static FileDescriptor openNetlinkSocket() throws IOException {

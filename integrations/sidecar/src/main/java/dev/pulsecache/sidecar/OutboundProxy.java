@@ -29,6 +29,7 @@ record OutboundProxy(
     RequestContexts contexts,
     boolean allowMissingContext,
     @Nullable ProxyUsers users,
+    ClientProcesses clients,
     ServiceCalls services,
     StoreOperations store,
     @Nullable PostgresOperations postgres) {
@@ -48,26 +49,29 @@ record OutboundProxy(
     }
     context.hasInput = true;
     context.pendingOperationCount++;
+    CompletableFuture<?> sample = clients.sampleClient(context, exchange.getClientAddress());
     CompletableFuture<HttpMessage> operation =
         CompletableFuture.completedFuture(context)
             .thenCompose(_ -> startOperation(context, exchange));
     var _ =
-        operation.whenCompleteAsync(
-            (response, failure) -> {
-              context.pendingOperationCount--;
-              if (token == null) {
-                contexts.markAllUncacheable();
-              }
-              if (failure != null || exchange.hasClientClosed()) {
-                context.markFailed();
-              }
-              if (failure == null) {
-                Messages.sendResponse(exchange, response, "");
-              } else {
-                exchange.sendProblem(convertFailure(failure, context));
-              }
-            },
-            this::runOnLoop);
+        sample
+            .thenCompose(_ -> operation)
+            .whenCompleteAsync(
+                (response, failure) -> {
+                  context.pendingOperationCount--;
+                  if (token == null) {
+                    contexts.markAllUncacheable();
+                  }
+                  if (failure != null || exchange.hasClientClosed()) {
+                    context.markFailed();
+                  }
+                  if (failure == null) {
+                    Messages.sendResponse(exchange, response, "");
+                  } else {
+                    exchange.sendProblem(convertFailure(failure, context));
+                  }
+                },
+                this::runOnLoop);
   }
 
   private RequestContext resolveContext(HttpExchange exchange, @Nullable String token) {

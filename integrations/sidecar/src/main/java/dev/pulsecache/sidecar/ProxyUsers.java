@@ -28,11 +28,11 @@ final class ProxyUsers implements AutoCloseable {
    */
   void checkClient(HttpExchange exchange) {
     try {
-      Long userId = applicationSockets.findClientUserId(exchange.getClientAddress(), proxyAddress);
-      if (userId == null
-          || (userId != sidecarUserId
+      var socket = applicationSockets.findClientSocket(exchange.getClientAddress(), proxyAddress);
+      if (socket == null
+          || (socket.userId() != sidecarUserId
               && applicationSockets.listListeners().stream()
-                  .noneMatch(listener -> listener.userId() == userId))) {
+                  .noneMatch(listener -> listener.userId() == socket.userId()))) {
         throw new ProblemException(
             403,
             "With security.tls, a request without a context token must come from the user of the sidecar or of its application, on an open socket");

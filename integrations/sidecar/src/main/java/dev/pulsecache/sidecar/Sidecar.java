@@ -53,13 +53,15 @@ public final class Sidecar implements MeterBinder, AutoCloseable {
     this.node = ServiceNode.startClient(loop, config, instance.id(), options);
     closeActions.push(node::close);
     try {
-      startOutboundProxy();
+      var clients = new ClientProcesses(getLocalAddress(settings.proxyPort()));
+      closeActions.push(clients::close);
+      startOutboundProxy(clients);
       InetSocketAddress applicationAddress = getLocalAddress(settings.applicationPort());
       var client =
           new ApplicationClient(
               loop, applicationAddress, config.requestTimeout(), /* trustsFraming= */ false);
       closeActions.push(() -> loop.runUnlessStopped(client::close));
-      monitor = new ApplicationMonitor(loop, node, client, applicationAddress);
+      monitor = new ApplicationMonitor(loop, node, client, clients, applicationAddress);
       closeActions.push(monitor::close);
       var application = new ApplicationHandler(loop, client, contexts);
       handlers =
@@ -112,7 +114,7 @@ public final class Sidecar implements MeterBinder, AutoCloseable {
     closeActions.forEach(Runnable::run);
   }
 
-  private void startOutboundProxy() throws IOException {
+  private void startOutboundProxy(ClientProcesses clients) throws IOException {
     var services = new ServiceCalls(node);
     closeActions.push(services::close);
     PostgresOperations postgres = null;
@@ -135,6 +137,7 @@ public final class Sidecar implements MeterBinder, AutoCloseable {
             contexts,
             settings.allowMissingContext(),
             users,
+            clients,
             services,
             store,
             postgres);

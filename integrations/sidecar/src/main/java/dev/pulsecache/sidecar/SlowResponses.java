@@ -36,11 +36,13 @@ final class SlowResponses {
       return true;
     }
     var current = new Observation(hashMessage(response), endNs, traceContext);
-    Observation previous = observationsByRequestHash.put(hashMessage(request), current);
+    Observation previous =
+        observationsByRequestHash.merge(
+            hashMessage(request),
+            current,
+            (first, latest) -> first.responseHash == latest.responseHash ? first : latest);
     // Overlapping runs may have met the same pause.
-    return previous != null
-        && previous.responseHash == current.responseHash
-        && startNs - previous.endNs >= 0
+    return startNs - previous.endNs > 0
         && !(mayHideId && Messages.sharesTracingId(traceContext, previous.traceContext));
   }
 

@@ -20,6 +20,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ApplicationReloadTest extends SidecarTestBase {
+  private static final String PROXIED_SERVER = "src/test/resources/proxied-server.mjs";
+
   /**
    * With "rr" only the primary holds the socket. With "none" the workers do too, as in Gunicorn.
    */
@@ -64,6 +66,32 @@ class ApplicationReloadTest extends SidecarTestBase {
     }
   }
 
+  @Test
+  void dropsResultsWhenTheServerBehindAProxyRestarts() throws Exception {
+    String serverPort = Integer.toString(TestSidecar.allocateAddress().port());
+    Process proxy = startScript(new ProcessBuilder("node", PROXIED_SERVER, serverPort));
+    try (var sidecar =
+        new TestSidecar(
+            store, Map.of("application_port", Integer.parseInt(proxy.inputReader().readLine())))) {
+      String sidecarPort = Integer.toString(sidecar.proxyAddress.port());
+      for (String version : new String[] {"1", "2", "3"}) {
+        Process server =
+            startScript(
+                new ProcessBuilder("node", PROXIED_SERVER, serverPort, sidecarPort, version));
+        try {
+          assertThat(server.inputReader().readLine()).isEqualTo(serverPort);
+          await()
+              .atMost(StoreCluster.TIMEOUT)
+              .until(() -> sidecar.fetchUntilHit("/cached/version"), version::equals);
+        } finally {
+          server.destroyForcibly().waitFor();
+        }
+      }
+    } finally {
+      proxy.destroy();
+    }
+  }
+
   private static void verifyReloads(Process server) throws Exception {
     try (var versions = new PrintWriter(server.outputWriter(), true)) {
       versions.println("1");
@@ -89,8 +117,7 @@ class ApplicationReloadTest extends SidecarTestBase {
     assertThat(new ApplicationProcesses(Set.of(new Listener(1, 0, 0))).pollPids()).isEmpty();
   }
 
-  private static Process startServer(String executable, String schedulingPolicy)
-      throws IOException {
+  static Process startServer(String executable, String schedulingPolicy) throws IOException {
     return startServer(executable, Map.of("NODE_CLUSTER_SCHED_POLICY", schedulingPolicy));
   }
 
@@ -98,6 +125,10 @@ class ApplicationReloadTest extends SidecarTestBase {
       throws IOException {
     var builder = new ProcessBuilder(executable, "src/test/resources/reloading-server.mjs");
     builder.environment().putAll(environment);
+    return startScript(builder);
+  }
+
+  private static Process startScript(ProcessBuilder builder) throws IOException {
     try {
       return builder.start();
     } catch (IOException e) {

@@ -4,6 +4,9 @@ import static dev.pulsecache.sidecar.TestSidecar.getToken;
 import static dev.pulsecache.sidecar.TestSidecar.sendResponse;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pulsecache.sidecar.api.HttpMessage;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -36,6 +39,27 @@ class FallbackTest extends SidecarTestBase {
   void slowRouteIsCached() {
     shop.addRoute("/", exchange -> sendResponse(exchange, 200, returnAfterPause("report")));
     assertThat(shop.fetchUntilHit("/constant/report")).isEqualTo("report");
+  }
+
+  @Test
+  void overlappingRunsConfirmAResponse() {
+    var responses = new SlowResponses();
+    HttpMessage request = HttpMessage.createRequest("GET", "/", List.of(), new byte[0]);
+    HttpMessage response =
+        HttpMessage.createResponse(200, List.of(Map.entry("Content-Encoding", "gzip")));
+    long firstStartNs = System.nanoTime();
+    assertThat(responses.confirmResponse(request, response, firstStartNs, formatTraceparent(1)))
+        .isFalse();
+    long thirdStartNs = System.nanoTime();
+    assertThat(responses.confirmResponse(request, response, firstStartNs, formatTraceparent(2)))
+        .isFalse();
+
+    assertThat(responses.confirmResponse(request, response, thirdStartNs, formatTraceparent(3)))
+        .isTrue();
+  }
+
+  private static String formatTraceparent(int id) {
+    return "00-%032x-%016x-01".formatted(id, id);
   }
 
   static String returnAfterPause(String text) {

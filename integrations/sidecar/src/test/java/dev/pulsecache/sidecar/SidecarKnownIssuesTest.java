@@ -60,4 +60,20 @@ class SidecarKnownIssuesTest extends SidecarTestBase {
     Files.writeString(file, "new");
     assertThat(shop.sendInbound("GET /cached/page").body()).isEqualTo("new");
   }
+
+  @Test
+  @ExpectedToFail(
+      value = "Old output outlasts a restart or a reload until the next poll",
+      withExceptions = AssertionError.class)
+  void servesNoOldOutputRightAfterARestart() throws Exception {
+    for (int version = 0; version < 200; version++) {
+      String body = Integer.toString(version);
+      shop.restartApplication();
+      shop.addRoute("/", exchange -> sendResponse(exchange, 200, body));
+
+      assertThat(shop.sendInbound("GET /constant/version").body())
+          .isNotEqualTo(Integer.toString(version - 1));
+      shop.fetchUntilHit("/constant/version");
+    }
+  }
 }

@@ -189,7 +189,7 @@ final class TestSidecar implements AutoCloseable {
     }
   }
 
-  private static Address allocateAddress() throws IOException {
+  static Address allocateAddress() throws IOException {
     try (var socket =
         new ServerSocket(nextPort.getAndIncrement(), 1, InetAddress.getLoopbackAddress())) {
       return Address.ofLoopback(socket.getLocalPort());
