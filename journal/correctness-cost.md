@@ -1,0 +1,16 @@
+# What the correctness fixes cost
+
+Each `bug-*.md` names its own cost. This file has the totals, against b98583b.
+
+## Storefront at peak
+
+`pulse bench pullwick-peak.yaml --duration 150` on an otherwise idle 32-core AMD EPYC machine, three alternating runs of each commit at 4,012 requests/s.
+Every run had no error and no violation, saved 96.6% of the calls, and met its four objectives.
+
+| Figure | b98583b | da6c4cf |
+|---|--:|--:|
+| Server CPU per request, each run | 1,303, 1,316, 1,220 µs | 1,413, 1,396, 1,489 µs |
+| Read p50 and p99, medians | 0.76 and 5.86 ms | 0.85 and 6.62 ms |
+| Write p50 and p99, medians | 2.91 and 8.38 ms | 3.20 and 9.15 ms |
+
+The median CPU time rose by 8%. It was not attributed to single fixes.
