@@ -5,4 +5,4 @@
 - **Cause:** The handshake compared only names.
 - **Fix:** Replicas report their store id, and a caller accepts it over TCP once two replicas agree.
 - **Test:** `LinkTest.linksToARemoteReplicaOnlyAfterASecondReportsItsStoreId`
-- **Cost:** A new process must reach two replicas once, and its first connection is refused; not measured.
+- **Cost:** A new process's first connection may be refused; not measured. It also had to reach two replicas, [until a later fix](bug-new-instance-reaches-one-replica.md).

@@ -54,7 +54,7 @@ public final class ChannelFactory implements TransportFactory {
   public static final AttributeKey<String> PEER_ID = AttributeKey.valueOf("pulse.peerId");
 
   private static final Logger logger = LoggerFactory.getLogger(ChannelFactory.class);
-  private static final HostResolver RESOLVER = new HostResolver(SystemResolver::resolveHost);
+  static final HostResolver RESOLVER = new HostResolver(SystemResolver::resolveHost);
 
   // A read that fills its buffer is followed by another system call, so buffers stay large.
   private static final int MIN_READ_BYTES = 8 * 1024;

@@ -2,6 +2,8 @@ package dev.pulsecache.transport;
 
 import dev.pulsecache.protocol.FrameSink;
 import io.netty.buffer.ByteBuf;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param storeId 0 unless the sender is a replica that knows the id of its store
  * @param wireVersion the highest version that both the sender and this process support
  * @param timestampNs the sender's monotonic clock; null unless it supports {@link LinkTimestamps}
+ * @param shardPeers the id, IP address and link port of each other replica of the sender's shard
  */
 record Handshake(
     String clusterName,
@@ -18,7 +21,8 @@ record Handshake(
     String stateDirectoryId,
     long storeId,
     int wireVersion,
-    @Nullable Long timestampNs) {
+    @Nullable Long timestampNs,
+    List<String> shardPeers) {
   /** "PULS" in ASCII. */
   private static final int MAGIC = 0x50554C53;
 
@@ -33,11 +37,17 @@ record Handshake(
   }
 
   Handshake(String clusterName, String instanceId, String stateDirectoryId, long storeId) {
-    this(clusterName, instanceId, stateDirectoryId, storeId, MAX_VERSION, null);
+    this(clusterName, instanceId, stateDirectoryId, storeId, MAX_VERSION, null, List.of());
   }
 
   Handshake withTimestamp(long nowNs) {
-    return new Handshake(clusterName, instanceId, stateDirectoryId, storeId, wireVersion, nowNs);
+    return new Handshake(
+        clusterName, instanceId, stateDirectoryId, storeId, wireVersion, nowNs, shardPeers);
+  }
+
+  Handshake withShardPeers(List<String> peers) {
+    return new Handshake(
+        clusterName, instanceId, stateDirectoryId, storeId, wireVersion, timestampNs, peers);
   }
 
   void encode(ByteBuf output) {
@@ -50,7 +60,8 @@ record Handshake(
       output.writeLong(storeId);
     }
     if (timestampNs != null) {
-      output.writeLong(timestampNs);
+      output.writeLong(timestampNs).writeByte(shardPeers.size());
+      shardPeers.forEach(peer -> WirePrimitives.writeString(output, peer));
     }
     output.setShort(startIndex - Short.BYTES, output.writerIndex() - startIndex);
   }
@@ -91,7 +102,10 @@ record Handshake(
           hasIds ? readName(fields) : "",
           hasIds ? fields.readLong() : 0,
           Math.min(maxVersion, MAX_VERSION),
-          fields.isReadable() ? fields.readLong() : null);
+          fields.isReadable() ? fields.readLong() : null,
+          Stream.generate(() -> readName(fields))
+              .limit(fields.isReadable() ? fields.readUnsignedByte() : 0)
+              .toList());
     } catch (IndexOutOfBoundsException _) {
       throw new WireFormatException("handshake is truncated at " + length + " bytes");
     }

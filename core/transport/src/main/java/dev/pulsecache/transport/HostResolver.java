@@ -11,6 +11,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Resolves the hosts to which a process connects. Concurrent connections share one lookup. While
@@ -44,6 +45,10 @@ final class HostResolver {
     return lastAnswer == null
         ? answer
         : answer.copy().completeOnTimeout(lastAnswer, FALLBACK_DELAY_MS, TimeUnit.MILLISECONDS);
+  }
+
+  @Nullable InetAddress findLastAnswer(String host) {
+    return lastAnswers.get(host);
   }
 
   private CompletableFuture<InetAddress> startLookup(String host) {

@@ -114,7 +114,7 @@ final class SocketLink extends FramedConnection<Frame> implements Link {
 
   @Override
   protected void writeHandshake(ByteBuf output) {
-    transport.getHandshake().withTimestamp(SystemClock.INSTANCE.getMonotonicNs()).encode(output);
+    transport.createOutgoingHandshake(SystemClock.INSTANCE.getMonotonicNs()).encode(output);
   }
 
   @Override

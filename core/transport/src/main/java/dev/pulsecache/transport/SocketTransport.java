@@ -7,8 +7,6 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.util.Collections;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -30,8 +28,7 @@ final class SocketTransport implements Transport {
   /** Confined to the event loop. */
   private final Set<SocketLink> openLinks = new HashSet<>();
 
-  /** By replica id, the store id at its address. Confined to the event loop. */
-  private final Map<String, Long> reportedStoreIds = new HashMap<>();
+  private final StoreIdCheck storeIdCheck = new StoreIdCheck(ChannelFactory.RESOLVER);
 
   private Handshake handshake;
 
@@ -65,6 +62,9 @@ final class SocketTransport implements Transport {
   public Link connect(
       InetSocketAddress address, @Nullable String expectedPeerId, LinkListener listener) {
     loop.checkInEventLoop();
+    if (expectedPeerId != null) {
+      storeIdCheck.recordCall(expectedPeerId, address);
+    }
     var link = SocketLink.createOutbound(this, address, expectedPeerId, listener);
     addLink(link);
     try {
@@ -159,16 +159,20 @@ final class SocketTransport implements Transport {
         .forEach(link -> link.close("the peer has not checked this replica's store id"));
   }
 
-  /**
-   * Returns whether a second replica has reported the store id of {@code peer}, if it has one. A
-   * single address may have passed to another cluster. Callers try every replica of a shard.
-   */
+  @Override
+  public void setShardPeers(Map<String, InetSocketAddress> addressesById) {
+    storeIdCheck.setShardPeers(addressesById);
+  }
+
+  /** Returns false for a replica that may be of another store. */
   boolean confirmStoreId(Handshake peer) {
-    if (peer.storeId() == 0 || peer.storeId() == handshake.storeId()) {
-      return true;
-    }
-    reportedStoreIds.put(peer.instanceId(), peer.storeId());
-    return Collections.frequency(reportedStoreIds.values(), peer.storeId()) > 1;
+    return peer.storeId() == 0
+        || peer.storeId() == handshake.storeId()
+        || storeIdCheck.confirmStoreId(peer);
+  }
+
+  Handshake createOutgoingHandshake(long nowNs) {
+    return handshake.withTimestamp(nowNs).withShardPeers(storeIdCheck.describeShardPeers(nowNs));
   }
 
   Handshake getHandshake() {

@@ -3,6 +3,7 @@ package dev.pulsecache.transport;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -28,9 +29,12 @@ public interface Transport extends AutoCloseable {
 
   /**
    * Sets the id that this store replica reports in handshakes. A caller on another host links to it
-   * only once a second replica has reported the same. Event loop only.
+   * only once a second address confirms it; see {@link StoreIdCheck}. Event loop only.
    */
   default void setStoreId(long storeId) {}
+
+  /** Sets the link addresses of the other replicas of this replica's shard. Event loop only. */
+  default void setShardPeers(Map<String, InetSocketAddress> addressesById) {}
 
   /**
    * Runs {@code onAnswer} on the loop if a new connection to {@code address} is answered. It opens

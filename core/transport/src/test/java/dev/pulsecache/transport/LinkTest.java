@@ -4,6 +4,7 @@ import static dev.pulsecache.transport.TestProcess.takeNext;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import dev.pulsecache.protocol.Frame;
 import dev.pulsecache.protocol.Status;
@@ -16,6 +17,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -83,6 +85,55 @@ class LinkTest {
       assertNeverEstablished(connectByName(foreign), "store id");
       assertNeverEstablished(connectByName(foreign), "store id");
     }
+  }
+
+  @Test
+  void linksToTheOnlyReachableReplicaIfItsPeerHasTheSameAddress() throws Exception {
+    try (var boundSocket = new Socket()) {
+      boundSocket.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+      int port = boundSocket.getLocalPort();
+      takeNext(
+          holder.connect(InetSocketAddress.createUnresolved("localhost", port), "store-1", SAMPLE)
+              .closeReasons);
+
+      setShardPeerOfGrantor("127.0.0.2", port);
+      assertNeverEstablished(connectByName(grantor), "store id");
+
+      setShardPeerOfGrantor("127.0.0.1", port);
+      connectByName(grantor);
+      assertGrantorReceivesSample();
+    }
+  }
+
+  @Test
+  void refusesAReplicaWhosePeerReportsAnotherStoreId() throws Exception {
+    try (var second = new TestProcess(ChannelFactory.LOOPBACK, "store-1")) {
+      second.loop.runUnlessStopped(() -> second.transport.setStoreId(2));
+      int port = second.address.getPort();
+      takeNext(
+          holder.connect(InetSocketAddress.createUnresolved("localhost", port), "store-1", SAMPLE)
+              .closeReasons);
+
+      setShardPeerOfGrantor("127.0.0.1", port);
+
+      assertNeverEstablished(connectByName(grantor), "store id");
+    }
+  }
+
+  private void setShardPeerOfGrantor(String host, int port) {
+    grantor.loop.runUnlessStopped(
+        () -> {
+          grantor.transport.setStoreId(1);
+          grantor.transport.setShardPeers(
+              Map.of("store-1", InetSocketAddress.createUnresolved(host, port)));
+        });
+  }
+
+  /** The grantor may also have accepted links that the holder has refused. */
+  private void assertGrantorReceivesSample() {
+    await()
+        .atMost(Duration.ofSeconds(60))
+        .until(() -> grantor.acceptedLinks.stream().anyMatch(link -> link.frames.contains(SAMPLE)));
   }
 
   @Test

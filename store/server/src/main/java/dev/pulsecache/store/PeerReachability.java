@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,6 +63,9 @@ final class PeerReachability {
         peers.put(member.id(), new PeerState(address));
       }
     }
+    transport.setShardPeers(
+        peers.entrySet().stream()
+            .collect(Collectors.toMap(Map.Entry::getKey, peer -> peer.getValue().address)));
   }
 
   @Nullable InetSocketAddress findAddress(String peerId) {
