@@ -1,9 +1,11 @@
 package dev.pulsecache.store;
 
 import dev.pulsecache.store.client.CallExtent;
+import dev.pulsecache.store.client.WriteOperation;
 import dev.pulsecache.store.client.WriteRequest;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A write, from its arrival at the leader until its reply. */
@@ -43,10 +45,23 @@ final class PendingWrite {
             .toList();
     this.sizeBytes =
         request.operations().stream()
-            .mapToLong(
-                operation -> OPERATION_OVERHEAD_BYTES + operation.operand().getEncodedBytes())
-            .sum();
+                .mapToLong(
+                    operation -> OPERATION_OVERHEAD_BYTES + operation.operand().getEncodedBytes())
+                .sum()
+            + countSchemaBytes(request);
     this.deadlineNs = deadlineNs;
     this.responder = responder;
+  }
+
+  /** The puts of one request share each schema. */
+  private static long countSchemaBytes(WriteRequest request) {
+    return request.operations().stream()
+        .flatMap(
+            operation ->
+                Stream.ofNullable(
+                    operation instanceof WriteOperation.Put put ? put.schema() : null))
+        .distinct()
+        .mapToLong(String::length)
+        .sum();
   }
 }

@@ -66,12 +66,25 @@ final class WriteQueuesTest {
     }
   }
 
+  @Test
+  void countsEachSchemaOfAWriteOnce() {
+    var put = new WriteOperation.Put(new KeyValue(new byte[1], new byte[2]), "a".repeat(50_000));
+
+    assertThat(queues.offerWrite(createWrite(List.of(put, put)))).isTrue();
+
+    assertThat(queues.getTotalBytes()).isBetween(50_000L, 52_000L);
+  }
+
   private PendingWrite createWrite(int... keys) {
     List<WriteOperation> operations =
         IntStream.of(keys)
             .<WriteOperation>mapToObj(
                 key -> new WriteOperation.Put(new KeyValue(new byte[] {(byte) key}, null)))
             .toList();
+    return createWrite(operations);
+  }
+
+  private PendingWrite createWrite(List<WriteOperation> operations) {
     var id = new WriteId(new SessionId(new UUID(0, 0), 0), writeCount++, 0);
     return new PendingWrite(
         new WriteRequest(id, operations), new CallExtent.Unchecked(), 0, 0, null, _ -> {});
