@@ -12,6 +12,10 @@ calls disable a function only from 64.
 thread, and more of them would take the event loop's CPU time, and so the whole shard. An exit or a handover would pass the same
 requests to the next leader.
 
+Giving such threads the `SCHED_IDLE` policy was tried in a small program, on one core beside one busy process. Every collection waits for
+them to reach a safepoint, so the longest of five took 1,684 ms with 16 such threads, against 135 ms at normal priority and 59 ms with four.
+A leader is replaced after 1.3 s of silence, so this was not built.
+
 **Test.** `UpdateIsolationTest`, `InitialValueIsolationTest.manySlowKeysDoNotBlockTheOthers`; the open case is in `StoreKnownIssuesTest`.
 
 **Cost.** Up to 64 threads per function.

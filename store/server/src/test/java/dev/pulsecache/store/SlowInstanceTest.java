@@ -7,6 +7,7 @@ import dev.pulsecache.api.ReadEndpoint;
 import dev.pulsecache.api.Table;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -41,17 +42,20 @@ final class SlowInstanceTest {
     for (int key = 0; key < 64; key++) {
       cluster.callUntilCached("outer-0", OUTER, key);
     }
+    assertThat(cluster.getInstance("inner-0").getStats().join().entryCount()).isPositive();
     Duration delay = Duration.ofMillis(150);
     for (String peerId : List.of("outer-0", cluster.awaitLeaderId(0))) {
       cluster.getNetwork().delayTraffic("inner-0", peerId, delay);
     }
+    List<CompletableFuture<Long>> writes = new ArrayList<>();
     for (int key = 0; key < 44; key++) {
-      var _ = writeRow(key, 1);
+      writes.add(writeRow(key, 1));
       Thread.sleep(250);
     }
 
     // A write waits only for the holders of its key. Keys 44 to 63 were never written.
     assertThat(cluster.getInstance("inner-0").getStats().join().entryCount()).isZero();
+    assertThat(writes).map(CompletableFuture::join).containsOnly(1L);
   }
 
   private static long readRow(ReadContext context, int key) {

@@ -1,6 +1,7 @@
 package dev.pulsecache.store;
 
 import static dev.pulsecache.store.StoreCluster.TIMEOUT;
+import static dev.pulsecache.store.StoreCluster.waitUntil;
 import static dev.pulsecache.store.TestApplication.ACCOUNTS;
 import static dev.pulsecache.store.TestApplication.COUNTERS;
 import static dev.pulsecache.store.TestApplication.GET;
@@ -40,6 +41,25 @@ final class StoreKnownIssuesTest extends StoreScenario {
   @AfterEach
   void releaseFunctions() {
     isReleased = true;
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A restarted shard of a resharded store waits for every other shard",
+      withExceptions = AssertionError.class)
+  void restartedShardOfAReshardedStoreServesWhileAnotherIsDown() throws Exception {
+    startCluster(1);
+    growStore(2);
+    List.of(0, 1).forEach(index -> listReplicaIds(index).forEach(cluster::stopProcess));
+
+    startShard(0);
+
+    List<StoreNode> replicas = listReplicaIds(0).stream().map(cluster::getReplica).toList();
+    waitUntil(
+        () ->
+            replicas.stream()
+                .anyMatch(replica -> replica.isLeader() || replica.layoutSync.isAwaitingPeers()));
+    assertThat(replicas).anyMatch(StoreNode::isLeader);
   }
 
   @Test
