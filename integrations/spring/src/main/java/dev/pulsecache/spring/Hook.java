@@ -44,6 +44,8 @@ enum Hook {
       "java/util/concurrent/CompletableFuture completeOnTimeout",
       "java/util/concurrent/CompletableFuture$DelayedExecutor execute",
       "java/util/Timer sched",
+      "kotlinx/coroutines/scheduling/CoroutineScheduler dispatch",
+      "kotlinx/coroutines/internal/LimitedDispatcher dispatch dispatchYield",
       "*/util/concurrent/SingleThreadEventExecutor execute"),
 
   /** Receives the result of a task. */
@@ -86,6 +88,11 @@ enum Hook {
       "java/util/concurrent/LinkedBlockingDeque takeFirst pollFirst",
       "java/util/concurrent/LinkedTransferQueue take poll",
       "java/util/concurrent/SynchronousQueue take poll"),
+
+  /** Outside the frameworks, these implement a scheduler or a future that has no other hook. */
+  THREAD_SIGNAL(
+      "java/lang/Object wait",
+      "java/util/concurrent/locks/LockSupport park parkNanos parkUntil unpark"),
 
   THREAD_LOCAL_READ("java/lang/ThreadLocal get"),
   THREAD_LOCAL_WRITE("java/lang/ThreadLocal set remove"),
@@ -142,6 +149,7 @@ enum Hook {
       "java/util/Date <init>()",
       "java/util/GregorianCalendar <init>()",
       "java/util/Calendar getInstance",
+      "+io/micrometer/core/instrument/Clock wallTime monotonicTime",
       "java/util/Random next",
       "java/util/SplittableRandom nextSeed",
       "*MixRandom nextInt nextLong",
@@ -161,8 +169,11 @@ enum Hook {
    */
   SYSTEM_TIME_READ,
 
-  /** Precedes the application's calls of {@code System.nanoTime}. */
-  MONOTONIC_TIME_READ,
+  /** Precedes the application's calls of {@code System.nanoTime}, and those of stopwatches. */
+  MONOTONIC_TIME_READ(
+      "com/google/common/base/Stopwatch elapsedNanos",
+      "org/apache/commons/lang3/time/StopWatch getNanoTime split",
+      "org/springframework/util/StopWatch stop"),
 
   /** Precedes each foreign function, and the application's calls of its own native methods. */
   NATIVE_CALL("jdk/internal/foreign/abi/SharedUtils checkSymbol"),
@@ -172,6 +183,12 @@ enum Hook {
 
   /** Follows an assignment, with the same arguments. */
   FIELD_WRITE,
+
+  /** Reads the setting that the argument names. */
+  SETTING_READ(
+      "java/lang/System getProperty",
+      "+jakarta/servlet/ServletContext getAttribute",
+      "org/springframework/core/env/AbstractEnvironment getProperty getRequiredProperty containsProperty"),
 
   /** Starts a method of the application that is too long for the hooks above. */
   UNOBSERVED_METHOD,
@@ -200,6 +217,7 @@ enum Hook {
       "*LocalCache$EntrySetView " + Hook.VIEW_READERS,
       "com/google/common/cache/LocalCache " + Hook.MAP_READERS,
       "com/google/common/cache/LocalCache$HashIterator hasNext",
+      "com/google/common/base/Suppliers$ExpiringMemoizingSupplier get",
       "+com/google/common/cache/Cache get getIfPresent getAllPresent asMap",
       "+com/google/common/cache/LoadingCache get getAll",
       "org/apache/ibatis/cache/TransactionalCacheManager getObject",

@@ -214,6 +214,11 @@ final class HookListeners {
         }
       }
       case THREAD_EXCHANGE -> scope.recordThreadExchange();
+      case THREAD_SIGNAL -> {
+        if (VolatileInputs.isCalledOutsideFrameworks()) {
+          scope.recordResultWait();
+        }
+      }
       case STATUS_CHECK, FUTURE_POLL -> {
         if (receiver != null
             && !(hook == Hook.FUTURE_POLL && ((Future<?>) receiver).isDone())
@@ -252,6 +257,7 @@ final class HookListeners {
           scope.hasReadMonotonicTime = true;
         }
       }
+      case SETTING_READ -> SharedSettings.recordRead(scope, receiver, (String) argument);
       case UNOBSERVED_METHOD -> scope.markUncacheable(MissCause.UNOBSERVED_METHOD);
       case CACHE_READ -> scope.markUncacheable(MissCause.OTHER_CACHE);
       case EXCEPTION_CREATION -> {

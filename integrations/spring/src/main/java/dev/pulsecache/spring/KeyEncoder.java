@@ -206,11 +206,12 @@ final class KeyEncoder {
         parts.add(Array.get(value, index));
       }
     } else {
-      for (Field field : FIELDS.get(type)) {
-        parts.add(field.get(value));
-      }
+      // This comes first, since a map may store its entry set in a field when it is iterated.
       if (hasJdkState(type) && !addJdkContent(value, parts)) {
         return false;
+      }
+      for (Field field : FIELDS.get(type)) {
+        parts.add(field.get(value));
       }
     }
     for (Object part : parts) {

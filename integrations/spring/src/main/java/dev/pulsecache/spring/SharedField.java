@@ -1,5 +1,7 @@
 package dev.pulsecache.spring;
 
+import static java.util.Objects.requireNonNull;
+
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.List;
@@ -12,7 +14,8 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A static field, or a field of a bean or of an enum constant, that a run has read. Thread-safe.
+ * A static field, a field of a bean or of an enum constant, or one of the {@link SharedSettings},
+ * that a run has read. Thread-safe.
  *
  * <p>The identity of a snapshot is the field's version: once a change has been seen, the earlier
  * snapshot never becomes current again. A local hit checks that version. A caller's hit cannot, so
@@ -24,8 +27,17 @@ final class SharedField {
 
   private static final Set<SharedField> revokedFields = ConcurrentHashMap.newKeySet();
 
-  private final Field field;
-  private final @Nullable Object owner;
+  /** Returns the current value. */
+  interface Getter {
+    @Nullable Object getValue() throws IllegalAccessException;
+  }
+
+  private final String name;
+  private final Getter getter;
+
+  /** Null for a setting. */
+  private final @Nullable Field field;
+
   private final AtomicReference<@Nullable StateSnapshot> current = new AtomicReference<>();
 
   /** The nodes whose callers may hold a result that depends on this field. */
@@ -37,8 +49,15 @@ final class SharedField {
 
   SharedField(Field field, @Nullable Object owner) {
     this.field = field;
-    this.owner = owner;
+    name = field.getDeclaringClass().getName() + "." + field.getName();
+    getter = () -> field.get(owner);
     field.trySetAccessible();
+  }
+
+  SharedField(String settingName, Getter getter) {
+    this.getter = getter;
+    name = settingName;
+    field = null;
   }
 
   /** Forgets the assignments of a refresh, which revokes all results itself. */
@@ -50,7 +69,7 @@ final class SharedField {
   }
 
   String getName() {
-    return field.getDeclaringClass().getName() + "." + field.getName();
+    return name;
   }
 
   /** Returns the current version, or null if the content cannot be read now. */
@@ -60,7 +79,7 @@ final class SharedField {
       return snapshot;
     }
     try {
-      var created = new StateSnapshot(field.get(owner));
+      var created = new StateSnapshot(getter.getValue());
       return current.compareAndSet(null, created) ? created : current.get();
     } catch (IllegalAccessException | RuntimeException | LinkageError _) {
       return null;
@@ -70,7 +89,7 @@ final class SharedField {
   @SuppressWarnings("ReferenceEquality") // The identity is the version.
   boolean isCurrent(StateSnapshot snapshot) {
     try {
-      if (current.get() == snapshot && snapshot.matches(field.get(owner))) {
+      if (current.get() == snapshot && snapshot.matches(getter.getValue())) {
         return true;
       }
     } catch (IllegalAccessException | RuntimeException | LinkageError _) {
@@ -84,7 +103,7 @@ final class SharedField {
   void handleRead() {
     StateSnapshot snapshot = current.get();
     if (snapshot != null
-        && !field.getType().isArray() // Tight loops read lookup tables.
+        && !requireNonNull(field).getType().isArray() // Tight loops read lookup tables.
         && snapshot.isMutable()
         && snapshot.isComplete()
         && snapshot.getPartCount() <= MAX_EAGER_PART_COUNT) {
@@ -127,13 +146,16 @@ final class SharedField {
   boolean permitsCallers() {
     StateSnapshot snapshot = findSnapshot();
     // A field updater or a VarHandle may write a volatile field.
-    boolean mayHaveUpdater = owner != null && Modifier.isVolatile(field.getModifiers());
-    return snapshot != null && !snapshot.isMutable() && !mayHaveUpdater && revocation.get() == null;
+    boolean reportsWrites =
+        field != null
+            && (Modifier.isStatic(field.getModifiers())
+                || !Modifier.isVolatile(field.getModifiers()));
+    return snapshot != null && !snapshot.isMutable() && reportsWrites && revocation.get() == null;
   }
 
   /** Makes the next assignment revoke the results of {@code node}. */
   void addGrantingNode(EmbeddedNode node) {
-    if (!Modifier.isFinal(field.getModifiers())) {
+    if (!Modifier.isFinal(requireNonNull(field).getModifiers())) {
       grantingNodes.add(node);
     }
   }

@@ -4,6 +4,7 @@ import java.lang.ref.Reference;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
+import java.util.AbstractMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -16,6 +17,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Properties;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -40,8 +42,9 @@ import org.springframework.util.ReflectionUtils;
 
 /**
  * The value of a {@link SharedField}, with everything that is reachable from it through arrays,
- * collections, atomics and the application's objects. Beans and the objects of libraries count by
- * identity. Immutable once constructed.
+ * collections, atomics, data containers and the application's objects. The other objects of
+ * libraries count by identity, and so do beans except for their public fields. Immutable once
+ * constructed.
  */
 final class StateSnapshot {
   /** Every hit compares mutable content, so this bounds its cost. */
@@ -53,25 +56,33 @@ final class StateSnapshot {
   /** A collection of any other library may be remote or lazy. */
   private static final Pattern LOCAL_COLLECTION_CLASS =
       Pattern.compile(
-          "(java\\.util|org\\.springframework\\.util|com\\.google\\.common\\.collect)\\.");
+          "(java\\.util|org\\.springframework\\.util|com\\.google\\.(common\\.collect|gson\\.internal))\\.");
 
   private static final Pattern IMMUTABLE_COLLECTION_CLASS =
       Pattern.compile(
           "java\\.util\\.(ImmutableCollections|Collections\\$(Empty|Singleton))"
               + "|com\\.google\\.common\\.collect\\.\\w*Immutable");
 
-  /** {@code fields} are the instance fields that the application's classes declare. */
+  /** These classes of libraries hold only data, so their fields are compared too. */
+  private static final Pattern CONTAINER_CLASS =
+      Pattern.compile(
+          "com\\.google\\.(common\\.(base\\.Stopwatch|collect\\.(?!\\w*Immutable))"
+              + "|gson\\.Json(Array|Object))"
+              + "|(com\\.fasterxml|tools)\\.jackson\\.databind\\.node\\."
+              + "|org\\.apache\\.commons\\.lang3\\.(mutable\\.|time\\.StopWatch|tuple\\.)");
+
+  /** {@code fields} are the instance fields that the application or a container declares. */
   private record Layout(List<Field> fields, boolean isCollection, boolean isMutable) {}
 
   private static final ClassValue<Layout> LAYOUTS =
       new ClassValue<>() {
         @Override
         protected Layout computeValue(Class<?> type) {
-          if (!ApplicationClasses.contains(type)) {
-            boolean isCollection =
-                (Collection.class.isAssignableFrom(type) || Map.class.isAssignableFrom(type))
-                    && !Modifier.isAbstract(type.getModifiers())
-                    && LOCAL_COLLECTION_CLASS.matcher(type.getName()).lookingAt();
+          boolean isCollection =
+              (Collection.class.isAssignableFrom(type) || Map.class.isAssignableFrom(type))
+                  && !Modifier.isAbstract(type.getModifiers())
+                  && LOCAL_COLLECTION_CLASS.matcher(type.getName()).lookingAt();
+          if (isCollection || !hasComparedFields(type)) {
             return new Layout(
                 List.of(),
                 isCollection,
@@ -79,7 +90,7 @@ final class StateSnapshot {
           }
           List<Field> fields =
               KeyEncoder.FIELDS.get(type).stream()
-                  .filter(field -> ApplicationClasses.contains(field.getDeclaringClass()))
+                  .filter(field -> hasComparedFields(field.getDeclaringClass()))
                   .filter(field -> !ApplicationClasses.isGeneratedField(field.getName()))
                   .toList();
           Layout inherited = get(type.getSuperclass());
@@ -148,6 +159,18 @@ final class StateSnapshot {
         && (parts.isEmpty() || parts.equals(new StateSnapshot(value).parts));
   }
 
+  private static boolean hasComparedFields(Class<?> type) {
+    return ApplicationClasses.contains(type) || CONTAINER_CLASS.matcher(type.getName()).lookingAt();
+  }
+
+  /** Matches a container's view of itself, which creates new elements in each iteration. */
+  private static boolean isView(Field field, @Nullable Object value) {
+    return (value instanceof Collection || value instanceof Map)
+        && !ApplicationClasses.contains(field.getDeclaringClass())
+        && value.getClass().isMemberClass()
+        && !Modifier.isStatic(value.getClass().getModifiers());
+  }
+
   private static Object toPart(@Nullable Object value) {
     if (value == null) {
       return NULL;
@@ -188,10 +211,25 @@ final class StateSnapshot {
     }
     Layout layout = LAYOUTS.get(object.getClass());
     if (!layout.isCollection && (layout.fields.isEmpty() || SharedFields.isOwner(object))) {
-      return; // The reads of an owner's fields are recorded one by one.
+      // The reads of an owner's fields are recorded one by one, except Jackson's and SpEL's.
+      for (Field field : layout.fields) {
+        if (Modifier.isPublic(field.getModifiers())) {
+          isMutable |= !Modifier.isFinal(field.getModifiers());
+          addPart(ReflectionUtils.getField(field, object), pending);
+        }
+      }
+      return;
     }
     isMutable |= layout.isMutable;
-    layout.fields.forEach(field -> addPart(ReflectionUtils.getField(field, object), pending));
+    for (Field field : layout.fields) {
+      Object value = ReflectionUtils.getField(field, object);
+      addPart(isView(field, value) ? null : value, pending);
+    }
+    if (layout.isCollection && object instanceof Properties properties) { // Includes its defaults.
+      for (String name : properties.stringPropertyNames()) {
+        addParts(Arrays.asList(name, properties.getProperty(name)), pending);
+      }
+    }
     if (layout.isCollection && object instanceof Map<?, ?> map) {
       addParts(map.keySet(), pending);
       addParts(map.values(), pending);
@@ -217,6 +255,7 @@ final class StateSnapshot {
       case Reference<?> cell -> Collections.singleton(cell.get());
       case AtomicMarkableReference<?> cell -> Arrays.asList(cell.getReference(), cell.isMarked());
       case AtomicStampedReference<?> cell -> Arrays.asList(cell.getReference(), cell.getStamp());
+      case AbstractMap.SimpleEntry<?, ?> entry -> Arrays.asList(entry.getKey(), entry.getValue());
       case AtomicReferenceArray<?> cells ->
           IntStream.range(0, cells.length()).mapToObj(cells::get).toList();
       case AtomicLong _, LongAdder _, LongAccumulator _ -> List.of(((Number) object).longValue());

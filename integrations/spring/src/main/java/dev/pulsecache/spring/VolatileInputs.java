@@ -27,7 +27,7 @@ final class VolatileInputs {
       Pattern.compile(
           "(com\\.github\\.benmanes|com\\.sun|feign|io\\.github\\.resilience4j|io\\.micrometer|io\\.netty"
               + "|jakarta|javax|net\\.bytebuddy|org\\.apache\\.juli|org\\.aspectj|org\\.hibernate(?!\\.validator)"
-              + "|org\\.HdrHistogram|org\\.jboss\\.logging|reactor"
+              + "|org\\.HdrHistogram|org\\.jboss\\.logging|org\\.jdbi|org\\.jooq|reactor"
               + "|org\\.springframework(?!\\.(expression|security\\.(oauth2\\.jwt|authentication\\.ott)))"
               + "|dev\\.pulsecache\\.(api|bridge|config|http|postgres|protocol|runtime|store|transport))\\.");
 
@@ -57,6 +57,13 @@ final class VolatileInputs {
                 isInMethod
                     ? !isFrameworkClass(type.getName(), type.getProtectionDomain())
                     : ApplicationClasses.contains(type))
+        .isPresent();
+  }
+
+  /** Returns whether the direct caller of the current {@link Hook}'s method is no framework. */
+  static boolean isCalledOutsideFrameworks() {
+    return CallerClassifier.findCaller(_ -> false)
+        .filter(type -> !isFrameworkClass(type.getName(), type.getProtectionDomain()))
         .isPresent();
   }
 

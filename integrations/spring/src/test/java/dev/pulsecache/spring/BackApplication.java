@@ -40,6 +40,8 @@ import org.springframework.data.jpa.repository.config.EnableJpaRepositories;
   FilterInputTest.FilteredController.class,
   RedirectTest.RedirectController.class,
   SharedStateTest.SharedStateController.class,
+  LibraryStateTest.Banner.class,
+  LibraryStateTest.LibraryController.class,
   NativeInputTest.NativeController.class,
   SpringKnownIssuesTest.UntrackedController.class,
   VolatileInputTest.VolatileController.class

@@ -51,6 +51,7 @@ class DatabaseTest {
         "/inner/virtual/none",
         "/inner/new/none",
         "/price/wrapped-executor",
+        "/task/coroutine",
         "/transactional-price"
       })
   void cachesQueryUntilTransactionCommits(String target) {

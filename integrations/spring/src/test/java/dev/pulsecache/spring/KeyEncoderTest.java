@@ -2,9 +2,11 @@ package dev.pulsecache.spring;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nimbusds.jwt.JWTClaimsSet;
 import java.io.InputStream;
 import java.math.BigDecimal;
 import java.sql.Timestamp;
+import java.text.ParseException;
 import java.time.OffsetDateTime;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -92,6 +94,13 @@ class KeyEncoderTest {
     List<String> encodings = values.get().stream().map(KeyEncoder::encodeValue).toList();
     assertThat(encodings).doesNotContainNull().doesNotHaveDuplicates();
     assertThat(values.get()).map(KeyEncoder::encodeValue).isEqualTo(encodings);
+  }
+
+  @Test
+  void encodesNestedJwtClaimRepeatably() throws ParseException {
+    Object claim = JWTClaimsSet.parse("{\"realm\": {\"roles\": [\"admin\"]}}").getClaim("realm");
+
+    assertThat(KeyEncoder.encodeValue(claim)).isNotNull().isEqualTo(KeyEncoder.encodeValue(claim));
   }
 
   @Test

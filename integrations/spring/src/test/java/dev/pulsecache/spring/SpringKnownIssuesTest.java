@@ -7,8 +7,9 @@ import static dev.pulsecache.spring.Requests.waitForHit;
 import static dev.pulsecache.spring.TestServices.back;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.micrometer.core.instrument.Clock;
-import jakarta.servlet.ServletContext;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -20,22 +21,29 @@ import org.springframework.web.bind.annotation.RestController;
 class SpringKnownIssuesTest {
   @RestController
   static class UntrackedController {
-    private final ServletContext servletContext;
+    private final Counter orders;
+    private final Timer timer;
+    private final Timer.Sample uptime = Timer.start();
 
-    UntrackedController(ServletContext servletContext) {
-      this.servletContext = servletContext;
+    UntrackedController(MeterRegistry meters) {
+      orders = meters.counter("untracked.orders");
+      timer = meters.timer("untracked.uptime");
+    }
+
+    void addOrder() {
+      orders.increment();
     }
 
     @PulseCacheable
     @GetMapping("/untracked/library-state")
-    String readLibraryState() {
-      return (String) servletContext.getAttribute("banner");
+    double readLibraryState() {
+      return orders.count();
     }
 
     @PulseCacheable
     @GetMapping("/untracked/library-clock")
     long readLibraryClock() {
-      return Clock.SYSTEM.monotonicTime();
+      return uptime.stop(timer);
     }
   }
 
@@ -54,13 +62,11 @@ class SpringKnownIssuesTest {
       value = "a result survives a change inside an object of a library",
       withExceptions = AssertionError.class)
   void noticesChangeInsideLibraryObject() {
-    ServletContext servletContext = back.getBean(ServletContext.class);
-    servletContext.setAttribute("banner", "old");
     readRepeatedly("/untracked/library-state");
 
-    servletContext.setAttribute("banner", "new");
+    back.getBean(UntrackedController.class).addOrder();
 
-    assertThat(getBody(back, "/untracked/library-state")).isEqualTo("new");
+    assertThat(getBody(back, "/untracked/library-state")).isEqualTo("1.0");
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.pulsecache.spring;
 
 import static dev.pulsecache.spring.Requests.getBody;
 import static dev.pulsecache.spring.Requests.getCacheStatus;
+import static dev.pulsecache.spring.Requests.readUncached;
 import static dev.pulsecache.spring.Requests.sendGet;
 import static dev.pulsecache.spring.Requests.waitForHit;
 import static dev.pulsecache.spring.TestServices.back;
@@ -15,11 +16,17 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import kotlin.coroutines.EmptyCoroutineContext;
+import kotlinx.coroutines.BuildersKt;
+import kotlinx.coroutines.Dispatchers;
+import kotlinx.coroutines.ExecutorsKt;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -102,6 +109,30 @@ class TaskTest {
           };
     }
 
+    @PulseCacheable
+    @GetMapping("/task/scheduler/{kind}")
+    String readOnUnknownScheduler(@PathVariable String kind) {
+      if (kind.equals("unpark")) {
+        LockSupport.unpark(Thread.ofPlatform().unstarted(() -> {}));
+        return prices.getPrice();
+      }
+      // Polling stands for a task that ends before its submitter starts to wait.
+      var price = new AtomicReference<String>();
+      var dispatcher = kind.equals("kotlin-io") ? Dispatchers.getIO() : Dispatchers.getDefault();
+      dispatcher.dispatch(EmptyCoroutineContext.INSTANCE, () -> price.set("100"));
+      while (price.get() == null) {
+        Thread.onSpinWait();
+      }
+      return price.get();
+    }
+
+    @PulseCacheable
+    @GetMapping("/task/coroutine")
+    String readInCoroutine() throws InterruptedException {
+      return BuildersKt.runBlocking(
+          ExecutorsKt.from(ForkJoinPool.commonPool()), (_, _) -> prices.getPrice());
+    }
+
     /** The task ends before the method does, so only the timeout reveals the fallback. */
     @PulseCacheable
     @GetMapping("/task/timeout/{kind}")
@@ -148,6 +179,12 @@ class TaskTest {
   void doesNotSaveResultWhoseTaskRanForAnotherRequest(String handoff) {
     waitForHit(back, "/price/common-pool");
     assertThat(readPair(handoff)).anyMatch(status -> status.endsWith("detail=other_thread"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"kotlin-io", "kotlin-default", "unpark"})
+  void doesNotCacheResultOfUnknownScheduler(String kind) {
+    assertThat(readUncached("other_thread", back, "/task/scheduler/" + kind)).isEqualTo("100");
   }
 
   @ParameterizedTest
