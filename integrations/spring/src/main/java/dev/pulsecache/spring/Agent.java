@@ -58,8 +58,9 @@ final class Agent implements ClassFileTransformer {
                         || VolatileInputs.isTimeReference(element, SYSTEM_TIME_METHOD));
       }
       String name = method.methodName().stringValue();
+      String descriptor = method.methodTypeSymbol().displayDescriptor();
       return methodNames.contains(name)
-          || (method.methodTypeSymbol().parameterCount() == 0 && methodNames.contains(name + "()"));
+          || methodNames.contains(name + descriptor.substring(0, descriptor.indexOf(')') + 1));
     }
 
     boolean matchesClass(String internalName, List<String> supertypeNames) {

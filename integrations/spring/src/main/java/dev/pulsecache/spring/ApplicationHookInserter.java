@@ -24,14 +24,16 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes one method of the application report its field accesses, and its calls of {@link
- * System#nanoTime} and of native methods. It must be the method's first transform.
+ * Makes one method of the application report its field accesses, its changes of collections and
+ * atomics, and its calls of {@link System#nanoTime} and of native methods. It must be the method's
+ * first transform.
  */
 final class ApplicationHookInserter implements CodeTransform {
   private static final List<Hook> HOOKS =
       List.of(
           Hook.FIELD_READ,
           Hook.FIELD_WRITE,
+          Hook.CONTENT_WRITE,
           Hook.MONOTONIC_TIME_READ,
           Hook.NATIVE_CALL,
           Hook.UNOBSERVED_METHOD);
@@ -43,6 +45,20 @@ final class ApplicationHookInserter implements CodeTransform {
 
   private static final int MAX_HOOK_LENGTH = 13;
 
+  private static final int MAX_CONTENT_HOOK_LENGTH = 44;
+
+  private static final Pattern CONTAINER_PACKAGE =
+      Pattern.compile("java/util/|com/google/common/collect/|org/springframework/util/");
+
+  /**
+   * Omits additions and conditional updates, which often change nothing. To undo an addition takes
+   * one of these.
+   */
+  private static final Pattern CONTENT_WRITER =
+      Pattern.compile(
+          "clear|remove.*|retainAll|poll.*|pop|put(All)?|replace.*|compute(IfPresent)?|merge"
+              + "|set(Property|Value)?|lazySet|sort|reset|getAnd.*|.*AndGet|decrement");
+
   private static final Pattern COUNTING_METHOD =
       Pattern.compile("(in|de)crement(AndGet)?|getAnd(In|De)crement");
 
@@ -52,6 +68,7 @@ final class ApplicationHookInserter implements CodeTransform {
   private final @Nullable ProtectionDomain domain;
   private final List<Instruction> instructions;
   private final boolean isTooLong;
+  private final int firstFreeSlot;
   private int nextIndex;
 
   ApplicationHookInserter(
@@ -74,7 +91,12 @@ final class ApplicationHookInserter implements CodeTransform {
         instructions.stream()
             .filter(instruction -> isReported(instruction) || findCallHook(instruction) != null)
             .count();
-    isTooLong = hookCount > 0 && code.codeLength() + hookCount * MAX_HOOK_LENGTH > MAX_CODE_LENGTH;
+    long addedLength =
+        hookCount * MAX_HOOK_LENGTH
+            + instructions.stream().filter(ApplicationHookInserter::isContentWrite).count()
+                * MAX_CONTENT_HOOK_LENGTH;
+    isTooLong = addedLength > 0 && code.codeLength() + addedLength > MAX_CODE_LENGTH;
+    firstFreeSlot = code.maxLocals();
   }
 
   static boolean supportsMethod(MethodModel method) {
@@ -115,6 +137,8 @@ final class ApplicationHookInserter implements CodeTransform {
         && isReported(access)
         && !isOnlyCounted()) {
       reportAccess(code, access);
+    } else if (isContentWrite(element)) {
+      reportContentWrite(code, (InvokeInstruction) element);
     } else if (VolatileInputs.isTimeReference(element, VolatileInputs.MONOTONIC_TIME_METHOD)) {
       HookInserter.redirectTimeReference(
           code, element, listeners, VolatileInputs.MONOTONIC_TIME_METHOD);
@@ -192,6 +216,33 @@ final class ApplicationHookInserter implements CodeTransform {
         callHook(code.ldc(name), Hook.FIELD_WRITE);
       }
     }
+  }
+
+  private static boolean isContentWrite(CodeElement element) {
+    return element instanceof InvokeInstruction call
+        && call.opcode() != Opcode.INVOKESTATIC
+        && call.typeSymbol().parameterCount() <= 4 // Bounds the length of the hook.
+        && CONTAINER_PACKAGE.matcher(call.owner().asInternalName()).lookingAt()
+        && CONTENT_WRITER.matcher(call.name().stringValue()).matches();
+  }
+
+  /** No branch target lies between the uses of the new local variables, so no frame lists them. */
+  private void reportContentWrite(CodeBuilder code, InvokeInstruction call) {
+    List<TypeKind> kinds = call.typeSymbol().parameterList().stream().map(TypeKind::from).toList();
+    for (int index = kinds.size() - 1; index >= 0; index--) {
+      code.storeLocal(kinds.get(index), firstFreeSlot + 2 * index);
+    }
+    callHook(code.dup().dup().aconst_null(), Hook.CONTENT_WRITE);
+    for (int index = 0; index < kinds.size(); index++) {
+      code.loadLocal(kinds.get(index), firstFreeSlot + 2 * index);
+    }
+    code.with(call);
+    switch (TypeKind.from(call.typeSymbol().returnType()).slotSize()) {
+      case 1 -> code.swap();
+      case 2 -> code.dup2_x1().pop2();
+      default -> {}
+    }
+    callHook(code.aconst_null(), Hook.CONTENT_WRITE);
   }
 
   private void callHook(CodeBuilder code, Hook hook) {

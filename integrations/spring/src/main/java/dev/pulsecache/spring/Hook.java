@@ -147,10 +147,10 @@ enum Hook {
       "java/time/Clock$SystemClock millis",
       "java/time/Clock$SystemInstantSource millis",
       "java/util/Date <init>()",
-      "java/util/GregorianCalendar <init>()",
+      "java/util/GregorianCalendar <init>() <init>(TimeZone,Locale)",
       "java/util/Calendar getInstance",
       "+io/micrometer/core/instrument/Clock wallTime monotonicTime",
-      "java/util/Random next",
+      "java/util/Random next nextGaussian",
       "java/util/SplittableRandom nextSeed",
       "*MixRandom nextInt nextLong",
       "jdk/internal/random/L64X128StarStarRandom nextLong",
@@ -158,7 +158,7 @@ enum Hook {
       "jdk/internal/random/Xoshiro256PlusPlus nextLong",
       "java/util/random/RandomGenerator of getDefault",
       "java/util/concurrent/ThreadLocalRandom nextSeed",
-      "java/security/SecureRandom nextBytes"),
+      "java/security/SecureRandom nextBytes generateSeed"),
 
   /** Has the new id as its argument. */
   ID_CREATION("java/util/UUID randomUUID"),
@@ -183,6 +183,14 @@ enum Hook {
 
   /** Follows an assignment, with the same arguments. */
   FIELD_WRITE,
+
+  /** Precedes and follows a call that may remove or replace a part of its receiver's content. */
+  CONTENT_WRITE,
+
+  /** Has the bean as its argument. */
+  BEAN_LOOKUP(
+      "org/springframework/beans/factory/support/AbstractBeanFactory doGetBean",
+      "*DefaultListableBeanFactory$DependencyObjectProvider getObject getIfAvailable getIfUnique"),
 
   /** Reads the setting that the argument names. */
   SETTING_READ(
@@ -264,8 +272,8 @@ enum Hook {
 
   /**
    * Each is an internal class name and method names. In the former, a leading * matches any prefix,
-   * and a leading + selects the direct subtypes. A method name that ends with () excludes overloads
-   * with parameters.
+   * and a leading + selects the direct subtypes. A method name with a parameter list selects one
+   * overload.
    */
   @SuppressWarnings("ImmutableEnumChecker") // The list is unmodifiable.
   final List<String> targets;

@@ -119,7 +119,7 @@ record HookInserter(ClassDesc listeners, Hook hook, MethodModel method) implemen
   }
 
   private boolean reportsResult() {
-    return hook == Hook.STATUS_CHECK || hook == Hook.ID_CREATION;
+    return hook == Hook.STATUS_CHECK || hook == Hook.ID_CREATION || hook == Hook.BEAN_LOOKUP;
   }
 
   private boolean isConstructor() {

@@ -25,6 +25,7 @@ final class HookListeners {
     return switch (hook) {
       case FIELD_READ -> SharedFields::handleRead;
       case FIELD_WRITE -> SharedFields::handleWrite;
+      case CONTENT_WRITE -> (object, _) -> ContentVersions.handleWrite(object);
       case TASK_SUBMISSION -> ScopedTask::handleSubmission;
       case TASK_START -> ScopedTask::handleStart;
       case TASK_END -> ScopedTask::handleEnd;
@@ -257,6 +258,7 @@ final class HookListeners {
           scope.hasReadMonotonicTime = true;
         }
       }
+      case BEAN_LOOKUP -> SharedFields.recordBeanLookup(scope, argument);
       case SETTING_READ -> SharedSettings.recordRead(scope, receiver, (String) argument);
       case UNOBSERVED_METHOD -> scope.markUncacheable(MissCause.UNOBSERVED_METHOD);
       case CACHE_READ -> scope.markUncacheable(MissCause.OTHER_CACHE);

@@ -38,18 +38,24 @@ final class JdkCollections {
           if (!KeyEncoder.isJdkClass(type)) {
             return get(type.getSuperclass());
           }
-          Field field = null;
-          if (type == Properties.class) {
-            field = ReflectionUtils.findField(type, "defaults");
-          } else if (WRAPPER_CLASS_NAME.matcher(type.getName()).matches()) {
-            field = ReflectionUtils.findField(type, "m");
-            field = field == null ? ReflectionUtils.findField(type, "c") : field;
-          }
+          Field field =
+              type == Properties.class
+                  ? ReflectionUtils.findField(type, "defaults")
+                  : findDelegateField(type);
           return new Layout(PLAIN_CLASS_NAME.matcher(type.getName()).matches(), field);
         }
       };
 
   private JdkCollections() {}
+
+  /** Returns null unless {@code type} is a wrapper of {@link java.util.Collections}. */
+  static @Nullable Field findDelegateField(Class<?> type) {
+    if (!WRAPPER_CLASS_NAME.matcher(type.getName()).matches()) {
+      return null;
+    }
+    Field field = ReflectionUtils.findField(type, "m");
+    return field == null ? ReflectionUtils.findField(type, "c") : field;
+  }
 
   /** Returns the comparator or the defaults of {@code collection}, or null for an unknown class. */
   static @Nullable List<@Nullable Object> listHiddenState(Object collection)

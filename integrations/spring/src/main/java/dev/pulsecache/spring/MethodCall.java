@@ -167,6 +167,7 @@ final class MethodCall {
     TrackingScope scope = thread.scope;
     return method.readsLocalField()
         || scope.fieldReads.findLocalField() != null
+        || scope.fieldReads.findChangedField() != null
         || scope.filterReads.findCause() != null
         || TracingIds.hasHeaderWithAny(requireNonNull(response), scope.filterIds);
   }

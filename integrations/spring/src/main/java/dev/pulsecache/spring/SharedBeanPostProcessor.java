@@ -35,7 +35,8 @@ record SharedBeanPostProcessor(ConfigurableListableBeanFactory beanFactory)
   @Override
   public boolean requiresDestruction(Object bean) {
     Class<?> type = bean.getClass();
-    return !VolatileInputs.isFrameworkClass(type.getName(), type.getProtectionDomain());
+    return KeyEncoder.isJdkClass(type)
+        || !VolatileInputs.isFrameworkClass(type.getName(), type.getProtectionDomain());
   }
 
   @Override

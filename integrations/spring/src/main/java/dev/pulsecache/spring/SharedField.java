@@ -1,7 +1,5 @@
 package dev.pulsecache.spring;
 
-import static java.util.Objects.requireNonNull;
-
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.List;
@@ -22,9 +20,6 @@ import org.jspecify.annotations.Nullable;
  * callers get only results whose fields change by assignment alone, and an assignment revokes them.
  */
 final class SharedField {
-  /** Content up to this size is compared at every read, which reveals a change that is undone. */
-  private static final int MAX_EAGER_PART_COUNT = 32;
-
   private static final Set<SharedField> revokedFields = ConcurrentHashMap.newKeySet();
 
   /** Returns the current value. */
@@ -35,9 +30,10 @@ final class SharedField {
   private final String name;
   private final Getter getter;
 
-  /** Null for a setting. */
-  private final @Nullable Field field;
+  /** Whether {@link #handleWrite} follows every assignment. */
+  private final boolean reportsWrites;
 
+  private final boolean isFinal;
   private final AtomicReference<@Nullable StateSnapshot> current = new AtomicReference<>();
 
   /** The nodes whose callers may hold a result that depends on this field. */
@@ -47,17 +43,31 @@ final class SharedField {
   private final AtomicReference<@Nullable CompletableFuture<Void>> revocation =
       new AtomicReference<>();
 
-  SharedField(Field field, @Nullable Object owner) {
-    this.field = field;
-    name = field.getDeclaringClass().getName() + "." + field.getName();
-    getter = () -> field.get(owner);
-    field.trySetAccessible();
+  private SharedField(String name, Getter getter, boolean reportsWrites, boolean isFinal) {
+    this.name = name;
+    this.getter = getter;
+    this.reportsWrites = reportsWrites;
+    this.isFinal = isFinal;
   }
 
-  SharedField(String settingName, Getter getter) {
-    this.getter = getter;
-    name = settingName;
-    field = null;
+  static SharedField createField(Field field, @Nullable Object owner) {
+    field.trySetAccessible();
+    // A field updater or a VarHandle may write a volatile field.
+    boolean mayHaveUpdater = owner != null && Modifier.isVolatile(field.getModifiers());
+    return new SharedField(
+        field.getDeclaringClass().getName() + "." + field.getName(),
+        () -> field.get(owner),
+        !mayHaveUpdater,
+        Modifier.isFinal(field.getModifiers()));
+  }
+
+  static SharedField createSetting(String name, Getter getter) {
+    return new SharedField(name, getter, /* reportsWrites= */ false, /* isFinal= */ false);
+  }
+
+  static SharedField createConstant(Object value) {
+    return new SharedField(
+        value.getClass().getName(), () -> value, /* reportsWrites= */ true, /* isFinal= */ true);
   }
 
   /** Forgets the assignments of a refresh, which revokes all results itself. */
@@ -99,18 +109,6 @@ final class SharedField {
     return false;
   }
 
-  /** Precedes a read by any thread, which may go on to modify the content. */
-  void handleRead() {
-    StateSnapshot snapshot = current.get();
-    if (snapshot != null
-        && !requireNonNull(field).getType().isArray() // Tight loops read lookup tables.
-        && snapshot.isMutable()
-        && snapshot.isComplete()
-        && snapshot.getPartCount() <= MAX_EAGER_PART_COUNT) {
-      ThreadState.callWithState(thread -> thread.callUnobserved(() -> isCurrent(snapshot)));
-    }
-  }
-
   /** Follows an assignment, and returns once no caller serves a result of the earlier value. */
   void handleWrite() {
     discardSnapshot();
@@ -145,17 +143,12 @@ final class SharedField {
   /** Returns whether {@link #handleWrite} follows every change, and has not yet had to revoke. */
   boolean permitsCallers() {
     StateSnapshot snapshot = findSnapshot();
-    // A field updater or a VarHandle may write a volatile field.
-    boolean reportsWrites =
-        field != null
-            && (Modifier.isStatic(field.getModifiers())
-                || !Modifier.isVolatile(field.getModifiers()));
     return snapshot != null && !snapshot.isMutable() && reportsWrites && revocation.get() == null;
   }
 
   /** Makes the next assignment revoke the results of {@code node}. */
   void addGrantingNode(EmbeddedNode node) {
-    if (!Modifier.isFinal(requireNonNull(field).getModifiers())) {
+    if (!isFinal) {
       grantingNodes.add(node);
     }
   }

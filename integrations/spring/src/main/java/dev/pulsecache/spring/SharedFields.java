@@ -29,13 +29,17 @@ final class SharedFields {
         }
       };
 
+  private static final Map<Identity, SharedField> fieldsByBean = new ConcurrentHashMap<>();
+
   private SharedFields() {}
 
   static void addBean(Object bean) {
+    fieldsByBean.putIfAbsent(new Identity(bean), SharedField.createConstant(bean));
     OWNERS.get(bean.getClass()).putIfAbsent(new Identity(bean), new ConcurrentHashMap<>());
   }
 
   static void removeBean(Object bean) {
+    fieldsByBean.remove(new Identity(bean));
     var fieldsByName = OWNERS.get(bean.getClass()).remove(new Identity(bean));
     if (fieldsByName != null) {
       fieldsByName.values().forEach(fields -> fields.forEach(SharedField::discardSnapshot));
@@ -70,16 +74,13 @@ final class SharedFields {
 
   /** The listener of {@link Hook#FIELD_READ}. */
   static void handleRead(@Nullable Object owner, @Nullable Object name) {
-    var fieldsByName = findFieldsByName(owner);
-    if (fieldsByName == null || owner == null || !(name instanceof String fieldName)) {
-      return;
-    }
     ThreadState thread = ThreadState.find();
-    if (thread != null && thread.ignoresEvents) {
-      return;
-    }
-    fieldsByName.getOrDefault(fieldName, List.of()).forEach(SharedField::handleRead);
-    if (thread != null && thread.scope.findContext() != null) {
+    if (thread != null
+        && !thread.ignoresEvents
+        && thread.scope.findContext() != null
+        && owner != null
+        && name instanceof String fieldName
+        && findFieldsByName(owner) != null) {
       thread.ignoresEvents = true;
       try {
         listFields(owner, fieldName).forEach(thread.scope::recordFieldRead);
@@ -91,8 +92,17 @@ final class SharedFields {
     }
   }
 
+  /** Treats a shared bean that a run gets from the bean factory like the value of a final field. */
+  static void recordBeanLookup(TrackingScope scope, @Nullable Object bean) {
+    SharedField field = fieldsByBean.get(new Identity(bean));
+    if (field != null) {
+      scope.recordFieldRead(field);
+    }
+  }
+
   /** The listener of {@link Hook#FIELD_WRITE}. */
   static void handleWrite(@Nullable Object owner, @Nullable Object name) {
+    ContentVersions.handleWrite(owner);
     if (owner != null && name instanceof String fieldName && findFieldsByName(owner) != null) {
       try {
         ThreadState.callWithState(
@@ -128,7 +138,7 @@ final class SharedFields {
             ? createStaticFields(type, name)
             : KeyEncoder.FIELDS.get(owner.getClass()).stream()
                 .filter(field -> field.getName().equals(name))
-                .map(field -> new SharedField(field, owner))
+                .map(field -> SharedField.createField(field, owner))
                 .toList();
     return fieldsByName.computeIfAbsent(name, _ -> created);
   }
@@ -139,7 +149,7 @@ final class SharedFields {
     }
     for (Field field : type.getDeclaredFields()) {
       if (field.getName().equals(name) && Modifier.isStatic(field.getModifiers())) {
-        return List.of(new SharedField(field, null));
+        return List.of(SharedField.createField(field, null));
       }
     }
     List<SharedField> inherited = new ArrayList<>();

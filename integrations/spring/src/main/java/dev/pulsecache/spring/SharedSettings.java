@@ -40,7 +40,8 @@ final class SharedSettings {
     var setting = new Setting(source, name);
     if (fields.size() < MAX_SETTING_COUNT || fields.containsKey(setting)) {
       scope.recordFieldRead(
-          fields.computeIfAbsent(setting, _ -> new SharedField(name, setting::readValue)));
+          fields.computeIfAbsent(
+              setting, _ -> SharedField.createSetting(name, setting::readValue)));
     } else {
       scope.markUncacheable(
           MissCause.create(

@@ -19,6 +19,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.Set;
+import java.util.Stack;
+import java.util.Vector;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
@@ -37,6 +39,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.springframework.aop.SpringProxy;
+import org.springframework.aop.framework.AopProxyUtils;
 import org.springframework.util.ClassUtils;
 import org.springframework.util.ReflectionUtils;
 
@@ -78,6 +81,10 @@ final class StateSnapshot {
       new ClassValue<>() {
         @Override
         protected Layout computeValue(Class<?> type) {
+          Field delegate = findDelegateField(type);
+          if (delegate != null && delegate.trySetAccessible()) {
+            return new Layout(List.of(delegate), false, true);
+          }
           boolean isCollection =
               (Collection.class.isAssignableFrom(type) || Map.class.isAssignableFrom(type))
                   && !Modifier.isAbstract(type.getModifiers())
@@ -88,12 +95,15 @@ final class StateSnapshot {
                 isCollection,
                 isCollection && !IMMUTABLE_COLLECTION_CLASS.matcher(type.getName()).lookingAt());
           }
-          List<Field> fields =
-              KeyEncoder.FIELDS.get(type).stream()
-                  .filter(field -> hasComparedFields(field.getDeclaringClass()))
-                  .filter(field -> !ApplicationClasses.isGeneratedField(field.getName()))
-                  .toList();
           Layout inherited = get(type.getSuperclass());
+          List<Field> fields =
+              Stream.concat(
+                      inherited.fields.stream(),
+                      KeyEncoder.FIELDS.get(type).stream()
+                          .filter(field -> hasComparedFields(field.getDeclaringClass()))
+                          .filter(field -> !ApplicationClasses.isGeneratedField(field.getName())))
+                  .distinct()
+                  .toList();
           return new Layout(
               fields,
               inherited.isCollection,
@@ -110,7 +120,10 @@ final class StateSnapshot {
   private boolean hasLong;
   private boolean isComplete = true;
 
-  /** Throws if another thread modifies a collection meanwhile. */
+  /**
+   * Throws if another thread modifies a collection meanwhile. Takes no monitor, since the calling
+   * application code may hold another.
+   */
   StateSnapshot(@Nullable Object value) {
     root = toPart(value);
     Set<Object> visited = Collections.newSetFromMap(new IdentityHashMap<>(4));
@@ -119,8 +132,9 @@ final class StateSnapshot {
     while (isComplete && !pending.isEmpty()) {
       Object object = pending.pop();
       if (visited.add(object)) {
-        addContent(object, pending);
-        parts.add(NULL); // Separates the content of two objects.
+        boolean hasMutableContent = addContent(object, pending);
+        // Also separates the content of two objects.
+        parts.add(hasMutableContent ? ContentVersions.getVersion(object) : NULL);
       }
     }
     if (!isMutable || !isComplete) {
@@ -159,14 +173,32 @@ final class StateSnapshot {
         && (parts.isEmpty() || parts.equals(new StateSnapshot(value).parts));
   }
 
+  /** Returns the field through which the content of {@code type} is read without its monitor. */
+  private static @Nullable Field findDelegateField(Class<?> type) {
+    if (type == Vector.class || type == Stack.class) {
+      return ReflectionUtils.findField(type, "elementData");
+    }
+    return type.getName().startsWith("com.google.common.collect.Synchronized$")
+        ? ReflectionUtils.findField(type, "delegate")
+        : JdkCollections.findDelegateField(type);
+  }
+
+  private static boolean hasObservedFields(Object object) {
+    return SharedFields.isOwner(object) && !isContainer(object.getClass());
+  }
+
+  private static boolean isContainer(Class<?> type) {
+    return CONTAINER_CLASS.matcher(type.getName()).lookingAt();
+  }
+
   private static boolean hasComparedFields(Class<?> type) {
-    return ApplicationClasses.contains(type) || CONTAINER_CLASS.matcher(type.getName()).lookingAt();
+    return ApplicationClasses.contains(type) || isContainer(type);
   }
 
   /** Matches a container's view of itself, which creates new elements in each iteration. */
   private static boolean isView(Field field, @Nullable Object value) {
     return (value instanceof Collection || value instanceof Map)
-        && !ApplicationClasses.contains(field.getDeclaringClass())
+        && isContainer(field.getDeclaringClass())
         && value.getClass().isMemberClass()
         && !Modifier.isStatic(value.getClass().getModifiers());
   }
@@ -196,21 +228,26 @@ final class StateSnapshot {
     }
   }
 
-  private void addContent(Object object, Deque<Object> pending) {
+  /** Returns whether {@code object} needs a version. */
+  private boolean addContent(Object object, Deque<Object> pending) {
     if (object instanceof SpringProxy) {
-      return;
+      addPart(AopProxyUtils.getSingletonTarget(object), pending);
+      return false;
     } else if (object instanceof Optional<?> optional) {
       addPart(optional.orElse(null), pending);
-      return;
+      return false;
+    } else if (object instanceof StringBuffer) {
+      isComplete = false; // Each of its methods takes its monitor.
+      return false;
     }
     Iterable<?> cells = findCells(object);
     if (cells != null) {
       isMutable = true;
       addParts(cells, pending);
-      return;
+      return true;
     }
     Layout layout = LAYOUTS.get(object.getClass());
-    if (!layout.isCollection && (layout.fields.isEmpty() || SharedFields.isOwner(object))) {
+    if (!layout.isCollection && (layout.fields.isEmpty() || hasObservedFields(object))) {
       // The reads of an owner's fields are recorded one by one, except Jackson's and SpEL's.
       for (Field field : layout.fields) {
         if (Modifier.isPublic(field.getModifiers())) {
@@ -218,7 +255,7 @@ final class StateSnapshot {
           addPart(ReflectionUtils.getField(field, object), pending);
         }
       }
-      return;
+      return false;
     }
     isMutable |= layout.isMutable;
     for (Field field : layout.fields) {
@@ -236,6 +273,7 @@ final class StateSnapshot {
     } else if (layout.isCollection) {
       addParts((Collection<?>) object, pending);
     }
+    return layout.isMutable;
   }
 
   /** Returns the content of an array or of a mutable holder of the JDK, or else null. */
@@ -267,8 +305,7 @@ final class StateSnapshot {
           AtomicIntegerArray _,
           AtomicLongArray _,
           BitSet _,
-          StringBuilder _,
-          StringBuffer _ ->
+          StringBuilder _ ->
           List.of(object.toString());
       default -> null;
     };

@@ -34,9 +34,10 @@ final class VolatileInputs {
   /** These pass what they read on to their caller. */
   private static final Pattern ACCESSOR_CLASS =
       Pattern.compile(
-          "java\\.(io|nio|time|math|lang\\.(Math|StrictMath|invoke|reflect)|security\\.SecureRandom"
+          "java\\.(io|nio|time|math|lang\\.(Math|StrictMath|invoke|reflect)|security"
               + "|util\\.(?!logging|Currency|ResourceBundle|ServiceLoader))"
-              + "|java\\.net\\.URL$|sun\\.(nio|net\\.www)|jdk\\.internal\\.(foreign|reflect|random|util\\.random)|tools\\.jackson|com\\.fasterxml"
+              + "|java\\.net\\.URL$|(javax|com\\.sun)\\.crypto|sun\\.(nio|net\\.www|security)"
+              + "|jdk\\.internal\\.(foreign|reflect|random|util\\.random)|tools\\.jackson|com\\.fasterxml"
               + "|org\\.springframework\\.(core\\.io\\.\\w*Resource$|util\\.(FileCopyUtils|\\w*IdGenerator)|security\\.crypto)");
 
   static final String SYSTEM_TIME_METHOD = "currentTimeMillis";

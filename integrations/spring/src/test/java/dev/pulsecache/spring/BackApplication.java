@@ -41,6 +41,8 @@ import org.springframework.data.jpa.repository.config.EnableJpaRepositories;
   RedirectTest.RedirectController.class,
   SharedStateTest.SharedStateController.class,
   LibraryStateTest.Banner.class,
+  LibraryStateTest.Fee.class,
+  SharedContentTest.ContentController.class,
   LibraryStateTest.LibraryController.class,
   NativeInputTest.NativeController.class,
   SpringKnownIssuesTest.UntrackedController.class,

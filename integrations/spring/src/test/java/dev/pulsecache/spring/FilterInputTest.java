@@ -8,8 +8,10 @@ import static dev.pulsecache.spring.TestServices.front;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pulsecache.springtest.InputInterceptor;
+import dev.pulsecache.store.StoreCluster;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -29,6 +31,7 @@ class FilterInputTest {
   @RestController
   public static class FilteredController implements WebMvcConfigurer {
     private static final Set<String> revokedTokens = ConcurrentHashMap.newKeySet();
+    private static final AtomicInteger runCount = new AtomicInteger();
 
     @Override
     public void addInterceptors(InterceptorRegistry registry) {
@@ -42,6 +45,7 @@ class FilterInputTest {
     @PulseCacheable(cacheAtCallers = true)
     @GetMapping("/filtered/input/{kind}/{use}")
     String readInput(@PathVariable String use, @RequestAttribute String input) {
+      runCount.incrementAndGet();
       return use.equals("returned") ? input : "constant";
     }
 
@@ -79,6 +83,17 @@ class FilterInputTest {
   void cachesAtCallerDespiteLoggedIdOrWithExpiry(String kind) {
     assertThat(waitForHit(front, "/relay?path=/filtered/input/" + kind + "/checked"))
         .isEqualTo("constant");
+  }
+
+  @Test
+  void cachesAtCalleeWhoseInterceptorAssignsField() {
+    StoreCluster.waitUntil(
+        () -> {
+          int initialCount = FilteredController.runCount.get();
+          assertThat(getBody(front, "/relay?path=/filtered/input/assigned/checked"))
+              .isEqualTo("constant");
+          return FilteredController.runCount.get() == initialCount;
+        });
   }
 
   @Test

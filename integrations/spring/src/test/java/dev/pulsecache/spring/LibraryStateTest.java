@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import javax.sql.DataSource;
 import org.jooq.DSLContext;
@@ -32,8 +33,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.springframework.beans.factory.ObjectProvider;
+import org.springframework.beans.factory.annotation.Autowired;
+import org.springframework.context.annotation.Bean;
+import org.springframework.context.annotation.Scope;
 import org.springframework.core.env.MapPropertySource;
 import org.springframework.core.env.StandardEnvironment;
+import org.springframework.transaction.annotation.Transactional;
 import org.springframework.util.StopWatch;
 import org.springframework.web.bind.annotation.GetMapping;
 import org.springframework.web.bind.annotation.PathVariable;
@@ -48,6 +54,25 @@ class LibraryStateTest {
 
   static class Banner {
     public int value;
+  }
+
+  @Scope("prototype")
+  static class Fee {
+    private int cents;
+
+    @Transactional(readOnly = true)
+    public int getCents() {
+      return cents;
+    }
+
+    public void setCents(int cents) {
+      this.cents = cents;
+    }
+
+    @Bean
+    static AtomicInteger createSurcharge() {
+      return new AtomicInteger();
+    }
   }
 
   @RestController
@@ -68,6 +93,8 @@ class LibraryStateTest {
     private final Banner banner;
     private final MeterRegistry meters;
     private final DSLContext jooq;
+    @Autowired private Fee fee;
+    @Autowired private ObjectProvider<AtomicInteger> surcharge;
 
     LibraryController(
         PriceController prices,
@@ -94,6 +121,8 @@ class LibraryStateTest {
       defaults.setProperty(NAME, "" + value);
       entry.setValue(value);
       banner.value = value;
+      fee.setCents(value);
+      surcharge.getObject().set(value);
     }
 
     @PulseCacheable(cacheAtCallers = true)
@@ -108,6 +137,8 @@ class LibraryStateTest {
         case "tree" -> tree;
         case "defaults" -> properties.getProperty(NAME);
         case "entry" -> entry.getValue();
+        case "prototype" -> fee.getCents();
+        case "provider" -> surcharge.getObject().get();
         default -> banner;
       };
     }
@@ -165,6 +196,8 @@ class LibraryStateTest {
         "tree",
         "defaults",
         "entry",
+        "prototype",
+        "provider",
         "public-field"
       })
   void hitsUntilStateChanges(String kind) {

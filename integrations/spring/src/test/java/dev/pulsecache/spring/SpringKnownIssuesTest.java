@@ -77,4 +77,12 @@ class SpringKnownIssuesTest {
     assertThat(readRepeatedly("/untracked/library-clock"))
         .isNotEqualTo(getBody(back, "/untracked/library-clock"));
   }
+
+  @Test
+  @ExpectedToFail(
+      value = "a run that saw an array element change and change back is cached",
+      withExceptions = AssertionError.class)
+  void doesNotCacheRunThatSawUndoneArrayWrite() {
+    assertThat(SharedContentTest.readAfterReload("array")).isEqualTo("10");
+  }
 }

@@ -11,14 +11,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.NoSuchAlgorithmException;
+import java.security.SecureRandom;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.Date;
+import java.util.GregorianCalendar;
+import java.util.Locale;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
+import javax.crypto.KeyGenerator;
 import javax.crypto.SecretKey;
 import javax.crypto.spec.SecretKeySpec;
 import org.junit.jupiter.api.Test;
@@ -76,7 +81,8 @@ class VolatileInputTest {
     @PulseCacheable(cacheAtCallers = true)
     @GetMapping("/volatile/{kind}/{expires}")
     @SuppressWarnings("JavaUtilDate") // Applications use it.
-    String readInput(@PathVariable String kind, @PathVariable boolean expires) throws IOException {
+    String readInput(@PathVariable String kind, @PathVariable boolean expires)
+        throws IOException, NoSuchAlgorithmException {
       if (expires) {
         PulseCache.expireAt(Instant.parse("2100-01-01T00:00:00Z"));
       }
@@ -87,6 +93,10 @@ class VolatileInputTest {
             case "date" -> new Date();
             case "millis" -> System.currentTimeMillis();
             case "jwt" -> DECODER.decode(TOKEN).getSubject();
+            case "calendar" -> new GregorianCalendar(Locale.UK).getTimeInMillis();
+            case "gaussian" -> ThreadLocalRandom.current().nextGaussian();
+            case "secret-key" -> KeyGenerator.getInstance("AES").generateKey().hashCode();
+            case "seed" -> new SecureRandom().generateSeed(1)[0];
             case "uuid" -> UUID.randomUUID();
             case "random" -> Math.random();
             case "thread-local-random" -> ThreadLocalRandom.current().nextInt(10);
@@ -119,6 +129,10 @@ class VolatileInputTest {
         "date",
         "millis",
         "jwt",
+        "calendar",
+        "gaussian",
+        "secret-key",
+        "seed",
         "uuid",
         "random",
         "thread-local-random",

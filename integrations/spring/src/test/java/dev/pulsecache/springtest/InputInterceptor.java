@@ -14,6 +14,7 @@ import org.springframework.web.servlet.HandlerInterceptor;
 /** Reads the input that the path names. Stack walks skip the starter's own package. */
 public final class InputInterceptor implements HandlerInterceptor {
   private final AtomicInteger requestCount = new AtomicInteger();
+  private int assignedCount;
 
   @Override
   public boolean preHandle(
@@ -23,6 +24,7 @@ public final class InputInterceptor implements HandlerInterceptor {
         switch (kind) {
           case "instant", "expiring" -> Instant.now();
           case "counter" -> requestCount.incrementAndGet();
+          case "assigned" -> assignedCount++;
           case "millis" -> System.currentTimeMillis();
           case "random" -> ThreadLocalRandom.current().nextBoolean();
           case "file" -> Files.exists(Path.of("maintenance"));
