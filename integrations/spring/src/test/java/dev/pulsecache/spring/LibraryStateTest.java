@@ -5,6 +5,7 @@ import static dev.pulsecache.spring.Requests.readUncached;
 import static dev.pulsecache.spring.Requests.waitForHit;
 import static dev.pulsecache.spring.TestServices.back;
 import static dev.pulsecache.spring.TestServices.front;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Stopwatch;
@@ -29,12 +30,14 @@ import javax.sql.DataSource;
 import org.jooq.DSLContext;
 import org.jooq.SQLDialect;
 import org.jooq.impl.DSL;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.springframework.beans.factory.ObjectProvider;
 import org.springframework.beans.factory.annotation.Autowired;
+import org.springframework.boot.json.JsonWriter;
 import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Scope;
 import org.springframework.core.env.MapPropertySource;
@@ -178,11 +181,17 @@ class LibraryStateTest {
     Object readSafeValue(@PathVariable String kind) {
       return switch (kind) {
         case "jooq" -> jooq.fetchValue("SELECT cents FROM prices WHERE id = 1");
+        case "json-log" -> new String(JsonWriter.standard().write(100).toByteArray(), UTF_8);
         case "timer" -> meters.timer(NAME).record(() -> 100);
         case "stopwatch" -> measureDurations().size();
         default -> CONSTANTS.get(NAME).getFirst();
       };
     }
+  }
+
+  @BeforeEach
+  void resetPrice() {
+    DatabaseTest.setPrice(100);
   }
 
   @ParameterizedTest
@@ -224,7 +233,7 @@ class LibraryStateTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"jooq", "timer", "stopwatch", "immutable"})
+  @ValueSource(strings = {"jooq", "json-log", "timer", "stopwatch", "immutable"})
   void cachesSafeResultAtCaller(String kind) {
     assertThat(waitForHit(front, "/relay?path=/library/safe/" + kind)).isEqualTo("100");
   }

@@ -27,6 +27,7 @@ import kotlin.coroutines.EmptyCoroutineContext;
 import kotlinx.coroutines.BuildersKt;
 import kotlinx.coroutines.Dispatchers;
 import kotlinx.coroutines.ExecutorsKt;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -172,6 +173,11 @@ class TaskTest {
         .stream()
         .map(CompletableFuture::join)
         .toList();
+  }
+
+  @BeforeEach
+  void resetPrice() {
+    DatabaseTest.setPrice(100);
   }
 
   @ParameterizedTest

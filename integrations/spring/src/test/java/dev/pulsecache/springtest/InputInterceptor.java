@@ -24,7 +24,7 @@ public final class InputInterceptor implements HandlerInterceptor {
         switch (kind) {
           case "instant", "expiring" -> Instant.now();
           case "counter" -> requestCount.incrementAndGet();
-          case "assigned" -> assignedCount++;
+          case "assigned" -> ++assignedCount > 0;
           case "millis" -> System.currentTimeMillis();
           case "random" -> ThreadLocalRandom.current().nextBoolean();
           case "file" -> Files.exists(Path.of("maintenance"));
