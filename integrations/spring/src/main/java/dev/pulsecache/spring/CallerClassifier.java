@@ -34,6 +34,7 @@ final class CallerClassifier {
           "io.prometheus.",
           "net.logstash.logback.",
           "org.apache.catalina.",
+          "org.apache.commons.lang3.builder.",
           "org.apache.coyote.",
           "org.apache.logging.",
           "org.apache.tomcat.",

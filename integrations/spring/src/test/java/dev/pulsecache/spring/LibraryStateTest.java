@@ -27,6 +27,10 @@ import java.util.Properties;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import javax.sql.DataSource;
+import org.apache.commons.lang3.builder.ToStringBuilder;
+import org.apache.commons.lang3.builder.ToStringStyle;
+import org.apache.commons.lang3.mutable.MutableInt;
+import org.apache.commons.lang3.time.DateFormatUtils;
 import org.jooq.DSLContext;
 import org.jooq.SQLDialect;
 import org.jooq.impl.DSL;
@@ -182,6 +186,9 @@ class LibraryStateTest {
       return switch (kind) {
         case "jooq" -> jooq.fetchValue("SELECT cents FROM prices WHERE id = 1");
         case "json-log" -> new String(JsonWriter.standard().write(100).toByteArray(), UTF_8);
+        case "date-format" -> DateFormatUtils.formatUTC(100, "SSS");
+        case "builder" ->
+            ToStringBuilder.reflectionToString(new MutableInt(100), ToStringStyle.SIMPLE_STYLE);
         case "timer" -> meters.timer(NAME).record(() -> 100);
         case "stopwatch" -> measureDurations().size();
         default -> CONSTANTS.get(NAME).getFirst();
@@ -233,7 +240,8 @@ class LibraryStateTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"jooq", "json-log", "timer", "stopwatch", "immutable"})
+  @ValueSource(
+      strings = {"jooq", "date-format", "builder", "json-log", "timer", "stopwatch", "immutable"})
   void cachesSafeResultAtCaller(String kind) {
     assertThat(waitForHit(front, "/relay?path=/library/safe/" + kind)).isEqualTo("100");
   }
