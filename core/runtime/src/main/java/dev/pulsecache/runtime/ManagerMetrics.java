@@ -7,7 +7,10 @@ import dev.pulsecache.transport.LinkStatistics;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.MeterBinder;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -80,11 +83,16 @@ public final class ManagerMetrics implements MeterBinder {
 
   private synchronized @Nullable ManagerStats getSnapshot() {
     if (System.nanoTime() - snapshotNs >= SNAPSHOT_LIFETIME_NS) {
-      snapshot =
-          source
-              .get()
-              .completeOnTimeout(snapshot, SNAPSHOT_TIMEOUT_MS, TimeUnit.MILLISECONDS)
-              .join();
+      try {
+        // A timer of CompletableFuture would keep slow handler runs from being saved.
+        snapshot = source.get().get(SNAPSHOT_TIMEOUT_MS, TimeUnit.MILLISECONDS);
+      } catch (TimeoutException _) {
+        // The event loop is stalled, so the previous snapshot stays.
+      } catch (InterruptedException _) {
+        Thread.currentThread().interrupt();
+      } catch (ExecutionException e) {
+        throw new CompletionException(e.getCause());
+      }
       snapshotNs = System.nanoTime();
     }
     return snapshot;

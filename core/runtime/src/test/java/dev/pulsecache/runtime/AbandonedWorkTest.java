@@ -130,6 +130,31 @@ class AbandonedWorkTest {
               return value.completeOnTimeout(FALLBACK, 500, TimeUnit.MILLISECONDS).join();
             }),
         Named.of(
+            "asynchronous stage",
+            () ->
+                new CompletableFuture<Integer>()
+                    .orTimeout(500, TimeUnit.MILLISECONDS)
+                    .exceptionallyAsync(_ -> FALLBACK)
+                    .join()),
+        Named.of(
+            "delayed executor",
+            () ->
+                CompletableFuture.supplyAsync(
+                        () -> FALLBACK,
+                        CompletableFuture.delayedExecutor(500, TimeUnit.MILLISECONDS))
+                    .join()),
+        Named.of(
+            "timed wait of a virtual thread",
+            () -> {
+              try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+                return executor
+                    .submit(
+                        () ->
+                            new CountDownLatch(1).await(500, TimeUnit.MILLISECONDS) ? 0 : FALLBACK)
+                    .get();
+              }
+            }),
+        Named.of(
             "timed wait",
             () -> new CountDownLatch(1).await(500, TimeUnit.MILLISECONDS) ? 0 : FALLBACK),
         Named.of(
@@ -158,6 +183,21 @@ class AbandonedWorkTest {
   @MethodSource("listTimeouts")
   void doesNotCacheFallbackOfTaskThatNeverUsesContext(Callable<Integer> timeout) {
     startCluster((_, _) -> timeout.call());
+
+    assertThat(cluster.invoke(FRONT, 7).join()).isInstanceOf(Outcome.Unsaved.class);
+  }
+
+  @Test
+  void doesNotCacheFallbackThatIsSetDuringCall() {
+    startCluster(
+        (context, key) -> {
+          CallFuture<Integer> base = context.callAsync(LEAF, key);
+          var discount =
+              new CompletableFuture<Integer>()
+                  .completeOnTimeout(FALLBACK, 500, TimeUnit.MILLISECONDS);
+          var _ = discount.thenRun(gate::countDown);
+          return base.join() + discount.join();
+        });
 
     assertThat(cluster.invoke(FRONT, 7).join()).isInstanceOf(Outcome.Unsaved.class);
   }

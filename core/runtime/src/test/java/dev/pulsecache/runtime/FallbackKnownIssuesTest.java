@@ -5,9 +5,13 @@ import static dev.pulsecache.runtime.TestEndpoints.LEAF;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pulsecache.protocol.Outcome;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -53,5 +57,22 @@ class FallbackKnownIssuesTest {
     // The first run misses, and a slow one is not saved either.
     assertThat(IntStream.range(0, 500).mapToObj(_ -> cluster.invoke(FRONT, 7).join()))
         .allMatch(Outcome.Unsaved.class::isInstance);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A timed wait of a platform thread is invisible to the runtime",
+      withExceptions = AssertionError.class)
+  void doesNotCacheFallbackAfterTimeoutOnPlatformThread() {
+    try (var executor = Executors.newSingleThreadExecutor()) {
+      Callable<Integer> task =
+          () -> new CountDownLatch(1).await(50, TimeUnit.MILLISECONDS) ? 0 : -1;
+      cluster.addRead(FRONT, (_, _) -> executor.submit(task).get());
+      cluster.start("front-0");
+
+      // A run beside any timer of CompletableFuture is not saved.
+      assertThat(IntStream.range(0, 20).mapToObj(_ -> cluster.invoke(FRONT, 7).join()))
+          .allMatch(Outcome.Unsaved.class::isInstance);
+    }
   }
 }

@@ -556,7 +556,7 @@ public final class CallScope {
     if (concurrentWork.mayBeAbandoned(caller.clockMonitor, startNs)
         || (checksThreads
             && handlerThread != null
-            && concurrentWork.mayLackTask(handlerThread, caller, startNs))) {
+            && concurrentWork.mayLackTask(handlerThread, caller, startNs, !calls.isEmpty()))) {
       readSet.markUnsaved(UnsavedReason.ERROR);
     }
 

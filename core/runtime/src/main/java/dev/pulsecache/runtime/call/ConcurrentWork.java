@@ -33,12 +33,17 @@ final class ConcurrentWork {
   /**
    * Returns whether a task may have been refused or have timed out before it used the context. That
    * leaves no trace, so a run of an endpoint with tasks is trusted only if one of them ran, and the
-   * run was too short for a timeout.
+   * run was too short for a timeout. A future may also time out while the handler waits for another
+   * one or for a miss, so such a run is not trusted if it was slow and those timers were in use.
    */
-  boolean mayLackTask(HandlerThread handlerThread, Caller caller, long runStartNs) {
+  boolean mayLackTask(
+      HandlerThread handlerThread, Caller caller, long runStartNs, boolean hasMiss) {
+    boolean isSlow = caller.clock.getMonotonicNs() - runStartNs > MIN_TIMEOUT_NS;
     return handlerThread.hasTimedOut()
+        || (isSlow
+            && (hasMiss || handlerThread.mayHaveTasks())
+            && handlerThread.hasFutureTimerRun())
         || (handlerThread.mayHaveTasks() && caller.blockedTasks.wereBlockedSince(runStartNs))
-        || (handlerThread.usesTasks()
-            && (!hasOtherThread || caller.clock.getMonotonicNs() - runStartNs > MIN_TIMEOUT_NS));
+        || (handlerThread.usesTasks() && (!hasOtherThread || isSlow));
   }
 }

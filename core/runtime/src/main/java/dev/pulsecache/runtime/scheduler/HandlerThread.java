@@ -13,6 +13,7 @@ public final class HandlerThread implements Executor, PreemptibleTask {
   private final EndpointSchedule schedule;
   private final Thread thread;
   private final String name;
+  private final long initialFutureTimerCpuNs;
 
   /** The next slice, while it waits for the event loop. Confined to the event loop. */
   private @Nullable Runnable continuation;
@@ -31,6 +32,7 @@ public final class HandlerThread implements Executor, PreemptibleTask {
     this.scheduler = scheduler;
     this.schedule = schedule;
     this.name = name;
+    this.initialFutureTimerCpuNs = scheduler.getFutureTimerCpuNs();
     this.thread = VirtualThreads.createThread(this, name, task);
   }
 
@@ -80,16 +82,25 @@ public final class HandlerThread implements Executor, PreemptibleTask {
     return hasAwaitedOtherThread || usesTasks();
   }
 
-  /** Returns whether a timer has ended one of the handler's own waits. */
+  /** Returns whether a timer has ended a wait of the handler or of its virtual threads. */
   public boolean hasTimedOut() {
     return hasTimedOut;
+  }
+
+  /** Returns whether any code has used a timer of {@code CompletableFuture} during this run. */
+  public boolean hasFutureTimerRun() {
+    return scheduler.getFutureTimerCpuNs() != initialFutureTimerCpuNs;
   }
 
   private void recordWakeup(Runnable runnableContinuation) {
     if (ownContinuation == null) {
       ownContinuation = runnableContinuation;
-    } else if (!Thread.currentThread().equals(submitter)
-        && runnableContinuation.equals(ownContinuation)) {
+    } else if (!runnableContinuation.equals(ownContinuation)) {
+      // The blocker of a child thread is unknown, so its sleep counts too.
+      if (TimerWakeups.isUnparkerThread()) {
+        hasTimedOut = true;
+      }
+    } else if (!Thread.currentThread().equals(submitter)) {
       Object blocker = LockSupport.getBlocker(thread);
       if (this.equals(blocker)) {
         return; // It waited for its own calls.

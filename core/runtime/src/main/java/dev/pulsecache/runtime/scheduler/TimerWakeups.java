@@ -32,7 +32,7 @@ final class TimerWakeups {
    * @param hasBlocker whether the woken thread waited on a future, latch, queue or lock
    */
   static boolean isTimeout(boolean hasBlocker) {
-    if (!hasBlocker && !Thread.currentThread().getName().equals(UNPARKER_NAME)) {
+    if (!hasBlocker && !isUnparkerThread()) {
       return false;
     }
     for (StackTraceElement frame : new Throwable().getStackTrace()) {
@@ -46,5 +46,9 @@ final class TimerWakeups {
       }
     }
     return false;
+  }
+
+  static boolean isUnparkerThread() {
+    return Thread.currentThread().getName().equals(UNPARKER_NAME);
   }
 }
