@@ -5,4 +5,4 @@
 - **Cause:** Only types were inspected, and Jackson accepts many that lose data.
 - **Fix:** `JsonCodec.encode` decodes its output, and `ValueComparator` refuses a difference. Stored rows still decode.
 - **Test:** `RoundTripTest`.
-- **Cost:** Each encoding is also decoded; lossy responses now fail. Speed was not measured.
+- **Cost:** Each encoding is also decoded; lossy responses now fail at a Java caller. Speed was not measured.

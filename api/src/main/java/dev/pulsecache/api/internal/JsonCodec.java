@@ -107,7 +107,7 @@ public final class JsonCodec<T> implements Codec<T> {
     var comparator = new ValueComparator(classListener);
     byte[] json = flatEncoder == null || value == null ? null : flatEncoder.tryEncode(value);
     if (json != null) {
-      checkUnchanged(value, requireNonNull(flatEncoder).copyRecord(value), comparator);
+      checkUnchanged(value, requireNonNull(flatEncoder).copyRecord(value), json, comparator);
       return json;
     }
     json = encodeAndCompare(checkNull(value), valueWriter, comparator);
@@ -125,25 +125,29 @@ public final class JsonCodec<T> implements Codec<T> {
     byte[] json = valueWriter.writeValueAsBytes(value);
     if (!(value instanceof Long || value instanceof Integer || value instanceof Boolean)) {
       try {
-        checkUnchanged(value, reader.readValue(json), comparator);
+        checkUnchanged(value, reader.readValue(json), json, comparator);
       } catch (JacksonException e) {
-        throw new IllegalArgumentException(
+        throw new RoundTripException(
             "a value of %s would not decode: %s"
                 .formatted(getTypeName(), JsonErrors.describeError(e, json).getMessage()),
+            json,
             e);
       }
     }
     return json;
   }
 
-  private void checkUnchanged(T value, @Nullable Object decoded, ValueComparator comparator) {
+  private void checkUnchanged(
+      T value, @Nullable Object decoded, byte[] json, ValueComparator comparator) {
     String path = comparator.findDifference(value, decoded, reader.getValueType());
     if (path != null) {
-      throw new IllegalArgumentException(
+      throw new RoundTripException(
           ("%s%s would not read back as it was written; declare its exact type, let its"
                   + " getter and its setter or constructor preserve it, rename a helper method"
                   + " of its name, or mark the field itself transient or @JsonIgnore")
-              .formatted(getTypeName(), path));
+              .formatted(getTypeName(), path),
+          json,
+          null);
     }
   }
 

@@ -3,8 +3,11 @@ package dev.pulsecache.runtime.handler;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.pulsecache.api.Codec;
 import dev.pulsecache.api.Endpoint;
 import dev.pulsecache.api.ServiceException;
+import dev.pulsecache.api.internal.JsonCodec;
+import dev.pulsecache.api.internal.RoundTripException;
 import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Clock;
 import dev.pulsecache.protocol.Outcome;
@@ -174,7 +177,23 @@ final class HandlerRun implements Runnable, DeadlineList.Operation {
     }
     R response = registration.handler().handle(context, request);
     scope.runDeferredCalls();
-    body = registration.endpoint().getResponseCodec().encode(response);
+    body = encodeResponse(registration.endpoint().getResponseCodec(), response);
+  }
+
+  private <R> byte[] encodeResponse(Codec<R> codec, R response) {
+    try {
+      return codec.encode(response);
+    } catch (RoundTripException e) {
+      if (!(codec instanceof JsonCodec<R>)) {
+        throw e; // The JSON may be only a part of this codec's output.
+      }
+      if (!endpoint.hasLoggedLossyResponse) {
+        endpoint.hasLoggedLossyResponse = true;
+        logger.info(
+            "Only HTTP clients can read a response of {}: {}", endpoint.getName(), e.getMessage());
+      }
+      return LossyResponses.appendMark(e.getJson());
+    }
   }
 
   private <Q> Q decodeRequest(Endpoint<Q, ?> declaration) {

@@ -39,6 +39,8 @@ public final class HostedEndpoint {
   /** Limits the log to one stack trace a second. */
   volatile long lastLoggedSecond;
 
+  volatile boolean hasLoggedLossyResponse;
+
   volatile CacheMode mode;
 
   /** Null unless this is an {@link EmbeddedEndpoint}. */
