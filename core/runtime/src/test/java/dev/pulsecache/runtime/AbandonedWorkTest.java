@@ -195,7 +195,7 @@ class AbandonedWorkTest {
           var discount =
               new CompletableFuture<Integer>()
                   .completeOnTimeout(FALLBACK, 500, TimeUnit.MILLISECONDS);
-          var _ = discount.thenRun(gate::countDown);
+          var _ = discount.thenRunAsync(gate::countDown);
           return base.join() + discount.join();
         });
 

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -106,5 +107,30 @@ class ScaleDownTest {
     cluster.removeMember("leaf-0");
 
     assertThat(cluster.getNode("leaf-0").drain()).succeedsWithin(Duration.ofSeconds(2));
+  }
+
+  @Test
+  void releasesGrantThatIsInTransitWhenInstanceIsRemoved() {
+    var gate = new CountDownLatch(1);
+    cluster.addRead(FRONT, (context, key) -> context.call(LEAF, key));
+    cluster.addRead(
+        LEAF,
+        (_, key) -> {
+          gate.await();
+          return key;
+        });
+    cluster.start("front-0", "leaf-0", "leaf-1");
+    var _ = cluster.invoke(FRONT, 0);
+    waitUntil(() -> cluster.getRunCount(LEAF) > 0);
+    String leafId = cluster.getRunCount("leaf-0", LEAF) > 0 ? "leaf-0" : "leaf-1";
+    ServiceNode leaf = cluster.getNode(leafId);
+    Runnable resumption = cluster.pause("front-0");
+    gate.countDown();
+    waitUntil(() -> leaf.getStats().join().grantCount() > 0);
+
+    cluster.startRemoval(leafId);
+    resumption.run();
+
+    assertThat(leaf.drain()).succeedsWithin(Duration.ofSeconds(20));
   }
 }

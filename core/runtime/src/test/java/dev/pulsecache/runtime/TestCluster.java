@@ -148,6 +148,12 @@ final class TestCluster implements AutoCloseable {
     publishConfig();
   }
 
+  /** Like {@link #removeMember}, but does not wait for the event loops. */
+  void startRemoval(String id) {
+    removedIds.add(id);
+    sendConfig();
+  }
+
   /** Blocks the instance's event loop, as a stopped process would, until the result is run. */
   Runnable pause(String id) {
     var paused = new Semaphore(0);
@@ -230,9 +236,13 @@ final class TestCluster implements AutoCloseable {
     waitUntil(() -> getNode(id).getStats().join().revokingResultCount() == 0);
   }
 
-  private void publishConfig() {
+  private void sendConfig() {
     ClusterConfig config = createConfig();
     instances.values().forEach(instance -> instance.node.updateConfig(config));
+  }
+
+  private void publishConfig() {
+    sendConfig();
     instances.values().forEach(instance -> instance.loop.submit(() -> true).join());
   }
 

@@ -12,6 +12,8 @@ import dev.pulsecache.runtime.admission.CongestionSource;
 import dev.pulsecache.runtime.admission.TransitMonitor;
 import dev.pulsecache.transport.LinkListener;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -53,6 +55,9 @@ final class Connection implements LinkListener {
   private final BatchingLink link;
   private final TransitMonitor.LinkTransit transit;
   private final Long2ObjectOpenHashMap<SentRequest> requestsById = new Long2ObjectOpenHashMap<>(4);
+
+  /** Reads that have left a removed peer. Their responses may still bring grants to release. */
+  private final LongSet abandonedReadIds = new LongOpenHashSet(0);
 
   /** Writes that wait for the link to be established, and can go elsewhere until then. */
   private final List<Exchange> unsentWrites = new ArrayList<>();
@@ -255,7 +260,12 @@ final class Connection implements LinkListener {
       protocolLink.abandonEntries();
       List<Exchange> reads =
           listExchanges().stream().filter(exchange -> exchange.kind != RequestKind.WRITE).toList();
-      requestsById.values().removeIf(request -> request.exchange.kind != RequestKind.WRITE);
+      requestsById
+          .keySet()
+          .longStream()
+          .filter(id -> requestsById.get(id).exchange.kind != RequestKind.WRITE)
+          .forEach(abandonedReadIds::add);
+      requestsById.keySet().removeAll(abandonedReadIds);
       reads.forEach(read -> read.handleLinkFailure(this, true, REMOVAL_REASON));
     }
     closeAfterWrites();
@@ -265,13 +275,16 @@ final class Connection implements LinkListener {
   void closeAfterWrites() {
     isPeerRemoved = true;
     activate();
-    boolean isReleasing =
-        caller.clock.getMonotonicNs() < releaseDeadlineNs && !protocolLink.isUnused();
+    boolean isReleasing = caller.clock.getMonotonicNs() < releaseDeadlineNs && mayHoldGrants();
     if (!isReleasing
         && listExchanges().stream()
             .noneMatch(exchange -> exchange.kind == RequestKind.WRITE && !exchange.isDone())) {
       link.close(REMOVAL_REASON);
     }
+  }
+
+  private boolean mayHoldGrants() {
+    return !protocolLink.isUnused() || !abandonedReadIds.isEmpty();
   }
 
   /** Does nothing while a ping is outstanding. */
@@ -320,7 +333,7 @@ final class Connection implements LinkListener {
     if (isGoingAway && !protocolLink.acceptsEntries()) {
       peer.detachConnection(this);
     }
-    if (isGoingAway && requestsById.isEmpty() && protocolLink.isUnused()) {
+    if (isGoingAway && requestsById.isEmpty() && !mayHoldGrants()) {
       link.close("the peer is draining");
     }
   }
@@ -331,6 +344,7 @@ final class Connection implements LinkListener {
     peer.recordResponse(this);
     SentRequest request = requestsById.remove(response.requestId());
     if (request == null) {
+      abandonedReadIds.remove(response.requestId());
       protocolLink.discard(response);
       if (response.requestId() == probeRequestId) {
         if (response.status() != Status.NOT_LEADER) {
