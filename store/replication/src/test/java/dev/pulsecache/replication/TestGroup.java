@@ -6,7 +6,9 @@ import static org.awaitility.Awaitility.await;
 import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.config.ClusterFile;
 import dev.pulsecache.config.StateDirectoryId;
+import dev.pulsecache.config.TlsConfig;
 import dev.pulsecache.transport.ChannelFactory;
+import dev.pulsecache.transport.DevelopmentCertificates;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.group.ChannelGroup;
@@ -93,6 +95,18 @@ public final class TestGroup implements AutoCloseable {
     Path file = Files.writeString(directory.resolve(name + ".yaml"), CLUSTER_TEXT);
     Files.writeString(StateDirectoryId.getFile(file), name);
     cluster = ClusterFile.read(file).getConfig();
+  }
+
+  /** Makes the replicas that start later use TLS. */
+  void enableTls() throws Exception {
+    TlsConfig files =
+        DevelopmentCertificates.createFiles(
+            directory.resolve("tls"), cluster.name(), List.of("localhost"));
+    String security =
+        "security: {tls: {certificate: %s, private_key: %s, trusted_certificates: %s}}"
+            .formatted(
+                files.certificateFile(), files.privateKeyFile(), files.trustedCertificatesFile());
+    cluster = ClusterFile.parse(CLUSTER_TEXT + "\n" + security).getConfig();
   }
 
   /** Leaves a replica running. The caller closes it. */
