@@ -6,4 +6,4 @@
 - **Fix:** `CacheStateReplicator` sends a failure to the instances of the endpoint's service and to three backups, and a starting instance copies their state before it caches. A row in the store was the alternative, but a cluster may have no store, and every instance would hold a lease on shard 0.
 - **Test:** `CacheStateTest`.
 - **Cost:** Instances call each other's admin ports. A start waits up to 4 s for a paused peer. A failure outlasts the rolling deploy of its fix, until `pulse cache reset`.
-- **Still open:** The state ends when a service's instances and the backups all stop together, as in `pulse down`; instances have no directory to write it to. See `CacheStateKnownIssuesTest`.
+- **See also:** [a stop of all instances](bug-override-lost-at-full-stop.md).

@@ -6,15 +6,18 @@ import dev.pulsecache.config.CacheModes;
 import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.config.InstanceConfig;
 import dev.pulsecache.config.ServiceConfig;
+import dev.pulsecache.http.CacheStateFile.Content;
 import dev.pulsecache.http.server.ProblemException;
 import dev.pulsecache.runtime.CacheState;
 import dev.pulsecache.runtime.ServiceNode;
 import java.net.ConnectException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -33,10 +36,11 @@ import org.slf4j.LoggerFactory;
  * Makes audit failures and {@code pulse cache} overrides apply to every instance of a service, also
  * after a restart. A cluster may have no store, so the instances themselves hold this state: those
  * of the service, and {@linkplain #listBackups a few backups} for all services. A failed audit is
- * sent to them, and a starting instance copies their state. Thread-safe.
+ * sent to them, and a starting instance copies their state. It adds that of its own {@link
+ * CacheStateFile}, unless one of them has received a command since that was saved. Thread-safe.
  */
 public final class CacheStateReplicator implements AutoCloseable {
-  /** GET returns a {@link CacheState}. POST merges one, and returns the result. */
+  /** GET returns a {@link Report}. POST merges a {@link CacheState}, and returns a report too. */
   static final String PATH = "/cache/state";
 
   private static final Logger logger = LoggerFactory.getLogger(CacheStateReplicator.class);
@@ -45,15 +49,28 @@ public final class CacheStateReplicator implements AutoCloseable {
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
   private static final int MAX_ATTEMPT_COUNT = 100;
 
+  /** {@code commandTimeMs} is the wall-clock time of the latest override or reset, or 0. */
+  record Report(CacheState state, long commandTimeMs) {}
+
   /** The instances that answered a request, and those that may be running but did not. */
   private record Responses(
-      Map<InstanceConfig, CacheState> states, List<InstanceConfig> silentInstances) {}
+      Map<InstanceConfig, Report> states, List<InstanceConfig> silentInstances) {}
 
   private final ServiceNode node;
   private final InstanceConfig self;
   private volatile boolean isClosed;
 
-  private CacheStateReplicator(ServiceNode node, InstanceConfig self) {
+  // Guarded by this object's monitor, which the event loop never takes.
+  private final CacheStateFile file;
+  private long commandTimeMs;
+
+  /** The file's content, until the start has applied or discarded it. */
+  private Content pendingContent;
+
+  private CacheStateReplicator(ServiceNode node, InstanceConfig self, CacheStateFile file) {
+    this.file = file;
+    this.pendingContent = file.getContent();
+    this.commandTimeMs = pendingContent.commandTimeMs();
     this.node = node;
     this.self = self;
   }
@@ -63,16 +80,45 @@ public final class CacheStateReplicator implements AutoCloseable {
    * timeouts, and continues in the background if they are silent.
    */
   public static CacheStateReplicator start(
-      AdminServer server, ServiceNode node, InstanceConfig instance) {
-    var replicator = new CacheStateReplicator(node, instance);
-    server.addQuery(PATH, _ -> node.getCacheState());
-    server.addAction(PATH, request -> replicator.mergeState(request.decodeBody(CacheState.class)));
+      AdminServer server, ServiceNode node, InstanceConfig instance, @Nullable Path clusterFile) {
+    var replicator =
+        new CacheStateReplicator(node, instance, new CacheStateFile(clusterFile, instance.id()));
+    server.addQuery(PATH, _ -> replicator.createReport());
+    server.addAction(
+        PATH, request -> replicator.mergeState(request.decodeBody(CacheState.class), 0));
+    node.setOverrideListener(replicator::recordCommand);
     node.getAuditor().setFailureListener(replicator::publishFailure);
     replicator
         .startAttempts(replicator::tryCopyState)
         .completeOnTimeout(false, 2 * TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)
         .join();
+    replicator.applyPendingContent();
     return replicator;
+  }
+
+  private synchronized void applyPendingContent() {
+    node.mergeCacheState(pendingContent.state()).join();
+    pendingContent = Content.EMPTY;
+  }
+
+  /** Includes the pending content, which instances that start at the same time need. */
+  private synchronized Report createReport() {
+    CacheState current = node.getCacheState();
+    CacheState pending = pendingContent.state();
+    Set<String> failedEndpoints = new HashSet<>(current.failedEndpoints());
+    failedEndpoints.addAll(pending.failedEndpoints());
+    return new Report(
+        new CacheState(current.overrides().combineWith(pending.overrides()), failedEndpoints),
+        commandTimeMs);
+  }
+
+  private synchronized void recordCommand() {
+    commandTimeMs = System.currentTimeMillis();
+    saveState();
+  }
+
+  private synchronized void saveState() {
+    file.saveIfChanged(createReport().state(), commandTimeMs);
   }
 
   /** Returns the instances that remember the state of a service whose own instances all restart. */
@@ -129,16 +175,18 @@ public final class CacheStateReplicator implements AutoCloseable {
     responses
         .states()
         .forEach(
-            (source, state) ->
+            (source, report) ->
                 mergeState(
-                    hasBackupState && !backups.contains(source) ? narrowToService(state) : state));
+                    hasBackupState && !backups.contains(source)
+                        ? narrowToService(report.state())
+                        : report.state(),
+                    report.commandTimeMs()));
     return !responses.states().isEmpty()
         || (!hasSilentSource && responses.silentInstances().isEmpty());
   }
 
   private Responses fetchStates(List<InstanceConfig> sources) {
-    return sendRequests(
-        sources, (client, address) -> client.getJson(address, PATH, CacheState.class));
+    return sendRequests(sources, (client, address) -> client.getJson(address, PATH, Report.class));
   }
 
   /** Only a backup knows where a later override has replaced that of the whole cluster. */
@@ -152,7 +200,7 @@ public final class CacheStateReplicator implements AutoCloseable {
   }
 
   /** Keeps only the targets whose later changes this instance will receive. */
-  private CacheState mergeState(CacheState state) {
+  private synchronized Report mergeState(CacheState state, long sourceCommandTimeMs) {
     if (state.overrides() == null
         || state.overrides().modesByTarget() == null
         || state.failedEndpoints() == null) {
@@ -163,7 +211,12 @@ public final class CacheStateReplicator implements AutoCloseable {
     Set<String> endpoints =
         state.failedEndpoints().stream().filter(this::holdsTarget).collect(Collectors.toSet());
     node.mergeCacheState(new CacheState(new CacheModes(modes), endpoints)).join();
-    return node.getCacheState();
+    if (sourceCommandTimeMs > pendingContent.saveTimeMs()) {
+      pendingContent = Content.EMPTY;
+    }
+    commandTimeMs = Math.max(commandTimeMs, sourceCommandTimeMs);
+    saveState();
+    return createReport();
   }
 
   private boolean holdsTarget(String target) {
@@ -183,6 +236,7 @@ public final class CacheStateReplicator implements AutoCloseable {
     var _ =
         startAttempts(
             () -> {
+              saveState();
               if (!node.hasFailedAudit(endpoint)) {
                 return true; // An operator has reset it.
               }
@@ -196,7 +250,7 @@ public final class CacheStateReplicator implements AutoCloseable {
               Responses responses =
                   sendRequests(
                       recipients,
-                      (client, address) -> client.postJson(address, PATH, state, CacheState.class));
+                      (client, address) -> client.postJson(address, PATH, state, Report.class));
               recipients.retainAll(responses.silentInstances());
               return recipients.isEmpty();
             });
@@ -213,7 +267,7 @@ public final class CacheStateReplicator implements AutoCloseable {
 
   private Responses sendRequests(
       List<InstanceConfig> instances,
-      BiFunction<AdminClient, Address, CompletableFuture<CacheState>> sender) {
+      BiFunction<AdminClient, Address, CompletableFuture<Report>> sender) {
     var responses = new Responses(new HashMap<>(), new ArrayList<>());
     if (instances.isEmpty()) {
       return responses;

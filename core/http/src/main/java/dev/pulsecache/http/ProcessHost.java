@@ -18,6 +18,7 @@ import io.micrometer.core.instrument.binder.MeterBinder;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Deque;
@@ -28,6 +29,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What surrounds the node of any process, launched or embedded: the main event loop, the sockets'
@@ -78,9 +80,13 @@ public final class ProcessHost implements MeterBinder, AutoCloseable {
     return server;
   }
 
-  /** Copies the cache overrides and audit failures of other instances, and shares this one's. */
-  public void replicateCacheState(AdminServer server, ServiceNode node, InstanceConfig instance) {
-    addCloseAction(CacheStateReplicator.start(server, node, instance)::close);
+  /**
+   * Copies the cache overrides and audit failures of other instances, and shares this one's. Saves
+   * them beside {@code clusterFile}, unless that is null.
+   */
+  public void replicateCacheState(
+      AdminServer server, ServiceNode node, InstanceConfig instance, @Nullable Path clusterFile) {
+    addCloseAction(CacheStateReplicator.start(server, node, instance, clusterFile)::close);
   }
 
   /** Passes each valid change of the cluster file to {@code listener}, on a background thread. */

@@ -92,6 +92,7 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
   private final AtomicBoolean isReady = new AtomicBoolean(true);
   private final CompletableFuture<@Nullable Void> drained = new CompletableFuture<>();
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
+  private volatile Runnable overrideListener = () -> {};
   private volatile ClusterConfig config;
 
   /** Event loop only. */
@@ -289,8 +290,8 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
   }
 
   /**
-   * Overrides the cache mode of a {@link CacheModes} target until the process ends. A null {@code
-   * mode} removes the target's overrides and audit failures.
+   * Overrides the cache mode of a {@link CacheModes} target. A null {@code mode} removes the
+   * target's overrides and audit failures.
    */
   public CompletableFuture<@Nullable Void> overrideCacheMode(
       String target, @Nullable CacheMode mode) {
@@ -300,7 +301,12 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
     var applied = new CompletableFuture<@Nullable Void>();
     loop.execute(
         () -> dispatcher.getCacheSwitch().setOverride(target, mode, () -> applied.complete(null)));
-    return applied;
+    return applied.thenRunAsync(overrideListener, Thread.ofPlatform().daemon()::start);
+  }
+
+  /** {@code listener} runs off the event loop, before {@link #overrideCacheMode} completes. */
+  public void setOverrideListener(Runnable listener) {
+    overrideListener = listener;
   }
 
   public CacheState getCacheState() {

@@ -53,7 +53,8 @@ final class EmbeddedNode implements MeterBinder, AutoCloseable {
       AdminServer adminServer =
           host.startAdminServer(instance.adminAddress(), serviceNode::isReady);
       CacheRoutes.addRoutes(adminServer, serviceNode);
-      host.replicateCacheState(adminServer, serviceNode, instance);
+      host.replicateCacheState(
+          adminServer, serviceNode, instance, Path.of(properties.clusterFile()));
       host.watchClusterFile(watcher, serviceNode::updateConfig);
     } catch (IOException | RuntimeException e) {
       host.close();

@@ -36,7 +36,7 @@ final class CacheCommand extends AdminCommand {
       index = "0",
       paramLabel = "ACTION",
       description =
-          "status; on, shadow or off, until the cluster stops; or reset, which returns to the"
+          "status; on, shadow or off, which outlast restarts; or reset, which returns to the"
               + " cluster file's modes and clears audit failures.")
   private Action action = Action.STATUS;
 

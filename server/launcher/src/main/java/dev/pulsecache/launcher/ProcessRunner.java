@@ -78,17 +78,19 @@ public final class ProcessRunner {
     installSignalHandlers(stopRequest);
     CompilerThreads.lowerPriorityAfterWarmUp();
     ProcessHeap.startThreads();
-    var watcher = new ClusterFileWatcher(Path.of(arguments[1]));
+    Path clusterFile = Path.of(arguments[1]);
+    var watcher = new ClusterFileWatcher(clusterFile);
     ClusterConfig config = watcher.getConfig();
     ProcessConfig processConfig = config.getProcess(arguments[3]);
     ReplicaHistory history =
         processConfig instanceof ReplicaConfig replica
             ? new ReplicaHistory(
-                Path.of(arguments[1]), config, replica, LauncherAttachment.isStartedByLauncher())
+                clusterFile, config, replica, LauncherAttachment.isStartedByLauncher())
             : null;
 
     ProcessOptions options = optionsFactory.apply(config, processConfig);
-    try (PulseProcess process = PulseProcess.start(config, processConfig, options, history)) {
+    try (PulseProcess process =
+        PulseProcess.start(config, processConfig, options, clusterFile, history)) {
       logger.info("Started {} on {}", processConfig.id(), processConfig.getAddresses());
       process.watchClusterFile(watcher);
       while (!stopRequest.await(FAILURE_POLL_INTERVAL.toMillis(), MILLISECONDS)) {

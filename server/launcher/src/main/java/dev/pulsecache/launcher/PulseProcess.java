@@ -21,6 +21,7 @@ import dev.pulsecache.store.WriteWarmUp;
 import dev.pulsecache.transport.IoLoop;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -55,13 +56,14 @@ public final class PulseProcess implements AutoCloseable {
   public static PulseProcess start(
       ClusterConfig config, ProcessConfig processConfig, ProcessOptions options)
       throws IOException {
-    return start(config, processConfig, options, /* history= */ null);
+    return start(config, processConfig, options, /* clusterFile= */ null, /* history= */ null);
   }
 
   static PulseProcess start(
       ClusterConfig config,
       ProcessConfig processConfig,
       ProcessOptions options,
+      @Nullable Path clusterFile,
       @Nullable ReplicaHistory history)
       throws IOException {
     boolean isSidecar = Sidecar.isSidecar(config, processConfig);
@@ -112,7 +114,7 @@ public final class PulseProcess implements AutoCloseable {
       var process = new PulseProcess(host, role, processConfig.adminAddress(), history);
       if (processConfig instanceof InstanceConfig instance) {
         ServiceNode node = process.findServiceNode().orElseThrow();
-        host.replicateCacheState(process.adminServer, node, instance);
+        host.replicateCacheState(process.adminServer, node, instance, clusterFile);
         node.updateConfig(config);
         loop.submit(() -> true).join();
       }

@@ -4,21 +4,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pulsecache.config.CacheMode;
 import java.io.IOException;
-import org.junit.jupiter.api.AutoClose;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CacheStateKnownIssuesTest {
-  @AutoClose private final UntrackedCluster cluster = new UntrackedCluster(2);
-
   @Test
   @ExpectedToFail(
-      value = "Only running instances hold overrides and audit failures",
+      value = "Without a writable directory, only running instances hold overrides",
       withExceptions = AssertionError.class)
-  void overrideSurvivesStopOfAllInstances() throws IOException {
-    cluster.startInstance("shop-0").overrideCacheMode("shop", CacheMode.OFF).join();
+  void overrideSurvivesStopOfAllInstancesThatCannotSaveIt(@TempDir Path directory)
+      throws IOException {
+    // Unlike a permission, a file in place of the directory also stops root.
+    Files.createFile(directory.resolve("cluster.yaml.cache-state"));
+    try (var cluster = new UntrackedCluster(2, directory.resolve("cluster.yaml"))) {
+      cluster.startInstance("shop-0").overrideCacheMode("shop", CacheMode.OFF).join();
 
-    assertThat(cluster.startInstance("shop-0").findEndpoint("shop.get").getMode())
-        .isEqualTo(CacheMode.OFF);
+      assertThat(cluster.startInstance("shop-0").findEndpoint("shop.get").getMode())
+          .isEqualTo(CacheMode.OFF);
+    }
   }
 }

@@ -1,20 +1,26 @@
 package dev.pulsecache.launcher;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.pulsecache.config.CacheMode;
 import dev.pulsecache.config.CacheModes;
+import dev.pulsecache.config.InvalidInputException;
 import dev.pulsecache.runtime.ServiceNode;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** An audit failure or an override reaches every instance of a service, and survives restarts. */
 class CacheStateTest {
   private static final String ENDPOINT = UntrackedCluster.UNTRACKED.getName();
 
+  @TempDir private Path directory;
   @AutoClose private UntrackedCluster cluster = new UntrackedCluster(2);
 
   @Test
@@ -33,6 +39,61 @@ class CacheStateTest {
 
     await().until(() -> UntrackedCluster.readValue(second) != cached);
     assertThat(cluster.startInstance("shop-0").hasFailedAudit(ENDPOINT)).isTrue();
+  }
+
+  @Test
+  void overrideSurvivesStopOfAllInstances() throws IOException {
+    cluster = new UntrackedCluster(2, directory.resolve("cluster.yaml"));
+    cluster.startInstance("shop-0").overrideCacheMode("shop", CacheMode.OFF).join();
+    cluster.stopInstance("shop-0");
+    cluster.startInstance("admin-0");
+
+    ServiceNode restarted = cluster.startInstance("shop-0");
+    assertThat(restarted.findEndpoint(ENDPOINT).getMode()).isEqualTo(CacheMode.OFF);
+
+    cluster.stopInstance("admin-0");
+    restarted.overrideCacheMode("shop", null).join();
+    assertThat(cluster.startInstance("shop-0").findEndpoint(ENDPOINT).getMode())
+        .isEqualTo(CacheMode.ON);
+  }
+
+  @Test
+  void auditFailureSurvivesStopOfAllInstances() throws IOException {
+    cluster = new UntrackedCluster(2, directory.resolve("cluster.yaml"));
+    ServiceNode node = cluster.startInstance("shop-0");
+    await()
+        .atMost(Duration.ofSeconds(60))
+        .until(
+            () -> {
+              var _ = UntrackedCluster.readValue(node);
+              return Files.exists(directory.resolve("cluster.yaml.cache-state/shop-0.json"));
+            });
+
+    assertThat(cluster.startInstance("shop-0").hasFailedAudit(ENDPOINT)).isTrue();
+  }
+
+  @Test
+  void resetReplacesTheSavedStateOfAStoppedInstance() throws IOException {
+    cluster = new UntrackedCluster(2, directory.resolve("cluster.yaml"));
+    cluster.startInstance("shop-0").overrideCacheMode("shop", CacheMode.OFF).join();
+    ServiceNode peer = cluster.startInstance("shop-1");
+    cluster.stopInstance("shop-0");
+
+    peer.overrideCacheMode("shop", null).join();
+
+    assertThat(cluster.startInstance("shop-0").findEndpoint(ENDPOINT).getMode())
+        .isEqualTo(CacheMode.ON);
+  }
+
+  @Test
+  void refusesDamagedSavedState() throws IOException {
+    cluster = new UntrackedCluster(2, directory.resolve("cluster.yaml"));
+    Path stateDirectory = Files.createDirectory(directory.resolve("cluster.yaml.cache-state"));
+    Path file = Files.writeString(stateDirectory.resolve("shop-0.json"), "{}");
+
+    assertThatThrownBy(() -> cluster.startInstance("shop-0"))
+        .isInstanceOf(InvalidInputException.class)
+        .hasMessageContaining(file.toString());
   }
 
   @Test

@@ -10,6 +10,7 @@ import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.runtime.ServiceNode;
 import dev.pulsecache.runtime.handler.HostedEndpoint;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Processes in this JVM, without a store, of a service whose handler has an untracked input. */
 final class UntrackedCluster implements AutoCloseable {
@@ -43,7 +45,15 @@ final class UntrackedCluster implements AutoCloseable {
   private final ClusterConfig config;
   private final Map<String, PulseProcess> processes = new HashMap<>();
 
+  private final @Nullable Path clusterFile;
+
   UntrackedCluster(int shopInstanceCount) {
+    this(shopInstanceCount, null);
+  }
+
+  /** The instances save their cache state beside {@code clusterFile}, which they do not read. */
+  UntrackedCluster(int shopInstanceCount, @Nullable Path clusterFile) {
+    this.clusterFile = clusterFile;
     config =
         ClusterFile.of(
                 Map.of(
@@ -70,13 +80,23 @@ final class UntrackedCluster implements AutoCloseable {
     return Map.of("id", id, "link", host + ":" + port, "admin", host + ":" + (port + 1));
   }
 
-  /** Starts or restarts an instance. */
-  ServiceNode startInstance(String id) throws IOException {
+  void stopInstance(String id) {
     PulseProcess previous = processes.remove(id);
     if (previous != null) {
       previous.close();
     }
-    var process = PulseProcess.start(config, config.getProcess(id), ProcessOptions.DEFAULT);
+  }
+
+  /** Starts or restarts an instance. */
+  ServiceNode startInstance(String id) throws IOException {
+    stopInstance(id);
+    var process =
+        PulseProcess.start(
+            config,
+            config.getProcess(id),
+            ProcessOptions.DEFAULT,
+            clusterFile,
+            /* history= */ null);
     processes.put(id, process);
     return process.findServiceNode().orElseThrow();
   }
