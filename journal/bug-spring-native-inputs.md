@@ -12,5 +12,7 @@
 ## Still open
 
 - **Clocks and native methods of libraries** (`SpringKnownIssuesTest.doesNotCacheClockOfFramework`). Pools, metrics and compression use them in
-  every request, and nothing shows whether the value reaches the result.
+  every request, and nothing shows whether the value reaches the result. A build that counted only the frameworks' reads of `java.time` clocks, random numbers
+  and files already left 59 of [61 ordinary methods](bug-spring-safe-code-misses.md) without a hit, among them all that use a JPA repository.
+  [Clocks and stopwatches that the application calls](bug-spring-library-state.md) have hooks.
 - **A deadline that two consecutive runs miss,** if both return the same fallback without a timed wait or an exception.

@@ -8,17 +8,17 @@
   static field, and each field of a bean, an enum or a filter, that it reads, and a hit requires that the snapshots still match. A caller's hit
   cannot compare them, so callers get only results whose fields change by assignment alone, and that assignment revokes them before it returns.
 - **Test:** `SharedStateTest`. Tests that need state that the starter misses now hide it with `Unobserved`.
-- **Cost:** Each field access of the application calls a listener, in every request. In one run with the C1 compiler only, on a loaded machine, a loop took
-  about 60 ns per read of an entity's field, 160 ns for a static field, and 1.5 µs for a small map that a cached method had read. A map of 9,000 entries added
+- **Cost:** Each field access of the application calls a listener, in every request. In one run with the C1 compiler only, on a loaded machine, a map of 9,000 entries added
   about 1.4 ms to a hit.
   A method that assigns a shared field or changes its content has no hits, except for an increment whose value it discards. With mutable content, results are
   cached only at the callee. One assignment per field may wait for callers, up to a lease if one is unreachable.
 
 ## Still open
 
-- **State inside a library's object** (`SpringKnownIssuesTest.noticesChangeInsideLibraryObject`). Such objects count by identity. Every
-  repository, client and logger leads to pools and counters that each request changes, so comparing their content would leave no hit.
-  An application's object that only a library refers to has no field from which a snapshot could start.
-- **A change that is undone within one run.** An assignment always ends a snapshot, and content of up to 32 parts is compared whenever any
-  thread reads the field. An array, larger content, or a change through a local variable, is compared only at the start and the end.
-- **Reflection.** Such a read of a bean's field is not seen, and such a write reaches callers only once they call again. Spring Cloud's refresh revokes them itself.
+- **State inside a library's object** (`SpringKnownIssuesTest.noticesChangeInsideLibraryObject`). Except for
+  [settings and containers](bug-spring-library-state.md), such objects count by identity. A build that compared the fields of all of them left 60 of
+  [61 ordinary methods](bug-spring-safe-code-misses.md) without a hit: repositories, meter registries and loggers lead to too much mutable state. Nor can a
+  rule by class tell the two uses apart, since one method increments a counter and another returns its count.
+  An application's object that only a library refers to, such as a `FactoryBean`'s product that is looked up, has no field from which a snapshot could start.
+- Some [changes that are undone](bug-spring-undone-change.md) within one run.
+- **Reflection.** Such a read of a bean's non-public field is not seen, and such a write reaches callers only once they call again. Spring Cloud's refresh revokes them itself.
