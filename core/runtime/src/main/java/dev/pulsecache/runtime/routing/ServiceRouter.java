@@ -137,6 +137,9 @@ final class ServiceRouter implements Router {
     /** Attempts that an instance received before it stalled or failed, perhaps because of them. */
     private int lostAttemptCount;
 
+    /** Its stall has been counted, so the failure of that link is no further loss. */
+    private @Nullable Peer stalledPeer;
+
     ServiceRoute(Subset subset, long routingHash, boolean isWrite, boolean isResend) {
       this.subset = subset;
       this.routingHash = routingHash;
@@ -230,9 +233,16 @@ final class ServiceRouter implements Router {
 
     @Override
     public long handleLinkFailure(Peer peer, boolean wasSent) {
+      // After a partition, all silent links close together, and a new one would answer.
       boolean hasAttemptsLeft =
-          attemptCount < MAX_ATTEMPT_COUNT && unhealthyAttemptCount < MAX_UNHEALTHY_ATTEMPT_COUNT;
-      boolean mayRepeat = !wasSent || (!isWrite && ++lostAttemptCount < MAX_LOST_ATTEMPT_COUNT);
+          attemptCount < MAX_ATTEMPT_COUNT
+              && (wasSent || unhealthyAttemptCount < MAX_UNHEALTHY_ATTEMPT_COUNT);
+      if (peer.equals(stalledPeer)) {
+        stalledPeer = null;
+      } else if (wasSent) {
+        lostAttemptCount++;
+      }
+      boolean mayRepeat = !wasSent || (!isWrite && lostAttemptCount < MAX_LOST_ATTEMPT_COUNT);
       return hasAttemptsLeft && mayRepeat ? 0 : NO_RETRY;
     }
 
@@ -245,6 +255,7 @@ final class ServiceRouter implements Router {
         return false;
       }
       lostAttemptCount++;
+      stalledPeer = peer;
       return true;
     }
 

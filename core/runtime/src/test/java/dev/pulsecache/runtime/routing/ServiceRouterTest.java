@@ -214,4 +214,29 @@ class ServiceRouterTest {
     assertThat(route.handleFailedResponse(secondChoice, Status.OVERLOADED, Failures.SHED.body()))
         .isEqualTo(Route.NO_RETRY);
   }
+
+  @ParameterizedTest
+  @CsvSource({"true, true", "false, false"})
+  void readOutlastsLinksOfTwoUnhealthyInstancesOnlyIfTheyWereOpen(
+      boolean wasSent, boolean isRetried) {
+    var router = new ServiceRouter("a");
+    List<Peer> peers = createPeers(2);
+    router.setPeers(peers, 8);
+    peers.forEach(Peer::recordApplicationDown);
+    Route route = router.createRoute(1, RequestKind.READ);
+
+    assertThat(route.handleLinkFailure(route.selectPeer(), wasSent)).isZero();
+    assertThat(route.handleLinkFailure(route.selectPeer(), wasSent))
+        .isEqualTo(isRetried ? 0 : Route.NO_RETRY);
+  }
+
+  @Test
+  void stallAndFailureOfOneLinkCountAsOneLostAttempt() {
+    Route route = createRouter("a", 2, 8).createRoute(1, RequestKind.READ);
+    assertThat(route.shouldRetryStalled(route.selectPeer())).isTrue();
+
+    assertThat(route.handleLinkFailure(route.selectPeer(), true)).isZero();
+    assertThat(route.handleLinkFailure(route.selectPeer(), true)).isZero();
+    assertThat(route.handleLinkFailure(route.selectPeer(), true)).isEqualTo(Route.NO_RETRY);
+  }
 }
