@@ -17,14 +17,6 @@ class SimulationKnownIssuesTest {
     assertNoViolation(LATE_SURVIVAL_SEED, "after PARTITION_WITH_RESET");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "A release can wait 2 s per level of a deep graph",
-      withExceptions = AssertionError.class)
-  void unusedGrantsAreReleasedSoon() {
-    assertNoViolation(1596, "grants but");
-  }
-
   private static void assertNoViolation(long seed, String message) {
     assertThat(SeedRange.runSeeds(Scenario.OUTAGES, seed, 1, 1).failuresBySeed.toString())
         .doesNotContain(message);

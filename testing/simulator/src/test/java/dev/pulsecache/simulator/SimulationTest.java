@@ -50,6 +50,7 @@ class SimulationTest {
     "FAULTS, 627812",
     "FAULTS, 759834",
     "FAULTS, 901638",
+    "OUTAGES, 1596",
     "OUTAGES, 28938",
     "OUTAGES, 51679",
     "OUTAGES, 417856",
