@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -67,6 +68,32 @@ class SnapshotTest extends GroupTestBase {
   }
 
   @Test
+  void followerThatIsCatchingUpNeedsNoSecondSnapshot() throws IOException {
+    group.snapshotThresholdBytes = 16 << 20;
+    group.maxLogHeapBytes = 24 << 20;
+    for (String id : List.of("a", "b", "c")) {
+      group.startReplica(id, new FixedSizeStateMachine());
+    }
+    group.startAll();
+    group.makeLeader("a");
+    group.isolateReplica("c");
+    // Every 64th value makes a snapshot due.
+    String value = "x".repeat(256 << 10);
+    group.writeValues(Collections.nCopies(126, value).toArray(String[]::new));
+    waitUntil(() -> isFirstSegmentDeleted("a"));
+    RecordingStateMachine follower = group.getReplica("c").stateMachine;
+    long lastIndex = group.waitForLeader().stateMachine.getLastIndex();
+    group.delayReplica("c", Duration.ofMillis(150));
+    group.healPartition();
+    waitUntil(() -> follower.getLastIndex() > lastIndex - 50);
+
+    group.writeValues(value, value, value);
+
+    waitUntil(() -> follower.getLastIndex() > lastIndex);
+    assertThat(follower.getRestoreCount()).isOne();
+  }
+
+  @Test
   void followerIsNotReadyWhileItLacksASnapshot() throws IOException {
     group.snapshotThresholdBytes = 64 << 10;
     group.startAll();
@@ -95,7 +122,9 @@ class SnapshotTest extends GroupTestBase {
   /** Keeps no value, and has a snapshot of several chunks. */
   private static final class FixedSizeStateMachine extends RecordingStateMachine {
     @Override
-    public synchronized void applyEntry(long term, long index, byte[] data) {}
+    public synchronized void applyEntry(long term, long index, byte[] data) {
+      super.applyEntry(term, index, new byte[0]);
+    }
 
     @Override
     public Snapshot captureSnapshot() {

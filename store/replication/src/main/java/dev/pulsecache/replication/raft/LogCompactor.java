@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * snapshot due.
  */
 final class LogCompactor {
+  static final long NO_FOLLOWER = Long.MAX_VALUE;
+
   /** The approximate heap size of an entry without its data. */
   private static final int ENTRY_OVERHEAD_BYTES = 64;
 
@@ -40,7 +42,7 @@ final class LogCompactor {
   private final long maxHeapBytes;
   private long appliedBytes;
   private boolean saving;
-  private boolean isSnapshotInUse;
+  private long catchUpIndex = NO_FOLLOWER;
   private @Nullable SnapshotFile damagedSnapshot;
 
   LogCompactor(
@@ -82,9 +84,13 @@ final class LogCompactor {
     return saving && appliedBytes >= maxHeapBytes / 3 && byteCount > MAX_EXEMPT_BYTES;
   }
 
-  /** A new snapshot would restart a follower's transfer, so it waits until the heap needs it. */
-  void setSnapshotInUse(boolean isInUse) {
-    isSnapshotInUse = isInUse;
+  /**
+   * Sets the match index of a follower that is loading the snapshot or the entries after it, or
+   * {@link #NO_FOLLOWER}. A new snapshot could restart its transfer, so it waits until the heap
+   * needs it.
+   */
+  void setCatchUpIndex(long index) {
+    catchUpIndex = index;
   }
 
   /** Makes a new snapshot due. Returns false if {@code snapshot} was already reported. */
@@ -100,8 +106,8 @@ final class LogCompactor {
     long snapshotIndex = snapshot == null ? 0 : snapshot.index();
     long limitBytes = Math.max(thresholdBytes, snapshot == null ? 0 : snapshot.sizeBytes() / 2);
     boolean due =
-        (appliedBytes >= limitBytes && !isSnapshotInUse)
-            || appliedBytes >= maxHeapBytes / 3 * 2
+        (appliedBytes >= limitBytes && catchUpIndex == NO_FOLLOWER)
+            || appliedBytes >= getMaxBytesBeforeSnapshot()
             || snapshotIndex < log.snapshotIndex()
             || (damagedSnapshot != null && damagedSnapshot.index() == snapshotIndex);
     if (saving || !due || lastApplied.index() <= snapshotIndex) {
@@ -128,8 +134,8 @@ final class LogCompactor {
 
   private void truncateLog(RaftLog log, SnapshotFile snapshot) {
     if (snapshot.index() > log.snapshotIndex()) {
-      log.setSnapshot(
-          models.createSnapshotEntry(snapshot), findTruncationIndex(log, snapshot.index()));
+      long truncationIndex = retainCatchUpEntries(log, findTruncationIndex(log, snapshot.index()));
+      log.setSnapshot(models.createSnapshotEntry(snapshot), truncationIndex);
     } else if (snapshot.index() == log.snapshotIndex()
         && snapshot.getChunkCount() != log.snapshotEntry().getSnapshotChunkCount()) {
       // MicroRaft refuses a second snapshot at the index of a placeholder.
@@ -148,6 +154,29 @@ final class LogCompactor {
       retainedBytes += getHeapBytes(RaftModels.getData(log.getLogEntry(index--)));
     }
     return index;
+  }
+
+  /**
+   * Returns {@code truncationIndex}, lowered to keep the entries from {@link #catchUpIndex} if they
+   * fit. They then count toward the next snapshot.
+   */
+  private long retainCatchUpEntries(RaftLog log, long truncationIndex) {
+    if (catchUpIndex > truncationIndex || !log.containsLogEntry(catchUpIndex)) {
+      return truncationIndex;
+    }
+    long totalBytes = appliedBytes;
+    for (long index = catchUpIndex; index <= truncationIndex; index++) {
+      totalBytes += getHeapBytes(RaftModels.getData(log.getLogEntry(index)));
+    }
+    if (totalBytes >= getMaxBytesBeforeSnapshot()) {
+      return truncationIndex;
+    }
+    appliedBytes = totalBytes;
+    return catchUpIndex - 1;
+  }
+
+  private long getMaxBytesBeforeSnapshot() {
+    return maxHeapBytes / 3 * 2;
   }
 
   private static long getHeapBytes(byte[] data) {

@@ -328,7 +328,7 @@ public final class RaftReplica implements ReplicatedLog {
   }
 
   private void handleTick() throws IOException {
-    compactor.setSnapshotInUse(transport.isSnapshotInUse(commitIndexAtTick));
+    compactor.setCatchUpIndex(transport.findCatchUpIndex(commitIndexAtTick));
     commitIndexAtTick = node.state().commitIndex();
     transport.handleTick();
     hasQuorum = policy.hasQuorum();

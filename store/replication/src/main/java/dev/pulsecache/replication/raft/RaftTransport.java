@@ -118,14 +118,22 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
     }
   }
 
-  /** Returns whether a follower has started to load the snapshot, and lacks {@code commitIndex}. */
-  boolean isSnapshotInUse(long commitIndex) {
-    sendStates.forEach(
-        (peerId, sent) -> {
-          FollowerState follower = findFollower(new MemberEndpoint(peerId));
-          sent.isCatchingUp &= follower != null && follower.matchIndex() < commitIndex;
-        });
-    return sendStates.values().stream().anyMatch(sent -> sent.isCatchingUp);
+  /**
+   * Returns the least match index below {@code commitIndex} of a follower that got a snapshot
+   * chunk.
+   */
+  long findCatchUpIndex(long commitIndex) {
+    long index = LogCompactor.NO_FOLLOWER;
+    for (String peerId : sendStates.keySet()) {
+      FollowerState follower = findFollower(new MemberEndpoint(peerId));
+      SendState sent = getSendState(peerId);
+      if (follower == null || follower.matchIndex() >= commitIndex) {
+        sent.isCatchingUp = false;
+      } else if (sent.isCatchingUp) {
+        index = Math.min(index, follower.matchIndex());
+      }
+    }
+    return index;
   }
 
   void handleTick() throws IOException {
@@ -357,7 +365,7 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
       sendRaftMessage(peerId, request, NO_CHUNK);
     } else {
       sent.isCatchingUp = true;
-      compactor.setSnapshotInUse(true);
+      compactor.setCatchUpIndex(0);
       sent.chunkTerm = request.getTerm();
       sent.chunkSequenceNumber = request.getFlowControlSequenceNumber();
       try {
