@@ -87,7 +87,10 @@ final class DataCheck {
 
   /** Returns whether the directory of {@code replica} has data, but not its latest. */
   boolean isSuperseded(ReplicaConfig replica) {
-    return DataDirectory.isInitialized(replica.dataDirectory()) && findProblem(replica) != null;
+    Problem problem = findProblem(replica);
+    return DataDirectory.isInitialized(replica.dataDirectory())
+        && problem != null
+        && !problem.isEmpty();
   }
 
   private void checkReplicaIds(ShardConfig shard) {
@@ -130,7 +133,9 @@ final class DataCheck {
       }
     }
     if (entry != null && !entry.directoryId().isEmpty() && !entry.hasDirectoryId(directory)) {
-      return new Problem(replica, "is not the directory that this cluster last used", false);
+      return DataLocations.Entry.hasNeverJoined(directory)
+          ? new Problem(replica, "is empty", true)
+          : new Problem(replica, "is not the directory that this cluster last used", false);
     }
     if (entry != null && entry.hasEarlierStart(directory)) {
       return new Problem(replica, "is a copy from before the last start", false);

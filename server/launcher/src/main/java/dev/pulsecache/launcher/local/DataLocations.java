@@ -57,6 +57,15 @@ final class DataLocations {
       return number > 0 && number < startNumber;
     }
 
+    /** Returns whether a replica has initialized {@code path}, but never joined its shard on it. */
+    static boolean hasNeverJoined(Path path) {
+      try {
+        return DataDirectory.readDirectoryId(path) != null && readStartNumber(path) == 0;
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+
     private static long readStartNumber(Path path) {
       try {
         return DataDirectory.readStartNumber(path);

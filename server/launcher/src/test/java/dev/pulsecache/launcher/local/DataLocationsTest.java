@@ -127,6 +127,20 @@ final class DataLocationsTest {
     assertRefusal(original, "without its latest data");
   }
 
+  @Test
+  void leavesAForcedRecoveryOfTwoEmptiedDirectoriesToTheReplicas() throws IOException {
+    List<Path> emptied = listDirectories(original).subList(0, 2);
+    for (Path path : emptied) {
+      Directories.deleteRecursively(path);
+      initializeDirectory(path, /* isComplete= */ false);
+      Files.delete(path.resolve("incomplete"));
+    }
+
+    assertThat(checkStart(original)).hasSize(2);
+    createHistory(original).prepareDirectory(createSettings(emptied.getFirst(), "replica"));
+    assertThat(emptied.getFirst().resolve("incomplete")).doesNotExist();
+  }
+
   private void runOnNewDisk() throws IOException {
     ClusterFile moved = original.mapPaths(this::moveToNewDisk);
     moved.write(state.getClusterFile());
