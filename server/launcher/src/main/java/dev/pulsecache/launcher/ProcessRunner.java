@@ -95,7 +95,9 @@ public final class ProcessRunner {
       process.watchClusterFile(watcher);
       while (!stopRequest.await(FAILURE_POLL_INTERVAL.toMillis(), MILLISECONDS)) {
         process.checkNotFailed();
-        var _ = process.isReady(); // A replica records its first readiness.
+        if (history != null) {
+          var _ = process.isReady(); // Records the first readiness.
+        }
       }
       logger.info("Draining {}", processConfig.id());
       process.drain().get(DRAIN_TIMEOUT.toMillis(), MILLISECONDS);
