@@ -172,21 +172,42 @@ public final class CacheStateReplicator implements AutoCloseable {
       responses = fetchStates(peers.subList(sampleSize, peers.size()));
     }
     boolean hasBackupState = !Collections.disjoint(responses.states().keySet(), backups);
+    Report latest =
+        Stream.concat(Stream.of(createReport()), responses.states().values().stream())
+            .max(Comparator.comparingLong(Report::commandTimeMs))
+            .orElseThrow();
     responses
         .states()
         .forEach(
-            (source, report) ->
-                mergeState(
-                    hasBackupState && !backups.contains(source)
-                        ? narrowToService(report.state())
-                        : report.state(),
-                    report.commandTimeMs()));
+            (source, report) -> {
+              CacheState state = removeOutdatedActivations(report.state(), latest.state());
+              boolean isNarrowed = hasBackupState && !backups.contains(source);
+              mergeState(isNarrowed ? narrowToService(state) : state, report.commandTimeMs());
+            });
     return !responses.states().isEmpty()
         || (!hasSilentSource && responses.silentInstances().isEmpty());
   }
 
   private Responses fetchStates(List<InstanceConfig> sources) {
     return sendRequests(sources, (client, address) -> client.getJson(address, PATH, Report.class));
+  }
+
+  /** An instance that missed a command must not switch this service's caching on again. */
+  private CacheState removeOutdatedActivations(CacheState state, CacheState latest) {
+    Map<String, CacheMode> modes = new HashMap<>(state.overrides().modesByTarget());
+    modes
+        .entrySet()
+        .removeIf(
+            entry ->
+                entry.getValue() == CacheMode.ON
+                    && affectsOwnService(entry.getKey())
+                    && latest.overrides().findMode(entry.getKey()) != CacheMode.ON);
+    return new CacheState(new CacheModes(modes), state.failedEndpoints());
+  }
+
+  private boolean affectsOwnService(String target) {
+    return target.equals(CacheModes.CLUSTER)
+        || CacheModes.getService(target).equals(self.service());
   }
 
   /** Only a backup knows where a later override has replaced that of the whole cluster. */
@@ -220,8 +241,7 @@ public final class CacheStateReplicator implements AutoCloseable {
   }
 
   private boolean holdsTarget(String target) {
-    return target.equals(CacheModes.CLUSTER)
-        || CacheModes.getService(target).equals(self.service())
+    return affectsOwnService(target)
         || listBackups(node.getConfig()).stream().anyMatch(this::isSelf);
   }
 

@@ -50,15 +50,14 @@ final class CacheCommand extends AdminCommand {
   @Override
   int execute(ClusterConfig config, AdminClient client) throws IOException {
     List<InstanceConfig> instances = resolveInstances(config, CacheModes.getService(target));
-    var responses = instances.stream().map(instance -> sendRequest(client, instance)).toList();
     if (action != Action.STATUS) {
-      // These only remember the change for a restart, so it has taken effect without their answer.
-      CacheStateReplicator.listBackups(config).stream()
-          .filter(backup -> !instances.contains(backup))
-          .map(backup -> sendRequest(client, backup).handle((_, _) -> true))
-          .toList()
-          .forEach(CompletableFuture::join);
+      // A backup that misses the change gives the earlier state to instances that restart.
+      instances.addAll(
+          CacheStateReplicator.listBackups(config).stream()
+              .filter(backup -> !instances.contains(backup))
+              .toList());
     }
+    var responses = instances.stream().map(instance -> sendRequest(client, instance)).toList();
     Map<String, Integer> instanceCountsByState = new TreeMap<>();
     int exitStatus = ExitCode.OK;
     for (int index = 0; index < instances.size(); index++) {

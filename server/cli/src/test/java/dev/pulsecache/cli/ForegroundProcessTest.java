@@ -144,6 +144,19 @@ final class ForegroundProcessTest {
     assertThat(tool.waitFor()).isOne();
   }
 
+  @Test
+  void failsAResetThatABackupHasNotReceived() throws Exception {
+    startProcess(createRunCommand());
+    writeClusterFile(
+        "tool.yaml",
+        admin,
+        "other: {instances: [{id: other-0, link: \"%s\", admin: \"%s\"}]}"
+            .formatted(PortAllocator.allocateAddress(), PortAllocator.allocateAddress()));
+
+    assertThat(pulse.runCommand("cache", "reset", "echo", "--config", "tool.yaml").exitStatus())
+        .isOne();
+  }
+
   private ProcessBuilder createRunCommand() throws IOException {
     writeClusterFile("cluster.yaml", admin, "");
     return pulse

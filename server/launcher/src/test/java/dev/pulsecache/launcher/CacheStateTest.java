@@ -86,6 +86,19 @@ class CacheStateTest {
   }
 
   @Test
+  void backupThatMissedAResetDoesNotSwitchCachingOn() throws IOException {
+    cluster = new UntrackedCluster(2, directory.resolve("cluster.yaml"));
+    cluster.startInstance("admin-0").overrideCacheMode("shop", CacheMode.ON).join();
+    ServiceNode node = cluster.startInstance("shop-0");
+    assertThat(node.getCacheState().overrides().findMode(ENDPOINT)).isEqualTo(CacheMode.ON);
+
+    node.overrideCacheMode("shop", null).join();
+
+    assertThat(cluster.startInstance("shop-0").getCacheState().overrides().findMode(ENDPOINT))
+        .isNull();
+  }
+
+  @Test
   void refusesDamagedSavedState() throws IOException {
     cluster = new UntrackedCluster(2, directory.resolve("cluster.yaml"));
     Path stateDirectory = Files.createDirectory(directory.resolve("cluster.yaml.cache-state"));
