@@ -44,6 +44,8 @@ STREAMS = [
 MAX_UNTHROTTLED_CALLS = 3
 THROTTLED_INTERVAL_S = 0.5
 RESPONSE_TIMEOUT_S = 20
+# A gateway closes a connection after 75 idle seconds, and a request can cross that close in any HTTP/1.1 server.
+MAX_IDLE_S = 74
 
 
 def create_tls_context(tls_directory, certificate_directory):
@@ -73,18 +75,19 @@ class Client:
 
     async def acquire_connection(self):
         while self.idle_connections:
-            reader, writer = self.idle_connections.pop()
-            if not reader.at_eof() and not writer.is_closing():
-                return reader, writer
+            reader, writer, last_use_s = self.idle_connections.pop()
+            idle_s = time.monotonic() - last_use_s
+            if not reader.at_eof() and not writer.is_closing() and idle_s < MAX_IDLE_S:
+                return reader, writer, idle_s
             writer.close()
-        return await asyncio.open_connection(self.url.hostname, self.url.port, ssl=self.tls_context)
+        return *await asyncio.open_connection(self.url.hostname, self.url.port, ssl=self.tls_context), 0
 
     async def send_request(self, method, endpoint, key, request_id=0):
-        status, values, is_hit, detail, writer = NOT_SENT, (), False, "", None
+        status, values, is_hit, detail, writer, idle_s = NOT_SENT, (), False, "", None, 0
         start_s, start_epoch_s = time.monotonic(), time.time()
         try:
             async with asyncio.timeout(RESPONSE_TIMEOUT_S):
-                reader, writer = await self.acquire_connection()
+                reader, writer, idle_s = await self.acquire_connection()
                 status, start_s, start_epoch_s = LOST, time.monotonic(), time.time()
                 writer.write(f"{method} /gateway/{endpoint}?key={key}&id={request_id} HTTP/1.1\r\n"
                              f"Host: {self.url.netloc}\r\nContent-Length: 0\r\n\r\n".encode())
@@ -97,10 +100,10 @@ class Client:
             else:
                 detail = body.get("detail", str(body))
             if headers.get("connection") != "close":
-                self.idle_connections.append((reader, writer))
+                self.idle_connections.append((reader, writer, start_s))
                 writer = None
         except (OSError, EOFError) as error:
-            detail = repr(error)
+            detail = f"{error!r} on a connection that had been idle for {idle_s:.1f} s"
         if writer:
             writer.close()
         return Operation(self.gateway_id, method == "POST", endpoint, key, request_id,
