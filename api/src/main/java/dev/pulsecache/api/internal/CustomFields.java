@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * decoding and encoding drops it, and the result does not depend on its value.
  */
 public final class CustomFields {
+  /** Each test for a map decodes the whole row. Further objects get a permit per member. */
+  private static final int MAX_MAP_TEST_BYTES = 1 << 20;
+
   private CustomFields() {}
 
   /** Returns whether {@code encoded} may have fields, and is no scalar or binary value. */
@@ -38,29 +41,34 @@ public final class CustomFields {
    */
   public static RowSchema permitRemovals(
       RowSchema schema, Codec<?> codec, byte[] stored, byte[] replacement, String description) {
-    Object tree = JsonTrees.tryParseStructure(stored);
-    List<Member> removed =
-        tree == null ? List.of() : RemovedFields.listUnpermitted(schema, tree, replacement);
-    if (tree == null || removed.isEmpty()) {
+    FieldPath first = RemovedFields.findUnpermitted(schema, stored, replacement);
+    if (first == null) {
       return schema;
     }
     byte[] reencoded = tryReencode(codec, stored);
     if (reencoded == null) {
-      throw createLossError(description, removed.getFirst());
+      throw createLossError(description, first);
     }
-    checkNoIgnoredField(schema, codec, tree, reencoded, description);
-    Set<String> testedPaths = new HashSet<>();
-    Set<String> paths = new HashSet<>();
-    for (Member member : removed) {
+    Object tree = JsonTrees.tryParseStructure(stored);
+    if (tree != null && !Arrays.equals(reencoded, stored)) {
+      checkNoIgnoredField(schema, codec, tree, reencoded, description);
+    }
+    Set<Long> testedHashes = new HashSet<>();
+    Set<Long> hashes = new HashSet<>();
+    for (Member member : RemovedFields.listUnpermitted(schema, stored, tree, replacement)) {
       // The keys of a map differ from write to write, so one permit covers them all.
-      if (testedPaths.add(member.getWildcardPath()) && isMapEntry(codec, tree, member)) {
-        paths.add(member.getWildcardPath());
+      long wildcardHash = member.ownerPath().getWildcardHash();
+      if ((long) testedHashes.size() * stored.length < MAX_MAP_TEST_BYTES
+          && testedHashes.add(wildcardHash)
+          && tree != null
+          && isMapEntry(codec, tree, member)) {
+        hashes.add(wildcardHash);
       }
-      if (!paths.contains(member.getWildcardPath())) {
-        paths.add(member.getPath());
+      if (!hashes.contains(wildcardHash)) {
+        hashes.add(member.path().hash);
       }
     }
-    return schema.withRemovablePaths(paths);
+    return schema.withRemovablePaths(hashes);
   }
 
   /**
@@ -83,18 +91,18 @@ public final class CustomFields {
     Map<Set<?>, Set<List<?>>> ordersByNames = new HashMap<>();
     collectNameOrders(JsonTrees.tryParseStructure(reencoded), ordersByNames);
     Set<Object> visitedOwners = Collections.newSetFromMap(new IdentityHashMap<>());
-    Set<String> testedPaths = new HashSet<>();
-    for (Member member : RemovedFields.listUnpermitted(schema, tree, replacement)) {
+    Set<Long> testedPaths = new HashSet<>();
+    for (Member member : RemovedFields.listUnpermitted(schema, stored, tree, replacement)) {
       Set<String> names = member.owner().keySet();
       Set<List<?>> orders = visitedOwners.add(member.owner()) ? ordersByNames.get(names) : null;
       if (orders != null
           && !orders.contains(List.copyOf(names))
-          && testedPaths.add(member.ownerPath())
+          && testedPaths.add(member.ownerPath().hash)
           && isMapEntry(codec, tree, member)) {
         throw new UnknownFieldException(
             ("%s has the field '%s', which another version wrote and this put would lose; read the"
                     + " row first, or delete and put it in one batch")
-                .formatted(description, member.getPath()));
+                .formatted(description, member.path()));
       }
     }
   }
@@ -123,19 +131,19 @@ public final class CustomFields {
 
   private static void checkNoIgnoredField(
       RowSchema schema, Codec<?> codec, Object tree, byte[] reencoded, String description) {
-    Map<String, List<Member>> droppedByPath = new LinkedHashMap<>();
+    Map<Long, List<Member>> droppedByPath = new LinkedHashMap<>();
     RemovedFields.listDropped(schema, tree, reencoded)
         .forEach(
             member ->
                 droppedByPath
-                    .computeIfAbsent(member.getPath(), _ -> new ArrayList<>())
+                    .computeIfAbsent(member.path().hash, _ -> new ArrayList<>())
                     .add(member));
     for (List<Member> members : droppedByPath.values()) {
       // A field that is read under an earlier name is dropped too, but is not lost.
       if (Arrays.equals(
               reencoded,
               tryReencodeChanged(
-                  codec, tree, members, member -> member.owner().remove(member.name())))
+                  codec, tree, members, member -> member.owner().remove(member.getName())))
           && Arrays.equals(
               reencoded,
               tryReencodeChanged(
@@ -146,15 +154,16 @@ public final class CustomFields {
                       member
                           .owner()
                           .compute(
-                              member.name(), (_, value) -> mutateValue(requireNonNull(value)))))) {
-        throw createLossError(description, members.getFirst());
+                              member.getName(),
+                              (_, value) -> mutateValue(requireNonNull(value)))))) {
+        throw createLossError(description, members.getFirst().path());
       }
     }
   }
 
   /** Returns whether the codec preserves a new name beside {@code member}, for some type of key. */
   private static boolean isMapEntry(Codec<?> codec, Object tree, Member member) {
-    String name = member.name();
+    String name = member.getName();
     return member.owner().containsKey(name)
         && Stream.of("?" + name, "-7", name.substring(0, Math.max(0, name.length() - 1)) + "7")
             .filter(newName -> !member.owner().containsKey(newName))
@@ -166,9 +175,9 @@ public final class CustomFields {
                           tree,
                           List.of(member),
                           _ -> member.owner().put(newName, member.owner().get(name)));
-                  return reencoded != null
-                      && RemovedFields.listPaths(JsonTrees.parseTree(reencoded))
-                          .contains(JsonTrees.appendName(member.ownerPath(), newName));
+                  FieldCounts counts = reencoded == null ? null : FieldCounts.tryParse(reencoded);
+                  return counts != null
+                      && counts.countMembers(member.ownerPath().appendName(newName)) > 0;
                 });
   }
 
@@ -188,11 +197,11 @@ public final class CustomFields {
     return tryReencode(codec, changed);
   }
 
-  private static UnknownFieldException createLossError(String description, Member member) {
+  private static UnknownFieldException createLossError(String description, FieldPath path) {
     return new UnknownFieldException(
         ("%s has the field '%s', which this version's codec or deserializer does not read and would"
                 + " lose; finish the deployment, or delete and put the row in one batch")
-            .formatted(description, member.getPath()));
+            .formatted(description, path));
   }
 
   /** Returns another value of the same JSON type, so that only a reader of the field notices. */

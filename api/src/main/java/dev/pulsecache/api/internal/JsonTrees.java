@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
@@ -31,13 +32,18 @@ final class JsonTrees {
 
   /** Returns null unless {@code bytes} are one JSON object or array. */
   static @Nullable Object tryParseStructure(byte[] bytes) {
+    return tryReadStructure(bytes, JsonTrees::readValue);
+  }
+
+  /** Like {@link #tryParseStructure}. {@code reader} consumes the value at the current token. */
+  static <T> @Nullable T tryReadStructure(byte[] bytes, Function<JsonParser, T> reader) {
     if (!startsWithStructure(bytes)) {
       return null;
     }
     try (JsonParser parser = CanonicalJson.MAPPER.createParser(bytes)) {
       parser.nextToken();
-      Object tree = readValue(parser);
-      return parser.nextToken() == null ? tree : null;
+      T result = reader.apply(parser);
+      return parser.nextToken() == null ? result : null;
     } catch (JacksonException e) {
       return null;
     }

@@ -81,8 +81,8 @@ public final class MissingArgumentFields {
     Object decoded = JsonTrees.tryParseStructure(reencoded);
     Map<String, Object> missing = new TreeMap<>();
     if (sent != null && decoded != null) {
-      Set<String> sentPaths = RemovedFields.listPaths(sent);
-      sentPaths.add("");
+      Set<String> sentPaths = new HashSet<>();
+      collectPaths(sent, "", sentPaths);
       visitLeaves(decoded, "", missing::put);
       missing.keySet().removeAll(sentPaths);
     }
@@ -120,6 +120,15 @@ public final class MissingArgumentFields {
       return JsonTrees.parseTree(row);
     } catch (JacksonException e) {
       return ByteBuffer.wrap(row);
+    }
+  }
+
+  private static void collectPaths(Object value, String path, Set<String> paths) {
+    paths.add(path);
+    if (value instanceof Map<?, ?> fields) {
+      fields.forEach((name, field) -> collectPaths(field, JsonTrees.appendName(path, name), paths));
+    } else if (value instanceof List<?> elements) {
+      elements.forEach(element -> collectPaths(element, path, paths));
     }
   }
 

@@ -1,135 +1,163 @@
 package dev.pulsecache.api.internal;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.pulsecache.api.internal.RowSchema.Node;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
 
 /**
  * Finds the outermost fields of a stored row that another document omits, except null ones and
- * those that {@link RowMerger} handles. A path is a JSON pointer without array indexes.
+ * those that {@link RowMerger} handles.
  */
 final class RemovedFields {
-  /** A member of an object in the stored tree. */
-  record Member(Map<String, Object> owner, String ownerPath, String name) {
-    String getPath() {
-      return JsonTrees.appendName(ownerPath, name);
-    }
-
-    /** Stands for all members of the owner. No name is escaped to it. */
-    String getWildcardPath() {
-      return ownerPath + "/~*";
+  /** A member of an object in the stored tree. Without a tree, {@code owner} is empty. */
+  record Member(Map<String, Object> owner, FieldPath ownerPath, FieldPath path) {
+    String getName() {
+      return path.name;
     }
   }
 
-  /** Stands for the fields of a changed array element, which its siblings' fields could hide. */
-  private static final String ELEMENT_NAME = "[]";
-
   private final RowSchema schema;
+  private final int maxMemberCount;
   private final List<Member> members = new ArrayList<>();
-  private final Set<String> newPaths = new HashSet<>();
-  private final Set<Object> newElements = new HashSet<>();
 
-  private RemovedFields(RowSchema schema) {
+  private RemovedFields(RowSchema schema, int maxMemberCount) {
     this.schema = schema;
+    this.maxMemberCount = maxMemberCount;
   }
 
   /**
-   * Returns what {@code replacement} may remove from {@code stored}, and the schema does not
-   * permit.
+   * Returns the first path of {@link #listUnpermitted}, or null. It builds no tree, because the
+   * store's leader runs it on its event loop.
    */
-  static List<Member> listUnpermitted(RowSchema schema, Object stored, byte[] replacement) {
-    var finder = new RemovedFields(schema);
-    Object newTree = JsonTrees.tryParseStructure(replacement);
-    if (newTree != null) {
-      collectPaths(newTree, "", finder.newPaths, finder.newElements);
-      finder.visitValue(schema.getRootIndex(), stored, "", /* counterpart= */ null);
-    }
-    finder.members.removeIf(
-        member ->
-            schema.isRemovable(member.getWildcardPath()) || schema.isRemovable(member.getPath()));
-    return finder.members;
+  static @Nullable FieldPath findUnpermitted(RowSchema schema, byte[] stored, byte[] replacement) {
+    List<Member> first = new RemovedFields(schema, 1).compareByPath(stored, null, replacement);
+    return first.isEmpty() ? null : first.getFirst().path;
+  }
+
+  /**
+   * Returns the members of {@code stored}, whose tree is {@code tree}, that {@code replacement} may
+   * remove although the schema does not permit it. Array elements may move, so a member is kept
+   * only if every object at its owner's path has it.
+   */
+  static List<Member> listUnpermitted(
+      RowSchema schema, byte[] stored, @Nullable Object tree, byte[] replacement) {
+    return new RemovedFields(schema, Integer.MAX_VALUE).compareByPath(stored, tree, replacement);
   }
 
   /** Returns what {@code reencoded} lacks at the same position as in {@code stored}. */
   static List<Member> listDropped(RowSchema schema, Object stored, byte[] reencoded) {
-    var finder = new RemovedFields(schema);
-    Object newTree = JsonTrees.tryParseStructure(reencoded);
+    var finder = new RemovedFields(schema, Integer.MAX_VALUE);
     finder.visitValue(
-        schema.getRootIndex(), stored, "", newTree == null ? JsonTrees.NULL : newTree);
+        schema.getRootIndex(), stored, FieldPath.ROOT, JsonTrees.tryParseStructure(reencoded));
     return finder.members;
   }
 
-  /** Returns the path of each member of {@code tree}, at any depth. */
-  static Set<String> listPaths(Object tree) {
-    Set<String> paths = new HashSet<>();
-    collectPaths(tree, "", paths, new HashSet<>());
-    return paths;
-  }
-
-  private static void collectPaths(
-      Object value, String path, Set<String> paths, Set<Object> arrayElements) {
-    if (value instanceof Map<?, ?> fields) {
-      fields.forEach(
-          (name, field) -> {
-            String fieldPath = JsonTrees.appendName(path, name);
-            paths.add(fieldPath);
-            collectPaths(field, fieldPath, paths, arrayElements);
-          });
-    } else if (value instanceof List<?> elements) {
-      arrayElements.addAll(elements);
-      elements.forEach(element -> collectPaths(element, path, paths, arrayElements));
+  private List<Member> compareByPath(byte[] stored, @Nullable Object tree, byte[] replacement) {
+    FieldCounts counts = FieldCounts.tryParse(replacement);
+    if (counts == null) {
+      return List.of();
     }
+    List<Member> removed =
+        JsonTrees.tryReadStructure(
+            stored,
+            parser -> {
+              readValue(parser, schema.getRootIndex(), tree, FieldPath.ROOT, counts);
+              return members;
+            });
+    return requireNonNullElse(removed, List.of());
   }
 
-  /** A null {@code counterpart} compares by {@link #newPaths}, and any other by position. */
-  @SuppressWarnings("unchecked") // JsonTrees creates only maps of this type.
-  private void visitValue(int index, Object value, String path, @Nullable Object counterpart) {
-    Node node = schema.resolveNode(index, value);
-    if (value instanceof Map<?, ?> object) {
-      visitObject(node, (Map<String, Object>) object, path, counterpart);
-    } else if (value instanceof List<?> elements) {
-      int content = node == null ? RowSchema.OPAQUE : RowSchema.getElementIndex(node, elements);
-      for (int position = 0; position < elements.size(); position++) {
-        Object element = elements.get(position);
-        if (counterpart != null) {
-          visitValue(
-              content,
-              element,
-              path,
-              counterpart instanceof List<?> others && position < others.size()
-                  ? others.get(position)
-                  : JsonTrees.NULL);
-        } else if (!newElements.contains(element)) {
-          visitValue(content, element, path, null);
-          if (element instanceof Map<?, ?>
-              && !(schema.resolveNode(content, element) instanceof Node.Bean)) {
-            members.add(new Member(Map.of(), path, ELEMENT_NAME));
-          }
-        }
+  /** A subtype is known only once its object is read, so its fields all count as custom ones. */
+  private void readValue(
+      JsonParser parser, int index, @Nullable Object tree, FieldPath path, FieldCounts counts) {
+    Node node = schema.resolveNode(index, JsonTrees.NULL);
+    if (parser.isExpectedStartObjectToken()) {
+      readObject(parser, node, getFields(tree), path, counts);
+    } else if (parser.isExpectedStartArrayToken()) {
+      int content = node == null ? RowSchema.OPAQUE : RowSchema.getElementIndex(node, List.of());
+      for (int position = 0; parser.nextToken() != JsonToken.END_ARRAY; position++) {
+        readValue(parser, content, findElement(tree, position), path, counts);
       }
     }
   }
 
+  private void readObject(
+      JsonParser parser,
+      @Nullable Node node,
+      Map<String, Object> object,
+      FieldPath path,
+      FieldCounts counts) {
+    int objectCount = Math.max(1, counts.countObjects(path));
+    while (parser.nextName() != null) {
+      FieldPath memberPath = path.appendName(parser.currentName());
+      int memberCount = counts.countMembers(memberPath);
+      if (parser.nextToken() != JsonToken.VALUE_NULL
+          && memberCount < objectCount
+          && !(node instanceof Node.Bean)
+          && members.size() < maxMemberCount
+          && !schema.isRemovable(path.getWildcardHash())
+          && !schema.isRemovable(memberPath.hash)) {
+        members.add(new Member(object, path, memberPath));
+      }
+      Integer child = findChildIndex(node, memberPath.name);
+      if (child == null || memberCount == 0) {
+        parser.skipChildren();
+      } else {
+        readValue(parser, child, object.get(memberPath.name), memberPath, counts);
+      }
+    }
+  }
+
+  private void visitValue(int index, Object value, FieldPath path, @Nullable Object counterpart) {
+    Node node = schema.resolveNode(index, value);
+    if (value instanceof List<?> elements) {
+      int content = node == null ? RowSchema.OPAQUE : RowSchema.getElementIndex(node, elements);
+      for (int position = 0; position < elements.size(); position++) {
+        visitValue(content, elements.get(position), path, findElement(counterpart, position));
+      }
+    } else {
+      visitObject(node, getFields(value), path, getFields(counterpart));
+    }
+  }
+
   private void visitObject(
-      @Nullable Node node, Map<String, Object> object, String path, @Nullable Object counterpart) {
+      @Nullable Node node,
+      Map<String, Object> object,
+      FieldPath path,
+      Map<String, Object> counterpart) {
     object.forEach(
         (name, field) -> {
-          Integer child =
-              node == null ? (Integer) RowSchema.OPAQUE : RowSchema.findChildIndex(node, name);
+          Integer child = findChildIndex(node, name);
           if (child == null || JsonTrees.NULL.equals(field)) {
             return;
           }
-          String fieldPath = JsonTrees.appendName(path, name);
-          Object other = counterpart instanceof Map<?, ?> others ? others.get(name) : null;
-          if (counterpart == null ? newPaths.contains(fieldPath) : other != null) {
-            visitValue(child, field, fieldPath, other);
+          Object other = counterpart.get(name);
+          if (other != null) {
+            visitValue(child, field, path.appendName(name), other);
           } else if (!(node instanceof Node.Bean)) {
-            members.add(new Member(object, path, name));
+            members.add(new Member(object, path, path.appendName(name)));
           }
         });
+  }
+
+  private static @Nullable Integer findChildIndex(@Nullable Node node, String name) {
+    return node == null ? (Integer) RowSchema.OPAQUE : RowSchema.findChildIndex(node, name);
+  }
+
+  @SuppressWarnings("unchecked") // JsonTrees creates only maps of this type.
+  private static Map<String, Object> getFields(@Nullable Object tree) {
+    return tree instanceof Map<?, ?> fields ? (Map<String, Object>) fields : Map.of();
+  }
+
+  private static @Nullable Object findElement(@Nullable Object tree, int position) {
+    return tree instanceof List<?> elements && position < elements.size()
+        ? elements.get(position)
+        : null;
   }
 }

@@ -54,13 +54,13 @@ public final class RowSchema {
   }
 
   /**
-   * @param removablePaths null if {@code nodes} describe every field; otherwise the other fields
-   *     that a write may remove
+   * @param removablePaths null if {@code nodes} describe every field; otherwise the {@link
+   *     FieldPath} hashes of the other fields that a write may remove
    */
   private record Document(
       int root,
       List<Node> nodes,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Set<String> removablePaths) {}
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Set<Long> removablePaths) {}
 
   /** The schema of a custom codec. */
   static final RowSchema CUSTOM = new RowSchema(OPAQUE, List.of(), Set.of());
@@ -68,7 +68,7 @@ public final class RowSchema {
   private final Document document;
   private final String text;
 
-  RowSchema(int rootIndex, List<Node> nodes, @Nullable Set<String> removablePaths) {
+  RowSchema(int rootIndex, List<Node> nodes, @Nullable Set<Long> removablePaths) {
     document = new Document(rootIndex, List.copyOf(nodes), removablePaths);
     text = CanonicalJson.MAPPER.writeValueAsString(document);
   }
@@ -84,17 +84,17 @@ public final class RowSchema {
     return document.removablePaths() != null;
   }
 
-  boolean isRemovable(String path) {
-    return requireNonNull(document.removablePaths()).contains(path);
+  boolean isRemovable(long pathHash) {
+    return requireNonNull(document.removablePaths()).contains(pathHash);
   }
 
   int getRootIndex() {
     return document.root();
   }
 
-  RowSchema withRemovablePaths(Set<String> paths) {
-    Set<String> union = new HashSet<>(requireNonNull(document.removablePaths()));
-    union.addAll(paths);
+  RowSchema withRemovablePaths(Set<Long> pathHashes) {
+    Set<Long> union = new HashSet<>(requireNonNull(document.removablePaths()));
+    union.addAll(pathHashes);
     return new RowSchema(document.root(), document.nodes(), union);
   }
 
@@ -104,13 +104,12 @@ public final class RowSchema {
    * @throws UnknownFieldException if a field cannot be preserved
    */
   public byte[] mergeUnknownFields(byte @Nullable [] stored, byte[] replacement) {
-    Object tree = stored != null && hasCustomMapping() ? JsonTrees.tryParseStructure(stored) : null;
-    var removed =
-        tree == null
-            ? List.<RemovedFields.Member>of()
-            : RemovedFields.listUnpermitted(this, tree, replacement);
-    if (!removed.isEmpty()) {
-      throw UnknownFieldException.createForRemoval(removed.getFirst().getPath());
+    FieldPath removed =
+        stored != null && hasCustomMapping()
+            ? RemovedFields.findUnpermitted(this, stored, replacement)
+            : null;
+    if (removed != null) {
+      throw UnknownFieldException.createForRemoval(removed.toString());
     }
     try {
       if (stored == null

@@ -1,6 +1,7 @@
 package dev.pulsecache.api.internal;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,9 +14,11 @@ import dev.pulsecache.api.Codec;
 import dev.pulsecache.api.Table;
 import dev.pulsecache.api.Update;
 import dev.pulsecache.api.UpdateFunction;
+import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -250,6 +253,34 @@ class UpdateVersionsTest {
     assertThatThrownBy(
             () -> schema.mergeUnknownFields("{\"byId\":{},\"x\":1}".getBytes(UTF_8), empty))
         .hasMessageContaining("/x");
+  }
+
+  @Test
+  void changedListElementNeedsNoPermit() {
+    byte[] replacement = "[{\"a\":2,\"b\":null},{\"a\":3,\"b\":1}]".getBytes(UTF_8);
+
+    assertThat(
+            RowSchema.CUSTOM.mergeUnknownFields("[{\"a\":1,\"b\":1}]".getBytes(UTF_8), replacement))
+        .isEqualTo(replacement);
+  }
+
+  @Test
+  void checkOfRemovedFieldsAllocatesInProportionToTheRow() {
+    var threads = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
+    String members =
+        IntStream.range(0, 20_000).mapToObj("\"%d\":1"::formatted).collect(joining(","));
+    for (String json :
+        List.of(
+            "{\"%s\":{%s}}".formatted("x".repeat(2000), members),
+            "[" + "1,".repeat(500_000) + "1]")) {
+      byte[] row = json.getBytes(UTF_8);
+      assertThat(RowSchema.CUSTOM.mergeUnknownFields(row, row)).isSameAs(row);
+      long initialBytes = threads.getCurrentThreadAllocatedBytes();
+
+      var _ = RowSchema.CUSTOM.mergeUnknownFields(row, row);
+
+      assertThat(threads.getCurrentThreadAllocatedBytes() - initialBytes).isLessThan(20_000_000);
+    }
   }
 
   @Test

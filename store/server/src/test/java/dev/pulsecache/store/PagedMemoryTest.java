@@ -11,9 +11,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Uses a JVM with 256 MiB of heap, in which one handler run may receive 32 MiB. */
 @Timeout(180)
@@ -21,13 +22,16 @@ final class PagedMemoryTest {
   private static final int ROW_BYTES = 1_000_000;
   private static final int PAGE_COUNT = 24;
 
-  @Test
-  void handlerReadsPagesThatTogetherTakeMostOfItsLimit(@TempDir Path directory) throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void handlerReadsPagesThatTogetherTakeMostOfItsLimit(boolean isPaged, @TempDir Path directory)
+      throws Exception {
     List<String> command = new ArrayList<>();
     command.add(ProcessHandle.current().info().command().orElseThrow());
     command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
     command.addAll(List.of("-Xmx256m", "-cp", System.getProperty("java.class.path")));
-    command.addAll(List.of(PagedMemoryTest.class.getName(), directory.toString()));
+    command.addAll(
+        List.of(PagedMemoryTest.class.getName(), directory.toString(), String.valueOf(isPaged)));
     Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
 
     assertThat(new String(process.getInputStream().readAllBytes(), UTF_8))
@@ -36,17 +40,24 @@ final class PagedMemoryTest {
 
   public static void main(String[] arguments) {
     try (var cluster = TestApplication.startCluster(Path.of(arguments[0]), 1, Map.of())) {
-      int byteCount = cluster.evaluate(TestApplication.WRITER, PagedMemoryTest::readPages);
+      int byteCount =
+          cluster.evaluate(
+              TestApplication.WRITER,
+              context -> readPages(context, Boolean.parseBoolean(arguments[1])));
       System.out.println("read " + byteCount + " bytes");
     }
   }
 
-  private static int readPages(WriteContext context) {
+  private static int readPages(WriteContext context, boolean isPaged) {
     Key<byte[]> key = TestApplication.BLOBS.getKey("paged");
     context.getStore().put(key, new byte[ROW_BYTES]);
     int byteCount = 0;
     for (int page = 0; page < PAGE_COUNT; page++) {
-      byteCount += context.getStore().scanPage(Scan.of(key, 1)).rows().getFirst().value().length;
+      var rows =
+          isPaged
+              ? context.getStore().scanPage(Scan.of(key, 1)).rows()
+              : context.getStore().scan(key);
+      byteCount += rows.getFirst().value().length;
     }
     return byteCount;
   }

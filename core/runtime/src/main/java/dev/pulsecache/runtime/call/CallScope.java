@@ -249,8 +249,9 @@ public final class CallScope {
   }
 
   /**
-   * Like {@link #chargeValue}, for one page of a scan. A handler that reads many has usually
-   * dropped the earlier ones, so together they count only up to a limit, or as much as the largest.
+   * Like {@link #chargeValue}, for a scan or one of its pages. A handler that reads many has
+   * usually dropped the earlier ones, so together they count only up to a limit, or as much as the
+   * largest.
    */
   public void chargePage(String sourceName, Object page, long encodedLength) {
     if (account != null) {
@@ -356,6 +357,16 @@ public final class CallScope {
       throw failure;
     }
     return values;
+  }
+
+  /** Waits for {@code futures}, which are single calls, without joining them. */
+  public void awaitAll(List<? extends CallFuture<?>> futures) {
+    waiter.awaitAll(futures);
+  }
+
+  /** Returns whether {@code future}, which is a single call, has no outcome yet. */
+  public boolean isPending(CallFuture<?> future) {
+    return future instanceof Call<?> call && waiter.isPending(call);
   }
 
   synchronized void recordJoin(Call<?> call) {
@@ -528,13 +539,24 @@ public final class CallScope {
     deferredCalls.add(task);
   }
 
-  /** Runs the tasks of {@link #addDeferredCall} on the handler's thread, before {@link #close}. */
-  public void runDeferredCalls() {
+  /**
+   * Runs the tasks of {@link #addDeferredCall} on the handler's thread, before {@link #close}.
+   * Returns the first failure, or null.
+   */
+  public @Nullable RuntimeException runDeferredCalls() {
     List<Runnable> tasks;
     synchronized (this) {
       tasks = deferredCalls == null ? List.of() : List.copyOf(deferredCalls);
     }
-    tasks.forEach(Runnable::run);
+    RuntimeException failure = null;
+    for (Runnable task : tasks) {
+      try {
+        task.run();
+      } catch (RuntimeException e) {
+        failure = failure == null ? e : failure;
+      }
+    }
+    return failure;
   }
 
   /** Counts the handler's output until {@link #releaseMemory}. Returns its refusal, or null. */

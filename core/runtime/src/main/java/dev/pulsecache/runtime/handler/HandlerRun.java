@@ -175,8 +175,16 @@ final class HandlerRun implements Runnable, DeadlineList.Operation {
       recordFailure(Status.INVALID_REQUEST, ProxiedRequest.REFUSAL_PREFIX + e.getMessage());
       return;
     }
-    R response = registration.handler().handle(context, request);
-    scope.runDeferredCalls();
+    R response;
+    RuntimeException deferredFailure;
+    try {
+      response = registration.handler().handle(context, request);
+    } finally {
+      deferredFailure = scope.runDeferredCalls();
+    }
+    if (deferredFailure != null) {
+      throw deferredFailure;
+    }
     body = encodeResponse(registration.endpoint().getResponseCodec(), response);
   }
 

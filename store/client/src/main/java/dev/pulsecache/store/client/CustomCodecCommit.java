@@ -12,9 +12,12 @@ import dev.pulsecache.api.Table;
 import dev.pulsecache.api.internal.CustomFields;
 import dev.pulsecache.api.internal.RowSchema;
 import dev.pulsecache.api.internal.UnknownFieldException;
+import dev.pulsecache.runtime.call.CallScope;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A batch that puts a value with a custom codec or serializer. The store refuses it if it removes a
@@ -26,6 +29,7 @@ final class CustomCodecCommit implements CallFuture<Boolean> {
   private static final int MAX_RETRY_COUNT = 16;
 
   private final ScopedStore store;
+  private final CallScope scope;
   private final List<Batch.Operation> operations;
 
   /** The schemas that permit removals, by codec. */
@@ -35,14 +39,23 @@ final class CustomCodecCommit implements CallFuture<Boolean> {
   @GuardedBy("this")
   private CallFuture<Boolean> attempt;
 
+  /** The reads that follow a refusal of {@link #attempt}. */
+  @GuardedBy("this")
+  private final Map<Key<?>, CallFuture<Optional<byte[]>>> reads = new HashMap<>();
+
   @GuardedBy("this")
   private int retryCount;
 
+  private volatile @Nullable CallFuture<Boolean> outcome;
   private volatile boolean isJoined;
 
   CustomCodecCommit(
-      ScopedStore store, List<Batch.Operation> operations, CallFuture<Boolean> attempt) {
+      ScopedStore store,
+      CallScope scope,
+      List<Batch.Operation> operations,
+      CallFuture<Boolean> attempt) {
     this.store = store;
+    this.scope = scope;
     this.operations = operations;
     this.attempt = attempt;
   }
@@ -60,34 +73,65 @@ final class CustomCodecCommit implements CallFuture<Boolean> {
   }
 
   @Override
-  public synchronized Boolean join() {
+  public Boolean join() {
     isJoined = true;
-    while (true) {
+    while (outcome == null) {
+      scope.awaitAll(listCalls());
+      if (!tryAdvance()) {
+        store.advanceCommits(); // Otherwise parallel commits would be retried one at a time.
+      }
+    }
+    return outcome.join();
+  }
+
+  private synchronized List<CallFuture<?>> listCalls() {
+    return reads.isEmpty() ? List.of(attempt) : List.copyOf(reads.values());
+  }
+
+  /** Takes the next step if it needs no wait. Returns whether the commit has an outcome. */
+  synchronized boolean tryAdvance() {
+    if (outcome == null && listCalls().stream().noneMatch(scope::isPending)) {
       try {
-        return attempt.join();
-      } catch (ServiceException e) {
-        if (e.getKind() != ServiceException.Kind.UNAVAILABLE
-            || !UnknownFieldException.isRemovalMessage(String.valueOf(e.getMessage()))
-            || retryCount == MAX_RETRY_COUNT) {
-          throw e;
+        if (reads.isEmpty()) {
+          handleReply();
+        } else {
+          permitRemovals();
+          attempt = store.sendCommit(operations, schemas);
+        }
+      } catch (RuntimeException e) {
+        outcome =
+            () -> {
+              throw e;
+            };
+      }
+    }
+    return outcome != null;
+  }
+
+  @GuardedBy("this")
+  private void handleReply() {
+    try {
+      attempt.join();
+      outcome = attempt;
+    } catch (ServiceException e) {
+      // The store records this refusal, so it also decides an earlier attempt that got no answer.
+      if (!UnknownFieldException.isRemovalMessage(String.valueOf(e.getMessage()))
+          || retryCount++ == MAX_RETRY_COUNT) {
+        throw e;
+      }
+      for (Batch.Operation operation : operations) {
+        if (putsCustomFields(operation)) {
+          reads.computeIfAbsent(operation.key(), store::startEncodedGet);
         }
       }
-      retryCount++;
-      permitRemovals();
-      attempt = store.sendCommit(operations, schemas);
     }
   }
 
   @GuardedBy("this")
   private void permitRemovals() {
-    List<Key<?>> keys =
-        operations.stream()
-            .filter(CustomCodecCommit::putsCustomFields)
-            .<Key<?>>map(Batch.Operation::key)
-            .toList();
-    var storedValues = store.getAllEncoded(keys).iterator();
     Map<Key<?>, byte[]> values = new HashMap<>();
-    keys.forEach(key -> storedValues.next().ifPresent(value -> values.put(key, value)));
+    reads.forEach((key, read) -> read.join().ifPresent(value -> values.put(key, value)));
+    reads.clear();
     for (Batch.Operation operation : operations) {
       if (operation instanceof Batch.Put put) {
         byte[] previous =

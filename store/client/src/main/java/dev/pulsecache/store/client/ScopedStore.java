@@ -28,6 +28,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +41,7 @@ final class ScopedStore implements StoreWriter {
   final ReadRows readRows = new ReadRows();
 
   private final CallScope scope;
+  private final Queue<CustomCodecCommit> customCodecCommits = new ConcurrentLinkedQueue<>();
 
   ScopedStore(StoreClient client, CallScope scope) {
     this.client = client;
@@ -82,28 +85,27 @@ final class ScopedStore implements StoreWriter {
 
   @Override
   public <V> CallFuture<List<Row<V>>> scanAsync(Key<V> prefix) {
-    CallFuture<Page<V>> page =
-        startScans(prefix, Scans.createRequest(prefix), /* isPaged= */ false);
+    CallFuture<Page<V>> page = startScans(prefix, Scans.createRequest(prefix));
     return () -> page.join().rows();
   }
 
   @Override
   public <V> CallFuture<Page<V>> scanPageAsync(Scan<V> scan) {
-    return startScans(scan.prefix(), Scans.createRequest(scan), /* isPaged= */ true);
+    return startScans(scan.prefix(), Scans.createRequest(scan));
   }
 
-  private <V> CallFuture<Page<V>> startScans(Key<V> prefix, ScanRequest request, boolean isPaged) {
+  private <V> CallFuture<Page<V>> startScans(Key<V> prefix, ScanRequest request) {
     if (!prefix.isWithinOnePartition()) {
       CallFuture<List<ScanAnswer>> answers = startShardScans(request);
-      return decodeOnJoin(prefix, request, isPaged, answers);
+      return decodeOnJoin(prefix, request, answers);
     }
     CallExtent.Partition extent = computeExtent(prefix.getTable(), prefix.toBytes());
     CallFuture<ScanAnswer> answer = startScan(findTarget(extent), extent, request);
-    return decodeOnJoin(prefix, request, isPaged, () -> scope.joinAll(List.of(answer)));
+    return decodeOnJoin(prefix, request, () -> scope.joinAll(List.of(answer)));
   }
 
   private <V> CallFuture<Page<V>> decodeOnJoin(
-      Key<V> prefix, ScanRequest request, boolean isPaged, CallFuture<List<ScanAnswer>> answers) {
+      Key<V> prefix, ScanRequest request, CallFuture<List<ScanAnswer>> answers) {
     var isCharged = new AtomicBoolean();
     return () -> {
       List<ScanAnswer> shardAnswers = answers.join();
@@ -115,10 +117,8 @@ final class ScopedStore implements StoreWriter {
                 row ->
                     readRows.recordRead(prefix.getTable(), row.key(), requireNonNull(row.value())));
       }
-      if (!isCharged.get() && isPaged) {
+      if (!isCharged.get()) {
         scope.chargePage(prefix.getTable().getName(), page, WireLimits.MAX_PAYLOAD_BYTES);
-      } else if (!isCharged.get()) {
-        scope.chargeValue(prefix.getTable().getName(), page, WireLimits.MAX_PAYLOAD_BYTES);
       }
       isCharged.set(true);
       return page;
@@ -190,9 +190,14 @@ final class ScopedStore implements StoreWriter {
     if (operations.stream().noneMatch(CustomCodecCommit::putsCustomFields)) {
       return attempt;
     }
-    var commit = new CustomCodecCommit(this, operations, attempt);
+    var commit = new CustomCodecCommit(this, scope, operations, attempt);
+    customCodecCommits.add(commit);
     scope.addDeferredCall(commit::finish);
     return commit;
+  }
+
+  void advanceCommits() {
+    customCodecCommits.removeIf(CustomCodecCommit::tryAdvance);
   }
 
   /** Reads the rows again, because they may have been replaced since the handler read them. */
@@ -233,8 +238,11 @@ final class ScopedStore implements StoreWriter {
 
   /** Returns the stored bytes of each key. */
   List<Optional<byte[]>> getAllEncoded(List<? extends Key<?>> keys) {
-    return scope.joinAll(
-        keys.stream().map(key -> startGet(key, new ValueDecoder<>(Codec.bytes()))).toList());
+    return scope.joinAll(keys.stream().map(this::startEncodedGet).toList());
+  }
+
+  CallFuture<Optional<byte[]>> startEncodedGet(Key<?> key) {
+    return startGet(key, new ValueDecoder<>(Codec.bytes()));
   }
 
   private <R> CallFuture<R> startWrite(

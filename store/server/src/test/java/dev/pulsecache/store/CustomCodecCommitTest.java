@@ -1,0 +1,97 @@
+package dev.pulsecache.store;
+
+import static dev.pulsecache.store.StoreCluster.TIMEOUT;
+import static dev.pulsecache.store.TestApplication.READER;
+import static dev.pulsecache.store.TestApplication.WRITER;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.pulsecache.api.Codec;
+import dev.pulsecache.api.RejectedException;
+import dev.pulsecache.api.Row;
+import dev.pulsecache.api.Table;
+import dev.pulsecache.api.WriteEndpoint;
+import dev.pulsecache.store.RowEvolutionTest.WrappedCodec;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Puts that the store refuses at first, because they remove a map key through a custom codec. */
+final class CustomCodecCommitTest extends StoreScenario {
+  record Cart(Map<String, Integer> quantities) {}
+
+  private static final Cart MILK = new Cart(Map.of("milk", 1));
+  private static final Cart EGGS = new Cart(Map.of("eggs", 1));
+  private static final Table<Cart> CARTS =
+      Table.of("carts", new WrappedCodec<>(Codec.json(Cart.class)));
+  private static final WriteEndpoint<Integer, Integer> PUT_AND_REJECT =
+      WriteEndpoint.of("app.put_and_reject", Integer.class, Integer.class);
+
+  @BeforeEach
+  void startApplication() {
+    cluster =
+        new StoreCluster(
+            directory,
+            1,
+            Map.of("app", 2),
+            Map.of(),
+            registry ->
+                registry.addWrite(
+                    PUT_AND_REJECT,
+                    (context, key) -> {
+                      var _ = context.getStore().putAsync(CARTS.getKey(key), EGGS);
+                      throw new RejectedException("recorded");
+                    }));
+  }
+
+  @Test
+  void unjoinedPutAppliesAlthoughItsHandlerThrows() {
+    putCarts(1, MILK);
+
+    assertThatThrownBy(() -> cluster.call(WRITER, PUT_AND_REJECT, 0))
+        .isInstanceOf(RejectedException.class);
+
+    assertThat(scanCarts()).containsExactly(EGGS);
+  }
+
+  @Test
+  void parallelPutsAreRetriedInParallel() {
+    int cartCount = 2000;
+    putCarts(cartCount, MILK);
+    // Two round trips per cart would take twice the timeout.
+    listReplicaIds(0)
+        .forEach(id -> cluster.getNetwork().delayTraffic(id, WRITER, TIMEOUT.dividedBy(cartCount)));
+
+    putCarts(cartCount, EGGS);
+
+    assertThat(scanCarts()).hasSize(cartCount).containsOnly(EGGS);
+  }
+
+  @Test
+  void putIsRetriedAfterAnUnansweredAttempt() {
+    putCarts(1, MILK);
+    cluster.getNetwork().isolateProcess(cluster.awaitLeaderId(0));
+
+    putCarts(1, EGGS);
+
+    assertThat(scanCarts()).containsExactly(EGGS);
+  }
+
+  private void putCarts(int count, Cart cart) {
+    cluster.evaluate(
+        WRITER,
+        context ->
+            context.joinAll(
+                IntStream.range(0, count)
+                    .mapToObj(key -> context.getStore().putAsync(CARTS.getKey(key), cart))
+                    .toList()));
+  }
+
+  private List<Cart> scanCarts() {
+    return cluster.evaluate(
+        READER,
+        context -> context.getStore().scan(CARTS.getKey()).stream().map(Row::value).toList());
+  }
+}
