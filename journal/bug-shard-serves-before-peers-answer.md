@@ -10,9 +10,14 @@ leave no trace in any other shard, so they cannot be detected.
 
 **Test.** `StoreIdentityTest.shardWhoseDataIsFromBeforeAReshardServesNothingWhileAnotherIsSilent`.
 
-**Cost.** In a resharded store, a shard of which two replicas restart together stays down while any other shard has no leader.
+**Cost.** In a resharded store, a shard of which two replicas restart together stays down while any other shard has fewer than two reachable replicas.
 
-**Still open.** That cost narrows the promise that a shard returns once its replicas have restarted. A shard with current disks and one
+**Second fix.** A model tester showed that one host that stayed down after a power failure stopped every shard, because only leaders answered.
+A replica without a leader now answers with the layout rows of its snapshot and its stored log, and two such answers without a conflict
+suffice, since one of any two logs has each committed move. A follower that kept running omits entries that it has not yet applied. Each start decodes its log once more.
+The test is `StoreIdentityTest.restartedShardServesOnceTwoReplicasOfALeaderlessShardAnswer`.
+
+**Still open.** The remaining wait narrows the promise that a shard returns once its replicas have restarted. A shard with current disks and one
 with copies from before its last move read the same bytes and hear the same silence, so no rule can serve only the first. Waiting only
 for the shards that its own map names fails, because the lost move may be the first to a new shard. A third replica that kept running
 is no witness, because it may have been cut off during the move. Serving would acknowledge writes to partitions of another shard, so the wait stays.

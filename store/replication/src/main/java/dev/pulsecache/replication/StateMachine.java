@@ -21,6 +21,12 @@ public interface StateMachine {
    */
   void applyEntry(long term, long index, byte[] data);
 
+  /**
+   * Shows an entry that the disk holds at the start, and that may never commit. Unlike the other
+   * methods, and before them, it is called on the thread that opens the log.
+   */
+  default void previewEntry(byte[] data) {}
+
   /** Captures the state after the last applied entry, without copying or serializing all of it. */
   Snapshot captureSnapshot();
 

@@ -15,6 +15,7 @@ import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryNotEmptyException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -48,13 +49,18 @@ public final class Backup {
       Path directory, ClusterConfig config, LeaderFinder finder)
       throws IOException, InterruptedException {
     int shardCount = config.store().shardCount();
-    if (Files.exists(directory)) {
+    Path parent = directory.getParent();
+    if (parent != null) {
+      Files.createDirectories(parent);
+    }
+    try {
+      Files.createDirectory(directory); // Atomic, so that no cleanup deletes another's backup.
+    } catch (FileAlreadyExistsException _) {
       throw new InvalidInputException(directory + " exists; name a new directory for the backup");
     }
     var cleanup = new Thread(() -> deleteAtExit(directory, shardCount));
     Runtime.getRuntime().addShutdownHook(cleanup);
     try {
-      Files.createDirectories(directory);
       BackupManifest manifest = copyShards(directory, config, finder);
       manifest.writeTo(directory);
       for (Path path :

@@ -57,7 +57,8 @@ final class BackupReader {
         readNextRow(new SnapshotFormat.Reader(inputs.getLast()), index, nextRows);
       }
       for (NextRow next; (next = nextRows.poll()) != null; ) {
-        if (!ShardLayout.isLayoutKey(next.row.key())) {
+        if (!ShardLayout.isLayoutKey(next.row.key())
+            && !layouts.get(next.shardIndex).isHidden(next.row.key())) {
           consumer.accept(next.row, next.shardIndex);
         }
         readNextRow(next.reader, next.shardIndex, nextRows);

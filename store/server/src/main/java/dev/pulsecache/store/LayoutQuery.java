@@ -15,6 +15,7 @@ import dev.pulsecache.transport.Transport;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -37,6 +38,7 @@ final class LayoutQuery {
   private final Supplier<List<KeyValue>> requestRows;
   private final Consumer<ShardLayout> layoutListener;
   private final Runnable mismatchListener;
+  private final Runnable unconfirmedListener;
   private final List<ReplicaQuery> queries;
   private boolean isClosed;
   private boolean hasLoggedMismatch;
@@ -47,7 +49,9 @@ final class LayoutQuery {
       List<ReplicaConfig> replicas,
       Supplier<List<KeyValue>> requestRows,
       Consumer<ShardLayout> layoutListener,
-      Runnable mismatchListener) {
+      Runnable mismatchListener,
+      Runnable unconfirmedListener) {
+    this.unconfirmedListener = unconfirmedListener;
     this.mismatchListener = mismatchListener;
     this.transport = transport;
     this.shard = shard;
@@ -60,6 +64,15 @@ final class LayoutQuery {
     queries.forEach(ReplicaQuery::sendRequest);
   }
 
+  /** Returns whether a majority of the replicas have no leader, and logs whose layouts match. */
+  boolean hasUnconfirmedMajority(Predicate<ShardLayout> filter) {
+    return queries.stream()
+            .filter(
+                query -> query.unconfirmedLayout != null && filter.test(query.unconfirmedLayout))
+            .count()
+        > queries.size() / 2;
+  }
+
   void close() {
     isClosed = true;
     queries.forEach(query -> query.closeLink("the layout query has ended"));
@@ -69,6 +82,7 @@ final class LayoutQuery {
     private final ReplicaConfig replica;
     private @Nullable Link link;
     private IoLoop.@Nullable Timer timer;
+    private @Nullable ShardLayout unconfirmedLayout;
     private long retryDelayNs;
 
     ReplicaQuery(ReplicaConfig replica) {
@@ -113,8 +127,12 @@ final class LayoutQuery {
       retryDelayNs = Math.clamp(2 * retryDelayNs, MIN_RETRY_DELAY_NS, MAX_RETRY_DELAY_NS);
       setTimer(
           this::sendRequest, response.status() == Status.OK ? retryDelayNs : MAX_RETRY_DELAY_NS);
+      unconfirmedLayout = null;
       if (response.status() == Status.OK) {
         layoutListener.accept(ShardLayout.fromRows(shard, KeyValue.decodeList(response.body())));
+      } else if (response.status() == Status.NOT_LEADER && response.body().length > 0) {
+        unconfirmedLayout = ShardLayout.fromRows(shard, KeyValue.decodeList(response.body()));
+        unconfirmedListener.run();
       } else if (response.status() == Status.UNKNOWN_ENDPOINT) {
         logMismatch();
         mismatchListener.run();
@@ -133,6 +151,7 @@ final class LayoutQuery {
 
     @Override
     public void onClosed(String reason) {
+      unconfirmedLayout = null;
       setTimer(this::sendRequest, MAX_RETRY_DELAY_NS);
     }
   }

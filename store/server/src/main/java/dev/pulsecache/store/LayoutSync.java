@@ -35,7 +35,7 @@ import org.slf4j.LoggerFactory;
  *       shard 0. It does not lead while one shows that its data is of another store, or outdated.
  *   <li>Only the other shards can tell that a shard's disks are from before a reshard. In a
  *       resharded store, a shard that may have lost entries therefore serves only after all have
- *       answered.
+ *       answered, through their leader or two replicas.
  *   <li>Shard 0 decides the partition part count of a new table.
  * </ul>
  */
@@ -149,12 +149,22 @@ final class LayoutSync {
     if (needsAnswers || own.getStoreId() == 0) {
       silentIndexes.forEach(this::startQuery);
     }
-    if (needsAnswers && !silentIndexes.isEmpty() && !isAwaitingPeers) {
+    List<Integer> awaitedIndexes =
+        silentIndexes.stream()
+            .filter(index -> needsAnswers && !isConfirmedWithoutLeader(index))
+            .toList();
+    if (!awaitedIndexes.isEmpty() && !isAwaitingPeers) {
       logger.info(
-          "{} serves once the shards {} have confirmed its partitions", shard, silentIndexes);
+          "{} serves once the shards {} have confirmed its partitions", shard, awaitedIndexes);
     }
-    isAwaitingPeers = needsAnswers && !silentIndexes.isEmpty();
+    isAwaitingPeers = !awaitedIndexes.isEmpty();
     return !hasConflict && !isAwaitingPeers;
+  }
+
+  /** Any two logs of a shard hold every move that it has committed. An empty one proves nothing. */
+  private boolean isConfirmedWithoutLeader(int index) {
+    return requireNonNull(queries.get(index))
+        .hasUnconfirmedMajority(peer -> peer.getStoreId() != 0 && !isInConflict(peer));
   }
 
   /** Thread-safe. */
@@ -274,7 +284,11 @@ final class LayoutSync {
     PartitionMap known =
         own.getMap()
             .mergeRanges(
-                own.getImportsBySource().values().stream().map(ShardLayout.Import::range).toList());
+                own.getImportsBySource().entrySet().stream()
+                    .filter(
+                        entry -> mayBeUnfinished(entry.getKey(), entry.getValue().range(), peer))
+                    .map(entry -> entry.getValue().range())
+                    .toList());
     List<PartitionRange> foreignRanges =
         peer.getMap().getRanges().stream()
             .filter(range -> range.shardIndex() != own.shardIndex)
@@ -283,6 +297,13 @@ final class LayoutSync {
             != own.getMap().mergeRanges(foreignRanges).getOwnershipHash(own.shardIndex)
         || peer.getMap().getRanges().stream()
             .anyMatch(range -> range.shardIndex() == own.shardIndex && known.isOutdatedBy(range));
+  }
+
+  /** A source ends its move, or is removed, only after the destination has logged its ownership. */
+  private boolean mayBeUnfinished(int sourceIndex, PartitionRange move, ShardLayout peer) {
+    return peer.shardIndex == sourceIndex
+        ? move.equals(peer.getMove())
+        : sourceIndex < config.shards().size();
   }
 
   private List<KeyValue> createAdoptedRows(ShardLayout own) {
@@ -321,7 +342,12 @@ final class LayoutSync {
               config.shards().get(index).replicas(),
               this::createRequestRows,
               this::handleLayout,
-              () -> handleEarlierRelease(index));
+              () -> handleEarlierRelease(index),
+              () -> {
+                if (isAwaitingPeers) {
+                  changeListener.run();
+                }
+              });
       queries.put(index, query);
       query.start();
     }

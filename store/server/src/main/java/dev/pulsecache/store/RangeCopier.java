@@ -56,15 +56,13 @@ final class RangeCopier {
       throw new IllegalStateException("the layout of the destination has changed");
     }
     this.writer = new BulkWriter(client, importRow);
-    if (!destination.getImportsBySource().isEmpty()) {
-      deleteAbandonedRows(client, shards.size(), range);
-    }
+    deleteAbandonedRows(client, shards.size(), range);
   }
 
   /**
-   * After a forced recovery of its source, an abandoned import may have any range. So this deletes
-   * every hidden row that is in {@code range} or in no other shard's import. Each batch expects all
-   * imports and the map to be unchanged.
+   * After a forced recovery of its source, an abandoned import may have any range, and earlier
+   * releases left copies without one. So this deletes every hidden row that is in {@code range} or
+   * in no other shard's import. Each batch expects all imports and the map to be unchanged.
    */
   private void deleteAbandonedRows(ShardClient client, int shardCount, PartitionRange range) {
     ShardLayout fenced = source.fetchPeerLayout(client);

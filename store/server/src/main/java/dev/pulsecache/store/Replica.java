@@ -15,13 +15,17 @@ import dev.pulsecache.replication.StateMachine;
 import dev.pulsecache.runtime.admission.QueueDelayMonitor;
 import dev.pulsecache.runtime.diagnostics.AwaitedHolder;
 import dev.pulsecache.runtime.handler.ResponsePacer;
+import dev.pulsecache.store.client.KeyValue;
 import dev.pulsecache.store.client.Shard;
 import dev.pulsecache.transport.Link;
 import dev.pulsecache.transport.LinkListener;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
@@ -35,6 +39,10 @@ final class Replica implements StateMachine {
   private final LayoutSync layoutSync;
   final QueueDelayMonitor queueDelay;
   private final Set<ClientLink> links = new LinkedHashSet<>();
+
+  /** The layout rows in the log at the start, until the replica has caught up. */
+  private final Map<RowKey, KeyValue> storedLayoutRows = new LinkedHashMap<>();
+
   private volatile ShardState state = new ShardState();
   private volatile @Nullable LeaderTerm leaderTerm;
   private @Nullable ReplicatedLog log;
@@ -92,7 +100,7 @@ final class Replica implements StateMachine {
   void handleLayoutQuery(byte[] argument, Consumer<WriteReply> responder) {
     WriteReply refusal = WriteReply.createError(Status.NOT_LEADER, "");
     if (log == null || electedTerm == null) {
-      responder.accept(refusal);
+      responder.accept(log == null || log.isReady() ? refusal : describeUnconfirmedLayout());
       return;
     }
     var _ =
@@ -103,6 +111,22 @@ final class Replica implements StateMachine {
                         () ->
                             responder.accept(
                                 failure == null ? layoutSync.answerQuery(argument) : refusal)));
+  }
+
+  /** Without a leader, a replica does not know which of its entries are committed. */
+  private WriteReply describeUnconfirmedLayout() {
+    List<KeyValue> rows = new ArrayList<>(ShardLayout.listRows(state.rows));
+    rows.addAll(storedLayoutRows.values());
+    return new WriteReply(Status.NOT_LEADER, KeyValue.encodeList(rows));
+  }
+
+  @Override
+  public void previewEntry(byte[] data) {
+    for (Command command : LogEntry.decode(data).commands()) {
+      if (command instanceof Command.SetRow(KeyValue row) && ShardLayout.isLayoutKey(row.key())) {
+        storedLayoutRows.put(new RowKey(row.key()), row);
+      }
+    }
   }
 
   @Override
@@ -210,6 +234,9 @@ final class Replica implements StateMachine {
     queueDelay.tick(nowNs, leaderTerm == null ? 0 : leaderTerm.reads.getDelayNs(nowNs));
     if (log == null) {
       return;
+    }
+    if (log.isReady()) {
+      storedLayoutRows.clear();
     }
     List<String> reachableIds = peers.selectReachableIds(log.getReadyFollowerIds());
     List<String> successorIds = log.hasRecentLeaderTimeout() ? List.of() : reachableIds;

@@ -312,9 +312,12 @@ final class ShardLayout {
     return evidenceByTable;
   }
 
-  /** Returns whether {@code key} is of a range that has not yet arrived, or has already left. */
+  /**
+   * Returns whether {@code key} is of a range that has not yet arrived, or has already left. The
+   * moves of earlier releases have also left stale copies of other shards' rows.
+   */
   boolean isHidden(byte[] key) {
-    if (move == null && importsBySource.isEmpty()) {
+    if (!mayHaveMovedRows()) {
       return false;
     }
     Integer partCount = partCounts.get(Key.decodeTableName(key));

@@ -108,6 +108,22 @@ final class BackupTest {
   }
 
   @Test
+  void backupThatLosesTheRaceForItsDirectoryDeletesNothing() throws Exception {
+    // Like a directory that another backup is creating, it seems absent but cannot be created.
+    Path racingPath = Files.createSymbolicLink(directory.resolve("link"), Path.of("absent"));
+
+    assertThatThrownBy(
+            () ->
+                Backup.writeBackup(
+                    racingPath,
+                    cluster.getConfig(),
+                    index -> cluster.getReplica(cluster.awaitLeaderId(index)).getBackupSource()))
+        .hasMessageContaining("name a new directory");
+
+    assertThat(racingPath).isSymbolicLink();
+  }
+
+  @Test
   void movesAReleasedStoreToAnotherShardCount() throws Exception {
     cluster.close();
     ReleasedStoreTest.extractStore("1cdd00b", Files.createDirectory(directory.resolve("released")));

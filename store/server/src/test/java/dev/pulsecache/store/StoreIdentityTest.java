@@ -9,11 +9,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pulsecache.api.Key;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 
 final class StoreIdentityTest extends StoreScenario {
@@ -76,6 +78,10 @@ final class StoreIdentityTest extends StoreScenario {
 
   @Test
   void shardWhoseDataIsFromBeforeAReshardServesNothingWhileAnotherIsSilent() throws Exception {
+    assertEarlierDataServesNothing(0);
+  }
+
+  private void assertEarlierDataServesNothing(int restartedPeerCount) throws Exception {
     startCluster(1);
     putRows(KEYS, 7);
     Path earlierData = removeShardData(0);
@@ -84,6 +90,7 @@ final class StoreIdentityTest extends StoreScenario {
     growStore(2);
     putRows(KEYS, 8);
     listReplicaIds(1).forEach(cluster::stopProcess);
+    listReplicaIds(1).subList(0, restartedPeerCount).forEach(cluster::startProcess);
 
     replaceShardData(0, earlierData);
     restartProcess(READER);
@@ -101,6 +108,48 @@ final class StoreIdentityTest extends StoreScenario {
     List.of(0, 1).forEach(this::startShard);
 
     assertThat(getRows(READER, KEYS)).containsOnly(Optional.of(7L));
+  }
+
+  @Test
+  void restartedShardServesOnceTwoReplicasOfALeaderlessShardAnswer() throws Exception {
+    startCluster(1);
+    growStore(2);
+    putRows(KEYS, 7);
+    var map = ShardLayout.fetchLayout(cluster.listShardClients(WRITER).getFirst()).getMap();
+    List<Key<Long>> ownKeys =
+        KEYS.stream().filter(key -> map.findShardIndex(key.toBytes(), 1) == 0).toList();
+    List.of(0, 1).forEach(index -> listReplicaIds(index).forEach(cluster::stopProcess));
+
+    startShard(0);
+    listReplicaIds(1).subList(0, 2).forEach(cluster::startProcess);
+
+    assertThat(getRows(READER, ownKeys)).containsOnly(Optional.of(7L));
+  }
+
+  @Test
+  void leaderlessShardDoesNotConfirmDataFromBeforeAReshard() throws Exception {
+    assertEarlierDataServesNothing(2);
+  }
+
+  @Test
+  void shardWhoseDataIsFromTheMiddleOfAMoveDoesNotServe() throws Exception {
+    startCluster(1);
+    putRows(KEYS, 7);
+    var partialData = new AtomicReference<Path>();
+    observeMoveSteps(
+        step -> {
+          if (step == RangeMove.Step.IMPORT_OPENED) {
+            try {
+              partialData.set(Files.createTempDirectory(directory, "partial"));
+              copyShardData(1, directory, partialData.get());
+            } catch (IOException e) {
+              throw new UncheckedIOException(e);
+            }
+          }
+        });
+    growStore(2);
+
+    assertRefusesData(1, partialData.get());
   }
 
   @Test

@@ -9,6 +9,7 @@ import dev.pulsecache.replication.ReplicaSettings;
 import dev.pulsecache.replication.ReplicatedLog;
 import dev.pulsecache.replication.StateMachine;
 import dev.pulsecache.replication.disk.DataDirectory;
+import dev.pulsecache.replication.disk.LogRecord;
 import dev.pulsecache.replication.disk.StoredState;
 import dev.pulsecache.transport.ChannelFactory;
 import dev.pulsecache.transport.IoLoop;
@@ -90,6 +91,10 @@ public final class RaftReplica implements ReplicatedLog {
     this.loop = loop;
     this.directory = directory;
     StoredState state = StoredState.loadFrom(directory);
+    state.entries().stream()
+        .map(LogRecord.Entry::data)
+        .filter(data -> data.length > 0)
+        .forEach(stateMachine::previewEntry);
     var models = new RaftModels(settings);
     runner = new TaskRunner(loop, this::handleFailure);
     scheduler = new RaftScheduler(loop, runner, settings.leaderTimeout(), this::syncLeaderLog);
