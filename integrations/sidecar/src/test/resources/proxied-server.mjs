@@ -1,14 +1,17 @@
-// With one port, a TCP proxy to it. With a port, the sidecar's proxy port and a version, the server
+// With one port, a TCP proxy to it. With a port, the sidecar's proxy port, a version and an HTTP client, the server
 // behind that proxy, which answers with the version after one tracked read. Prints its own port.
+import { execFileSync } from "node:child_process";
 import { createServer as createHttpServer } from "node:http";
 import { connect, createServer } from "node:net";
 import { pipeline } from "node:stream";
 
-const [serverPort, sidecarPort, version] = process.argv.slice(2);
+const [serverPort, sidecarPort, version, httpClient] = process.argv.slice(2);
 const server = version
   ? createHttpServer(async (request, response) => {
-      const headers = { "Pulse-Context": request.headers["pulse-context"] };
-      await (await fetch(`http://127.0.0.1:${sidecarPort}/store/price?key=[1]`, { headers })).text();
+      const url = `http://127.0.0.1:${sidecarPort}/store/price?key=%5B1%5D`;
+      const context = request.headers["pulse-context"];
+      if (httpClient === "curl") execFileSync("curl", ["-sf", "--noproxy", "*", "-H", `Pulse-Context: ${context}`, url]);
+      else await (await fetch(url, { headers: { "Pulse-Context": context } })).text();
       response.end(version);
     })
   : createServer((client) => pipeline(client, connect(serverPort, "127.0.0.1"), client, () => {}));

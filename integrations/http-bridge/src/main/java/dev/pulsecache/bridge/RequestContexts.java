@@ -26,6 +26,7 @@ public final class RequestContexts {
   /** The state of the outbound operations of one request. */
   public static final class RequestContext {
     public final IntegrationContext handlerContext;
+    public final long startNs = System.nanoTime();
     final boolean allowsWrites;
 
     /** Run when the application has responded. */

@@ -1,10 +1,14 @@
 package dev.pulsecache.sidecar;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import dev.pulsecache.bridge.RequestContexts.RequestContext;
 import dev.pulsecache.sidecar.ListeningSockets.Listener;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.Optional;
 import java.util.Set;
@@ -15,6 +19,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Samples the processes that send outbound requests. Behind another proxy, such as nginx, they are
@@ -22,7 +27,14 @@ import java.util.stream.Stream;
  */
 final class ClientProcesses implements AutoCloseable {
   private static final long SAMPLE_INTERVAL_NS = 1_000_000_000;
-  private static final long LOOKUP_TIMEOUT_MS = 1000;
+  private static final long FIRST_LOOKUP_TIMEOUT_MS = 1000;
+  private static final long LOOKUP_TIMEOUT_MS = 10;
+
+  /** The unit of a start time in {@code /proc/PID/stat}, and the resolution of the uptime. */
+  private static final double TICK_S = 0.01;
+
+  /** The index of the start time among the fields after the process's name. */
+  private static final int START_TIME_INDEX = 19;
 
   private final InetSocketAddress proxyAddress;
   private final ListeningSockets sockets;
@@ -32,8 +44,7 @@ final class ClientProcesses implements AutoCloseable {
           Thread.ofPlatform().name("pulse-client-processes").daemon().factory());
 
   /** Confined to the event loop. */
-  private CompletableFuture<Optional<ProcessHandle>> lastLookup =
-      CompletableFuture.completedFuture(Optional.empty());
+  private CompletableFuture<@Nullable Void> lastLookup = CompletableFuture.completedFuture(null);
 
   private volatile long nextSampleNs = System.nanoTime();
   private volatile Set<String> listenerPids = Set.of();
@@ -51,7 +62,7 @@ final class ClientProcesses implements AutoCloseable {
 
   /**
    * Call it on the event loop, and respond to {@code client} once the future completes, so that its
-   * socket stays open. A process that ends within the request, such as curl, is not watched.
+   * socket stays open.
    */
   CompletableFuture<?> sampleClient(RequestContext context, InetSocketAddress client) {
     long nowNs = System.nanoTime();
@@ -59,17 +70,17 @@ final class ClientProcesses implements AutoCloseable {
       return CompletableFuture.completedFuture(null);
     }
     nextSampleNs = nowNs + SAMPLE_INTERVAL_NS;
-    var lookup = CompletableFuture.supplyAsync(() -> findOwner(client), executor);
-    lastLookup = lookup;
-    context.closeActions.add(
-        () -> {
-          var _ =
-              lookup.thenAccept(
-                  owner -> owner.filter(ProcessHandle::isAlive).ifPresent(watchedProcesses::add));
-        });
-    return lookup
-        .exceptionally(_ -> Optional.empty())
-        .completeOnTimeout(Optional.empty(), LOOKUP_TIMEOUT_MS, TimeUnit.MILLISECONDS);
+    long timeoutMs = watchedProcesses.isEmpty() ? FIRST_LOOKUP_TIMEOUT_MS : LOOKUP_TIMEOUT_MS;
+    lastLookup =
+        CompletableFuture.runAsync(
+            () ->
+                findOwner(client)
+                    .flatMap(owner -> findServer(owner, context.startNs))
+                    .ifPresent(watchedProcesses::add),
+            executor);
+    return lastLookup
+        .exceptionally(_ -> null)
+        .completeOnTimeout(null, timeoutMs, TimeUnit.MILLISECONDS);
   }
 
   /** Returns whether a watched process has exited since the previous call. */
@@ -84,6 +95,27 @@ final class ClientProcesses implements AutoCloseable {
       sockets.close();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Skips the processes that were started for the request, such as curl and its shell. */
+  private static Optional<ProcessHandle> findServer(ProcessHandle process, long requestStartNs) {
+    return hasStartedBefore(process, requestStartNs)
+        ? Optional.of(process)
+        : process.parent().flatMap(parent -> findServer(parent, requestStartNs));
+  }
+
+  /** {@link ProcessHandle.Info#startInstant} can be a second off. */
+  private static boolean hasStartedBefore(ProcessHandle process, long timeNs) {
+    try {
+      String stat = Files.readString(Path.of("/proc/" + process.pid() + "/stat"), ISO_8859_1);
+      String[] fields = stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1);
+      double uptimeS =
+          Double.parseDouble(Files.readString(Path.of("/proc/uptime")).split(" ", -1)[0]);
+      double minAgeS = uptimeS - (Long.parseLong(fields[START_TIME_INDEX]) + 1) * TICK_S;
+      return minAgeS > (System.nanoTime() - timeNs) / 1e9;
+    } catch (IOException _) {
+      return false; // It has exited.
     }
   }
 

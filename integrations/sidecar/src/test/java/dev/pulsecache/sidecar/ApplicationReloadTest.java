@@ -66,8 +66,9 @@ class ApplicationReloadTest extends SidecarTestBase {
     }
   }
 
-  @Test
-  void dropsResultsWhenTheServerBehindAProxyRestarts() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"fetch", "curl"})
+  void dropsResultsWhenTheServerBehindAProxyRestarts(String httpClient) throws Exception {
     String serverPort = Integer.toString(TestSidecar.allocateAddress().port());
     Process proxy = startScript(new ProcessBuilder("node", PROXIED_SERVER, serverPort));
     try (var sidecar =
@@ -77,7 +78,8 @@ class ApplicationReloadTest extends SidecarTestBase {
       for (String version : new String[] {"1", "2", "3"}) {
         Process server =
             startScript(
-                new ProcessBuilder("node", PROXIED_SERVER, serverPort, sidecarPort, version));
+                new ProcessBuilder(
+                    "node", PROXIED_SERVER, serverPort, sidecarPort, version, httpClient));
         try {
           assertThat(server.inputReader().readLine()).isEqualTo(serverPort);
           await()
