@@ -18,7 +18,7 @@ reads after each of two writes, and no read was stale.
 |---|---|---|
 | Methods with hits (16 to 18 of 20) | 59 of 61 | 60 of 61 |
 | Methods with hits at a Feign caller | 51 of 51 | 41 of 51 |
-| The example's `--hit-rate` | 99.8% to 100% | 99.9% to 100% |
+| The example's `--hit-rate` | 99.8% to 100% | 99.7% to 100% |
 
 - One method logs a duration by `currentTimeMillis`, which cannot be told from a use of the time of day.
 - Nine more hit only at the callee. They read a mutable map, a list or a nested object of `@ConfigurationProperties`, or a property or an attribute at run time.
