@@ -178,7 +178,10 @@ final class CallResender {
     window.release();
     int entry = findReplaceableEntry(grantId);
     UnsavedReason reason = ((Outcome.Unsaved) outcome).reason();
-    if (TRANSIENT_REASONS.contains(reason)
+    // A removed grantor's response must not wait for a successor that may never save its own.
+    boolean isDistrustedAnswer = reason == UnsavedReason.ERROR && outcome.status().isCacheable();
+    if ((TRANSIENT_REASONS.contains(reason)
+            && !(isDistrustedAnswer && migration.hasDurationLimit()))
         || (reason == UnsavedReason.INVALIDATED
             && invalidatedCountsByGrantId.addTo(grantId, 1) < MAX_INVALIDATED_RETRY_COUNT)) {
       window.recordFailure(nowNs);

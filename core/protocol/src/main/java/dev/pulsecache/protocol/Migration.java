@@ -64,6 +64,10 @@ final class Migration {
     releaseNs = manager.clock.getMonotonicNs() + durationNs;
   }
 
+  boolean hasDurationLimit() {
+    return releaseNs != null;
+  }
+
   /** A closed link suspends its entries instead. */
   private boolean isReleaseDue() {
     return releaseNs != null

@@ -8,13 +8,16 @@ import static dev.pulsecache.runtime.TestEndpoints.LEAF_WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pulsecache.api.Endpoint;
+import dev.pulsecache.protocol.CachedResponse;
 import dev.pulsecache.protocol.Status;
+import dev.pulsecache.runtime.integration.IntegrationContext;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -132,5 +135,28 @@ class ScaleDownTest {
     resumption.run();
 
     assertThat(leaf.drain()).succeedsWithin(Duration.ofSeconds(20));
+  }
+
+  @Test
+  void dropsOutputOfRemovedInstanceIfItsSuccessorDoesNotSaveIt() {
+    var isRemoved = new AtomicBoolean();
+    cluster.addRead(FRONT, (context, key) -> context.call(LEAF, key));
+    cluster.addRead(
+        LEAF,
+        (context, _) -> {
+          if (!isRemoved.get()) {
+            return 1;
+          }
+          var _ = IntegrationContext.of(context).startExternalRead(); // It prevents the save.
+          return 2;
+        });
+    cluster.start("front-0", "leaf-0");
+    waitUntil(() -> cluster.invoke(FRONT, 0).join() instanceof CachedResponse);
+    cluster.start("leaf-1");
+    isRemoved.set(true);
+
+    cluster.removeMember("leaf-0");
+
+    waitUntil(() -> cluster.call(FRONT, 0) == 2);
   }
 }
