@@ -124,6 +124,8 @@ class SpringCluster(ExternalCluster):
         super().__init__(directory, config, {instance_id: [
             "-XX:+EnableDynamicAgentLoading", "--enable-native-access=ALL-UNNAMED", "-cp", f"classes:{classpath}",
             "promisecheck.JpaApplication", "--server.address=127.0.0.1", f"--server.port={port}",
+            # After a pause, Tomcat would close the connections that became 60 s idle in it, with their requests unread.
+            "--server.tomcat.keep-alive-timeout=1h",
             "--spring.threads.virtual.enabled=true", f"--spring.datasource.url={database.url}",
             "--spring.datasource.hikari.maximum-pool-size=20", "--spring.datasource.hikari.connection-timeout=2000",
             "--spring.jpa.open-in-view=false", f"--spring.flyway.enabled={instance_id == 'counters-1'}",
