@@ -130,7 +130,7 @@ final class ExplainCommand extends AdminCommand {
     System.out.println(line.replaceAll("\\p{Cc}", "?"));
   }
 
-  private void printAwaitedHolders(AdminClient client) {
+  private void printAwaitedHolders(AdminClient client) throws IOException {
     Map<String, CompletableFuture<AwaitedHolder[]>> responses = new LinkedHashMap<>();
     processesById.forEach(
         (id, process) ->
@@ -160,6 +160,9 @@ final class ExplainCommand extends AdminCommand {
             System.out.println(id + " did not answer: " + e.getCause());
           }
         });
+    if (responses.values().stream().allMatch(CompletableFuture::isCompletedExceptionally)) {
+      throw new IOException("no process answered");
+    }
     awaitedIds.removeAll(waitingIds);
     if (waitingIds.isEmpty()) {
       System.out.println("No write is waiting for a holder.");

@@ -157,6 +157,14 @@ final class ForegroundProcessTest {
         .isOne();
   }
 
+  @Test
+  void failsToExplainWritesIfNoProcessAnswers() throws Exception {
+    startProcess(createRunCommand());
+    killProcess();
+
+    assertThat(pulse.runCommand("explain", "--config", "cluster.yaml").exitStatus()).isOne();
+  }
+
   private ProcessBuilder createRunCommand() throws IOException {
     writeClusterFile("cluster.yaml", admin, "");
     return pulse
