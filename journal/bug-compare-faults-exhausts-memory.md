@@ -1,0 +1,8 @@
+# `pulse compare-faults` exhausts 32 GiB (open)
+
+- **Found by:** a [benchmark run](leader-takeover.md).
+- **Symptom:** The documented command ran out of memory in its goodput search. On a machine with 125 GiB, whose processes get larger initial heaps, a rerun was stopped at 33 GiB while it was still starting.
+- **Cause:** It starts about 100 JVMs, and the workload gives each instance 384 MiB of cache budgets. Those alone exceed 32 GiB.
+- **Fix:** None. Smaller budgets would change the workload. Refusing a cluster whose budgets exceed the memory would also refuse shorter runs, which never fill them.
+- **Test:** `BenchKnownIssuesTest` checks the budgets; it starts no process.
+- **Cost:** The command needs a larger machine or a smaller scale.
