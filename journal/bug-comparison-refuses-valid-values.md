@@ -5,4 +5,5 @@
 - **Cause:** The comparison had no cycle check, read only class-level annotations, and searched for each element's counterpart.
 - **Fix:** It remembers the pairs that it has visited, passes a field's ignored names down, and sorts unpaired elements by their JSON.
 - **Test:** `RoundTripTest.acceptsBackReferencesAndIgnoredFields`, `comparesSetWithoutEqualsInLinearTime`.
+- **Second fix:** Another model tester noted that a class with a cached `hash` field could not be written. The comparison now calls `hashCode` on the copy first (`RoundTripTest.acceptsCachedHashCode`).
 - **Cost:** None known.

@@ -80,6 +80,9 @@ public final class CustomFields {
    */
   public static void checkNoForeignEntryRemoved(
       RowSchema schema, Codec<?> codec, byte[] stored, byte[] replacement, String description) {
+    if (!(codec instanceof JsonCodec<?>)) {
+      return; // Other codecs often write a map in its iteration order, which varies.
+    }
     byte[] reencoded = tryReencode(codec, stored);
     if (reencoded == null || Arrays.equals(reencoded, stored)) {
       return;

@@ -110,7 +110,12 @@ public final class JsonCodec<T> implements Codec<T> {
       checkUnchanged(value, requireNonNull(flatEncoder).copyRecord(value), json, comparator);
       return json;
     }
-    json = encodeAndCompare(checkNull(value), valueWriter, comparator);
+    try {
+      json = encodeAndCompare(checkNull(value), valueWriter, comparator);
+    } catch (RoundTripException e) {
+      throw new RoundTripException(
+          requireNonNull(e.getMessage()), encodeUnchecked(valueWriter, value), e.getCause());
+    }
     // Jackson's serializers see only run-time classes, so the comparison finds the declared types.
     Set<Object> sequenced = comparator.getSequencedCollections();
     if (sequenced == null) {
@@ -119,6 +124,19 @@ public final class JsonCodec<T> implements Codec<T> {
     comparator.enableOrderChecks();
     return encodeAndCompare(
         value, CollectionSorter.preserveOrder(valueWriter, sequenced), comparator);
+  }
+
+  /**
+   * A comparison ends at its first difference, so only one with the value itself visits all of it.
+   */
+  private byte[] encodeUnchecked(ObjectWriter valueWriter, T value) {
+    var comparator = new ValueComparator(_ -> {});
+    var _ = comparator.findDifference(value, value, reader.getValueType());
+    Set<Object> sequenced = comparator.getSequencedCollections();
+    return (sequenced == null
+            ? valueWriter
+            : CollectionSorter.preserveOrder(valueWriter, sequenced))
+        .writeValueAsBytes(value);
   }
 
   private byte[] encodeAndCompare(T value, ObjectWriter valueWriter, ValueComparator comparator) {

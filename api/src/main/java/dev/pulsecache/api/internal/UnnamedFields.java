@@ -1,6 +1,7 @@
 package dev.pulsecache.api.internal;
 
 import dev.pulsecache.api.Codec;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -10,6 +11,9 @@ import java.util.List;
  * the heap.
  */
 public final class UnnamedFields {
+  /** A dropped field may change a length or a version. More changes are another encoding. */
+  private static final int MAX_NEW_BYTE_COUNT = 2;
+
   private UnnamedFields() {}
 
   /** Returns whether the application's own code decodes all or part of a value of {@code codec}. */
@@ -29,9 +33,22 @@ public final class UnnamedFields {
     }
     Object tree = JsonTrees.tryParseStructure(encoded);
     return tree == null
-        || (tree instanceof List<?> elements
+        ? countNewBytes(encoded, reencoded) <= MAX_NEW_BYTE_COUNT
+        : (tree instanceof List<?> elements
             && JsonTrees.tryParseStructure(reencoded) instanceof List<?> remaining
             && remaining.size() < elements.size());
+  }
+
+  /** Returns the size of the multiset difference {@code reencoded - encoded}. */
+  private static int countNewBytes(byte[] encoded, byte[] reencoded) {
+    int[] counts = new int[1 << Byte.SIZE];
+    for (byte value : reencoded) {
+      counts[Byte.toUnsignedInt(value)]++;
+    }
+    for (byte value : encoded) {
+      counts[Byte.toUnsignedInt(value)]--;
+    }
+    return Arrays.stream(counts).filter(count -> count > 0).sum();
   }
 
   /** Throws {@link UnknownFieldException} if {@link #dropsField} holds. */

@@ -17,6 +17,7 @@ import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -214,13 +215,23 @@ final class ValueComparator {
                 field.getValue(written),
                 field.getValue(read),
                 new Declaration(type, field.ignoredNames()));
-        if (path != null) {
+        if (path != null && !isCachedHashCode(field, written, read)) {
           visitedPairs.remove(new IdentityPair(written, read));
           return "." + field.field().getName() + path;
         }
       }
     }
     return null;
+  }
+
+  /** Returns whether {@code hashCode} gives the field of {@code read} its written value. */
+  private static boolean isCachedHashCode(ComparedField field, Object written, Object read) {
+    if (!field.field().getName().toLowerCase(Locale.ROOT).contains("hash")
+        || !(field.getValue(written) instanceof Integer hash)) {
+      return false;
+    }
+    var _ = read.hashCode();
+    return hash.equals(field.getValue(read));
   }
 
   private @Nullable String compareInOrder(

@@ -3,6 +3,7 @@ package dev.pulsecache.api.internal;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonBackReference;
 import com.fasterxml.jackson.annotation.JsonIgnore;
@@ -15,6 +16,7 @@ import dev.pulsecache.api.Codec;
 import java.lang.ref.WeakReference;
 import java.math.BigDecimal;
 import java.sql.Timestamp;
+import java.time.DayOfWeek;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -322,5 +324,45 @@ class RoundTripTest {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> codec.decodeRequestBody("{}".getBytes(UTF_8)))
         .withMessageContaining("cents");
+  }
+
+  record RecentItems(Object day, SequencedSet<String> names) {}
+
+  @Test
+  void keepsSequencedOrderInJsonThatWouldNotReadBack() {
+    var value = new RecentItems(DayOfWeek.MONDAY, new LinkedHashSet<>(List.of("pear", "apple")));
+
+    assertThatThrownBy(() -> Codec.json(RecentItems.class).encode(value))
+        .isInstanceOfSatisfying(
+            RoundTripException.class,
+            e -> assertThat(e.getJson()).asString(UTF_8).containsSubsequence("pear", "apple"));
+  }
+
+  static final class HashedName {
+    public String name = "";
+    private int hash;
+
+    @Override
+    public int hashCode() {
+      if (hash == 0) {
+        hash = name.hashCode();
+      }
+      return hash;
+    }
+
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof HashedName hashed && hashed.name.equals(name);
+    }
+  }
+
+  @Test
+  void acceptsCachedHashCode() {
+    var value = new HashedName();
+    value.name = "milk";
+    var _ = value.hashCode();
+    Codec<HashedName> codec = Codec.json(HashedName.class);
+
+    assertThat(codec.decode(codec.encode(value))).isEqualTo(value);
   }
 }

@@ -3,6 +3,7 @@ package dev.pulsecache.api.internal;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
@@ -341,5 +342,36 @@ class UpdateVersionsTest {
     assertThat(applyUpdate(codec, "cake", codec, "pie", (_, name) -> name)).isEqualTo("pie");
     assertThatThrownBy(() -> applyUpdate(codec, "cake", codec, "pie,nuts", (_, name) -> name))
         .isInstanceOf(UnknownFieldException.class);
+  }
+
+  @Test
+  void permitsPutOfCustomCodecWhoseKeyOrderVaries() {
+    var codec = new WrappedCodec<>(Codec.json(Counts.class));
+    byte[] stored = "{\"byId\":{\"2\":1,\"1\":1}}".getBytes(UTF_8);
+    byte[] empty = codec.encode(new Counts(Map.of()));
+
+    assertThatNoException()
+        .isThrownBy(
+            () ->
+                CustomFields.checkNoForeignEntryRemoved(
+                    RowSchema.CUSTOM, codec, stored, empty, "row"));
+  }
+
+  @Test
+  void rewritesRowWhoseShorterEncodingHasOtherBytes() {
+    var codec =
+        new Codec<Integer>() {
+          @Override
+          public byte[] encode(Integer value) {
+            return ("#" + Integer.toHexString(value)).getBytes(UTF_8);
+          }
+
+          @Override
+          public Integer decode(byte[] bytes) {
+            return Integer.decode(new String(bytes, UTF_8));
+          }
+        };
+
+    assertThat(rewriteRow(codec, "16777215")).isEqualTo("#ffffff");
   }
 }

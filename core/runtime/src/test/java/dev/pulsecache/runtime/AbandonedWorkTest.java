@@ -155,6 +155,16 @@ class AbandonedWorkTest {
               }
             }),
         Named.of(
+            "scheduled executor that wakes a virtual thread",
+            () -> {
+              try (var timer = Executors.newSingleThreadScheduledExecutor();
+                  var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+                var value = new CompletableFuture<Integer>();
+                var _ = timer.schedule(() -> value.complete(FALLBACK), 1, TimeUnit.SECONDS);
+                return executor.submit(value::join).get();
+              }
+            }),
+        Named.of(
             "timed wait",
             () -> new CountDownLatch(1).await(500, TimeUnit.MILLISECONDS) ? 0 : FALLBACK),
         Named.of(

@@ -75,4 +75,24 @@ class FallbackKnownIssuesTest {
           .allMatch(Outcome.Unsaved.class::isInstance);
     }
   }
+
+  @Test
+  @ExpectedToFail(
+      value = "A timer that fires while the handler sleeps or computes wakes no thread",
+      withExceptions = AssertionError.class)
+  void doesNotCacheFallbackThatIsSetDuringOtherWork() {
+    cluster.addRead(
+        FRONT,
+        (_, _) -> {
+          var value =
+              new CompletableFuture<Integer>().completeOnTimeout(-1, 50, TimeUnit.MILLISECONDS);
+          while (!value.isDone()) {
+            Thread.sleep(100);
+          }
+          return value.join();
+        });
+    cluster.start("front-0");
+
+    assertThat(cluster.invoke(FRONT, 7).join()).isInstanceOf(Outcome.Unsaved.class);
+  }
 }

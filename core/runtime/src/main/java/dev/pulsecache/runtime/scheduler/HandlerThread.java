@@ -97,7 +97,7 @@ public final class HandlerThread implements Executor, PreemptibleTask {
       ownContinuation = runnableContinuation;
     } else if (!runnableContinuation.equals(ownContinuation)) {
       // The blocker of a child thread is unknown, so its sleep counts too.
-      if (TimerWakeups.isUnparkerThread()) {
+      if (TimerWakeups.isTimeout(/* hasBlocker= */ true)) {
         hasTimedOut = true;
       }
     } else if (!Thread.currentThread().equals(submitter)) {

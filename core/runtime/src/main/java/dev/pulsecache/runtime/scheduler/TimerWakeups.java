@@ -48,7 +48,7 @@ final class TimerWakeups {
     return false;
   }
 
-  static boolean isUnparkerThread() {
+  private static boolean isUnparkerThread() {
     return Thread.currentThread().getName().equals(UNPARKER_NAME);
   }
 }
