@@ -4,7 +4,6 @@ import dev.pulsecache.api.internal.CustomFields;
 import dev.pulsecache.api.internal.JsonCodec;
 import dev.pulsecache.api.internal.MissingArgumentFields;
 import dev.pulsecache.api.internal.RowSchema;
-import dev.pulsecache.api.internal.UnnamedFields;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +47,6 @@ public record UpdateFunction<V, A, R>(
       argumentSchema.checkNoUnknownField(argument, description);
       if (argumentSchema.hasCustomMapping()) {
         CustomFields.checkNoIgnoredField(argumentSchema, argumentCodec, argument, description);
-        UnnamedFields.checkNoDroppedField(argumentCodec, argument, description);
       }
     }
     Codec<V> codec = table.getCodec();
@@ -61,7 +59,6 @@ public record UpdateFunction<V, A, R>(
     if (schema != null && encoded != null && currentValue != null) {
       if (schema.hasCustomMapping()) {
         String description = "the row of table " + table;
-        UnnamedFields.checkNoDroppedField(codec, currentValue, description);
         schema = CustomFields.permitRemovals(schema, codec, currentValue, encoded, description);
       }
       encoded = schema.mergeUnknownFields(currentValue, encoded);

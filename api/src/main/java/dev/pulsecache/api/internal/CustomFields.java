@@ -6,10 +6,7 @@ import dev.pulsecache.api.Codec;
 import dev.pulsecache.api.internal.RemovedFields.Member;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -72,53 +69,30 @@ public final class CustomFields {
   }
 
   /**
-   * Checks a put whose writer has not read the row. A codec that decodes an object as a map reads
-   * every name, so the put seems to remove only entries. But a codec is deterministic: if it
-   * encodes those names in another order, another type wrote them, and they may be its fields.
+   * Checks a put whose writer has not read the row. A {@linkplain JsonCodec#isMapType map type}
+   * reads every name, so the put seems to remove only entries. But its names are sorted: if the row
+   * has another order, another type wrote it, and they may be that type's fields.
    *
-   * @throws UnknownFieldException if {@code replacement} removes a member of such an object
+   * @throws UnknownFieldException if {@code replacement} removes a field of such a row
    */
   public static void checkNoForeignEntryRemoved(
-      RowSchema schema, Codec<?> codec, byte[] stored, byte[] replacement, String description) {
-    if (!(codec instanceof JsonCodec<?>)) {
-      return; // Other codecs often write a map in its iteration order, which varies.
-    }
-    byte[] reencoded = tryReencode(codec, stored);
-    if (reencoded == null || Arrays.equals(reencoded, stored)) {
-      return;
-    }
-    Object tree = JsonTrees.tryParseStructure(stored);
-    if (tree == null) {
-      return;
-    }
-    Map<Set<?>, Set<List<?>>> ordersByNames = new HashMap<>();
-    collectNameOrders(JsonTrees.tryParseStructure(reencoded), ordersByNames);
-    Set<Object> visitedOwners = Collections.newSetFromMap(new IdentityHashMap<>());
-    Set<Long> testedPaths = new HashSet<>();
-    for (Member member : RemovedFields.listUnpermitted(schema, stored, tree, replacement)) {
-      Set<String> names = member.owner().keySet();
-      Set<List<?>> orders = visitedOwners.add(member.owner()) ? ordersByNames.get(names) : null;
-      if (orders != null
-          && !orders.contains(List.copyOf(names))
-          && testedPaths.add(member.ownerPath().hash)
-          && isMapEntry(codec, tree, member)) {
-        throw new UnknownFieldException(
-            ("%s has the field '%s', which another version wrote and this put would lose; read the"
-                    + " row first, or delete and put it in one batch")
-                .formatted(description, member.path()));
-      }
-    }
-  }
-
-  private static void collectNameOrders(
-      @Nullable Object value, Map<Set<?>, Set<List<?>>> ordersByNames) {
-    if (value instanceof Map<?, ?> fields) {
-      ordersByNames
-          .computeIfAbsent(fields.keySet(), _ -> new HashSet<>())
-          .add(List.copyOf(fields.keySet()));
-      fields.values().forEach(field -> collectNameOrders(field, ordersByNames));
-    } else if (value instanceof List<?> elements) {
-      elements.forEach(element -> collectNameOrders(element, ordersByNames));
+      Codec<?> codec, byte[] stored, byte[] replacement, String description) {
+    byte[] reencoded = JsonCodec.isMapType(codec) ? tryReencode(codec, stored) : null;
+    if (reencoded != null
+        && JsonTrees.tryParseStructure(stored) instanceof Map<?, ?> fields
+        && JsonTrees.tryParseStructure(reencoded) instanceof Map<?, ?> ownFields
+        && fields.keySet().equals(ownFields.keySet())
+        && !List.copyOf(fields.keySet()).equals(List.copyOf(ownFields.keySet()))
+        && JsonTrees.tryParseStructure(replacement) instanceof Map<?, ?> newFields) {
+      fields.forEach(
+          (name, value) -> {
+            if (!newFields.containsKey(name) && !JsonTrees.NULL.equals(value)) {
+              throw new UnknownFieldException(
+                  ("%s has the field '/%s', which another version wrote and this put would lose;"
+                          + " read the row first, or delete and put it in one batch")
+                      .formatted(description, name));
+            }
+          });
     }
   }
 

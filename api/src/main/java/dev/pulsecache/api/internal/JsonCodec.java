@@ -38,6 +38,7 @@ public final class JsonCodec<T> implements Codec<T> {
   private final Set<Class<?>> observedClasses = new HashSet<>();
 
   private volatile @Nullable RowSchema schema;
+  private final boolean isMapType;
   private final @Nullable FlatRecordEncoder flatEncoder;
   private final Map<String, RecordComponent> components = new LinkedHashMap<>();
 
@@ -45,6 +46,7 @@ public final class JsonCodec<T> implements Codec<T> {
   public JsonCodec(Class<T> type) {
     var inspector = new TypeInspector(type, Set.of());
     schema = inspector.createSchema();
+    isMapType = inspector.isMapType();
     classListener =
         inspector.hasUnlistedSubtypes() ? observed -> addObservedClass(type, observed) : _ -> {};
     reader = CanonicalJson.MAPPER.readerFor(type);
@@ -73,6 +75,11 @@ public final class JsonCodec<T> implements Codec<T> {
         observedClasses.add(observed);
       }
     }
+  }
+
+  /** Returns whether {@code codec} encodes a type whose {@code @JsonValue} is a map of names. */
+  public static boolean isMapType(Codec<?> codec) {
+    return codec instanceof JsonCodec<?> json && json.isMapType;
   }
 
   /** Returns the fields that {@code codec} knows, or null if a write replaces all of its value. */

@@ -23,6 +23,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.SerializationContext;
 import tools.jackson.databind.ValueDeserializer;
 import tools.jackson.databind.ValueSerializer;
+import tools.jackson.databind.annotation.JsonSerialize;
 import tools.jackson.databind.deser.AbstractDeserializer;
 import tools.jackson.databind.deser.SettableBeanProperty;
 import tools.jackson.databind.deser.bean.BeanDeserializerBase;
@@ -53,6 +54,7 @@ final class TypeInspector {
   private final Set<Class<?>> observedClasses;
   private boolean hasUnlistedSubtypes;
   private boolean hasCustomMapping;
+  private boolean isMapType;
 
   /** {@code observedClasses} are the candidates for subtypes whose id is their class name. */
   TypeInspector(Class<?> rootType, Set<Class<?>> observedClasses) {
@@ -79,6 +81,11 @@ final class TypeInspector {
   /** Returns whether the result of {@link #createSchema} depends on the observed classes. */
   boolean hasUnlistedSubtypes() {
     return hasUnlistedSubtypes;
+  }
+
+  /** Implements {@link JsonCodec#isMapType}, after {@link #createSchema}. */
+  boolean isMapType() {
+    return isMapType;
   }
 
   /** Returns the index of the type's node, or {@link RowSchema#OPAQUE}. */
@@ -221,6 +228,11 @@ final class TypeInspector {
     AnnotatedMember valueAccessor = description.findJsonValueAccessor();
     if (valueAccessor != null) {
       JavaType valueType = valueAccessor.getType();
+      isMapType |=
+          type == rootType
+              && valueType.hasRawClass(Map.class)
+              && valueType.getKeyType().hasRawClass(String.class)
+              && !valueAccessor.hasAnnotation(JsonSerialize.class);
       // The accessor may build its map or tree from a fixed set of fields.
       hasCustomMapping |=
           valueType.isContainerType()

@@ -1,6 +1,7 @@
 package dev.pulsecache.api.internal;
 
 import static dev.pulsecache.api.internal.UpdateVersionsTest.applyUpdate;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pulsecache.api.Codec;
@@ -10,6 +11,31 @@ import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CodecKnownIssuesTest {
+  /** Reads the first of the comma-separated fields. */
+  static final class NameCodec implements Codec<String> {
+    @Override
+    public byte[] encode(String name) {
+      return name.getBytes(UTF_8);
+    }
+
+    @Override
+    public String decode(byte[] bytes) {
+      return new String(bytes, UTF_8).split(",", -1)[0];
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "An old version of a codec that is not JSON erases a new field",
+      withExceptions = AssertionError.class)
+  void refusesRowWithFieldThatBinaryCodecIgnores() {
+    assertThatThrownBy(
+            () ->
+                applyUpdate(
+                    new NameCodec(), "cake,nuts", Codec.json(Long.class), "1", (row, _) -> row))
+        .isInstanceOf(UnknownFieldException.class);
+  }
+
   @Test
   @ExpectedToFail(
       value = "An old caller's argument equals a new one whose custom codec omits a null field",

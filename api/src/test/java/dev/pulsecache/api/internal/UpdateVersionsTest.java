@@ -293,28 +293,6 @@ class UpdateVersionsTest {
   @JsonInclude(JsonInclude.Include.NON_NULL)
   record SparseProduct(String name, @Nullable String allergens) {}
 
-  /** Reads the first of the comma-separated fields. */
-  static final class NameCodec implements Codec<String> {
-    @Override
-    public byte[] encode(String name) {
-      return name.getBytes(UTF_8);
-    }
-
-    @Override
-    public String decode(byte[] bytes) {
-      return new String(bytes, UTF_8).split(",", -1)[0];
-    }
-  }
-
-  @Test
-  void refusesRowWithFieldThatBinaryCodecIgnores() {
-    assertThatThrownBy(
-            () ->
-                applyUpdate(
-                    new NameCodec(), "cake,nuts", Codec.json(Long.class), "1", (row, _) -> row))
-        .isInstanceOf(UnknownFieldException.class);
-  }
-
   @Test
   void refusesOldArgumentOfTypeThatOmitsNulls() {
     Codec<SparseProduct> codec = Codec.json(SparseProduct.class);
@@ -336,42 +314,12 @@ class UpdateVersionsTest {
   }
 
   @Test
-  void refusesArgumentWithFieldThatBinaryCodecIgnores() {
-    var codec = new NameCodec();
-
-    assertThat(applyUpdate(codec, "cake", codec, "pie", (_, name) -> name)).isEqualTo("pie");
-    assertThatThrownBy(() -> applyUpdate(codec, "cake", codec, "pie,nuts", (_, name) -> name))
-        .isInstanceOf(UnknownFieldException.class);
-  }
-
-  @Test
   void permitsPutOfCustomCodecWhoseKeyOrderVaries() {
     var codec = new WrappedCodec<>(Codec.json(Counts.class));
     byte[] stored = "{\"byId\":{\"2\":1,\"1\":1}}".getBytes(UTF_8);
     byte[] empty = codec.encode(new Counts(Map.of()));
 
     assertThatNoException()
-        .isThrownBy(
-            () ->
-                CustomFields.checkNoForeignEntryRemoved(
-                    RowSchema.CUSTOM, codec, stored, empty, "row"));
-  }
-
-  @Test
-  void rewritesRowWhoseShorterEncodingHasOtherBytes() {
-    var codec =
-        new Codec<Integer>() {
-          @Override
-          public byte[] encode(Integer value) {
-            return ("#" + Integer.toHexString(value)).getBytes(UTF_8);
-          }
-
-          @Override
-          public Integer decode(byte[] bytes) {
-            return Integer.decode(new String(bytes, UTF_8));
-          }
-        };
-
-    assertThat(rewriteRow(codec, "16777215")).isEqualTo("#ffffff");
+        .isThrownBy(() -> CustomFields.checkNoForeignEntryRemoved(codec, stored, empty, "row"));
   }
 }

@@ -20,13 +20,10 @@ import java.util.Currency;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two versions of a row type in one cluster, whose store runs the old version. */
 final class RowEvolutionTest {
@@ -62,19 +59,6 @@ final class RowEvolutionTest {
   record UserMap(@JsonValue Map<String, Object> fields) {
     @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
     UserMap {}
-  }
-
-  /** Reads the first {@code fieldCount} of the comma-separated fields. */
-  record CsvCodec(int fieldCount) implements Codec<List<String>> {
-    @Override
-    public byte[] encode(List<String> fields) {
-      return String.join(",", fields).getBytes(UTF_8);
-    }
-
-    @Override
-    public List<String> decode(byte[] bytes) {
-      return Stream.of(new String(bytes, UTF_8).split(",", -1)).limit(fieldCount).toList();
-    }
   }
 
   private static final Table<OldUser> OLD_USERS = Table.of("users", OldUser.class);
@@ -158,33 +142,6 @@ final class RowEvolutionTest {
           assertThat(store.get(mapKey).orElseThrow().fields()).containsKey("email");
           store.put(mapKey, visits);
           assertThat(store.get(newKey)).hasValue(new NewUser(2, "none"));
-        });
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"get", "scan", "expect"})
-  void oldBinaryCodecCannotWriteBackRowWithNewField(String readKind) {
-    Key<List<String>> oldKey = Table.of("csv", new CsvCodec(1)).getKey(readKind);
-    Key<List<String>> newKey = Table.of("csv", new CsvCodec(2)).getKey(readKind);
-    runWithStore(store -> store.put(newKey, List.of("cake", "nuts")));
-
-    cluster.evaluate(
-        "app-0",
-        context -> {
-          var batch = new Batch();
-          switch (readKind) {
-            case "get" -> assertThat(context.getStore().get(oldKey)).isPresent();
-            case "scan" -> assertThat(context.getStore().scan(oldKey)).hasSize(1);
-            default -> batch.expect(oldKey, List.of("cake"));
-          }
-          StoreWriter store = context.getStore();
-          assertThatThrownBy(() -> store.commit(batch.put(oldKey, List.of("pie"))))
-              .isInstanceOf(ServiceException.class)
-              .hasMessageContaining("would lose");
-          store.commit(new Batch().delete(oldKey).put(oldKey, List.of("pie")));
-          store.put(oldKey, List.of("tart"));
-          assertThat(store.get(newKey)).hasValue(List.of("tart"));
-          return true;
         });
   }
 

@@ -1,11 +1,9 @@
 package dev.pulsecache.testkit;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
-import dev.pulsecache.api.Codec;
 import dev.pulsecache.api.ServiceException;
 import dev.pulsecache.api.Table;
 import java.util.Map;
@@ -22,31 +20,7 @@ class PutKnownIssuesTest {
     PriceMap {}
   }
 
-  /** Reads the first of the comma-separated fields. */
-  static final class NameCodec implements Codec<String> {
-    @Override
-    public byte[] encode(String name) {
-      return name.getBytes(UTF_8);
-    }
-
-    @Override
-    public String decode(byte[] bytes) {
-      return new String(bytes, UTF_8).split(",", -1)[0];
-    }
-  }
-
   @AutoClose private final TestKit kit = TestKit.start(_ -> {});
-
-  @Test
-  @ExpectedToFail(
-      value = "The store cannot see that a put in a format other than JSON removes a field",
-      withExceptions = AssertionError.class)
-  void refusesPutOfBinaryCodecThatLacksField() {
-    kit.put(Table.of("products", Codec.bytes()).getKey(1), "cake,nuts".getBytes(UTF_8));
-
-    assertThatThrownBy(() -> kit.put(Table.of("products", new NameCodec()).getKey(1), "pie"))
-        .isInstanceOf(ServiceException.class);
-  }
 
   @Test
   @ExpectedToFail(

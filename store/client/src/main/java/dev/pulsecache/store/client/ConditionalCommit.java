@@ -107,7 +107,7 @@ final class ConditionalCommit implements CallFuture<Boolean> {
               expect.key().getTable().getCodec(), stored, requireNonNull(expect.value()))) {
         return null;
       }
-      store.readRows.recordRead(expect.key().getTable(), expect.key().toBytes(), stored);
+      store.recordRead(expect.key());
       rewritten.set(index, new Batch.Expect(expect.key(), stored));
     }
     return rewritten;

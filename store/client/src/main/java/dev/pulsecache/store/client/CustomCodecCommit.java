@@ -150,9 +150,8 @@ final class CustomCodecCommit implements CallFuture<Boolean> {
     byte[] value = requireNonNull(put.value());
     String description = "the row of table " + table;
     try {
-      if (!store.readRows.containsKey(put.key())) {
-        CustomFields.checkNoForeignEntryRemoved(
-            schema, table.getCodec(), previous, value, description);
+      if (!store.hasRead(put.key())) {
+        CustomFields.checkNoForeignEntryRemoved(table.getCodec(), previous, value, description);
       }
       schemas.put(
           table.getCodec(),

@@ -1,7 +1,5 @@
 package dev.pulsecache.store.client;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.pulsecache.api.Batch;
 import dev.pulsecache.api.CallFuture;
 import dev.pulsecache.api.Codec;
@@ -16,12 +14,11 @@ import dev.pulsecache.api.UpdateFunction;
 import dev.pulsecache.api.internal.CustomFields;
 import dev.pulsecache.api.internal.JsonCodec;
 import dev.pulsecache.api.internal.RowSchema;
-import dev.pulsecache.api.internal.UnknownFieldException;
-import dev.pulsecache.api.internal.UnnamedFields;
 import dev.pulsecache.runtime.call.CallScope;
 import dev.pulsecache.runtime.call.ResponseDecoder;
 import dev.pulsecache.store.client.StoreClient.ShardTarget;
 import dev.pulsecache.transport.WireLimits;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -29,6 +26,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +37,8 @@ final class ScopedStore implements StoreWriter {
 
   final StoreClient client;
 
-  final ReadRows readRows = new ReadRows();
+  /** The encoded keys of the rows of map types that this write handler has read. */
+  private final Set<ByteBuffer> readKeys = ConcurrentHashMap.newKeySet();
 
   private final CallScope scope;
   private final Queue<CustomCodecCommit> customCodecCommits = new ConcurrentLinkedQueue<>();
@@ -50,15 +50,18 @@ final class ScopedStore implements StoreWriter {
 
   @Override
   public <V> CallFuture<Optional<V>> getAsync(Key<V> key) {
-    return startGet(
-        key,
-        recordsReads(key.getTable())
-            ? new RecordingDecoder<>(key, readRows)
-            : new ValueDecoder<>(key.getTable().getCodec()));
+    recordRead(key);
+    return startGet(key, new ValueDecoder<>(key.getTable().getCodec()));
   }
 
-  private boolean recordsReads(Table<?> table) {
-    return scope.allowsWrites() && UnnamedFields.hasCustomFormat(table.getCodec());
+  void recordRead(Key<?> key) {
+    if (scope.allowsWrites() && JsonCodec.isMapType(key.getTable().getCodec())) {
+      readKeys.add(ByteBuffer.wrap(key.toBytes()));
+    }
+  }
+
+  boolean hasRead(Key<?> key) {
+    return readKeys.contains(ByteBuffer.wrap(key.toBytes()));
   }
 
   private <V> CallFuture<Optional<V>> startGet(Key<?> key, ResponseDecoder<Optional<V>> decoder) {
@@ -110,13 +113,7 @@ final class ScopedStore implements StoreWriter {
     return () -> {
       List<ScanAnswer> shardAnswers = answers.join();
       Page<V> page = Scans.mergeAnswers(prefix, request, shardAnswers);
-      if (recordsReads(prefix.getTable())) {
-        shardAnswers.stream()
-            .flatMap(answer -> answer.rows().stream())
-            .forEach(
-                row ->
-                    readRows.recordRead(prefix.getTable(), row.key(), requireNonNull(row.value())));
-      }
+      page.rows().forEach(row -> recordRead(row.key()));
       if (!isCharged.get()) {
         scope.chargePage(prefix.getTable().getName(), page, WireLimits.MAX_PAYLOAD_BYTES);
       }
@@ -185,7 +182,6 @@ final class ScopedStore implements StoreWriter {
   }
 
   CallFuture<Boolean> startCommit(List<Batch.Operation> operations) {
-    checkNoDroppedField(readRows.listIncompleteKeys(operations));
     CallFuture<Boolean> attempt = sendCommit(operations, Map.of());
     if (operations.stream().noneMatch(CustomCodecCommit::putsCustomFields)) {
       return attempt;
@@ -198,24 +194,6 @@ final class ScopedStore implements StoreWriter {
 
   void advanceCommits() {
     customCodecCommits.removeIf(CustomCodecCommit::tryAdvance);
-  }
-
-  /** Reads the rows again, because they may have been replaced since the handler read them. */
-  private void checkNoDroppedField(List<Key<?>> keys) {
-    for (Key<?> key : keys) {
-      Table<?> table = key.getTable();
-      try {
-        getAllEncoded(List.of(key))
-            .getFirst()
-            .ifPresent(
-                row ->
-                    UnnamedFields.checkNoDroppedField(
-                        table.getCodec(), row, "the row of table " + table));
-      } catch (UnknownFieldException e) {
-        throw new ServiceException(
-            ServiceException.Kind.UNAVAILABLE, String.valueOf(e.getMessage()));
-      }
-    }
   }
 
   /** {@code schemas} replace those that their codecs have by default. */
@@ -306,22 +284,6 @@ final class ScopedStore implements StoreWriter {
     @Override
     public boolean isShareable(Optional<V> value) {
       return value.map(codec::isShareable).orElse(true);
-    }
-  }
-
-  /** Its values are not shared, so it sees the bytes of every hit. */
-  private record RecordingDecoder<V>(Key<V> key, ReadRows readRows)
-      implements ResponseDecoder<Optional<V>> {
-    @Override
-    public Optional<V> decode(byte[] body) {
-      V value = key.getTable().getCodec().decode(body);
-      readRows.recordRead(key.getTable(), key.toBytes(), body);
-      return Optional.of(value);
-    }
-
-    @Override
-    public Optional<V> decodeNotFound(byte[] body) {
-      return Optional.empty();
     }
   }
 
