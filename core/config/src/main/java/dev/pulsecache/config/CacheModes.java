@@ -1,11 +1,7 @@
 package dev.pulsecache.config;
 
-import java.util.Comparator;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Cache modes by target: {@link #CLUSTER}, a service name or an endpoint name. */
@@ -26,20 +22,6 @@ public record CacheModes(Map<String, CacheMode> modesByTarget) {
     modes.keySet().removeIf(name -> covers(target, name));
     if (mode != null) {
       modes.put(target, mode);
-    }
-    return new CacheModes(Map.copyOf(modes));
-  }
-
-  /** Returns, for each target of either operand, the mode that caches less. */
-  public CacheModes combineWith(CacheModes other) {
-    Map<String, CacheMode> modes = new HashMap<>();
-    for (CacheModes operand : List.of(this, other)) {
-      for (String target : operand.modesByTarget.keySet()) {
-        Stream.of(findMode(target), other.findMode(target))
-            .filter(Objects::nonNull)
-            .max(Comparator.naturalOrder())
-            .ifPresent(mode -> modes.put(target, mode));
-      }
     }
     return new CacheModes(Map.copyOf(modes));
   }

@@ -4,14 +4,11 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.DSYNC;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 
-import dev.pulsecache.config.CacheModes;
 import dev.pulsecache.config.InvalidInputException;
-import dev.pulsecache.runtime.CacheState;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,31 +16,23 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.json.JsonMapper;
 
-/** One instance's {@link CacheState}, saved beside the cluster file. Not thread-safe. */
+/** One instance's {@link CacheChanges}, saved beside the cluster file. Not thread-safe. */
 final class CacheStateFile {
   private static final Logger logger = LoggerFactory.getLogger(CacheStateFile.class);
 
-  /**
-   * @param commandTimeMs the wall-clock time of the latest override or reset in {@code state}
-   * @param saveTimeMs the wall-clock time of the latest change of any kind
-   */
-  record Content(CacheState state, long commandTimeMs, long saveTimeMs) {
-    static final Content EMPTY = new Content(new CacheState(CacheModes.EMPTY, Set.of()), 0, 0);
-  }
-
   private final @Nullable Path file;
-  private Content content;
+  private CacheChanges content;
 
   /** Saves nothing if {@code clusterFile} is null. Throws if the saved state is unreadable. */
   CacheStateFile(@Nullable Path clusterFile, String instanceId) {
     file = clusterFile == null ? null : Path.of(clusterFile + ".cache-state", instanceId + ".json");
-    content = file != null && Files.exists(file) ? readContent(file) : Content.EMPTY;
+    content = file != null && Files.exists(file) ? readContent(file) : CacheChanges.EMPTY;
   }
 
-  private static Content readContent(Path file) {
+  private static CacheChanges readContent(Path file) {
     try {
       return JsonMapper.shared()
-          .readerFor(Content.class)
+          .readerFor(CacheChanges.class)
           .with(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
           .readValue(file);
     } catch (JacksonException e) {
@@ -53,16 +42,15 @@ final class CacheStateFile {
     }
   }
 
-  Content getContent() {
+  CacheChanges getContent() {
     return content;
   }
 
   /** Only logs a failure, because the directory of the cluster file may be read-only. */
-  void saveIfChanged(CacheState state, long commandTimeMs) {
-    if (file == null || (state.equals(content.state) && commandTimeMs == content.commandTimeMs)) {
+  void saveIfChanged(CacheChanges changed) {
+    if (file == null || changed.equals(content)) {
       return;
     }
-    var changed = new Content(state, commandTimeMs, System.currentTimeMillis());
     try {
       Files.createDirectories(file.getParent());
       Path temporaryFile = Path.of(file + ".tmp");

@@ -6,7 +6,7 @@ import dev.pulsecache.config.CacheModes;
 import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.config.InstanceConfig;
 import dev.pulsecache.config.ServiceConfig;
-import dev.pulsecache.http.CacheStateFile.Content;
+import dev.pulsecache.http.CacheChanges.Kind;
 import dev.pulsecache.http.server.ProblemException;
 import dev.pulsecache.runtime.CacheState;
 import dev.pulsecache.runtime.ServiceNode;
@@ -17,7 +17,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -26,7 +25,6 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -36,11 +34,11 @@ import org.slf4j.LoggerFactory;
  * Makes audit failures and {@code pulse cache} overrides apply to every instance of a service, also
  * after a restart. A cluster may have no store, so the instances themselves hold this state: those
  * of the service, and {@linkplain #listBackups a few backups} for all services. A failed audit is
- * sent to them, and a starting instance copies their state. It adds that of its own {@link
- * CacheStateFile}, unless one of them has received a command since that was saved. Thread-safe.
+ * sent to them, and a starting instance copies their state. It merges that with its own {@link
+ * CacheStateFile}. Thread-safe.
  */
 public final class CacheStateReplicator implements AutoCloseable {
-  /** GET returns a {@link Report}. POST merges a {@link CacheState}, and returns a report too. */
+  /** GET returns the {@link CacheChanges}. POST merges others, and returns the result. */
   static final String PATH = "/cache/state";
 
   private static final Logger logger = LoggerFactory.getLogger(CacheStateReplicator.class);
@@ -49,12 +47,9 @@ public final class CacheStateReplicator implements AutoCloseable {
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
   private static final int MAX_ATTEMPT_COUNT = 100;
 
-  /** {@code commandTimeMs} is the wall-clock time of the latest override or reset, or 0. */
-  record Report(CacheState state, long commandTimeMs) {}
-
   /** The instances that answered a request, and those that may be running but did not. */
   private record Responses(
-      Map<InstanceConfig, Report> states, List<InstanceConfig> silentInstances) {}
+      Map<InstanceConfig, CacheChanges> states, List<InstanceConfig> silentInstances) {}
 
   private final ServiceNode node;
   private final InstanceConfig self;
@@ -62,15 +57,11 @@ public final class CacheStateReplicator implements AutoCloseable {
 
   // Guarded by this object's monitor, which the event loop never takes.
   private final CacheStateFile file;
-  private long commandTimeMs;
-
-  /** The file's content, until the start has applied or discarded it. */
-  private Content pendingContent;
+  private CacheChanges changes;
 
   private CacheStateReplicator(ServiceNode node, InstanceConfig self, CacheStateFile file) {
     this.file = file;
-    this.pendingContent = file.getContent();
-    this.commandTimeMs = pendingContent.commandTimeMs();
+    this.changes = file.getContent();
     this.node = node;
     this.self = self;
   }
@@ -83,42 +74,52 @@ public final class CacheStateReplicator implements AutoCloseable {
       AdminServer server, ServiceNode node, InstanceConfig instance, @Nullable Path clusterFile) {
     var replicator =
         new CacheStateReplicator(node, instance, new CacheStateFile(clusterFile, instance.id()));
-    server.addQuery(PATH, _ -> replicator.createReport());
+    server.addQuery(PATH, _ -> replicator.getChanges());
     server.addAction(
-        PATH, request -> replicator.mergeState(request.decodeBody(CacheState.class), 0));
+        PATH, request -> replicator.mergeChanges(request.decodeBody(CacheChanges.class)));
     node.setOverrideListener(replicator::recordCommand);
     node.getAuditor().setFailureListener(replicator::publishFailure);
     replicator
         .startAttempts(replicator::tryCopyState)
         .completeOnTimeout(false, 2 * TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)
         .join();
-    replicator.applyPendingContent();
+    var _ = replicator.mergeChanges(CacheChanges.EMPTY); // Applies the file if nobody answered.
     return replicator;
   }
 
-  private synchronized void applyPendingContent() {
-    node.mergeCacheState(pendingContent.state()).join();
-    pendingContent = Content.EMPTY;
+  private synchronized CacheChanges getChanges() {
+    return changes;
   }
 
-  /** Includes the pending content, which instances that start at the same time need. */
-  private synchronized Report createReport() {
-    CacheState current = node.getCacheState();
-    CacheState pending = pendingContent.state();
-    Set<String> failedEndpoints = new HashSet<>(current.failedEndpoints());
-    failedEndpoints.addAll(pending.failedEndpoints());
-    return new Report(
-        new CacheState(current.overrides().combineWith(pending.overrides()), failedEndpoints),
-        commandTimeMs);
+  private synchronized void recordCommand(String target, @Nullable CacheMode mode) {
+    applyChanges(changes.withChange(mode == null ? Kind.RESET : Kind.valueOf(mode.name()), target));
   }
 
-  private synchronized void recordCommand() {
-    commandTimeMs = System.currentTimeMillis();
-    saveState();
+  private synchronized void recordFailure(String endpoint) {
+    if (node.hasFailedAudit(endpoint)) { // Otherwise an operator has reset it.
+      applyChanges(changes.withChange(Kind.AUDIT_FAILURE, endpoint));
+    }
   }
 
-  private synchronized void saveState() {
-    file.saveIfChanged(createReport().state(), commandTimeMs);
+  /** Keeps only the targets whose later changes this instance will receive. */
+  private synchronized CacheChanges mergeChanges(CacheChanges others) {
+    if (!others.isComplete()) {
+      throw new ProblemException(400, "Fields 'changes', 'kind' and 'target' are required");
+    }
+    applyChanges(changes.mergeWith(others.filterTargets(this::holdsTarget)));
+    return changes;
+  }
+
+  private synchronized void applyChanges(CacheChanges newChanges) {
+    CacheState state = newChanges.computeState();
+    // A failure that the node has just found is not yet recorded, and must stay.
+    Set<String> recordedFailures = changes.computeState().failedEndpoints();
+    node.getAuditor()
+        .clearFailures(
+            name -> recordedFailures.contains(name) && !state.failedEndpoints().contains(name));
+    changes = newChanges;
+    file.saveIfChanged(changes);
+    node.applyCacheState(state).join();
   }
 
   /** Returns the instances that remember the state of a service whose own instances all restart. */
@@ -171,96 +172,52 @@ public final class CacheStateReplicator implements AutoCloseable {
     if (responses.states().isEmpty()) {
       responses = fetchStates(peers.subList(sampleSize, peers.size()));
     }
-    boolean hasBackupState = !Collections.disjoint(responses.states().keySet(), backups);
-    Report latest =
-        Stream.concat(Stream.of(createReport()), responses.states().values().stream())
-            .max(Comparator.comparingLong(Report::commandTimeMs))
-            .orElseThrow();
-    responses
-        .states()
-        .forEach(
-            (source, report) -> {
-              CacheState state = removeOutdatedActivations(report.state(), latest.state());
-              boolean isNarrowed = hasBackupState && !backups.contains(source);
-              mergeState(isNarrowed ? narrowToService(state) : state, report.commandTimeMs());
-            });
+    responses.states().values().forEach(this::mergeChanges);
+    CacheState state = getChanges().computeState();
+    boolean isKnownToService =
+        responses.states().entrySet().stream()
+            .anyMatch(
+                entry ->
+                    entry.getKey().service().equals(self.service())
+                        && entry.getValue().computeState().equals(state));
+    if (!isKnownToService && !state.equals(CacheChanges.EMPTY.computeState())) {
+      // An instance without a saved state may have started first.
+      publishChanges(self.service(), () -> {});
+    }
     return !responses.states().isEmpty()
         || (!hasSilentSource && responses.silentInstances().isEmpty());
   }
 
   private Responses fetchStates(List<InstanceConfig> sources) {
-    return sendRequests(sources, (client, address) -> client.getJson(address, PATH, Report.class));
-  }
-
-  /** An instance that missed a command must not switch this service's caching on again. */
-  private CacheState removeOutdatedActivations(CacheState state, CacheState latest) {
-    Map<String, CacheMode> modes = new HashMap<>(state.overrides().modesByTarget());
-    modes
-        .entrySet()
-        .removeIf(
-            entry ->
-                entry.getValue() == CacheMode.ON
-                    && affectsOwnService(entry.getKey())
-                    && latest.overrides().findMode(entry.getKey()) != CacheMode.ON);
-    return new CacheState(new CacheModes(modes), state.failedEndpoints());
-  }
-
-  private boolean affectsOwnService(String target) {
-    return target.equals(CacheModes.CLUSTER)
-        || CacheModes.getService(target).equals(self.service());
-  }
-
-  /** Only a backup knows where a later override has replaced that of the whole cluster. */
-  private CacheState narrowToService(CacheState state) {
-    Map<String, CacheMode> modes = new HashMap<>(state.overrides().modesByTarget());
-    CacheMode clusterMode = modes.remove(CacheModes.CLUSTER);
-    if (clusterMode != null) {
-      modes.putIfAbsent(self.service(), clusterMode);
-    }
-    return new CacheState(new CacheModes(modes), state.failedEndpoints());
-  }
-
-  /** Keeps only the targets whose later changes this instance will receive. */
-  private synchronized Report mergeState(CacheState state, long sourceCommandTimeMs) {
-    if (state.overrides() == null
-        || state.overrides().modesByTarget() == null
-        || state.failedEndpoints() == null) {
-      throw new ProblemException(400, "Fields 'overrides' and 'failedEndpoints' are required");
-    }
-    Map<String, CacheMode> modes = new HashMap<>(state.overrides().modesByTarget());
-    modes.keySet().removeIf(target -> !holdsTarget(target));
-    Set<String> endpoints =
-        state.failedEndpoints().stream().filter(this::holdsTarget).collect(Collectors.toSet());
-    node.mergeCacheState(new CacheState(new CacheModes(modes), endpoints)).join();
-    if (sourceCommandTimeMs > pendingContent.saveTimeMs()) {
-      pendingContent = Content.EMPTY;
-    }
-    commandTimeMs = Math.max(commandTimeMs, sourceCommandTimeMs);
-    saveState();
-    return createReport();
+    return sendRequests(
+        sources, (client, address) -> client.getJson(address, PATH, CacheChanges.class));
   }
 
   private boolean holdsTarget(String target) {
-    return affectsOwnService(target)
+    return target.equals(CacheModes.CLUSTER)
+        || CacheModes.getService(target).equals(self.service())
         || listBackups(node.getConfig()).stream().anyMatch(this::isSelf);
   }
 
-  /** Sends the failure to each instance until it answers, or refuses connections. */
   private void publishFailure(String endpoint) {
     String service = CacheModes.getService(endpoint);
     if (!node.getConfig().services().containsKey(service)) {
       return; // An endpoint of the store.
     }
-    var state = new CacheState(CacheModes.EMPTY, Set.of(endpoint));
+    publishChanges(service, () -> recordFailure(endpoint));
+  }
+
+  /**
+   * In the background, runs {@code preparation} and sends the changes to each instance until it
+   * answers, or refuses connections.
+   */
+  private void publishChanges(String service, Runnable preparation) {
     List<InstanceConfig> recipients = new ArrayList<>();
     var _ =
         startAttempts(
             () -> {
-              saveState();
-              if (!node.hasFailedAudit(endpoint)) {
-                return true; // An operator has reset it.
-              }
               if (recipients.isEmpty()) {
+                preparation.run();
                 Stream.concat(
                         resolveService(service).stream(), listBackups(node.getConfig()).stream())
                     .filter(instance -> !isSelf(instance))
@@ -270,7 +227,8 @@ public final class CacheStateReplicator implements AutoCloseable {
               Responses responses =
                   sendRequests(
                       recipients,
-                      (client, address) -> client.postJson(address, PATH, state, Report.class));
+                      (client, address) ->
+                          client.postJson(address, PATH, getChanges(), CacheChanges.class));
               recipients.retainAll(responses.silentInstances());
               return recipients.isEmpty();
             });
@@ -287,7 +245,7 @@ public final class CacheStateReplicator implements AutoCloseable {
 
   private Responses sendRequests(
       List<InstanceConfig> instances,
-      BiFunction<AdminClient, Address, CompletableFuture<Report>> sender) {
+      BiFunction<AdminClient, Address, CompletableFuture<CacheChanges>> sender) {
     var responses = new Responses(new HashMap<>(), new ArrayList<>());
     if (instances.isEmpty()) {
       return responses;

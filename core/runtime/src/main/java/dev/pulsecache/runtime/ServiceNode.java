@@ -50,6 +50,7 @@ import java.util.ServiceLoader;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -92,7 +93,7 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
   private final AtomicBoolean isReady = new AtomicBoolean(true);
   private final CompletableFuture<@Nullable Void> drained = new CompletableFuture<>();
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
-  private volatile Runnable overrideListener = () -> {};
+  private volatile BiConsumer<String, @Nullable CacheMode> overrideListener = (_, _) -> {};
   private volatile ClusterConfig config;
 
   /** Event loop only. */
@@ -301,11 +302,12 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
     var applied = new CompletableFuture<@Nullable Void>();
     loop.execute(
         () -> dispatcher.getCacheSwitch().setOverride(target, mode, () -> applied.complete(null)));
-    return applied.thenRunAsync(overrideListener, Thread.ofPlatform().daemon()::start);
+    return applied.thenRunAsync(
+        () -> overrideListener.accept(target, mode), Thread.ofPlatform().daemon()::start);
   }
 
   /** {@code listener} runs off the event loop, before {@link #overrideCacheMode} completes. */
-  public void setOverrideListener(Runnable listener) {
+  public void setOverrideListener(BiConsumer<String, @Nullable CacheMode> listener) {
     overrideListener = listener;
   }
 
@@ -314,15 +316,16 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
         dispatcher.getCacheSwitch().getOverrides(), caller.getAuditor().getFailedEndpoints());
   }
 
-  /** Adds the restrictions of another instance, and revokes the results that they forbid. */
-  public CompletableFuture<@Nullable Void> mergeCacheState(CacheState state) {
+  /**
+   * Sets the overrides of {@code state}, adds its failures, and revokes the results that they
+   * forbid.
+   */
+  public CompletableFuture<@Nullable Void> applyCacheState(CacheState state) {
     var applied = new CompletableFuture<@Nullable Void>();
     loop.execute(
         () -> {
           caller.getAuditor().addFailures(state.failedEndpoints());
-          dispatcher
-              .getCacheSwitch()
-              .mergeOverrides(state.overrides(), () -> applied.complete(null));
+          dispatcher.getCacheSwitch().setOverrides(state.overrides(), () -> applied.complete(null));
         });
     return applied;
   }

@@ -99,6 +99,31 @@ class CacheStateTest {
   }
 
   @Test
+  void commandForAnotherServiceKeepsASavedOverride() throws IOException {
+    cluster = new UntrackedCluster(2, directory.resolve("cluster.yaml"));
+    cluster.startInstance("admin-0").overrideCacheMode("admin", CacheMode.OFF).join();
+    cluster.stopInstance("admin-0");
+    cluster.startInstance("shop-0").overrideCacheMode("shop", CacheMode.ON).join();
+
+    assertThat(cluster.startInstance("admin-0").findEndpoint("admin.get").getMode())
+        .isEqualTo(CacheMode.OFF);
+  }
+
+  @Test
+  void savedOverrideReachesANewInstanceThatStartedFirst() throws IOException {
+    cluster = new UntrackedCluster(2, directory.resolve("cluster.yaml"));
+    cluster.startInstance("shop-0").overrideCacheMode("shop", CacheMode.OFF).join();
+    cluster.stopInstance("shop-0");
+    ServiceNode added = cluster.startInstance("shop-1");
+
+    cluster.startInstance("shop-0");
+
+    await()
+        .atMost(Duration.ofSeconds(60))
+        .until(() -> added.findEndpoint(ENDPOINT).getMode() == CacheMode.OFF);
+  }
+
+  @Test
   void refusesDamagedSavedState() throws IOException {
     cluster = new UntrackedCluster(2, directory.resolve("cluster.yaml"));
     Path stateDirectory = Files.createDirectory(directory.resolve("cluster.yaml.cache-state"));

@@ -51,9 +51,8 @@ public final class CacheSwitch {
     return overrides;
   }
 
-  /** Adds another instance's overrides. Where they disagree, the mode that caches less applies. */
-  public void mergeOverrides(CacheModes others, Runnable onApplied) {
-    overrides = overrides.combineWith(others);
+  public void setOverrides(CacheModes modes, Runnable onApplied) {
+    overrides = modes;
     applyModes(onApplied);
   }
 
