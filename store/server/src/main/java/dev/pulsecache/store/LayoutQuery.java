@@ -142,7 +142,7 @@ final class LayoutQuery {
     private void logMismatch() {
       if (!hasLoggedMismatch) {
         hasLoggedMismatch = true;
-        logger.error(
+        logger.warn(
             "{} does not answer for {}: it runs an earlier release, or has another store.initial_shards, by default the shard count",
             replica.id(),
             shard);

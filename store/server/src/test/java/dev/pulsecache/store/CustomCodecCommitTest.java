@@ -12,6 +12,7 @@ import dev.pulsecache.api.Row;
 import dev.pulsecache.api.Table;
 import dev.pulsecache.api.WriteEndpoint;
 import dev.pulsecache.store.RowEvolutionTest.WrappedCodec;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -77,6 +78,39 @@ final class CustomCodecCommitTest extends StoreScenario {
     putCarts(1, EGGS);
 
     assertThat(scanCarts()).containsExactly(EGGS);
+  }
+
+  @Test
+  void handlerCompletesAPutThatAnotherThreadIsJoining() {
+    putCarts(1, MILK);
+    listReplicaIds(0)
+        .forEach(id -> cluster.getNetwork().delayTraffic(id, WRITER, Duration.ofMillis(200)));
+
+    cluster.evaluate(
+        WRITER,
+        context -> {
+          Thread joiner =
+              Thread.ofPlatform().start(context.getStore().putAsync(CARTS.getKey(0), EGGS)::join);
+          StoreCluster.waitUntil(() -> joiner.getState() != Thread.State.RUNNABLE);
+          return true;
+        });
+
+    assertThat(scanCarts()).containsExactly(EGGS);
+  }
+
+  @Test
+  void laterWriteOfTheHandlerDoesNotOvertakeAPut() {
+    putCarts(1, MILK);
+
+    cluster.evaluate(
+        WRITER,
+        context -> {
+          var put = context.getStore().putAsync(CARTS.getKey(0), EGGS);
+          context.getStore().delete(CARTS.getKey(0));
+          return put.join();
+        });
+
+    assertThat(scanCarts()).isEmpty();
   }
 
   private void putCarts(int count, Cart cart) {

@@ -69,11 +69,14 @@ final class ConditionalCommit implements CallFuture<Boolean> {
 
   @Override
   public synchronized Boolean join() {
-    isJoined = true;
-    if (result == null) {
-      result = retryUntilDecided();
+    try {
+      if (result == null) {
+        result = retryUntilDecided();
+      }
+      return result;
+    } finally {
+      isJoined = true; // Until then, the handler must wait for a join on another thread.
     }
-    return result;
   }
 
   /** Every call fails at the request's deadline, which bounds the loop. */

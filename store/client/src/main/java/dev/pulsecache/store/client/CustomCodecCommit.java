@@ -74,14 +74,20 @@ final class CustomCodecCommit implements CallFuture<Boolean> {
 
   @Override
   public Boolean join() {
+    CallFuture<Boolean> result = awaitOutcome();
     isJoined = true;
+    return result.join();
+  }
+
+  /** Completes the commit, and leaves its failure to {@link #join} or {@link #finish}. */
+  CallFuture<Boolean> awaitOutcome() {
     while (outcome == null) {
       scope.awaitAll(listCalls());
       if (!tryAdvance()) {
         store.advanceCommits(); // Otherwise parallel commits would be retried one at a time.
       }
     }
-    return outcome.join();
+    return outcome;
   }
 
   private synchronized List<CallFuture<?>> listCalls() {

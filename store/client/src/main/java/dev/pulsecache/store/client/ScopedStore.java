@@ -42,6 +42,7 @@ final class ScopedStore implements StoreWriter {
 
   private final CallScope scope;
   private final Queue<CustomCodecCommit> customCodecCommits = new ConcurrentLinkedQueue<>();
+  private final Map<ByteBuffer, CustomCodecCommit> lastCommitsByKey = new ConcurrentHashMap<>();
 
   ScopedStore(StoreClient client, CallScope scope) {
     this.client = client;
@@ -157,6 +158,7 @@ final class ScopedStore implements StoreWriter {
   @Override
   public <V, A, R> CallFuture<R> updateAsync(
       Key<V> key, UpdateFunction<V, A, R> function, A argument) {
+    awaitEarlierCommit(key);
     var operand =
         new KeyValue(key.toBytes(), JsonCodec.encodeAllFields(function.argumentCodec(), argument));
     return startWrite(
@@ -172,6 +174,7 @@ final class ScopedStore implements StoreWriter {
     if (operations.isEmpty()) {
       return () -> true;
     }
+    operations.forEach(operation -> awaitEarlierCommit(operation.key()));
     CallFuture<Boolean> attempt = startCommit(operations);
     if (operations.stream().noneMatch(ConditionalCommit::expectsValue)) {
       return attempt;
@@ -188,8 +191,19 @@ final class ScopedStore implements StoreWriter {
     }
     var commit = new CustomCodecCommit(this, scope, operations, attempt);
     customCodecCommits.add(commit);
+    operations.forEach(
+        operation -> lastCommitsByKey.put(ByteBuffer.wrap(operation.key().toBytes()), commit));
     scope.addDeferredCall(commit::finish);
     return commit;
+  }
+
+  /** Keeps a write of {@code key} from overtaking this handler's put that is sent again. */
+  private void awaitEarlierCommit(Key<?> key) {
+    CustomCodecCommit earlier =
+        lastCommitsByKey.isEmpty() ? null : lastCommitsByKey.get(ByteBuffer.wrap(key.toBytes()));
+    if (earlier != null) {
+      var _ = earlier.awaitOutcome();
+    }
   }
 
   void advanceCommits() {
