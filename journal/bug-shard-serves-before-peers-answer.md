@@ -15,6 +15,7 @@ leave no trace in any other shard, so they cannot be detected.
 **Second fix.** A model tester showed that one host that stayed down after a power failure stopped every shard, because only leaders answered.
 A replica without a leader now answers with the layout rows of its snapshot and its stored log, and two such answers without a conflict
 suffice, since one of any two logs has each committed move. A follower that kept running omits entries that it has not yet applied. Each start decodes its log once more.
+Its first version overlooked that a snapshot is restored only once all replicas have answered, as another model tester found.
 The test is `StoreIdentityTest.restartedShardServesOnceTwoReplicasOfALeaderlessShardAnswer`.
 
 **Still open.** The remaining wait narrows the promise that a shard returns once its replicas have restarted. A shard with current disks and one

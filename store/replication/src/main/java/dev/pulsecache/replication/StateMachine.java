@@ -27,6 +27,9 @@ public interface StateMachine {
    */
   default void previewEntry(byte[] data) {}
 
+  /** Like {@link #previewEntry}, for the snapshot that precedes those entries. */
+  default void previewSnapshot(InputStream input) throws IOException {}
+
   /** Captures the state after the last applied entry, without copying or serializing all of it. */
   Snapshot captureSnapshot();
 

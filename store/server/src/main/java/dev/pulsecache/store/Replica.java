@@ -40,7 +40,7 @@ final class Replica implements StateMachine {
   final QueueDelayMonitor queueDelay;
   private final Set<ClientLink> links = new LinkedHashSet<>();
 
-  /** The layout rows in the log at the start, until the replica has caught up. */
+  /** The layout rows on the disk at the start, until the replica has caught up. */
   private final Map<RowKey, KeyValue> storedLayoutRows = new LinkedHashMap<>();
 
   private volatile ShardState state = new ShardState();
@@ -118,6 +118,20 @@ final class Replica implements StateMachine {
     List<KeyValue> rows = new ArrayList<>(ShardLayout.listRows(state.rows));
     rows.addAll(storedLayoutRows.values());
     return new WriteReply(Status.NOT_LEADER, KeyValue.encodeList(rows));
+  }
+
+  /** Layout rows precede all others. One that changed during the snapshot is in the log too. */
+  @Override
+  public void previewSnapshot(InputStream input) throws IOException {
+    var reader = new SnapshotFormat.Reader(input);
+    for (Command command; (command = reader.readCommand()) != null; ) {
+      if (command instanceof Command.SetRow(KeyValue row)) {
+        if (!ShardLayout.isLayoutKey(row.key())) {
+          return;
+        }
+        storedLayoutRows.put(new RowKey(row.key()), row);
+      }
+    }
   }
 
   @Override

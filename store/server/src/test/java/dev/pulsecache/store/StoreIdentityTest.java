@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pulsecache.api.Key;
+import dev.pulsecache.store.client.KeyValue;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -16,7 +17,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class StoreIdentityTest extends StoreScenario {
   private static final List<Key<Long>> KEYS = createKeys(COUNTERS, 40);
@@ -110,10 +114,31 @@ final class StoreIdentityTest extends StoreScenario {
     assertThat(getRows(READER, KEYS)).containsOnly(Optional.of(7L));
   }
 
-  @Test
-  void restartedShardServesOnceTwoReplicasOfALeaderlessShardAnswer() throws Exception {
+  /** Makes the replicas of shard 1 replace the log that has their layout by a snapshot. */
+  private void compactSecondShard() {
+    var writer = new BulkWriter(cluster.listShardClients(WRITER).getLast(), null);
+    for (int index = 0; index < 12; index++) {
+      writer.writeRow(
+          new KeyValue(TestApplication.BLOBS.getKey(index).toBytes(), new byte[1 << 20]));
+    }
+    writer.flushRows();
+    for (String id : listReplicaIds(1)) {
+      waitUntil(
+          () ->
+              Stream.of(directory.resolve(id).toFile().list())
+                  .anyMatch(name -> name.matches("snapshot-\\d+")));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restartedShardServesOnceTwoReplicasOfALeaderlessShardAnswer(boolean hasSnapshot)
+      throws Exception {
     startCluster(1);
     growStore(2);
+    if (hasSnapshot) {
+      compactSecondShard();
+    }
     putRows(KEYS, 7);
     var map = ShardLayout.fetchLayout(cluster.listShardClients(WRITER).getFirst()).getMap();
     List<Key<Long>> ownKeys =

@@ -112,6 +112,13 @@ public record SnapshotFile(
     }
   }
 
+  public void previewIn(StateMachine stateMachine) throws IOException {
+    try (InputStream input = openStream(path)) {
+      input.skipNBytes(HEADER_BYTES);
+      stateMachine.previewSnapshot(input);
+    }
+  }
+
   SnapshotFile withPath(Path newPath) {
     return new SnapshotFile(newPath, term, index, sizeBytes, chunkChecksums);
   }

@@ -91,6 +91,9 @@ public final class RaftReplica implements ReplicatedLog {
     this.loop = loop;
     this.directory = directory;
     StoredState state = StoredState.loadFrom(directory);
+    if (state.snapshot() != null) {
+      state.snapshot().previewIn(stateMachine);
+    }
     state.entries().stream()
         .map(LogRecord.Entry::data)
         .filter(data -> data.length > 0)
