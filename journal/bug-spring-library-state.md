@@ -10,3 +10,6 @@
 - **Test:** `LibraryStateTest`, `VolatileInputTest`
 - **Cost:** A method that reads such a setting is cached only at the callee; one that uses `@Value` still hits at callers. A stopwatch counts like
   [`System.nanoTime()`](bug-spring-native-inputs.md).
+
+A second model tester added `resolvePlaceholders`, `System.getProperties()`, `Map.entry`, and Guava's `memoize` and atomics, which are compared now too. A shared
+`Calendar` or `ByteBuffer`, `Binder`, and mutable values in an `ImmutableMultimap` were not tried, and [stay open](bug-spring-shared-fields.md#still-open).

@@ -26,3 +26,6 @@ reads after each of two writes, and no read was stale.
 
 The OpenTelemetry Java agent changed no outcome. Nor did `spring.main.lazy-initialization` with virtual threads, in a run before these fixes. The remaining leads
 gave no wrong answer: Spring Session, a database per tenant, and Hibernate's schema per tenant by `setSchema`, which is not cached.
+
+A second model tester found more. Commons Lang's `DateUtils`, date parser and stopwatch now count as frameworks. These still have no hits: `GregorianCalendar.from`,
+Guava views that create their elements, and a write that changes nothing, such as `isHealthy.set(true)`. To recognize the last, every write would have to compare content.

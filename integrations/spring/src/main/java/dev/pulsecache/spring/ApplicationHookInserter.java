@@ -67,7 +67,7 @@ final class ApplicationHookInserter implements CodeTransform {
   private final @Nullable ClassLoader loader;
   private final @Nullable ProtectionDomain domain;
   private final List<Instruction> instructions;
-  private final boolean isTooLong;
+  private final boolean isUnobserved;
   private final int firstFreeSlot;
   private int nextIndex;
 
@@ -95,7 +95,11 @@ final class ApplicationHookInserter implements CodeTransform {
         hookCount * MAX_HOOK_LENGTH
             + instructions.stream().filter(ApplicationHookInserter::isContentWrite).count()
                 * MAX_CONTENT_HOOK_LENGTH;
-    isTooLong = addedLength > 0 && code.codeLength() + addedLength > MAX_CODE_LENGTH;
+    boolean lacksClassConstants =
+        method.parent().orElseThrow().majorVersion() < ClassFile.JAVA_5_VERSION;
+    isUnobserved =
+        addedLength > 0
+            && (lacksClassConstants || code.codeLength() + addedLength > MAX_CODE_LENGTH);
     firstFreeSlot = code.maxLocals();
   }
 
@@ -121,7 +125,7 @@ final class ApplicationHookInserter implements CodeTransform {
 
   @Override
   public void atStart(CodeBuilder code) {
-    if (isTooLong) {
+    if (isUnobserved) {
       callHook(code.aconst_null().aconst_null(), Hook.UNOBSERVED_METHOD);
     }
   }
@@ -131,7 +135,7 @@ final class ApplicationHookInserter implements CodeTransform {
     if (element instanceof Instruction) {
       nextIndex++;
     }
-    if (isTooLong) {
+    if (isUnobserved) {
       code.with(element);
     } else if (element instanceof FieldInstruction access
         && isReported(access)

@@ -150,6 +150,7 @@ enum Hook {
       "java/util/GregorianCalendar <init>() <init>(TimeZone,Locale)",
       "java/util/Calendar getInstance",
       "+io/micrometer/core/instrument/Clock wallTime monotonicTime",
+      "org/apache/commons/lang3/time/StopWatch getStartInstant getStartTime getStopInstant getStopTime",
       "java/util/Random next nextGaussian",
       "java/util/SplittableRandom nextSeed",
       "*MixRandom nextInt nextLong",
@@ -192,13 +193,14 @@ enum Hook {
       "org/springframework/beans/factory/support/AbstractBeanFactory doGetBean",
       "*DefaultListableBeanFactory$DependencyObjectProvider getObject getIfAvailable getIfUnique"),
 
-  /** Reads the setting that the argument names. */
+  /** Reads the setting that the argument names, or else all system properties. */
   SETTING_READ(
-      "java/lang/System getProperty",
+      "java/lang/System getProperty getProperties",
       "+jakarta/servlet/ServletContext getAttribute",
-      "org/springframework/core/env/AbstractEnvironment getProperty getRequiredProperty containsProperty"),
+      "org/springframework/core/env/AbstractEnvironment getProperty getRequiredProperty containsProperty"
+          + " resolvePlaceholders resolveRequiredPlaceholders"),
 
-  /** Starts a method of the application that is too long for the hooks above. */
+  /** Starts a method of the application that is too long or too old for the hooks above. */
   UNOBSERVED_METHOD,
 
   FILE_READ(

@@ -96,7 +96,9 @@ record MissCause(String tag, String description, UnsavedReason reason) {
           "it read System.nanoTime(), and the previous run did not have the same output",
           UnsavedReason.NONDETERMINISTIC);
   static final MissCause UNOBSERVED_METHOD =
-      create("shared_state", "it ran a method that is too long for its field reads to be observed");
+      create(
+          "shared_state",
+          "it ran a method that is too long or too old for its field reads to be observed");
   static final MissCause EXCEPTION = createError("error", "it threw an exception");
 
   static final MissCause NEW_INPUT =

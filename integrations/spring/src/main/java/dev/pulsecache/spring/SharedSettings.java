@@ -1,5 +1,7 @@
 package dev.pulsecache.spring;
 
+import static java.util.Objects.requireNonNullElse;
+
 import jakarta.servlet.ServletContext;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -16,10 +18,15 @@ final class SharedSettings {
 
   private static final Map<Setting, SharedField> fields = new ConcurrentHashMap<>();
 
-  /** {@code source} is null for a system property. */
-  private record Setting(@Nullable Object source, String name) {
+  /** {@code source} is null for a system property, and {@code name} too for all of them. */
+  private record Setting(@Nullable Object source, @Nullable String name) {
     @Nullable Object readValue() {
+      if (name == null) {
+        return System.getProperties();
+      }
       return switch (source) {
+        case Environment environment when name.contains("${") ->
+            environment.resolvePlaceholders(name);
         case Environment environment -> environment.getProperty(name, Object.class);
         case ServletContext context -> context.getAttribute(name);
         case null, default -> System.getProperty(name);
@@ -31,17 +38,19 @@ final class SharedSettings {
 
   /** Must be called inside {@link Hook#SETTING_READ}. */
   static void recordRead(TrackingScope scope, @Nullable Object source, @Nullable String name) {
-    if (name == null
-        || CallerClassifier.findCaller(type -> type.getPackageName().equals("java.lang"))
-            .filter(ApplicationClasses::contains)
-            .isEmpty()) {
+    if (CallerClassifier.findCaller(type -> type.getPackageName().equals("java.lang"))
+        .filter(ApplicationClasses::contains)
+        .isEmpty()) {
       return;
     }
     var setting = new Setting(source, name);
     if (fields.size() < MAX_SETTING_COUNT || fields.containsKey(setting)) {
       scope.recordFieldRead(
           fields.computeIfAbsent(
-              setting, _ -> SharedField.createSetting(name, setting::readValue)));
+              setting,
+              _ ->
+                  SharedField.createSetting(
+                      requireNonNullElse(name, "System.getProperties()"), setting::readValue)));
     } else {
       scope.markUncacheable(
           MissCause.create(

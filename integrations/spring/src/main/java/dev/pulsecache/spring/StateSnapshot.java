@@ -69,7 +69,8 @@ final class StateSnapshot {
   /** These classes of libraries hold only data, so their fields are compared too. */
   private static final Pattern CONTAINER_CLASS =
       Pattern.compile(
-          "com\\.google\\.(common\\.(base\\.Stopwatch|collect\\.(?!\\w*Immutable))"
+          "com\\.google\\.(common\\.(base\\.(Stopwatch|Suppliers\\$(NonSerializable)?MemoizingSupplier)"
+              + "|collect\\.(?!\\w*Immutable)|util\\.concurrent\\.Atomic)"
               + "|gson\\.Json(Array|Object))"
               + "|(com\\.fasterxml|tools)\\.jackson\\.databind\\.node\\."
               + "|org\\.apache\\.commons\\.lang3\\.(mutable\\.|time\\.StopWatch|tuple\\.)");
@@ -164,10 +165,6 @@ final class StateSnapshot {
         .anyMatch(part -> part instanceof Identity identity && objects.contains(identity.value()));
   }
 
-  int getPartCount() {
-    return parts.size();
-  }
-
   boolean matches(@Nullable Object value) {
     return root.equals(toPart(value))
         && (parts.isEmpty() || parts.equals(new StateSnapshot(value).parts));
@@ -236,6 +233,10 @@ final class StateSnapshot {
     } else if (object instanceof Optional<?> optional) {
       addPart(optional.orElse(null), pending);
       return false;
+    } else if (object instanceof Map.Entry<?, ?> entry && KeyEncoder.isJdkClass(entry.getClass())) {
+      isMutable |= entry instanceof AbstractMap.SimpleEntry;
+      addParts(Arrays.asList(entry.getKey(), entry.getValue()), pending);
+      return entry instanceof AbstractMap.SimpleEntry;
     } else if (object instanceof StringBuffer) {
       isComplete = false; // Each of its methods takes its monitor.
       return false;
@@ -293,7 +294,6 @@ final class StateSnapshot {
       case Reference<?> cell -> Collections.singleton(cell.get());
       case AtomicMarkableReference<?> cell -> Arrays.asList(cell.getReference(), cell.isMarked());
       case AtomicStampedReference<?> cell -> Arrays.asList(cell.getReference(), cell.getStamp());
-      case AbstractMap.SimpleEntry<?, ?> entry -> Arrays.asList(entry.getKey(), entry.getValue());
       case AtomicReferenceArray<?> cells ->
           IntStream.range(0, cells.length()).mapToObj(cells::get).toList();
       case AtomicLong _, LongAdder _, LongAccumulator _ -> List.of(((Number) object).longValue());

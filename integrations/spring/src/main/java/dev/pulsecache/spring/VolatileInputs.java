@@ -28,7 +28,7 @@ final class VolatileInputs {
           "(com\\.github\\.benmanes|com\\.sun|feign|io\\.github\\.resilience4j|io\\.micrometer|io\\.netty"
               + "|jakarta|javax|net\\.bytebuddy|org\\.apache\\.juli|org\\.aspectj|org\\.hibernate(?!\\.validator)"
               + "|org\\.HdrHistogram|org\\.jboss\\.logging|org\\.jdbi|org\\.jooq|reactor"
-              + "|org\\.apache\\.commons\\.lang3\\.time(?=\\.FastDatePrinter)"
+              + "|org\\.apache\\.commons\\.lang3\\.time(?=\\.(DateUtils|FastDateP(arser|rinter)|StopWatch))"
               + "|org\\.springframework(?!\\.(expression|security\\.(oauth2\\.jwt|authentication\\.ott)))"
               + "|dev\\.pulsecache\\.(api|bridge|config|http|postgres|protocol|runtime|store|transport))\\.");
 

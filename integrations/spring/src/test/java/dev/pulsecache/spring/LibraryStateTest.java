@@ -15,12 +15,15 @@ import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Table;
+import com.google.common.util.concurrent.AtomicDouble;
 import io.micrometer.core.instrument.Clock;
 import io.micrometer.core.instrument.MeterRegistry;
 import jakarta.servlet.ServletContext;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.AbstractMap;
 import java.util.ArrayList;
+import java.util.Date;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
@@ -31,6 +34,7 @@ import org.apache.commons.lang3.builder.ToStringBuilder;
 import org.apache.commons.lang3.builder.ToStringStyle;
 import org.apache.commons.lang3.mutable.MutableInt;
 import org.apache.commons.lang3.time.DateFormatUtils;
+import org.apache.commons.lang3.time.DateUtils;
 import org.jooq.DSLContext;
 import org.jooq.SQLDialect;
 import org.jooq.impl.DSL;
@@ -94,6 +98,8 @@ class LibraryStateTest {
     private final Properties defaults = new Properties();
     private final Properties properties = new Properties(defaults);
     private final Map.Entry<String, Integer> entry = new AbstractMap.SimpleEntry<>(NAME, 0);
+    private final Supplier<Map.Entry<String, AtomicDouble>> lazyEntry =
+        Suppliers.memoize(() -> Map.entry(NAME, new AtomicDouble()));
     private final Stopwatch uptime = Stopwatch.createStarted();
     private final Supplier<String> memoizedPrice;
     private final ServletContext servletContext;
@@ -128,6 +134,7 @@ class LibraryStateTest {
       defaults.setProperty(NAME, "" + value);
       entry.setValue(value);
       banner.value = value;
+      lazyEntry.get().getValue().set(value);
       fee.setCents(value);
       surcharge.getObject().set(value);
     }
@@ -140,6 +147,9 @@ class LibraryStateTest {
         case "environment" -> environment.getProperty("value");
         case "servlet-context" -> servletContext.getAttribute(NAME);
         case "multimap" -> multimap.asMap();
+        case "all-properties" -> System.getProperties().get(NAME);
+        case "placeholder" -> environment.resolvePlaceholders("${value}");
+        case "lazy-entry" -> lazyEntry.get().getValue().get();
         case "table" -> table.get(NAME, NAME);
         case "tree" -> tree;
         case "defaults" -> properties.getProperty(NAME);
@@ -189,6 +199,8 @@ class LibraryStateTest {
         case "date-format" -> DateFormatUtils.formatUTC(100, "SSS");
         case "builder" ->
             ToStringBuilder.reflectionToString(new MutableInt(100), ToStringStyle.SIMPLE_STYLE);
+        case "date-utils" ->
+            DateUtils.addMilliseconds(Date.from(Instant.EPOCH), 100).toInstant().toEpochMilli();
         case "timer" -> meters.timer(NAME).record(() -> 100);
         case "stopwatch" -> measureDurations().size();
         default -> CONSTANTS.get(NAME).getFirst();
@@ -208,6 +220,9 @@ class LibraryStateTest {
         "environment",
         "servlet-context",
         "multimap",
+        "all-properties",
+        "placeholder",
+        "lazy-entry",
         "table",
         "tree",
         "defaults",
@@ -241,7 +256,16 @@ class LibraryStateTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"jooq", "date-format", "builder", "json-log", "timer", "stopwatch", "immutable"})
+      strings = {
+        "jooq",
+        "date-format",
+        "date-utils",
+        "builder",
+        "json-log",
+        "timer",
+        "stopwatch",
+        "immutable"
+      })
   void cachesSafeResultAtCaller(String kind) {
     assertThat(waitForHit(front, "/relay?path=/library/safe/" + kind)).isEqualTo("100");
   }

@@ -3,11 +3,16 @@ package dev.pulsecache.spring;
 import static dev.pulsecache.spring.Requests.getBody;
 import static dev.pulsecache.spring.Requests.waitForHit;
 import static dev.pulsecache.spring.TestServices.back;
+import static java.lang.constant.ConstantDescs.CD_int;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashBiMap;
 import com.google.common.collect.Maps;
 import dev.pulsecache.store.StoreCluster;
+import java.lang.classfile.ClassFile;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.MethodTypeDesc;
+import java.lang.invoke.MethodHandles;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -129,5 +134,26 @@ class SharedContentTest {
             .succeedsWithin(StoreCluster.TIMEOUT);
       }
     }
+  }
+
+  @Test
+  void runsClassWithoutClassConstants() throws ReflectiveOperationException {
+    var type = ClassDesc.of(getClass().getPackageName(), "LegacyCounter");
+    byte[] bytes =
+        ClassFile.of()
+            .build(
+                type,
+                builder ->
+                    builder
+                        .withVersion(ClassFile.JAVA_4_VERSION, 0)
+                        .withField("count", CD_int, ClassFile.ACC_STATIC)
+                        .withMethodBody(
+                            "getCount",
+                            MethodTypeDesc.of(CD_int),
+                            ClassFile.ACC_STATIC,
+                            code -> code.getstatic(type, "count", CD_int).ireturn()));
+
+    assertThat(MethodHandles.lookup().defineClass(bytes).getDeclaredMethod("getCount").invoke(null))
+        .isEqualTo(0);
   }
 }
