@@ -14,8 +14,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -29,6 +29,7 @@ final class ClientProcesses implements AutoCloseable {
   private static final long SAMPLE_INTERVAL_NS = 1_000_000_000;
   private static final long FIRST_LOOKUP_TIMEOUT_MS = 1000;
   private static final long LOOKUP_TIMEOUT_MS = 10;
+  private static final long SURVIVAL_DELAY_MS = 500;
 
   /** The unit of a start time in {@code /proc/PID/stat}, and the resolution of the uptime. */
   private static final double TICK_S = 0.01;
@@ -39,9 +40,11 @@ final class ClientProcesses implements AutoCloseable {
   private final InetSocketAddress proxyAddress;
   private final ListeningSockets sockets;
   private final Set<ProcessHandle> watchedProcesses = ConcurrentHashMap.newKeySet();
-  private final ExecutorService executor =
-      Executors.newSingleThreadExecutor(
-          Thread.ofPlatform().name("pulse-client-processes").daemon().factory());
+
+  /** One thread runs the lookup, and the other its timeout. */
+  private final ScheduledExecutorService executor =
+      Executors.newScheduledThreadPool(
+          2, Thread.ofPlatform().name("pulse-client-processes").daemon().factory());
 
   /** Confined to the event loop. */
   private CompletableFuture<@Nullable Void> lastLookup = CompletableFuture.completedFuture(null);
@@ -71,16 +74,36 @@ final class ClientProcesses implements AutoCloseable {
     }
     nextSampleNs = nowNs + SAMPLE_INTERVAL_NS;
     long timeoutMs = watchedProcesses.isEmpty() ? FIRST_LOOKUP_TIMEOUT_MS : LOOKUP_TIMEOUT_MS;
+    var lookup = CompletableFuture.supplyAsync(() -> findOwner(client), executor);
     lastLookup =
-        CompletableFuture.runAsync(
-            () ->
-                findOwner(client)
-                    .flatMap(owner -> findServer(owner, context.startNs))
+        lookup.thenAcceptAsync(
+            owner ->
+                owner
+                    .flatMap(process -> findServer(process, context.startNs))
                     .ifPresent(watchedProcesses::add),
             executor);
-    return lastLookup
-        .exceptionally(_ -> null)
-        .completeOnTimeout(null, timeoutMs, TimeUnit.MILLISECONDS);
+    // A server is younger than a request that has waited in the other proxy, but outlives it.
+    context.closeActions.add(
+        () -> {
+          var _ =
+              lookup.thenAcceptAsync(
+                  owner ->
+                      owner.filter(ClientProcesses::isRunning).ifPresent(watchedProcesses::add),
+                  task -> scheduleTask(task, SURVIVAL_DELAY_MS));
+        });
+    // The runtime takes any use of CompletableFuture's timer for a handler's timeout.
+    var completion = lastLookup.exceptionally(_ -> null);
+    scheduleTask(() -> completion.complete(null), timeoutMs);
+    return completion;
+  }
+
+  /** Unlike {@link ProcessHandle#isAlive}, returns false for a zombie. */
+  private static boolean isRunning(ProcessHandle process) {
+    return Files.exists(Path.of("/proc/" + process.pid() + "/exe"));
+  }
+
+  private void scheduleTask(Runnable task, long delayMs) {
+    var _ = executor.schedule(task, delayMs, TimeUnit.MILLISECONDS);
   }
 
   /** Returns whether a watched process has exited since the previous call. */
@@ -90,6 +113,7 @@ final class ClientProcesses implements AutoCloseable {
 
   @Override
   public void close() {
+    executor.shutdownNow();
     executor.close();
     try {
       sockets.close();

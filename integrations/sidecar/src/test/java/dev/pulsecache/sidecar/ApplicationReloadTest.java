@@ -14,6 +14,7 @@ import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -92,6 +93,44 @@ class ApplicationReloadTest extends SidecarTestBase {
     } finally {
       proxy.destroy();
     }
+  }
+
+  /** The test's application is the proxy, and holds a request until the server has started. */
+  @Test
+  void dropsResultsOfAServerThatIsYoungerThanItsRequest() throws Exception {
+    var address = TestSidecar.allocateAddress();
+    var command =
+        new ProcessBuilder(
+            "node", PROXIED_SERVER, "" + address.port(), "" + shop.proxyAddress.port(), "1");
+    var server = new CompletableFuture<Process>();
+    shop.addRoute(
+        "/cached/",
+        exchange -> {
+          if (!server.isDone()) {
+            server.complete(startScript(command));
+            server.join().inputReader().readLine();
+          }
+          String token = TestSidecar.getToken(exchange);
+          TestSidecar.sendResponse(
+              exchange,
+              200,
+              server.join().isAlive()
+                  ? shop.sendRequest(address, "GET /", "", "Pulse-Context", token).body()
+                  : "2");
+        });
+    startScript(new ProcessBuilder("node", "--version")).waitFor(); // Skips without Node.js.
+    try {
+      await()
+          .during(Duration.ofSeconds(3))
+          .atMost(StoreCluster.TIMEOUT)
+          .until(() -> shop.fetchUntilHit("/cached/version"), "1"::equals);
+    } finally {
+      server.join().destroyForcibly().waitFor();
+    }
+
+    await()
+        .atMost(StoreCluster.TIMEOUT)
+        .until(() -> shop.sendInbound("GET /cached/version").body(), "2"::equals);
   }
 
   private static void verifyReloads(Process server) throws Exception {
