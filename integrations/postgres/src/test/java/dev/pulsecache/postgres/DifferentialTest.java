@@ -76,8 +76,11 @@ final class DifferentialTest extends TrackerTestBase {
         "mark_schema_changed() RETURNS void LANGUAGE plpgsql AS 'BEGIN END'"
       })
   void detectsWeakenedTracking(String function) {
+    // The poll would see some migrations in hash_catalog, and could drop the stale results first.
     String weakening =
-        "SET LOCAL pulse.is_installing = on; CREATE OR REPLACE FUNCTION pulse." + function;
+        "SET LOCAL pulse.is_installing = on; CREATE OR REPLACE FUNCTION pulse."
+            + function
+            + "; CREATE OR REPLACE FUNCTION pulse.hash_catalog() RETURNS bigint LANGUAGE sql RETURN 0";
     assertThatThrownBy(() -> compareAnswers(0, weakening))
         .isInstanceOf(AssertionError.class)
         .hasMessageContaining("step");
