@@ -15,12 +15,16 @@ lose its access in this way except through a direct grant, so the same rule woul
 which is nearly every application. Holding a lock on `pg_authid` while results are cached was rejected without being built: a paused
 instance would block the role changes of the whole server, and a broken connection would release the lock while hits continue.
 
+No other fix exists. The command completes without running any code of the schema `pulse` and without a message to another session, so an
+instance cannot tell a hit just after it from one just before it, unless it queries the server for each hit.
+
 A reload of the configuration is also seen only by the poll. The server gives it no completion: `pg_reload_conf()` sends a signal, and a
 hit is the answer of a session that has not handled it yet. Not caching what a reloadable setting can affect would cover every query,
 since `search_path` is one.
 
 **Tests.** `CatalogChangeTest.rowSecurityFollowsRoleChangeOnPlainConnection`, `searchPathFollowsRoleChangeOnPlainConnection` and
 `operatorFollowsRoleChangeOnPlainConnection`; the open
-part in `PostgresKnownIssuesTest`. The earlier tests of policies now make the declaration.
+part in `PostgresKnownIssuesTest`. The earlier tests of policies now make the declaration, and so do the testers' scripts for role changes
+and DDL that skipped the barrier, since they need hits.
 
 **Cost.** Those queries run uncached without the declaration. An analysis has one more catalog query. Speed was not measured.

@@ -18,13 +18,25 @@ A second model tester found two gaps. A long transaction was judged by the gener
 barrier. And after a restore of the database, the original kept caching beside a copy that matched the restored generation; an instance
 that sees the number go back now drops its results until it has advanced again.
 
-**Open.** Two copies that both match the database can still both commit for a moment: a transaction whose snapshot or barrier precedes
-the other copy's first advance, or a commit of a store that is ahead of a restored database before any of its instances has polled. A
-snapshot shows no newer generation, and the database cannot tell which store advanced it. Blocking all keys at a cluster's first advance
-until the open transactions end would close part of this, and was not built.
+Three gaps remained after that.
+
+| Gap | Fix |
+|---|---|
+| A `REPEATABLE READ` transaction saw the generation of its snapshot, and committed through an outdated copy. | The generation is a sequence, which every snapshot sees. The query that fetches the changed keys reads it. |
+| A transaction passed one copy's barrier before the other's first advance, and committed afterwards. | That read keeps a lock on the sequence. After its first advance, an instance caches nothing until the lock's holders have ended or have a block in its own store. |
+| A third model tester ran a copy on a copy of the database until its number was higher. It then took over the original database, because any higher number passed for a database that had lost commits. | An instance replaces the token only at its first advance, and the store keeps the last number of each earlier token. A store covers only generations that it has had, and advances the database by compare-and-set. |
+
+The first compare-and-set trusted an earlier check of the store, so an instance whose file now named an empty store reset the generation. A
+tester's script showed that. The check is now repeated whenever the store and the database differ.
+
+**Open.** If a copy of a running store advances before the original's next advance, the original has hits until its next poll, and the copy
+can commit meanwhile. A copy cannot tell that it is one: to it, this is the start of a new instance in the original. The only fix left is to
+refuse every new process's commits for 2 s plus a lease, including those of each `pulse postgres exec`. That would fail writes in every
+deploy, and was not built.
 
 **Tests.** `StoreCopyTest`; the open part in `PostgresKnownIssuesTest`. The tester's script ran with a plain `HikariDataSource`.
 
 **Cost.** One store write and one database commit a second for each database, and one store read a second in each instance. A transaction
-reads one more row. A store that has lost writes needs `detach`
+reads a sequence. Each start of an instance adds a small store row, up to 65,536 for a database. A later start overwrites a given row with a
+chance of 1 in 65,536; a database that is restored to that token then needs `detach` and `attach`. A store that has lost writes needs `detach`
 and `attach`. Speed was not measured.

@@ -93,30 +93,22 @@ public final class Attachment {
     Connections.queryText(connection, "SELECT pulse.bind_cluster(?, 0)", clusterId);
     var guard = new GenerationGuard(store);
     if (!isAttached(connection, clusterId)) {
-      Generation generation = fetchGeneration(connection);
+      Generation generation = Generation.fetch(connection);
       boolean isEnforced =
           Connections.queryBoolean(connection, "(SELECT is_enforced FROM pulse.binding)");
       enforceBarrier(
           connection,
           clusterId,
+          generation,
           isEnforced ? generation : guard.overtakeCopies(sourceId, generation, deadlineNs));
       if (!isAttached(connection, clusterId)) {
         throw new SQLException(SourceRecord.describeOtherCluster());
       }
     }
     if (!guard.isCovered(
-        sourceId, fetchGeneration(connection), store.getMonotonicNs() + STORE_TIMEOUT.toNanos())) {
+        sourceId, Generation.fetch(connection), store.getMonotonicNs() + STORE_TIMEOUT.toNanos())) {
       throw new SQLException(GenerationGuard.COPY_MESSAGE);
     }
-  }
-
-  private static Generation fetchGeneration(Connection connection) throws SQLException {
-    Generation generation =
-        Generation.parse(Connections.queryText(connection, "SELECT pulse.get_generation()"));
-    if (generation == null) {
-      throw new SQLException(Session.INSTALLATION_HINT);
-    }
-    return generation;
   }
 
   private static boolean isAttached(Connection connection, long clusterId) throws SQLException {
@@ -125,7 +117,8 @@ public final class Attachment {
   }
 
   /** New commits wait behind the lock request, so each attempt is short. */
-  private static void enforceBarrier(Connection connection, long clusterId, Generation generation)
+  private static void enforceBarrier(
+      Connection connection, long clusterId, Generation recorded, Generation next)
       throws SQLException {
     for (int attempt = 1; ; attempt++) {
       try {
@@ -139,12 +132,13 @@ public final class Attachment {
               IF NOT EXISTS (SELECT FROM pulse.binding WHERE is_enforced AND cluster_id IS DISTINCT FROM '%1$d') THEN
                 UPDATE pulse.installation SET cluster_id = '%1$d', is_detached = false, schema_version = pg_current_xact_id();
                 PERFORM pulse.advance_generation('%2$d', '%3$d') FROM pulse.binding WHERE NOT is_enforced;
+                PERFORM pulse.require_durable_commit();
                 TRUNCATE pulse.binding;
                 INSERT INTO pulse.binding VALUES ('%1$d', true);
               END IF;
             END $$
             """
-                .formatted(clusterId, generation.number(), generation.token()));
+                .formatted(clusterId, recorded.encode(), next.encode()));
         return;
       } catch (SQLException e) {
         if (!LOCK_TIMEOUT_STATE.equals(e.getSQLState()) || attempt == MAX_ATTEMPT_COUNT) {

@@ -24,6 +24,8 @@ final class AutoCommits {
       Pattern.compile("(?i)\\b(commit|rollback)\\s*(;|and\\s+(no\\s+)?chain)");
   private static final Pattern PROCEDURE_CALL =
       Pattern.compile("(?iU)\\bcall\\s+(?:[^\\s.(]+\\.)?(?:\"([^\"]+)\"|([\\w$]+))\\s*[(}]");
+  private static final Set<String> ROW_COMMANDS =
+      Set.of("DELETE", "INSERT", "MERGE", "SELECT", "UPDATE", "WITH");
   private static final String BODY_SQL =
       "SELECT prosrc FROM pg_catalog.pg_proc WHERE proname = ?::name AND prokind = 'p'";
 
@@ -92,8 +94,12 @@ final class AutoCommits {
     return text.substring(text.indexOf('\'') + 1, text.length() - 1).replace("''", "'");
   }
 
-  /** Returns whether a command such as {@code VACUUM} refused to start in a transaction. */
-  static boolean isRejectedInTransaction(SQLException exception) {
-    return "25001".equals(exception.getSQLState());
+  /**
+   * Returns whether a command such as {@code VACUUM} refused to start in a transaction, and {@code
+   * sql} may succeed without one. After a statement that reads or writes rows, it never does.
+   */
+  static boolean isRejectedInTransaction(String sql, SQLException exception) {
+    return "25001".equals(exception.getSQLState())
+        && !ROW_COMMANDS.contains(SqlLexer.listTokens(sql).getFirst().text());
   }
 }

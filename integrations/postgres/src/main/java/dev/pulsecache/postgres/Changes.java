@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * A result of {@code pulse.get_changes()}.
  *
  * @param clusterId the cluster to which the database is attached, or 0 before its first use
- * @param generation null before schema version 4
+ * @param generation null before schema version 4, and before the first advance
  */
 record Changes(
     long clusterId,
@@ -45,7 +45,7 @@ record Changes(
   }
 
   private static final Pattern FORMAT =
-      Pattern.compile("v2 (\\S+) (\\S+) (\\S+) (\\S+) (\\S+) (\\S+)(?: (\\+\\d+ \\+\\d+))?( .+)");
+      Pattern.compile("v2 (\\S+) (\\S+) (\\S+) (\\S+) (\\S+) (\\S+)(?: (\\+\\d+))?( .+)");
 
   private static final Pattern VERSION_1_FORMAT = Pattern.compile("(-?\\d+) (-?\\d+) (\\d+ .+)");
 

@@ -31,14 +31,11 @@ record Commits(
       """
       SELECT current_setting('pulse.keys', true), pg_current_xact_id_if_assigned(),
         current_setting('pulse.cluster_id', true), pg_postmaster_start_time(), now(), clock_timestamp(),
-        current_setting('pulse.generation', true),
+        CASE WHEN current_setting('pulse.keys', true) <> '' THEN pg_sequence_last_value(to_regclass('pulse.generation')) END,
       """
           + RoleChanges.CATALOG_WRITE_CONDITION;
 
   private static final String CONFIRM_SQL = "SELECT pulse.confirm_barrier(?)";
-
-  /** An older transaction reads the generation again, since it recorded it at its first change. */
-  private static final long MAX_GENERATION_AGE_NS = Duration.ofMillis(20).toNanos();
 
   private record ChangedKeys(
       String attachmentId, @Nullable Generation generation, Changes.Transaction transaction) {}
@@ -117,11 +114,7 @@ record Commits(
       target = blockWriter.registerTarget(changedKeys.attachmentId, parsed, deadline);
       transaction = parsed.transaction().isSchemaVersion1() ? parsed.transaction() : transaction;
     }
-    Generation generation =
-        changedKeys.generation != null && transaction.ageNs() > MAX_GENERATION_AGE_NS
-            ? Generation.parse(Connections.queryText(connection, "SELECT pulse.get_generation()"))
-            : changedKeys.generation;
-    database.checkGeneration(target.sourceId(), generation, deadline);
+    database.checkGeneration(target.sourceId(), changedKeys.generation, deadline);
     return blockWriter.passBarrier(target, transaction, deadline);
   }
 

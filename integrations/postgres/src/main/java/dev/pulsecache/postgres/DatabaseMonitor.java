@@ -207,7 +207,8 @@ final class DatabaseMonitor implements AutoCloseable {
       }
       if (hasPolled || !awaitPoll()) {
         throw new UncacheableException(
-            UnsavedReason.DATABASE_DETACHED, "the database is not yet attached to this cluster");
+            UnsavedReason.DATABASE_DETACHED,
+            "the database is not yet attached to this cluster, or an earlier commit is still in progress");
       }
     }
   }
@@ -273,12 +274,13 @@ final class DatabaseMonitor implements AutoCloseable {
     if (database.clusterId() != 0 && database.clusterId() != clusterId) {
       throw reportDetached(SourceRecord.describeOtherCluster());
     }
-    generationRenewer.observeGeneration(database.sourceId(), clusterId, session.generation());
+    generationRenewer.observeGeneration(
+        database.sourceId(), clusterId, session.generation(), startNs);
     if (generationRenewer.isRefused(database.sourceId())) {
       throw reportDetached(GenerationGuard.COPY_MESSAGE);
     }
     attachmentProblem = null;
-    if (!generationRenewer.hasAdvanced(database.sourceId())) {
+    if (!generationRenewer.hasExcludedCopies(database.sourceId())) {
       revokeConfirmation();
       return false;
     }

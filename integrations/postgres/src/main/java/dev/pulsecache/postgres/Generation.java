@@ -1,34 +1,54 @@
 package dev.pulsecache.postgres;
 
+import dev.pulsecache.api.Key;
 import dev.pulsecache.api.Table;
+import java.sql.Connection;
+import java.sql.SQLException;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A counter that a cluster advances, first in its store and then in the database.
  *
- * @param token positive and random, so two copies of a store that advance to the same number still
- *     differ
+ * @param token positive and random. Each instance replaces it at its first advance, so two copies
+ *     of a store continue with different tokens.
  */
-record Generation(long number, long token) {
+record Generation(long number, int token) {
   static final Generation INITIAL = new Generation(1, 1);
 
   static final Table<Generation> TABLE =
       Table.of("pulse.postgres_generations", Generation.class).withPartitionParts(1);
 
-  /** Parses a result of {@code pulse.get_generation()}. Returns null if there is none. */
-  static @Nullable Generation parse(@Nullable String text) {
-    if (text == null || text.isEmpty()) {
-      return null;
-    }
-    String[] fields = text.split(" ", -1);
-    return new Generation(Long.parseLong(fields[0]), Long.parseLong(fields[1]));
+  private static final Table<Generation> HISTORY =
+      Table.of("pulse.postgres_generation_history", Generation.class).withPartitionParts(1);
+
+  private static final int MAX_HISTORY_ROW_COUNT = 65_536;
+  private static final int TOKEN_BIT_COUNT = 31;
+
+  /** Decodes a value of the sequence {@code pulse.generation}. */
+  static Generation decode(long value) {
+    return new Generation(value >> TOKEN_BIT_COUNT, (int) (value & Integer.MAX_VALUE));
   }
 
-  /**
-   * Returns whether a store at this generation belongs to a database that showed {@code recorded}
-   * earlier. The store is ahead during an advance, and after the database has lost commits.
-   */
+  /** Like {@link #decode}, for a value that may be missing. */
+  static @Nullable Generation parse(@Nullable String text) {
+    return text == null ? null : decode(Long.parseLong(text));
+  }
+
+  static Generation fetch(Connection connection) throws SQLException {
+    return decode(Connections.queryLong(connection, "SELECT pulse.get_generation()"));
+  }
+
+  long encode() {
+    return (number << TOKEN_BIT_COUNT) | token;
+  }
+
+  /** Returns the key of the last generation with this token. A later token may overwrite it. */
+  Key<Generation> getHistoryKey(long sourceId) {
+    return HISTORY.getKey(sourceId, token % MAX_HISTORY_ROW_COUNT);
+  }
+
+  /** Returns whether this generation is {@code recorded}, or a later one with the same token. */
   boolean covers(Generation recorded) {
-    return number > recorded.number || equals(recorded);
+    return token == recorded.token && number >= recorded.number;
   }
 }

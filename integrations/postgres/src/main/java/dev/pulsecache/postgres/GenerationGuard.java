@@ -13,9 +13,9 @@ import org.jspecify.annotations.Nullable;
  * Tells the store to which a database is attached from a copy of it, which has the same cluster id.
  * Thread-safe.
  *
- * <p>A store advances its {@link Generation} only from the one that the database has, and the
- * database accepts each number once. So of two copies, the first to advance stays attached, and the
- * other never covers the database's generation again.
+ * <p>A store covers every {@link Generation} that it has had, since the database may lose commits.
+ * It advances the database only from one of those, by compare-and-set. So of two copies, the first
+ * to advance stays attached, and the other never covers the database's generation again.
  */
 final class GenerationGuard {
   static final String COPY_MESSAGE =
@@ -37,13 +37,22 @@ final class GenerationGuard {
     if (recorded.equals(coveredBySourceId.get(sourceId))) {
       return true;
     }
-    Generation stored = fetchStored(sourceId, store.createStore(deadlineNs));
-    if (!(stored == null ? Generation.INITIAL : stored).covers(recorded)) {
+    StoreWriter writer = store.createStore(deadlineNs);
+    if (!recorded.equals(Generation.INITIAL)
+        && !isCoveredByRow(writer, Generation.TABLE.getKey(sourceId), recorded)
+        && !isCoveredByRow(writer, recorded.getHistoryKey(sourceId), recorded)) {
       coveredBySourceId.remove(sourceId);
       return false;
     }
     coveredBySourceId.put(sourceId, recorded);
     return true;
+  }
+
+  private boolean isCoveredByRow(StoreWriter writer, Key<Generation> key, Generation recorded) {
+    return store
+        .runCall(() -> writer.getAsync(key))
+        .filter(row -> row.covers(recorded))
+        .isPresent();
   }
 
   /** Throws {@link ServiceException} unless the store covers {@code recorded}. */
@@ -54,27 +63,30 @@ final class GenerationGuard {
   }
 
   /** Advances the store if it is at {@code recorded}, and returns its generation. */
-  Generation advanceStore(long sourceId, Generation recorded, long deadlineNs) {
+  Generation advanceStore(
+      long sourceId, Generation recorded, boolean replacesToken, long deadlineNs) {
     StoreWriter writer = store.createStore(deadlineNs);
     while (true) {
       Generation stored = fetchStored(sourceId, writer);
       if (!(stored == null ? Generation.INITIAL : stored).equals(recorded)) {
+        coveredBySourceId.remove(sourceId); // A reload may have replaced the store.
         return stored == null ? Generation.INITIAL : stored;
       }
-      var next = new Generation(recorded.number() + 1, random.nextLong(1, Long.MAX_VALUE));
+      var next =
+          new Generation(recorded.number() + 1, replacesToken ? generateToken() : recorded.token());
       if (replaceStored(sourceId, writer, stored, next)) {
         return next;
       }
     }
   }
 
-  /** Moves the store beyond every other copy, each of which is at most 1 above {@code recorded}. */
+  /** Gives the store a generation above {@code recorded} that no other copy covers. */
   Generation overtakeCopies(long sourceId, Generation recorded, long deadlineNs) {
     StoreWriter writer = store.createStore(deadlineNs);
     while (true) {
       Generation stored = fetchStored(sourceId, writer);
       long number = Math.max(recorded.number(), stored == null ? 0 : stored.number()) + 2;
-      var next = new Generation(number, random.nextLong(1, Long.MAX_VALUE));
+      var next = new Generation(number, generateToken());
       if (replaceStored(sourceId, writer, stored, next)) {
         return next;
       }
@@ -88,7 +100,14 @@ final class GenerationGuard {
   private boolean replaceStored(
       long sourceId, StoreWriter writer, @Nullable Generation expected, Generation next) {
     Key<Generation> key = Generation.TABLE.getKey(sourceId);
-    return store.runCall(
-        () -> writer.commitAsync(new Batch().expect(key, expected).put(key, next)));
+    Batch batch = new Batch().expect(key, expected).put(key, next);
+    if (expected != null && expected.token() != next.token()) {
+      batch.put(expected.getHistoryKey(sourceId), expected);
+    }
+    return store.runCall(() -> writer.commitAsync(batch));
+  }
+
+  private int generateToken() {
+    return random.nextInt(2, Integer.MAX_VALUE);
   }
 }

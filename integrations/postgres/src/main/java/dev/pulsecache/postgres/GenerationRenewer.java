@@ -5,8 +5,11 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Collectors;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +24,8 @@ final class GenerationRenewer {
 
   private record Observation(long sourceId, long clusterId, Generation recorded) {}
 
+  private record HighestNumber(long value, long observedAtNs) {}
+
   private final DataSource dataSource;
   private final StoreAccess store;
   private final GenerationGuard guard;
@@ -33,7 +38,10 @@ final class GenerationRenewer {
   private volatile long refusedSourceId;
 
   private volatile boolean hasCheckFailed;
-  private volatile long highestNumber;
+  private volatile HighestNumber highestNumber = new HighestNumber(0, 0);
+
+  /** The open transactions that may have passed the barrier of a copy before the first advance. */
+  private volatile List<Long> earlierTransactionIds = List.of();
 
   @GuardedBy("this")
   private Generation lastRecorded = Generation.INITIAL;
@@ -47,17 +55,25 @@ final class GenerationRenewer {
     this.guard = guard;
   }
 
-  /** Records the generation of a database that is attached to this cluster, or about to be. */
-  void observeGeneration(long sourceId, long clusterId, Generation recorded) {
-    // The database has lost commits, so a copy may match it again. Sessions can be 1 out of order.
-    if (hasAdvanced(sourceId) && recorded.number() < highestNumber - 1) {
+  /**
+   * Records the generation of a database that is attached to this cluster, or about to be.
+   *
+   * @param startNs an instant before {@code recorded} was fetched
+   */
+  void observeGeneration(long sourceId, long clusterId, Generation recorded, long startNs) {
+    HighestNumber highest = highestNumber;
+    // The database has lost commits, so a copy may match it again.
+    if (advancedSourceId == sourceId
+        && recorded.number() < highest.value
+        && startNs > highest.observedAtNs) {
       advancedSourceId = 0;
     }
     pendingObservation.set(new Observation(sourceId, clusterId, recorded));
   }
 
-  boolean hasAdvanced(long sourceId) {
-    return advancedSourceId == sourceId;
+  /** Returns whether no transaction can commit through a copy of the store any more. */
+  boolean hasExcludedCopies(long sourceId) {
+    return advancedSourceId == sourceId && earlierTransactionIds.isEmpty();
   }
 
   boolean isRefused(long sourceId) {
@@ -78,26 +94,79 @@ final class GenerationRenewer {
     long nowNs = store.getMonotonicNs();
     if (!observation.recorded.equals(lastRecorded)) {
       lastRecorded = observation.recorded;
-      highestNumber = Math.max(highestNumber, lastRecorded.number());
+      if (lastRecorded.number() > highestNumber.value) {
+        highestNumber = new HighestNumber(lastRecorded.number(), nowNs);
+      }
       dueAtNs = nowNs + 2 * INTERVAL_NS;
     }
-    if (hasAdvanced(observation.sourceId) && nowNs < dueAtNs) {
+    if (advancedSourceId != observation.sourceId) {
+      // A copy that was made during an advance also has the next generation.
+      for (int count = 0; count < 2; count++) {
+        if (!advanceGeneration(observation)) {
+          return;
+        }
+      }
+      earlierTransactionIds = listTransactionsWithoutBlock(observation.sourceId);
+      advancedSourceId = observation.sourceId;
       return;
     }
+    List<Long> earlierIds = earlierTransactionIds;
+    if (!earlierIds.isEmpty()) {
+      earlierTransactionIds =
+          listTransactionsWithoutBlock(observation.sourceId).stream()
+              .filter(earlierIds::contains)
+              .toList();
+    }
+    if (nowNs >= dueAtNs) {
+      var _ = advanceGeneration(observation);
+    }
+  }
+
+  /** Returns whether the database now has a later generation that the store covers. */
+  @GuardedBy("this")
+  private boolean advanceGeneration(Observation observation) throws SQLException {
     Generation stored =
-        guard.advanceStore(observation.sourceId, observation.recorded, getDeadlineNs());
+        guard.advanceStore(
+            observation.sourceId,
+            lastRecorded,
+            advancedSourceId != observation.sourceId,
+            getDeadlineNs());
+    Generation expected = lastRecorded;
+    if (!checkRecorded(observation.sourceId, expected)) {
+      return false;
+    }
     Generation recorded =
         Connections.useConnectionWithTimeout(
             dataSource,
             DatabaseMonitor.POLL_TIMEOUT,
-            connection -> advanceDatabase(connection, observation, stored));
-    if (recorded.number() > observation.recorded.number()
-        && checkRecorded(observation.sourceId, recorded)) {
-      highestNumber = recorded.number();
-      advancedSourceId = observation.sourceId;
-      lastRecorded = recorded;
-      dueAtNs = nowNs + INTERVAL_NS;
+            connection -> advanceDatabase(connection, observation, expected, stored));
+    if (recorded.number() <= lastRecorded.number()
+        || !checkRecorded(observation.sourceId, recorded)) {
+      return false;
     }
+    long nowNs = store.getMonotonicNs();
+    highestNumber = new HighestNumber(recorded.number(), nowNs);
+    lastRecorded = recorded;
+    dueAtNs = nowNs + INTERVAL_NS;
+    return true;
+  }
+
+  /** Returns the 32-bit ids of the committing transactions that no block of this store names. */
+  private List<Long> listTransactionsWithoutBlock(long sourceId) throws SQLException {
+    List<String> ids =
+        Connections.useConnectionWithTimeout(
+            dataSource,
+            DatabaseMonitor.POLL_TIMEOUT,
+            connection ->
+                Connections.queryColumn(connection, "SELECT pulse.list_committing_transactions()"));
+    if (ids.isEmpty()) {
+      return List.of();
+    }
+    Set<Long> blockedIds =
+        store.createStore(getDeadlineNs()).scan(Block.INDEX.getKey(sourceId)).stream()
+            .map(row -> row.value().transactionId() & 0xFFFF_FFFFL)
+            .collect(Collectors.toSet());
+    return ids.stream().map(Long::valueOf).filter(id -> !blockedIds.contains(id)).toList();
   }
 
   private boolean checkRecorded(long sourceId, Generation recorded) {
@@ -116,9 +185,10 @@ final class GenerationRenewer {
     return store.getMonotonicNs() + StoreAccess.READ_TIMEOUT_NS;
   }
 
-  /** Returns the database's generation afterwards, or the observed one if it is not attached. */
+  /** Returns the database's generation afterwards, or {@code expected} if it is not attached. */
   private static Generation advanceDatabase(
-      Connection connection, Observation observation, Generation stored) throws SQLException {
+      Connection connection, Observation observation, Generation expected, Generation stored)
+      throws SQLException {
     connection.setAutoCommit(false);
     // The pool's sessions may be read-only or serializable, and a synchronous standby may be down.
     Connections.executeSql(
@@ -128,11 +198,11 @@ final class GenerationRenewer {
         Connections.queryText(
             connection,
             "SELECT pulse.advance_generation(?, ?) FROM pulse.installation WHERE source_id = ? AND cluster_id = ?",
-            stored.number(),
-            stored.token(),
+            expected.encode(),
+            stored.encode(),
             observation.sourceId,
             observation.clusterId);
     connection.commit();
-    return requireNonNullElse(Generation.parse(recorded), observation.recorded);
+    return requireNonNullElse(Generation.parse(recorded), expected);
   }
 }

@@ -2,11 +2,9 @@ package dev.pulsecache.postgres;
 
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import dev.pulsecache.postgres.PostgresDriver.TransactionState;
-import dev.pulsecache.postgres.SqlLexer.Kind;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 
 /** Commands that change privileges or default settings, for which no event trigger fires. */
 final class RoleChanges {
@@ -22,9 +20,6 @@ final class RoleChanges {
         THEN to_regproc('pulse.mark_catalog_changes') IS NOT NULL END
       """;
 
-  private static final Pattern COMMIT = Pattern.compile("(^|; )(COMMIT|END) ");
-  private static final Pattern ROLLBACK =
-      Pattern.compile("(^|; )(ROLLBACK|ABORT) (?!((WORK|TRANSACTION) )?TO )");
   private static final Pattern COMMAND =
       Pattern.compile(
           "(^|; )(ALTER (ROLE|USER|GROUP|DATABASE) [^;]*\\b((RE)?SET|(NO)?(SUPERUSER|BYPASSRLS|INHERIT)|USER|OWNER|RENAME) "
@@ -39,21 +34,12 @@ final class RoleChanges {
       """;
 
   private static final LoadingCache<String, Boolean> matchesByText =
-      SqlLexer.createTextCache(sql -> COMMAND.matcher(formatWords(sql)).find());
+      SqlLexer.createTextCache(sql -> COMMAND.matcher(ScriptText.formatWords(sql)).find());
 
   private RoleChanges() {}
 
   static boolean containsCommand(String sql) {
     return matchesByText.get(sql);
-  }
-
-  static boolean containsCommit(String sql) {
-    return COMMIT.matcher(formatWords(sql)).find();
-  }
-
-  /** The statements after a {@code ROLLBACK} commit by themselves too. */
-  static boolean containsTransactionEnd(String sql) {
-    return containsCommit(sql) || ROLLBACK.matcher(formatWords(sql)).find();
   }
 
   /** Throws unless the database is detached, or lacks the schema. */
@@ -65,14 +51,6 @@ final class RoleChanges {
           "a script or batch that changes roles or default settings and commits by itself cannot pass the write barrier of Pulse Cache; remove its COMMIT",
           "55000");
     }
-  }
-
-  /** Returns the words and semicolons of {@code sql}, each followed by a space. */
-  private static String formatWords(String sql) {
-    return SqlLexer.listTokens(sql).stream()
-        .filter(token -> token.kind() == Kind.WORD || token.is(";"))
-        .map(token -> token.text() + " ")
-        .collect(Collectors.joining());
   }
 
   /** Makes the commit of any open transaction invalidate every result. */

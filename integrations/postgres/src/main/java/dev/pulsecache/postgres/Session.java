@@ -84,11 +84,7 @@ record Session(
     return sessions.getFirst();
   }
 
-  private static Session readRow(ResultSet row) throws SQLException, UncacheableException {
-    Generation generation = Generation.parse(row.getString("get_generation"));
-    if (generation == null) {
-      throw new UncacheableException(UnsavedReason.DATABASE_DETACHED, INSTALLATION_HINT);
-    }
+  private static Session readRow(ResultSet row) throws SQLException {
     return new Session(
         new Database(
             row.getLong("source_id"),
@@ -98,7 +94,7 @@ record Session(
             row.getLong("schema_version"),
             row.getBoolean("is_detached"),
             row.getLong("lease_ms")),
-        generation,
+        Generation.decode(row.getLong("get_generation")),
         row.getLong("fingerprint"),
         row.getLong("session_hash"),
         row.getLong("membership_count"),

@@ -141,13 +141,12 @@ final class TrackedConnection extends JdbcProxy {
   /** Observes a text that runs now or in the next batch, and is no query. */
   void recordCommand(String sql) throws SQLException {
     boolean changesRoles = mayHaveChangedRoles || RoleChanges.containsCommand(sql);
-    if (changesRoles && RoleChanges.containsCommit(sql)) {
+    if (changesRoles && ScriptText.containsCommit(sql)) {
       RoleChanges.checkBarrierIsOptional(connection);
     }
     mayHaveChangedRoles = changesRoles;
     hasScriptedTransactionEnd |=
-        StatementKind.classify(sql).controlsTransaction()
-            && RoleChanges.containsTransactionEnd(sql);
+        StatementKind.classify(sql).controlsTransaction() && ScriptText.containsTransactionEnd(sql);
   }
 
   private void markRoleChanges() throws SQLException {

@@ -156,7 +156,7 @@ final class TrackedStatement extends JdbcProxy {
     try (SqlCloseable _ = () -> statement.setFetchSize(fetchSize)) {
       return connection.runInTransaction(execution);
     } catch (SQLException e) {
-      if (isBatch || !AutoCommits.isRejectedInTransaction(e)) {
+      if (isBatch || !AutoCommits.isRejectedInTransaction(sql, e)) {
         throw e;
       }
       return execution.run();

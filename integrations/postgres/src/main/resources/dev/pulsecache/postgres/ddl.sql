@@ -165,7 +165,7 @@ BEGIN
       UNION ALL SELECT 'FUNCTION ' || oid::regprocedure, proowner FROM pg_proc
         WHERE pronamespace = 'pulse'::regnamespace
       UNION ALL SELECT 'TABLE ' || oid::regclass, relowner FROM pg_class
-        WHERE relnamespace = 'pulse'::regnamespace AND relkind = 'r'
+        WHERE relnamespace = 'pulse'::regnamespace AND relkind IN ('r', 'S')
       ) AS objects(name, owner_id) WHERE pg_get_userbyid(owner_id) <> current_user LOOP
     EXECUTE format('ALTER %s OWNER TO CURRENT_USER', command);
   END LOOP;

@@ -79,28 +79,27 @@ BEGIN
   END IF;
 END $$;
 
--- One row. The cluster advances it, so a copy of the cluster's store falls behind.
-DO $$
+-- NUMBER * 2^31 + TOKEN. The cluster advances it, so a copy of the cluster's store falls behind.
+-- Unlike a row, a sequence shows its latest value to every snapshot.
+CREATE SEQUENCE IF NOT EXISTS pulse.generation START 2147483649;
+
+CREATE OR REPLACE FUNCTION pulse.get_generation() RETURNS bigint LANGUAGE plpgsql AS $$
 BEGIN
-  IF to_regclass('pulse.generation') IS NULL THEN
-    CREATE TABLE pulse.generation (number bigint NOT NULL, token bigint NOT NULL);
-    ALTER TABLE pulse.generation REPLICA IDENTITY FULL;
-    CREATE UNIQUE INDEX generation_single_row ON pulse.generation ((true));
-  END IF;
-  INSERT INTO pulse.generation SELECT 1, 1 WHERE NOT EXISTS (SELECT FROM pulse.generation);
+  RETURN (SELECT last_value FROM pulse.generation);
 END $$;
 
-CREATE OR REPLACE FUNCTION pulse.get_generation() RETURNS text LANGUAGE plpgsql STABLE AS $$
-BEGIN
-  RETURN (SELECT concat(number, ' ', token) FROM pulse.generation);
-END $$;
-
-CREATE OR REPLACE FUNCTION pulse.advance_generation(new_number bigint, new_token bigint) RETURNS text
+CREATE OR REPLACE FUNCTION pulse.advance_generation(expected bigint, new_generation bigint) RETURNS bigint
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  UPDATE pulse.generation SET number = new_number, token = new_token WHERE number < new_number;
+  PERFORM pg_advisory_xact_lock(hashtextextended('pulse.generation', 0));
+  PERFORM setval('pulse.generation', new_generation)
+    WHERE pulse.get_generation() = expected AND new_generation > expected;
   RETURN pulse.get_generation();
 END $$;
+
+-- A crash must not undo a commit on which a cached result relies.
+CREATE OR REPLACE FUNCTION pulse.require_durable_commit() RETURNS text LANGUAGE sql
+RETURN CASE WHEN current_setting('synchronous_commit') = 'off' THEN set_config('synchronous_commit', 'on', true) END;
 
 -- Always empty. An insert queues one commit check, which a TRUNCATE trigger could not do itself.
 -- Only versions 1 and 2 read the column.
@@ -112,6 +111,7 @@ CREATE OR REPLACE FUNCTION pulse.get_version() RETURNS int LANGUAGE sql RETURN 4
 CREATE OR REPLACE FUNCTION pulse.bind_cluster(id bigint, instance_lease_ms bigint) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
+  PERFORM pulse.require_durable_commit();
   UPDATE pulse.installation SET cluster_id = id WHERE cluster_id IS NULL AND NOT is_detached;
   IF FOUND THEN
     UPDATE pulse.binding SET cluster_id = id;

@@ -231,6 +231,7 @@ BEGIN
   PERFORM set_config('pulse.is_installing', '', true);
   -- Statements are analyzed again. Cached results stay valid, so this needs no barrier.
   UPDATE pulse.installation SET schema_version = pg_current_xact_id();
+  PERFORM pulse.require_durable_commit();
 END $$;
 
 -- The transaction must pass the barrier.

@@ -36,8 +36,7 @@ BEGIN
   IF (keys <> '') IS NOT TRUE THEN
     unused := set_config('pulse.keys',
       concat(' ', array_to_string(coalesce(row_keys, ARRAY[~table_key]) || table_key, ' '), ' '), true);
-    PERFORM set_config('pulse.cluster_id', cluster_id::text, true),
-      set_config('pulse.generation', pulse.get_generation(), true) FROM pulse.installation;
+    PERFORM set_config('pulse.cluster_id', cluster_id::text, true) FROM pulse.installation;
     unused := pulse.queue_commit_check();
     RETURN;
   END IF;
@@ -65,10 +64,10 @@ END $$;
 CREATE OR REPLACE FUNCTION pulse.format_changes() RETURNS text LANGUAGE sql
 RETURN pg_current_xact_id()::text || rtrim(current_setting('pulse.keys', true));
 
--- Returns "TRANSACTION_ID +NUMBER +TOKEN KEY...". A sidecar of version 0.3 takes the generation for two
--- more keys, and so its receipt covers this text.
+-- Returns "TRANSACTION_ID +GENERATION KEY...". A sidecar of version 0.3 takes the generation for one
+-- more key, and so its receipt covers this text.
 CREATE OR REPLACE FUNCTION pulse.format_changes_with_generation() RETURNS text LANGUAGE sql
-RETURN concat(pg_current_xact_id(), ' +' || replace(nullif(current_setting('pulse.generation', true), ''), ' ', ' +'),
+RETURN concat(pg_current_xact_id(), ' +' || nullif(current_setting('pulse.generation', true), ''),
   rtrim(current_setting('pulse.keys', true)));
 
 -- Returns "v2 CLUSTER_ID SERVER_ID AGE_US SOURCE_ID START_ID " and that text, or NULL if no barrier
@@ -77,7 +76,7 @@ CREATE OR REPLACE FUNCTION pulse.get_changes() RETURNS text LANGUAGE plpgsql AS 
 BEGIN
   PERFORM pulse.mark_catalog_changes();
   IF current_setting('pulse.keys', true) <> '' THEN
-    PERFORM set_config('pulse.generation', pulse.get_generation(), true);
+    PERFORM set_config('pulse.generation', pg_sequence_last_value('pulse.generation')::text, true);
     -- No join: these tables have no statistics, and a large estimate would turn on JIT compilation.
     RETURN (SELECT concat_ws(' ', 'v2', coalesce(cluster_id, 0), pulse.get_server_id(),
                      (extract(epoch FROM clock_timestamp() - now()) * 1000000)::bigint,
@@ -87,6 +86,17 @@ BEGIN
   END IF;
   RETURN NULL;
 END $$;
+
+-- The open transactions that have read the generation for their barrier. They do so with
+-- pg_sequence_last_value, which keeps this lock.
+CREATE OR REPLACE FUNCTION pulse.list_committing_transactions() RETURNS SETOF xid LANGUAGE sql
+SET search_path = pg_catalog, pg_temp AS $$
+  SELECT unnest(array_agg(transactionid) FILTER (WHERE locktype = 'transactionid' AND mode = 'ExclusiveLock'))
+  FROM pg_locks GROUP BY virtualtransaction
+  HAVING bool_or(relation = 'pulse.generation'::regclass AND mode = 'RowExclusiveLock'
+                 AND database = (SELECT oid FROM pg_database WHERE datname = current_database()))
+    AND bool_or(relation = 'pulse.commit_guard'::regclass)
+$$;
 
 -- A receipt is "CLUSTER_ID:DIGEST".
 CREATE OR REPLACE FUNCTION pulse.confirm_barrier(receipt text) RETURNS text LANGUAGE sql
@@ -101,11 +111,9 @@ RETURN current_setting('pulse.receipt', true)
   OR current_setting('pulse.receipt', true)
     = cluster_id::text || ':' || encode(sha256(textsend(pulse.format_changes_with_generation())), 'hex');
 
--- A later change, by a deferred trigger for example, must queue another check. And a crash must not
--- undo a commit that a cached result has already seen.
+-- A later change, by a deferred trigger for example, must queue another check.
 CREATE OR REPLACE FUNCTION pulse.finish_check() RETURNS text LANGUAGE sql
-RETURN set_config('pulse.keys', '', true) || CASE WHEN current_setting('synchronous_commit') = 'off'
-  THEN set_config('synchronous_commit', 'on', true) END;
+RETURN set_config('pulse.keys', '', true) || pulse.require_durable_commit();
 
 -- PostgreSQL 18 runs it as the owner of queue_commit_check, but with the session's search_path. So
 -- it must have no unqualified name and no operator. The functions above bind theirs at creation.

@@ -130,16 +130,13 @@ final class InstallationTest extends TrackerTestBase {
         .hasMessageContaining(REFUSAL);
   }
 
-  /** A data-only restore of an earlier version has no row for that table. */
   @Test
-  void readsUncachedUntilEmptyGenerationIsRepaired() throws SQLException {
-    executeSql(connection, "TRUNCATE pulse.generation");
-    assertThat(readPrice(1)).isEqualTo("100");
-    assertUncacheable(createPriceQuery(1), "100", UnsavedReason.DATABASE_DETACHED);
+  void trackingCommitsSynchronously() throws SQLException {
+    executeSql(connection, "CREATE TABLE stock (id int); SET synchronous_commit = off");
 
-    PostgresSchema.installSchema(connection);
+    executeSql(connection, "BEGIN; SELECT pulse.track_table('stock')");
 
-    assertFresh(createPriceQuery(1), "100", "DELETE FROM prices", "none");
+    assertThat(executeSql(connection, "SHOW synchronous_commit")).isEqualTo("on");
   }
 
   @Test

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pulsecache.store.StoreCluster;
 import java.nio.file.Path;
-import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Map;
 import java.util.Set;
@@ -67,20 +66,36 @@ final class PostgresKnownIssuesTest extends TrackerTestBase {
 
   @Test
   @ExpectedToFail(
-      value = "A snapshot from before a copy of the store fell behind still commits through it",
+      value =
+          "If a copy of a running store advances first, the original has hits until the next poll",
       withExceptions = AssertionError.class)
-  void refusesOldSnapshotThroughCopyOfTheStore(@TempDir Path directory) throws SQLException {
-    cacheQuery(createPriceQuery(1));
-    executeSql(connection, "BEGIN ISOLATION LEVEL REPEATABLE READ; DELETE FROM prices");
+  void readIsFreshAfterCopyOfRunningStoreAdvancesFirst(@TempDir Path directory)
+      throws SQLException {
     try (var copy =
-            new StoreCluster(
-                directory, 1, Map.of("app", 1), Map.of(), TrackerTestBase::registerHandlers);
-        Connection admin = server.openConnection()) {
-      long sourceId = Connections.queryLong(admin, "SELECT source_id FROM pulse.installation");
-      long number = StoreCopyTest.copyRows(copy, sourceId).number();
-      waitUntil(() -> Connections.queryLong(admin, "SELECT number FROM pulse.generation") > number);
+        new StoreCluster(
+            directory, 1, Map.of("app", 1), Map.of(), TrackerTestBase::registerHandlers)) {
+      for (int index = 0; index < CHANGE_COUNT; index++) {
+        cacheQuery(createPriceQuery(1));
+        // The lock delays the next advance of the original.
+        executeSql(connection, "BEGIN; SELECT pulse.advance_generation(0, 0)");
+        waitUntil(
+            () ->
+                Connections.queryBoolean(
+                    connection, "EXISTS (SELECT FROM pg_locks WHERE NOT granted)"));
+        long sourceId =
+            Connections.queryLong(connection, "SELECT source_id FROM pulse.installation");
+        long number = StoreCopyTest.copyRows(copy, sourceId).number();
+        StoreCopyTest.restoreGeneration(
+            connection, StoreCopyTest.advanceStore(copy, sourceId, number));
+        try (var writer = new PostgresTracker(createDataSource(server.getUrl()))) {
+          writer.runTransaction(
+              copy.getInstance(READER), session -> executeSql(session, "DELETE FROM prices"));
+        }
 
-      assertThatThrownBy(() -> tracker.prepareCommit(copy.getInstance(READER), connection));
+        assertThat(readPrice(1)).isEqualTo("none");
+        connection.close();
+        createTable();
+      }
     }
   }
 

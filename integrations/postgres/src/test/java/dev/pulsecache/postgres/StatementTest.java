@@ -77,6 +77,14 @@ final class StatementTest extends TrackerTestBase {
   }
 
   @Test
+  void runsWriteBeforeRejectedCommandOnce() throws SQLException {
+    assertThatThrownBy(() -> executeSql(writer, INSERT + "; VACUUM orders"))
+        .hasMessageContaining("VACUUM cannot");
+
+    assertThat(executeSql(connection, "SELECT last_value FROM orders_id_seq")).isEqualTo("1");
+  }
+
+  @Test
   void refusalNamesTheAlternative() throws Exception {
     executeSql(connection, "CREATE VIEW new_order AS SELECT add_order()");
     var copier = writer.unwrap(PGConnection.class).getCopyAPI();

@@ -11,8 +11,11 @@ import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.runtime.ServiceNode;
 import dev.pulsecache.store.StoreCluster;
+import dev.pulsecache.store.client.StoreClient;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AutoClose;
@@ -21,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.ds.PGSimpleDataSource;
 
 /** A second store with the rows of the first, as copied data directories have them. */
 final class StoreCopyTest extends TrackerTestBase {
@@ -51,11 +55,24 @@ final class StoreCopyTest extends TrackerTestBase {
     return value;
   }
 
+  static void restoreGeneration(Connection connection, Generation generation) throws SQLException {
+    executeSql(connection, "SELECT setval('pulse.generation', " + generation.encode() + ")");
+  }
+
+  /** Advances only the store, as a new instance that uses a copy of the database does. */
+  static Generation advanceStore(StoreCluster target, long sourceId, long number) {
+    var store = new StoreAccess(StoreClient.fromNode(target.getInstance(READER)));
+    return new GenerationGuard(store)
+        .overtakeCopies(
+            sourceId,
+            new Generation(number, 1),
+            store.getMonotonicNs() + StoreCluster.TIMEOUT.toNanos());
+  }
+
   private void copyRunningStore() {
     cacheQuery(createPriceQuery(1));
     long number = copyRows(copy, sourceId).number();
-    waitUntil(
-        () -> Connections.queryLong(connection, "SELECT number FROM pulse.generation") > number);
+    waitUntil(() -> Generation.fetch(connection).number() > number);
   }
 
   @Test
@@ -77,6 +94,51 @@ final class StoreCopyTest extends TrackerTestBase {
 
     assertThatThrownBy(() -> tracker.passBarrier(copy.getInstance(READER), changes))
         .hasMessageContaining(COPY_REFUSAL);
+  }
+
+  @Test
+  void refusesCopyThatHasAdvancedFurtherOnAnotherDatabase() {
+    copyRunningStore();
+    var _ = advanceStore(copy, sourceId, 100_000);
+
+    assertThatThrownBy(() -> copy.call(READER, EXECUTE, UPDATE)).hasMessageContaining(COPY_REFUSAL);
+    assertDetached(copy);
+    assertFresh(createPriceQuery(1), "100", UPDATE, "5");
+  }
+
+  @Test
+  void acceptsDatabaseThatReturnsToEarlierToken() throws SQLException {
+    cacheQuery(createPriceQuery(1));
+    Generation earlier = Generation.fetch(connection);
+    Generation later = advanceStore(cluster, sourceId, 100_000);
+    waitUntil(() -> Generation.fetch(connection).number() >= later.number());
+
+    restoreGeneration(connection, earlier);
+
+    assertFresh(createPriceQuery(1), "100", UPDATE, "5");
+    waitUntil(() -> Generation.fetch(connection).number() > later.number());
+  }
+
+  /** A reload of the cluster file can replace the store between a check and an advance. */
+  @Test
+  void emptyStoreDoesNotResetTheGeneration() throws SQLException {
+    cacheQuery(createPriceQuery(1));
+    Generation copied = copyRows(copy, sourceId);
+    var store = new StoreAccess(StoreClient.fromNode(copy.getInstance(READER)));
+    var guard = new GenerationGuard(store);
+    var renewer = new GenerationRenewer(createDataSource(server.getUrl()), store, guard);
+    guard.checkCovered(sourceId, copied, store.getMonotonicNs() + StoreCluster.TIMEOUT.toNanos());
+    store
+        .createBackgroundStore()
+        .commitAsync(new Batch().delete(Generation.TABLE.getKey(sourceId)))
+        .join();
+    long clusterId = Connections.queryLong(connection, "SELECT cluster_id FROM pulse.binding");
+
+    renewer.observeGeneration(sourceId, clusterId, copied, store.getMonotonicNs());
+    renewer.renewGeneration();
+
+    assertThat(renewer.isRefused(sourceId)).isTrue();
+    assertThat(Generation.fetch(connection)).isNotEqualTo(Generation.INITIAL);
   }
 
   @Test
@@ -126,27 +188,26 @@ final class StoreCopyTest extends TrackerTestBase {
   void acceptsDatabaseThatHasLostGenerations() throws SQLException {
     copyRunningStore();
 
-    executeSql(connection, "UPDATE pulse.generation SET number = 1, token = 1");
+    restoreGeneration(connection, Generation.INITIAL);
 
     assertFresh(createPriceQuery(1), "100", UPDATE, "5");
-    waitUntil(() -> Connections.queryLong(connection, "SELECT number FROM pulse.generation") > 2);
+    waitUntil(() -> Generation.fetch(connection).number() > 2);
   }
 
   @Test
   void advancesBeforeCachingAfterDatabaseReturnsToGenerationOfCopy() throws SQLException {
     cacheQuery(createPriceQuery(1));
     Generation copied = copyRows(copy, sourceId);
-    String numberSql = "SELECT number FROM pulse.generation";
-    waitUntil(() -> Connections.queryLong(connection, numberSql) > copied.number() + 3);
-    String restoreSql = "UPDATE pulse.generation SET number = %d, token = %d";
+    waitUntil(() -> Generation.fetch(connection).number() > copied.number() + 3);
 
     // Like a running copy, this keeps the generation changing.
     waitUntil(
         () -> {
-          executeSql(connection, restoreSql.formatted(copied.number(), System.nanoTime() >>> 1));
+          restoreGeneration(
+              connection, new Generation(copied.number(), (int) System.nanoTime() >>> 1));
           return !isCached(createPriceQuery(1));
         });
-    executeSql(connection, restoreSql.formatted(copied.number(), copied.token()));
+    restoreGeneration(connection, copied);
     cacheQuery(createPriceQuery(1));
 
     assertThatThrownBy(() -> copy.call(READER, EXECUTE, UPDATE)).hasMessageContaining(COPY_REFUSAL);
@@ -159,10 +220,13 @@ final class StoreCopyTest extends TrackerTestBase {
     cacheQuery(createPriceQuery(1));
     executeSql(connection, UPDATE);
     long number = copyRows(copy, sourceId).number();
-    waitUntil(
-        () -> Connections.queryLong(connection, "SELECT number FROM pulse.generation") > number);
-    ServiceNode node = copy.getInstance(READER);
+    waitUntil(() -> Generation.fetch(connection).number() > number);
 
+    assertCopyRefusesBarrier(isExternal);
+  }
+
+  private void assertCopyRefusesBarrier(boolean isExternal) {
+    ServiceNode node = copy.getInstance(READER);
     assertThatThrownBy(
             () -> {
               var _ =
@@ -172,6 +236,50 @@ final class StoreCopyTest extends TrackerTestBase {
                       : tracker.prepareCommit(node, connection).orElseThrow();
             })
         .hasMessageContaining(COPY_REFUSAL);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesOldSnapshotThroughCopyOfTheStore(boolean isExternal) throws SQLException {
+    cacheQuery(createPriceQuery(1));
+    executeSql(connection, "BEGIN ISOLATION LEVEL REPEATABLE READ; DELETE FROM prices");
+    try (Connection admin = server.openConnection()) {
+      long number = copyRows(copy, sourceId).number();
+      waitUntil(() -> Generation.fetch(admin).number() > number);
+    }
+
+    assertCopyRefusesBarrier(isExternal);
+  }
+
+  @Test
+  void readIsFreshAfterCommitThroughCopyWhoseBarrierPrecededTheFirstAdvance() throws SQLException {
+    // No other tracker polls this database, and so none advances its generation.
+    executeSql(connection, "CREATE DATABASE shop");
+    PGSimpleDataSource dataSource = createDataSource(server.getUrl());
+    dataSource.setDatabaseName("shop");
+    PGSimpleDataSource unavailablePool = createDataSource(server.getUrl());
+    unavailablePool.setDatabaseName("absent");
+    try (Connection session = dataSource.getConnection();
+        var reader = new PostgresTracker(dataSource);
+        var writer = new PostgresTracker(unavailablePool)) {
+      executeSql(session, "CREATE TABLE prices AS SELECT 1 AS id, 100 AS cents");
+      PostgresSchema.trackTable(session, "prices", List.of("id"));
+      Attachment.attachDatabase(session, cluster.getInstance(WRITER));
+      long shopId = Connections.queryLong(session, "SELECT source_id FROM pulse.installation");
+      var _ = copyRow(copy, SourceRecord.TABLE.getKey(shopId));
+      executeSql(session, "BEGIN; " + UPDATE);
+      assertThat(writer.prepareCommit(copy.getInstance(READER), session)).isPresent();
+      int script = addQueryScript(reader, "SELECT cents FROM prices");
+      waitUntil(
+          () ->
+              cluster.call(READER, SCRIPT, script).equals("100")
+                  && Generation.fetch(session).number() > 4);
+
+      executeSql(session, "COMMIT");
+
+      assertThat(cluster.call(READER, SCRIPT, script)).isEqualTo("5");
+      assertThat(cluster.callUntilCached(READER, SCRIPT, script)).isEqualTo("5");
+    }
   }
 
   private static void assertDetached(StoreCluster reader) {

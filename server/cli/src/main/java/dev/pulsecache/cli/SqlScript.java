@@ -1,6 +1,7 @@
 package dev.pulsecache.cli;
 
 import dev.pulsecache.config.InvalidInputException;
+import dev.pulsecache.postgres.ScriptText;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -15,13 +16,16 @@ import org.postgresql.PGConnection;
 final class SqlScript {
   private static final Pattern COPY_FROM_STDIN =
       Pattern.compile("(?im)(?:^|;)[ \\t]*COPY\\s[^;]*\\sFROM\\s+STDIN\\b[^;]*;?\\s*");
-  private static final Pattern FINAL_COMMIT = Pattern.compile("(?i);\\s*COMMIT[\\s;]*\\z");
 
   private final String sql;
   private final boolean readsStandardInput;
 
   SqlScript(String text) {
-    sql = FINAL_COMMIT.matcher(text).replaceFirst("");
+    if (ScriptText.containsRollback(text)) {
+      throw new InvalidInputException(
+          "the SQL contains ROLLBACK or ABORT, but exec commits it as one transaction; use psql for a dry run");
+    }
+    sql = ScriptText.removeFinalCommit(text);
     Matcher copy = COPY_FROM_STDIN.matcher(sql);
     readsStandardInput = copy.find();
     if (readsStandardInput

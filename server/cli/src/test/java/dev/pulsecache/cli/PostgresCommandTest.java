@@ -48,6 +48,8 @@ final class PostgresCommandTest {
       assertThat(statement.executeQuery("TABLE prices").next()).isFalse();
       assertThatThrownBy(() -> new SqlScript("COPY prices FROM stdin;\n1\n\\.\n"))
           .hasMessageContaining("standard input");
+      assertThatThrownBy(() -> new SqlScript("BEGIN; DELETE FROM prices; ROLLBACK;"))
+          .hasMessageContaining("ROLLBACK");
 
       var failure = cli.runCommand("postgres", "exec", "--url", server.getUrl(), "TABLE absent");
       assertThat(failure.exitStatus()).isOne();

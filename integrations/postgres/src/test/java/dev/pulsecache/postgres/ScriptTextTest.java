@@ -1,0 +1,32 @@
+package dev.pulsecache.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class ScriptTextTest {
+  private static final String PREFIX = "BEGIN; DELETE FROM prices; ";
+
+  @ParameterizedTest
+  @ValueSource(strings = {"COMMIT", "commit; -- done", "END;", "COMMIT /* ; */ WORK;;"})
+  void removesFinalCommit(String ending) {
+    assertThat(ScriptText.removeFinalCommit(PREFIX + ending)).isEqualTo(PREFIX);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "",
+        "-- ; ROLLBACK; COMMIT",
+        "SELECT '; ROLLBACK; COMMIT'",
+        "ROLLBACK TO first",
+        "ROLLBACK PREPARED 'first'",
+        "COMMIT PREPARED 'first'",
+        "CREATE FUNCTION get_one() RETURNS int BEGIN ATOMIC SELECT 1; END;"
+      })
+  void ignoresTextThatDoesNotEndTheTransaction(String ending) {
+    assertThat(ScriptText.removeFinalCommit(PREFIX + ending)).isEqualTo(PREFIX + ending);
+    assertThat(ScriptText.containsRollback(PREFIX + ending)).isFalse();
+  }
+}
