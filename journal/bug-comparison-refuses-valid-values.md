@@ -7,3 +7,4 @@
 - **Test:** `RoundTripTest.acceptsBackReferencesAndIgnoredFields`, `comparesSetWithoutEqualsInLinearTime`.
 - **Second fix:** Another model tester noted that a class with a cached `hash` field could not be written. The comparison now calls `hashCode` on the copy first (`RoundTripTest.acceptsCachedHashCode`).
 - **Cost:** None known.
+- **Later:** A hash that only the decoded object had cached was refused too. `RoundTripTest.acceptsHashCodeThatOnlyDecodingCaches`.

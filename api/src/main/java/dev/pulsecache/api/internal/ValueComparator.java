@@ -224,14 +224,15 @@ final class ValueComparator {
     return null;
   }
 
-  /** Returns whether {@code hashCode} gives the field of {@code read} its written value. */
+  /** Returns whether {@code hashCode} gives the field the same value in both objects. */
   private static boolean isCachedHashCode(ComparedField field, Object written, Object read) {
     if (!field.field().getName().toLowerCase(Locale.ROOT).contains("hash")
-        || !(field.getValue(written) instanceof Integer hash)) {
+        || !(field.getValue(written) instanceof Integer)) {
       return false;
     }
+    var _ = written.hashCode();
     var _ = read.hashCode();
-    return hash.equals(field.getValue(read));
+    return field.getValue(written) instanceof Integer hash && hash.equals(field.getValue(read));
   }
 
   private @Nullable String compareInOrder(

@@ -356,6 +356,22 @@ class RoundTripTest {
     }
   }
 
+  static final class DistinctNames {
+    public List<HashedName> names = List.of(new HashedName());
+
+    public void setNames(List<HashedName> names) {
+      this.names = List.copyOf(new LinkedHashSet<>(names));
+    }
+  }
+
+  @Test
+  void acceptsHashCodeThatOnlyDecodingCaches() {
+    var value = new DistinctNames();
+    value.names.getFirst().name = "milk";
+
+    assertThat(encodeValue(value)).asString(UTF_8).contains("milk");
+  }
+
   @Test
   void acceptsCachedHashCode() {
     var value = new HashedName();

@@ -6,6 +6,7 @@ import static dev.pulsecache.store.TestApplication.WRITER;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.pulsecache.api.Batch;
 import dev.pulsecache.api.Codec;
 import dev.pulsecache.api.RejectedException;
 import dev.pulsecache.api.Row;
@@ -68,6 +69,33 @@ final class CustomCodecCommitTest extends StoreScenario {
     putCarts(cartCount, EGGS);
 
     assertThat(scanCarts()).hasSize(cartCount).containsOnly(EGGS);
+  }
+
+  @Test
+  void batchesThatExpectOneKeyRunInParallel() {
+    int cartCount = 2000;
+    var carts = Table.of("user_carts", CARTS.getCodec()).withPartitionParts(1);
+    putCarts(1, MILK);
+    // One round trip per cart would take twice the timeout.
+    listReplicaIds(0)
+        .forEach(
+            id -> cluster.getNetwork().delayTraffic(id, WRITER, TIMEOUT.dividedBy(cartCount / 2)));
+
+    List<Boolean> results =
+        cluster.evaluate(
+            WRITER,
+            context ->
+                context.joinAll(
+                    IntStream.range(0, cartCount)
+                        .mapToObj(
+                            key ->
+                                new Batch()
+                                    .expect(carts.getKey(0, -1), null)
+                                    .put(carts.getKey(0, key), EGGS))
+                        .map(context.getStore()::commitAsync)
+                        .toList()));
+
+    assertThat(results).hasSize(cartCount).containsOnly(true);
   }
 
   @Test

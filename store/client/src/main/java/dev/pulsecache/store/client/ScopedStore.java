@@ -191,8 +191,9 @@ final class ScopedStore implements StoreWriter {
     }
     var commit = new CustomCodecCommit(this, scope, operations, attempt);
     customCodecCommits.add(commit);
-    operations.forEach(
-        operation -> lastCommitsByKey.put(ByteBuffer.wrap(operation.key().toBytes()), commit));
+    operations.stream()
+        .filter(Batch.Put.class::isInstance)
+        .forEach(put -> lastCommitsByKey.put(ByteBuffer.wrap(put.key().toBytes()), commit));
     scope.addDeferredCall(commit::finish);
     return commit;
   }
