@@ -26,4 +26,19 @@ class CacheStateKnownIssuesTest {
           .isEqualTo(CacheMode.OFF);
     }
   }
+
+  @Test
+  @ExpectedToFail(
+      value = "After a full stop, a new instance caches until one with saved state starts",
+      withExceptions = AssertionError.class)
+  void overrideAppliesToANewInstanceThatStartsFirst(@TempDir Path directory) throws IOException {
+    try (var cluster = new UntrackedCluster(2, directory.resolve("cluster.yaml"))) {
+      cluster.startInstance("shop-0").overrideCacheMode("shop", CacheMode.OFF).join();
+    }
+
+    try (var cluster = new UntrackedCluster(2, directory.resolve("cluster.yaml"))) {
+      assertThat(cluster.startInstance("shop-1").findEndpoint("shop.get").getMode())
+          .isEqualTo(CacheMode.OFF);
+    }
+  }
 }
