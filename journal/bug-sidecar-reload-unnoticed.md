@@ -11,7 +11,7 @@ suffix is ignored. Behind another proxy, a restart changed no watched socket or 
 and its exit drops the results. Looking up every connection was rejected, since a client without keep-alive would scan `/proc` for each request.
 A second tester found that a curl child which was reaped after the response counted as a restart (99 hits of 600), that a server which calls only through curl
 was never watched, and that a lookup among 15,000 descriptors delayed a response by 120 ms. The watched process is now the nearest ancestor that is
-older than the request, and only the first lookup may delay a response by more than 10 ms. A third tester found that a server can be younger than a request that waited in the proxy, so a process
+older than the request, and only the first lookup may delay a response by more than 10 ms. A third tester found that a server can be younger than a request that waited in the proxy, so a skipped process or ancestor
 that outlives its request by 0.5 s is watched too.
 
 **Still open.** A change within a process cannot be seen from outside. Nor can the poll's delay (4 to 110 ms on processes) be removed: an application

@@ -9,7 +9,9 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -74,21 +76,19 @@ final class ClientProcesses implements AutoCloseable {
     }
     nextSampleNs = nowNs + SAMPLE_INTERVAL_NS;
     long timeoutMs = watchedProcesses.isEmpty() ? FIRST_LOOKUP_TIMEOUT_MS : LOOKUP_TIMEOUT_MS;
-    var lookup = CompletableFuture.supplyAsync(() -> findOwner(client), executor);
-    lastLookup =
-        lookup.thenAcceptAsync(
-            owner ->
-                owner
-                    .flatMap(process -> findServer(process, context.startNs))
-                    .ifPresent(watchedProcesses::add),
-            executor);
+    var lookup =
+        CompletableFuture.supplyAsync(() -> watchServer(client, context.startNs), executor);
+    lastLookup = lookup.thenAccept(_ -> {});
     // A server is younger than a request that has waited in the other proxy, but outlives it.
     context.closeActions.add(
         () -> {
           var _ =
               lookup.thenAcceptAsync(
-                  owner ->
-                      owner.filter(ClientProcesses::isRunning).ifPresent(watchedProcesses::add),
+                  skipped ->
+                      skipped.stream()
+                          .filter(ClientProcesses::isRunning)
+                          .findFirst()
+                          .ifPresent(watchedProcesses::add),
                   task -> scheduleTask(task, SURVIVAL_DELAY_MS));
         });
     // The runtime takes any use of CompletableFuture's timer for a handler's timeout.
@@ -122,11 +122,19 @@ final class ClientProcesses implements AutoCloseable {
     }
   }
 
-  /** Skips the processes that were started for the request, such as curl and its shell. */
-  private static Optional<ProcessHandle> findServer(ProcessHandle process, long requestStartNs) {
-    return hasStartedBefore(process, requestStartNs)
-        ? Optional.of(process)
-        : process.parent().flatMap(parent -> findServer(parent, requestStartNs));
+  /**
+   * Watches the client's process or its nearest ancestor that is older than the request. Returns
+   * the skipped ones, such as curl and its shell.
+   */
+  private List<ProcessHandle> watchServer(InetSocketAddress client, long requestStartNs) {
+    List<ProcessHandle> skipped = new ArrayList<>();
+    Optional<ProcessHandle> process = findOwner(client);
+    while (process.isPresent() && !hasStartedBefore(process.get(), requestStartNs)) {
+      skipped.add(process.get());
+      process = process.get().parent();
+    }
+    process.ifPresent(watchedProcesses::add);
+    return skipped;
   }
 
   /** {@link ProcessHandle.Info#startInstant} can be a second off. */

@@ -96,12 +96,18 @@ class ApplicationReloadTest extends SidecarTestBase {
   }
 
   /** The test's application is the proxy, and holds a request until the server has started. */
-  @Test
-  void dropsResultsOfAServerThatIsYoungerThanItsRequest() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"fetch", "curl"})
+  void dropsResultsOfAServerThatIsYoungerThanItsRequest(String httpClient) throws Exception {
     var address = TestSidecar.allocateAddress();
     var command =
         new ProcessBuilder(
-            "node", PROXIED_SERVER, "" + address.port(), "" + shop.proxyAddress.port(), "1");
+            "node",
+            PROXIED_SERVER,
+            "" + address.port(),
+            "" + shop.proxyAddress.port(),
+            "1",
+            httpClient);
     var server = new CompletableFuture<Process>();
     shop.addRoute(
         "/cached/",
