@@ -14,3 +14,12 @@ Every run had no error and no violation, saved 96.6% of the calls, and met its f
 | Write p50 and p99, medians | 2.91 and 8.38 ms | 3.20 and 9.15 ms |
 
 The median CPU time rose by 8%. It was not attributed to single fixes.
+
+## Storefront under faults
+
+One run of `pullwick-peak.yaml` with `pullwick-faults.yaml` at a48afba, on a machine that other work shared: none of 1,518,468 replies was stale, and 15 of 16
+objectives were met. The longest write took 3,981 ms against a limit of 3,500 (4,850 ms in one run of b98583b). All 828 failures were timeouts around a gateway's pause.
+
+## Hits
+
+`bug-spring-safe-code-misses.md` compares ordinary Spring methods. Goodput was not measured.
