@@ -1,10 +1,10 @@
 package dev.pulsecache.postgres;
 
-import static java.util.Objects.requireNonNullElse;
-
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -193,16 +193,15 @@ final class GenerationRenewer {
     // The pool's sessions may be read-only or serializable, and a synchronous standby may be down.
     Connections.executeSql(
         connection,
-        "SET TRANSACTION ISOLATION LEVEL READ COMMITTED, READ WRITE; SET LOCAL synchronous_commit = local");
-    String recorded =
-        Connections.queryText(
-            connection,
-            "SELECT pulse.advance_generation(?, ?) FROM pulse.installation WHERE source_id = ? AND cluster_id = ?",
-            expected.encode(),
-            stored.encode(),
-            observation.sourceId,
-            observation.clusterId);
-    connection.commit();
-    return requireNonNullElse(Generation.parse(recorded), expected);
+        "SET TRANSACTION ISOLATION LEVEL READ COMMITTED, READ WRITE; SET LOCAL synchronous_commit = local; SET LOCAL lock_timeout = '1s'");
+    try (Statement statement = connection.createStatement()) {
+      // One round trip, so that a pause of this process cannot keep the lock of the advance.
+      statement.execute(
+          "SELECT pulse.advance_generation('%d', '%d') FROM pulse.installation WHERE source_id = '%d' AND cluster_id = '%d';COMMIT"
+              .formatted(
+                  expected.encode(), stored.encode(), observation.sourceId, observation.clusterId));
+      ResultSet row = statement.getResultSet();
+      return row.next() ? Generation.decode(row.getLong(1)) : expected;
+    }
   }
 }

@@ -15,6 +15,7 @@ import dev.pulsecache.store.client.StoreClient;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -139,6 +140,19 @@ final class StoreCopyTest extends TrackerTestBase {
 
     assertThat(renewer.isRefused(sourceId)).isTrue();
     assertThat(Generation.fetch(connection)).isNotEqualTo(Generation.INITIAL);
+  }
+
+  /** After a timeout of the client, the session would remain on the server and keep waiting. */
+  @Test
+  void serverEndsTheWaitForAnotherAdvance() throws SQLException {
+    cacheQuery(createPriceQuery(1));
+    String waitersSql = "SELECT pid FROM pg_locks WHERE locktype = 'advisory' AND NOT granted";
+    executeSql(connection, "BEGIN; SELECT pulse.advance_generation(0, 0)");
+    List<String> waiterIds = new ArrayList<>();
+    waitUntil(() -> waiterIds.addAll(Connections.queryColumn(connection, waitersSql)));
+
+    waitUntil(
+        () -> !Connections.queryColumn(connection, waitersSql).contains(waiterIds.getFirst()));
   }
 
   @Test
