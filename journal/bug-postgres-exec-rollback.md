@@ -5,7 +5,7 @@ A model tester saw it once. `pulse postgres exec 'BEGIN; UPDATE ...; ROLLBACK;'`
 
 **Cause.** The command summed the update counts whatever became of the transaction, and found a final `COMMIT` by a pattern over the raw text.
 
-**Fix.** It refuses a script with a rollback before it runs, and finds the final commit by tokens.
+**Fix.** It refuses a script with a rollback or `PREPARE TRANSACTION` before it runs, and finds the final commit by tokens.
 
 **Tests.** `PostgresCommandTest`, `ScriptTextTest`.
 

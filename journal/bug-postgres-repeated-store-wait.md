@@ -10,6 +10,9 @@ closed again 100 ms after each timeout, and a request that had already waited fo
 **Result.** In `run_postgres.py java` on 4 shared cores, the slowest read without a majority took 2.15 s before and 1.68 s after, in one run
 each. The rest is the wait for a pool that stalled commits hold, and for cores that uncached reads saturate.
 
+On 8 shared cores, one run of `java --frequent-commits` passed every fault, and that read took 1.33 s. In one run of `spring`, it took 1.43 s,
+and 2.41 s while all replicas restarted.
+
 **Test.** `AttachmentTest.readsSkipTheStoreAfterTimeoutAlthoughProbeSucceeds`.
 
 **Cost.** After an election that takes over 1 s, misses are not saved for up to 3 s more.

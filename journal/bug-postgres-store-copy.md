@@ -34,6 +34,10 @@ can commit meanwhile. A copy cannot tell that it is one: to it, this is the star
 refuse every new process's commits for 2 s plus a lease, including those of each `pulse postgres exec`. That would fail writes in every
 deploy, and was not built.
 
+A fourth model tester found two regressions of availability. While a writer is paused in a commit without a block of its own, a new instance
+caches nothing. And a change of the sequence by hand or by a foreign data-only restore makes the only cluster a copy, until `detach` and `attach`.
+No fix was tried, for lack of time. The changes stay, because the gaps that they close left results stale.
+
 **Tests.** `StoreCopyTest`; the open part in `PostgresKnownIssuesTest`. The tester's script ran with a plain `HikariDataSource`.
 
 **Cost.** One store write and one database commit a second for each database, and one store read a second in each instance. A transaction

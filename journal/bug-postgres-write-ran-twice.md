@@ -6,6 +6,9 @@ A model tester saw it once. `INSERT ...; VACUUM` on a wrapped auto-commit connec
 
 **Fix.** A text that begins with a query or a write is not repeated.
 
+**Open.** A later tester showed that a text that begins with `SET` or `DO` still runs twice, and that a text with `SAVEPOINT` or `BEGIN ATOMIC`
+gets no transaction. No fix was tried, for lack of time; see `PostgresKnownIssuesTest`.
+
 **Test.** `StatementTest.runsWriteBeforeRejectedCommandOnce`.
 
 **Cost.** None known.

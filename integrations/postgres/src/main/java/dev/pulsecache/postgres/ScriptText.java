@@ -15,7 +15,8 @@ public final class ScriptText {
   private static final Pattern PLAIN_COMMIT =
       Pattern.compile("(COMMIT|END) (WORK |TRANSACTION )?(; )*");
   private static final Pattern ROLLBACK =
-      Pattern.compile("(^|; )(ROLLBACK|ABORT) (?!PREPARED |((WORK|TRANSACTION) )?TO )");
+      Pattern.compile(
+          "(^|; )(ROLLBACK|ABORT) (?!PREPARED |((WORK|TRANSACTION) )?TO )|(^|; )PREPARE TRANSACTION ");
 
   private ScriptText() {}
 

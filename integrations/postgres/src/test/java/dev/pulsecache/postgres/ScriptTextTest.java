@@ -9,6 +9,12 @@ final class ScriptTextTest {
   private static final String PREFIX = "BEGIN; DELETE FROM prices; ";
 
   @ParameterizedTest
+  @ValueSource(strings = {"ROLLBACK", "abort work;", "PREPARE TRANSACTION 'first'"})
+  void findsEndWithoutCommit(String ending) {
+    assertThat(ScriptText.containsRollback(PREFIX + ending)).isTrue();
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"COMMIT", "commit; -- done", "END;", "COMMIT /* ; */ WORK;;"})
   void removesFinalCommit(String ending) {
     assertThat(ScriptText.removeFinalCommit(PREFIX + ending)).isEqualTo(PREFIX);

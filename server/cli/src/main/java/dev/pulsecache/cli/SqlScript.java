@@ -23,7 +23,7 @@ final class SqlScript {
   SqlScript(String text) {
     if (ScriptText.containsRollback(text)) {
       throw new InvalidInputException(
-          "the SQL contains ROLLBACK or ABORT, but exec commits it as one transaction; use psql for a dry run");
+          "the SQL contains ROLLBACK, ABORT or PREPARE TRANSACTION, but exec commits it as one transaction; use psql for a dry run");
     }
     sql = ScriptText.removeFinalCommit(text);
     Matcher copy = COPY_FROM_STDIN.matcher(sql);
