@@ -139,6 +139,8 @@ final class SessionTest extends TrackerTestBase {
   void dropsResultsWhenDefaultsChange(String target) throws Exception {
     int script = addPoolScript(INTERVAL_SQL);
     waitUntil(() -> cluster.callUntilCached(READER, SCRIPT, script).equals("100 days"));
+    // A connection that the pool is still opening would escape the eviction, with the old default.
+    waitUntil(() -> pool.getHikariPoolMXBean().getTotalConnections() == 3);
 
     try (AutoCloseable _ = () -> changeDefaults("ALTER " + target + " RESET IntervalStyle")) {
       changeDefaults("ALTER " + target + " SET IntervalStyle = iso_8601");
