@@ -1,5 +1,5 @@
 // With one port, a TCP proxy to it. With a port, the sidecar's proxy port, a version and an HTTP client, the server
-// behind that proxy, which answers with the version after one tracked read. Prints its own port.
+// behind that proxy, which answers with the version after one tracked read (none for the client "none"). Prints its own port.
 import { execFileSync } from "node:child_process";
 import { createServer as createHttpServer } from "node:http";
 import { connect, createServer } from "node:net";
@@ -11,7 +11,7 @@ const server = version
       const url = `http://127.0.0.1:${sidecarPort}/store/price?key=%5B1%5D`;
       const context = request.headers["pulse-context"];
       if (httpClient === "curl") execFileSync("curl", ["-sf", "--noproxy", "*", "-H", `Pulse-Context: ${context}`, url]);
-      else await (await fetch(url, { headers: { "Pulse-Context": context } })).text();
+      else if (httpClient === "fetch") await (await fetch(url, { headers: { "Pulse-Context": context } })).text();
       response.end(version);
     })
   : createServer((client) => pipeline(client, connect(serverPort, "127.0.0.1"), client, () => {}));

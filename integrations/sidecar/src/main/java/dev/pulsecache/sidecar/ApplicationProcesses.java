@@ -73,7 +73,7 @@ final class ApplicationProcesses {
   }
 
   /** The kernel marks the link of a process whose executable a package upgrade has replaced. */
-  private static Optional<String> findExecutable(String pid) {
+  static Optional<String> findExecutable(String pid) {
     return readLink(pid, "exe").map(path -> path.toString().replace(" (deleted)", ""));
   }
 

@@ -88,7 +88,7 @@ final class ClientProcesses implements AutoCloseable {
                       skipped.stream()
                           .filter(ClientProcesses::isRunning)
                           .findFirst()
-                          .ifPresent(watchedProcesses::add),
+                          .ifPresent(this::watchWithSiblings),
                   task -> scheduleTask(task, SURVIVAL_DELAY_MS));
         });
     // The runtime takes any use of CompletableFuture's timer for a handler's timeout.
@@ -133,8 +133,29 @@ final class ClientProcesses implements AutoCloseable {
       skipped.add(process.get());
       process = process.get().parent();
     }
-    process.ifPresent(watchedProcesses::add);
+    process.ifPresent(this::watchWithSiblings);
     return skipped;
+  }
+
+  /**
+   * Behind another proxy, also watches the siblings with the same executable. They may be workers
+   * that no sample meets, and the last of a gradual reload.
+   */
+  private void watchWithSiblings(ProcessHandle server) {
+    watchedProcesses.add(server);
+    String serverPid = Long.toString(server.pid());
+    Set<String> proxyPids = listenerPids;
+    Optional<String> executable = ApplicationProcesses.findExecutable(serverPid);
+    if (proxyPids.isEmpty() || proxyPids.contains(serverPid) || executable.isEmpty()) {
+      return;
+    }
+    server.parent().stream()
+        .flatMap(ProcessHandle::children)
+        .filter(
+            sibling ->
+                executable.equals(
+                    ApplicationProcesses.findExecutable(Long.toString(sibling.pid()))))
+        .forEach(watchedProcesses::add);
   }
 
   /** {@link ProcessHandle.Info#startInstant} can be a second off. */

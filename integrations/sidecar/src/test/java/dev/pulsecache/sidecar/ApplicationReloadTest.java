@@ -12,6 +12,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -137,6 +139,56 @@ class ApplicationReloadTest extends SidecarTestBase {
     await()
         .atMost(StoreCluster.TIMEOUT)
         .until(() -> shop.sendInbound("GET /cached/version").body(), "2"::equals);
+  }
+
+  /** The test's application is the proxy, and sends /cached/N to worker N. */
+  @Test
+  void dropsResultsOfEveryWorkerBehindAProxy() throws Exception {
+    List<Process> workers = new ArrayList<>();
+    try {
+      for (int index = 0; index < 3; index++) {
+        workers.add(startProxiedWorker(shop, "/cached/" + index));
+      }
+      for (int stoppedIndex = workers.size() - 1; stoppedIndex > 0; stoppedIndex--) {
+        for (int index = 0; index <= stoppedIndex; index++) {
+          assertThat(shop.fetchUntilHit("/cached/" + index)).isEqualTo("1");
+        }
+        workers.get(stoppedIndex).destroyForcibly().waitFor();
+        String request = "GET /cached/" + stoppedIndex;
+        await()
+            .atMost(StoreCluster.TIMEOUT)
+            .until(() -> shop.sendInbound(request).body(), "2"::equals);
+      }
+    } finally {
+      workers.forEach(Process::destroyForcibly);
+    }
+  }
+
+  /** Routes {@code path} to a new process, which answers "1". After its exit, the answer is "2". */
+  static Process startProxiedWorker(TestSidecar sidecar, String path) throws IOException {
+    var address = TestSidecar.allocateAddress();
+    Process worker =
+        startScript(
+            new ProcessBuilder(
+                "node",
+                PROXIED_SERVER,
+                "" + address.port(),
+                "" + sidecar.proxyAddress.port(),
+                "1",
+                path.startsWith("/constant/") ? "none" : "fetch"));
+    worker.inputReader().readLine();
+    sidecar.addRoute(
+        path,
+        exchange -> {
+          String token = TestSidecar.getToken(exchange);
+          TestSidecar.sendResponse(
+              exchange,
+              200,
+              worker.isAlive()
+                  ? sidecar.sendRequest(address, "GET /", "", "Pulse-Context", token).body()
+                  : "2");
+        });
+    return worker;
   }
 
   private static void verifyReloads(Process server) throws Exception {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -74,6 +75,26 @@ class SidecarKnownIssuesTest extends SidecarTestBase {
       assertThat(shop.sendInbound("GET /constant/version").body())
           .isNotEqualTo(Integer.toString(version - 1));
       shop.fetchUntilHit("/constant/version");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Behind another proxy, the exit of a server that was never sampled goes unnoticed",
+      withExceptions = AssertionError.class)
+  void dropsResultsOfAnUnsampledServerBehindAProxy() throws Exception {
+    Process worker = ApplicationReloadTest.startProxiedWorker(shop, "/constant/version");
+    // Starts after the worker, which holds the proxy's socket until its exec.
+    try (var sidecar =
+        new TestSidecar(
+            store, Map.of("application_port", shop.application.getAddress().getPort()))) {
+      sidecar.fetchUntilHit("/constant/version");
+      worker.destroyForcibly().waitFor();
+      Thread.sleep(1000); // Ten times the documented delay.
+
+      assertThat(sidecar.sendInbound("GET /constant/version").body()).isEqualTo("2");
+    } finally {
+      worker.destroyForcibly();
     }
   }
 }
