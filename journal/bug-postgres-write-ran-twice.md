@@ -4,11 +4,10 @@ A model tester saw it once. `INSERT ...; VACUUM` on a wrapped auto-commit connec
 
 **Cause.** A text that the server rejects inside a transaction runs again without one, although here the server rejects it either way.
 
-**Fix.** A text that begins with a query or a write is not repeated.
+**Fix.** A text is repeated only if it has a command from a list of those that the server rejects in a transaction, and only settings
+and other such commands precede it. The first fix looked at the first word alone, and a second model tester showed that `SET ...; INSERT ...; VACUUM`
+and `DO ...; VACUUM` still ran twice.
 
-**Open.** A later tester showed that a text that begins with `SET` or `DO` still runs twice, and that a text with `SAVEPOINT` or `BEGIN ATOMIC`
-gets no transaction. No fix was tried, for lack of time; see `PostgresKnownIssuesTest`.
+**Tests.** `StatementTest.runsWriteBeforeRejectedCommandOnce`. `acceptsCommandOutsideTransactionIfDriverDoes` compares with a plain connection.
 
-**Test.** `StatementTest.runsWriteBeforeRejectedCommandOnce`.
-
-**Cost.** None known.
+**Cost.** A command that a later PostgreSQL adds to that set needs a plain connection until it is listed.

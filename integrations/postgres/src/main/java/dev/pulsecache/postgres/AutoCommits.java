@@ -24,8 +24,14 @@ final class AutoCommits {
       Pattern.compile("(?i)\\b(commit|rollback)\\s*(;|and\\s+(no\\s+)?chain)");
   private static final Pattern PROCEDURE_CALL =
       Pattern.compile("(?iU)\\bcall\\s+(?:[^\\s.(]+\\.)?(?:\"([^\"]+)\"|([\\w$]+))\\s*[(}]");
-  private static final Set<String> ROW_COMMANDS =
-      Set.of("DELETE", "INSERT", "MERGE", "SELECT", "UPDATE", "WITH");
+  private static final Pattern SETTING = Pattern.compile("(SET|RESET|SHOW) ");
+
+  /** The commands that the server may reject in a transaction, some only for certain objects. */
+  private static final Pattern STANDALONE_COMMAND =
+      Pattern.compile(
+          "(VACUUM|CLUSTER|REINDEX|DISCARD|(CREATE|ALTER|DROP) (DATABASE|TABLESPACE|SYSTEM|SUBSCRIPTION)"
+              + "|(CREATE|DROP) (UNIQUE )?INDEX CONCURRENTLY|ALTER TABLE .* CONCURRENTLY) ");
+
   private static final String BODY_SQL =
       "SELECT prosrc FROM pg_catalog.pg_proc WHERE proname = ?::name AND prokind = 'p'";
 
@@ -96,10 +102,24 @@ final class AutoCommits {
 
   /**
    * Returns whether a command such as {@code VACUUM} refused to start in a transaction, and {@code
-   * sql} may succeed without one. After a statement that reads or writes rows, it never does.
+   * sql} can run again without one, because no other statement with an effect preceded it.
    */
   static boolean isRejectedInTransaction(String sql, SQLException exception) {
-    return "25001".equals(exception.getSQLState())
-        && !ROW_COMMANDS.contains(SqlLexer.listTokens(sql).getFirst().text());
+    if (!"25001".equals(exception.getSQLState())) {
+      return false;
+    }
+    boolean hasCommand = false;
+    boolean hasOtherStatement = false;
+    for (List<Token> statement : ScriptText.listStatements(sql)) {
+      String words = ScriptText.formatWords(statement);
+      if (!STANDALONE_COMMAND.matcher(words).lookingAt()) {
+        hasOtherStatement |= !SETTING.matcher(words).lookingAt();
+      } else if (hasOtherStatement) {
+        return false;
+      } else {
+        hasCommand = true;
+      }
+    }
+    return hasCommand;
   }
 }

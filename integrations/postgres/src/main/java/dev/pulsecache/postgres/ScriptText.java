@@ -2,21 +2,25 @@ package dev.pulsecache.postgres;
 
 import dev.pulsecache.postgres.SqlLexer.Kind;
 import dev.pulsecache.postgres.SqlLexer.Token;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /**
- * Finds the statements of a script that end a transaction. Public only for {@code pulse postgres
- * exec}.
+ * Splits a script into statements, and finds those that end a transaction. Public only for {@code
+ * pulse postgres exec}.
  */
 public final class ScriptText {
   private static final Pattern COMMIT = Pattern.compile("(^|; )(COMMIT|END) ");
   private static final Pattern PLAIN_COMMIT =
-      Pattern.compile("(COMMIT|END) (WORK |TRANSACTION )?(; )*");
+      Pattern.compile("(COMMIT|END) (WORK |TRANSACTION )?(AND NO CHAIN )?");
   private static final Pattern ROLLBACK =
       Pattern.compile(
           "(^|; )(ROLLBACK|ABORT) (?!PREPARED |((WORK|TRANSACTION) )?TO )|(^|; )PREPARE TRANSACTION ");
+
+  private static final Pattern ROUTINE =
+      Pattern.compile("CREATE (OR REPLACE )?(FUNCTION|PROCEDURE) ");
 
   private ScriptText() {}
 
@@ -36,27 +40,59 @@ public final class ScriptText {
 
   /** Returns {@code sql} without the last of several statements, if that is a commit. */
   public static String removeFinalCommit(String sql) {
-    List<Token> tokens = SqlLexer.listTokens(sql);
-    int lastStart = sql.length();
-    boolean isInFunctionBody = false;
-    for (int index = 1; index < tokens.size(); index++) {
-      Token previous = tokens.get(index - 1);
-      Token token = tokens.get(index);
-      isInFunctionBody |= previous.is("BEGIN") && token.is("ATOMIC");
-      if (previous.is(";") && !token.is(";")) {
-        lastStart = isInFunctionBody ? sql.length() : token.start();
-        isInFunctionBody &= !token.is("END");
-      }
-    }
-    return PLAIN_COMMIT.matcher(formatWords(sql.substring(lastStart))).matches()
-        ? sql.substring(0, lastStart)
+    List<List<Token>> statements = listStatements(sql);
+    return statements.size() > 1
+            && PLAIN_COMMIT.matcher(formatWords(statements.getLast())).matches()
+        ? sql.substring(0, statements.getLast().getFirst().start())
         : sql;
   }
 
-  /** Returns the words and semicolons of {@code sql}, each followed by a space. */
+  /**
+   * Returns the tokens of each statement that has any. A {@code BEGIN ATOMIC} body is not split.
+   */
+  static List<List<Token>> listStatements(String sql) {
+    List<List<Token>> statements = new ArrayList<>();
+    List<Token> statement = new ArrayList<>();
+    String previous = "";
+    int parenthesisDepth = 0;
+    int bodyStartIndex = -1;
+    for (Token token : SqlLexer.listTokens(sql)) {
+      if (token.is("(") || token.is(")")) {
+        parenthesisDepth += token.is("(") ? 1 : -1;
+      } else if (bodyStartIndex >= 0) {
+        if (token.is("END") && (previous.equals(";") || statement.size() == bodyStartIndex)) {
+          bodyStartIndex = -1;
+        }
+      } else if (token.is("ATOMIC")
+          && previous.equals("BEGIN")
+          && parenthesisDepth == 0
+          && ROUTINE.matcher(formatWords(statement)).lookingAt()) {
+        bodyStartIndex = statement.size() + 1;
+      }
+      if (!token.is(";")) {
+        statement.add(token);
+      } else if (bodyStartIndex < 0) {
+        statements.add(statement);
+        statement = new ArrayList<>();
+      }
+      previous = token.text();
+    }
+    statements.add(statement);
+    statements.removeIf(List::isEmpty);
+    return statements;
+  }
+
+  /** Returns the words of {@code sql}, with "; " between its statements. */
   static String formatWords(String sql) {
-    return SqlLexer.listTokens(sql).stream()
-        .filter(token -> token.kind() == Kind.WORD || token.is(";"))
+    return listStatements(sql).stream()
+        .map(ScriptText::formatWords)
+        .collect(Collectors.joining("; "));
+  }
+
+  /** Returns the words of {@code statement}, each followed by a space. */
+  static String formatWords(List<Token> statement) {
+    return statement.stream()
+        .filter(token -> token.kind() == Kind.WORD)
         .map(token -> token.text() + " ")
         .collect(Collectors.joining());
   }

@@ -3,7 +3,6 @@ package dev.pulsecache.postgres;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import dev.pulsecache.postgres.SqlLexer.Kind;
 import dev.pulsecache.postgres.SqlLexer.Token;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
@@ -18,6 +17,8 @@ enum StatementKind {
   /** {@code CALL}, its JDBC escape or {@code DO}, which may commit by itself. */
   PROCEDURE,
   COMMIT,
+  /** Sets, releases or rolls back to a savepoint, and so leaves the transaction open. */
+  SAVEPOINT,
   /** Other transaction control. */
   CONTROL,
   /** A setting that no result depends on. */
@@ -61,17 +62,8 @@ enum StatementKind {
   }
 
   private static StatementKind classifyText(String sql) {
-    List<Token> tokens = SqlLexer.listTokens(sql);
-    List<StatementKind> kinds = new ArrayList<>();
-    int startIndex = 0;
-    for (int index = 0; index <= tokens.size(); index++) {
-      if (index == tokens.size() || tokens.get(index).is(";")) {
-        if (index > startIndex) {
-          kinds.add(classifyStatement(tokens.subList(startIndex, index)));
-        }
-        startIndex = index + 1;
-      }
-    }
+    List<StatementKind> kinds =
+        ScriptText.listStatements(sql).stream().map(StatementKind::classifyStatement).toList();
     return kinds.isEmpty() ? CONTROL : kinds.size() == 1 ? kinds.getFirst() : combineKinds(kinds);
   }
 
@@ -85,7 +77,9 @@ enum StatementKind {
       case "SELECT", "WITH", "VALUES", "TABLE", "(" -> mayWrite(tokens) ? COMPLEX_QUERY : QUERY;
       case "CALL", "DO", "{" -> PROCEDURE;
       case "COMMIT", "END" -> tokens.size() > 1 && tokens.get(1).is("PREPARED") ? SCRIPT : COMMIT;
-      case "BEGIN", "START", "ROLLBACK", "ABORT", "SAVEPOINT", "RELEASE" -> CONTROL;
+      case "BEGIN", "START", "ABORT" -> CONTROL;
+      case "ROLLBACK" -> tokens.stream().anyMatch(token -> token.is("TO")) ? SAVEPOINT : CONTROL;
+      case "SAVEPOINT", "RELEASE" -> SAVEPOINT;
       case "SET", "RESET" -> {
         String name =
             tokens.stream()

@@ -133,7 +133,7 @@ final class TrackedStatement extends JdbcProxy {
       case COMMIT -> {
         return connection.runCommit(execution);
       }
-      case CONTROL, HARMLESS_SETTING -> {
+      case SAVEPOINT, CONTROL, HARMLESS_SETTING -> {
         return execution.run();
       }
       case SETTING -> {

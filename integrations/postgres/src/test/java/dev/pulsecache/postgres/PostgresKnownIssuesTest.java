@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.pulsecache.store.StoreCluster;
 import java.nio.file.Path;
 import java.sql.SQLException;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.AutoClose;
@@ -145,39 +144,6 @@ final class PostgresKnownIssuesTest extends TrackerTestBase {
         "BEGIN; SELECT pulse.advance_generation(0, 0); SELECT setval('pulse.generation', pulse.get_generation() + 1000); COMMIT");
 
     assertThatCode(() -> commitSql("DELETE FROM prices")).doesNotThrowAnyException();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "A write between SET and VACUUM in one text runs twice before it fails",
-      withExceptions = AssertionError.class)
-  void runsWriteBetweenSettingAndRejectedCommandOnce() throws SQLException {
-    executeSql(connection, "CREATE TABLE orders (id serial)");
-
-    assertThatThrownBy(
-        () ->
-            executeWrapped(
-                "SET work_mem = '8MB'; INSERT INTO orders DEFAULT VALUES; VACUUM orders"));
-
-    assertThat(executeSql(connection, "SELECT last_value FROM orders_id_seq")).isEqualTo("1");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "A text with SAVEPOINT or BEGIN ATOMIC gets no transaction that passes the barrier",
-      withExceptions = AssertionError.class)
-  void commitsTextWithSavepointOrFunctionBody() {
-    for (String ending :
-        List.of(
-            "CREATE FUNCTION get_one() RETURNS int BEGIN ATOMIC SELECT 1; END",
-            "SAVEPOINT first")) {
-      assertThatCode(() -> executeWrapped("UPDATE prices SET cents = 1; " + ending))
-          .doesNotThrowAnyException();
-    }
-  }
-
-  private void executeWrapped(String sql) throws SQLException {
-    executeSql(tracker.wrapConnection(connection, cluster.getInstance(WRITER), () -> null), sql);
   }
 
   private void setByteaOutput(String format) throws SQLException {

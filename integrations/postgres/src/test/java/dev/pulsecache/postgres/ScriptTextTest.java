@@ -23,6 +23,20 @@ final class ScriptTextTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
+        "SELECT begin atomic FROM shifts; ",
+        "CREATE FUNCTION get_one(begin atomic) RETURNS int RETURN 1; ",
+        "CREATE PROCEDURE skip_order() BEGIN ATOMIC END; ",
+        "CREATE FUNCTION get_one() RETURNS int BEGIN ATOMIC SELECT CASE WHEN true THEN 1 END; END; "
+      })
+  void findsCommitOnlyAfterFunctionBody(String sql) {
+    assertThat(ScriptText.containsCommit(sql)).isFalse();
+    assertThat(ScriptText.containsCommit(sql + "END")).isTrue();
+    assertThat(ScriptText.removeFinalCommit(sql + "END AND NO CHAIN")).isEqualTo(sql);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
         "",
         "-- ; ROLLBACK; COMMIT",
         "SELECT '; ROLLBACK; COMMIT'",

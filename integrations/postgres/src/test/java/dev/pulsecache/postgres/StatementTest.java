@@ -3,6 +3,7 @@ package dev.pulsecache.postgres;
 import static dev.pulsecache.postgres.TestSql.executeSql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.pulsecache.protocol.UnsavedReason;
 import java.io.StringReader;
@@ -15,6 +16,8 @@ import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 
 /** A statement on a tracked connection does what it does on the driver's own. */
@@ -76,12 +79,62 @@ final class StatementTest extends TrackerTestBase {
     assertThat(TestSql.queryRows(connection, "TABLE log", List.of())).isEqualTo("1;2;3");
   }
 
-  @Test
-  void runsWriteBeforeRejectedCommandOnce() throws SQLException {
-    assertThatThrownBy(() -> executeSql(writer, INSERT + "; VACUUM orders"))
-        .hasMessageContaining("VACUUM cannot");
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        INSERT + "; VACUUM orders",
+        "SET work_mem = '8MB'; " + INSERT + "; VACUUM orders",
+        "REINDEX TABLE log; CALL place_order(); VACUUM orders",
+        "CREATE TABLE added AS SELECT add_order(); VACUUM orders",
+        "DO 'BEGIN " + INSERT + "; VACUUM orders; END'"
+      })
+  void runsWriteBeforeRejectedCommandOnce(String sql) throws SQLException {
+    assertThatThrownBy(() -> executeSql(writer, sql)).hasMessageContaining("VACUUM cannot");
 
-    assertThat(executeSql(connection, "SELECT last_value FROM orders_id_seq")).isEqualTo("1");
+    assertThat(executeSql(connection, "SELECT nextval('orders_id_seq')")).isEqualTo("2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "VACUUM orders; VACUUM log; INSERT INTO log DEFAULT VALUES",
+        "VACUUM orders; INSERT INTO log DEFAULT VALUES; VACUUM log",
+        "VACUUM orders; ANALYZE log; VACUUM log",
+        "ANALYZE; VACUUM log",
+        "SELECT 1; VACUUM log",
+        "SET lock_timeout = '1min'; CREATE UNIQUE INDEX CONCURRENTLY ON log (id)",
+        "CREATE UNIQUE INDEX CONCURRENTLY ON log (id); ANALYZE log",
+        "DROP INDEX CONCURRENTLY IF EXISTS absent",
+        "CLUSTER",
+        "REINDEX (CONCURRENTLY) TABLE orders",
+        "CREATE DATABASE added; DROP DATABASE added",
+        "ALTER SYSTEM RESET work_mem",
+        "DISCARD ALL"
+      })
+  void acceptsCommandOutsideTransactionIfDriverDoes(String sql) {
+    Throwable expected = catchThrowable(() -> executeSql(connection, sql));
+
+    Throwable failure = catchThrowable(() -> executeSql(writer, sql));
+
+    assertThat(failure == null)
+        .as("%s, expected %s", failure, expected)
+        .isEqualTo(expected == null);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SAVEPOINT first; DELETE FROM orders; ROLLBACK TO first; RELEASE first",
+        "CREATE FUNCTION get_one() RETURNS int BEGIN ATOMIC SELECT CASE WHEN true THEN 1 END; END",
+        "CREATE PROCEDURE skip_order() BEGIN ATOMIC SELECT 1; SELECT 2; END",
+        "CREATE OR REPLACE PROCEDURE skip_order() BEGIN ATOMIC END;"
+      })
+  void commitsWriteBesideSavepointOrFunctionBody(String ending) throws SQLException {
+    cacheQuery(new Query("TABLE orders"));
+
+    executeSql(writer, INSERT + "; " + ending);
+
+    assertThat(runQuery(new Query("TABLE orders"))).isEqualTo("1");
   }
 
   @Test
