@@ -12,4 +12,4 @@
   [`System.nanoTime()`](bug-spring-native-inputs.md).
 
 A second model tester added `resolvePlaceholders`, `System.getProperties()`, `Map.entry`, and Guava's `memoize` and atomics, which are compared now too. A shared
-`Calendar` or `ByteBuffer`, `Binder`, and mutable values in an `ImmutableMultimap` were not tried, and [stay open](bug-spring-shared-fields.md#still-open).
+`Calendar` or `ByteBuffer`, `Binder`, and mutable values in an `ImmutableMultimap` have a [general fix](bug-spring-library-objects.md).

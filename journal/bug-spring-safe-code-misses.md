@@ -28,4 +28,7 @@ The OpenTelemetry Java agent changed no outcome. Nor did `spring.main.lazy-initi
 gave no wrong answer: Spring Session, a database per tenant, and Hibernate's schema per tenant by `setSchema`, which is not cached.
 
 A second model tester found more. Commons Lang's `DateUtils`, date parser and stopwatch now count as frameworks. These still have no hits: `GregorianCalendar.from`,
-Guava views that create their elements, and a write that changes nothing, such as `isHealthy.set(true)`. To recognize the last, every write would have to compare content.
+Guava views that create their elements, and [some writes that change nothing](bug-spring-unchanged-content-misses.md).
+
+The nine methods that hit only at the callee stay so. A caller's hit compares nothing, so every write would have to revoke it first. Writes to a `HashMap` or a
+property source, and Spring's binding by reflection, have no complete set of hooks. Their hits in b98583b were stale after such a write.

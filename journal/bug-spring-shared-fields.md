@@ -15,10 +15,6 @@
 
 ## Still open
 
-- **State inside a library's object** (`SpringKnownIssuesTest.noticesChangeInsideLibraryObject`). Except for
-  [settings and containers](bug-spring-library-state.md), such objects count by identity. A build that compared the fields of all of them left 60 of
-  [61 ordinary methods](bug-spring-safe-code-misses.md) without a hit: repositories, meter registries and loggers lead to too much mutable state. Nor can a
-  rule by class tell the two uses apart, since one method increments a counter and another returns its count.
-  An application's object that only a library refers to, such as a `FactoryBean`'s product that is looked up, has no field from which a snapshot could start.
+- Some [state of libraries](bug-spring-library-objects.md#still-open).
 - Some [changes that are undone](bug-spring-undone-change.md) within one run.
 - **Reflection.** Such a read of a bean's non-public field is not seen, and such a write reaches callers only once they call again. Spring Cloud's refresh revokes them itself.

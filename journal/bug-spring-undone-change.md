@@ -8,8 +8,11 @@
 - **Cost:** Writing an equal value drops results too. With a lookup of the version on each call, 2 million `put` calls on an unshared map took about 200 ms.
   A filter by hash code brought that to 17 and 30 ms in two runs.
 
+`compareAndSet` has a hook now too. So have array stores and `Arrays.fill`, in methods that read an array from a field. A cacheable method that stores
+an equal value in a shared array therefore has no hits.
+
 ## Still open
 
-A change and its reversal that both bypass those hooks (`SpringKnownIssuesTest.doesNotCacheRunThatSawUndoneArrayWrite`): array stores, iterators, views,
-`compareAndSet`, and writes by a library. Comparing at every read was tried, and [failed](bug-spring-snapshot-deadlock.md). The application's array stores
-could be hooked, which was not tried, but `System.arraycopy` and `VarHandle` writes cannot be, so no set of hooks is complete.
+A change and its reversal that both bypass those hooks (`SpringKnownIssuesTest.doesNotCacheRunThatSawUndoneArrayWrite`): iterators, views,
+`System.arraycopy`, stores in an array parameter, and writes by a library. Comparing at every read was tried, and [failed](bug-spring-snapshot-deadlock.md).
+A hook on every array store would slow all numeric loops, and the JDK's intrinsic and `VarHandle` writes cannot be hooked, so no set of hooks is complete.

@@ -153,7 +153,13 @@ final class Agent implements ClassFileTransformer {
         Object.class.getModule(),
         Set.of(),
         Map.of(),
-        Map.of("java.lang", starterModule, "java.util", starterModule),
+        Map.of(
+            "java.lang",
+            starterModule,
+            "java.util",
+            starterModule,
+            "java.util.function",
+            starterModule),
         Set.of(),
         Map.of());
     byte[] bytes =
@@ -193,6 +199,7 @@ final class Agent implements ClassFileTransformer {
     }
     var _ = findTargets("", List.of());
     var _ = ApplicationClasses.contains("", null);
+    var _ = VerifiedClasses.isStateGetter("", "");
     var _ = VolatileInputs.mayReadSystemTime("", null, new byte[0]);
     instrumentation.addTransformer(this, true);
     instrumentation.retransformClasses(

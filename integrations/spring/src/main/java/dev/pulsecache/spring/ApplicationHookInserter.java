@@ -14,7 +14,9 @@ import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.TypeKind;
 import java.lang.classfile.attribute.CodeAttribute;
+import java.lang.classfile.constantpool.MethodHandleEntry;
 import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
@@ -36,28 +38,17 @@ final class ApplicationHookInserter implements CodeTransform {
           Hook.CONTENT_WRITE,
           Hook.MONOTONIC_TIME_READ,
           Hook.NATIVE_CALL,
+          Hook.FRAMEWORK_STATE_READ,
           Hook.UNOBSERVED_METHOD);
 
   private static final MethodTypeDesc HOOK_TYPE = MethodTypeDesc.of(CD_void, CD_Object, CD_Object);
+  private static final MethodTypeDesc REPLACEMENT_HOOK_TYPE =
+      HOOK_TYPE.insertParameterTypes(0, CD_Object);
 
   /** A longer method might need wide jumps, and those need new stack map frames. */
   private static final int MAX_CODE_LENGTH = 30_000;
 
   private static final int MAX_HOOK_LENGTH = 13;
-
-  private static final int MAX_CONTENT_HOOK_LENGTH = 44;
-
-  private static final Pattern CONTAINER_PACKAGE =
-      Pattern.compile("java/util/|com/google/common/collect/|org/springframework/util/");
-
-  /**
-   * Omits additions and conditional updates, which often change nothing. To undo an addition takes
-   * one of these.
-   */
-  private static final Pattern CONTENT_WRITER =
-      Pattern.compile(
-          "clear|remove.*|retainAll|poll.*|pop|put(All)?|replace.*|compute(IfPresent)?|merge"
-              + "|set(Property|Value)?|lazySet|sort|reset|getAnd.*|.*AndGet|decrement");
 
   private static final Pattern COUNTING_METHOD =
       Pattern.compile("(in|de)crement(AndGet)?|getAnd(In|De)crement");
@@ -68,7 +59,11 @@ final class ApplicationHookInserter implements CodeTransform {
   private final @Nullable ProtectionDomain domain;
   private final List<Instruction> instructions;
   private final boolean isUnobserved;
-  private final int firstFreeSlot;
+  private final ContentWriteInserter contentWrites;
+
+  /** The array stores of other methods, such as tight numeric loops, stay unchanged. */
+  private final boolean readsArrayField;
+
   private int nextIndex;
 
   ApplicationHookInserter(
@@ -87,20 +82,28 @@ final class ApplicationHookInserter implements CodeTransform {
             .filter(Instruction.class::isInstance)
             .map(Instruction.class::cast)
             .toList();
+    readsArrayField =
+        instructions.stream()
+            .anyMatch(
+                instruction ->
+                    instruction instanceof FieldInstruction access
+                        && List.of(Opcode.GETFIELD, Opcode.GETSTATIC).contains(access.opcode())
+                        && access.typeSymbol().isArray()
+                        && isReported(access));
     long hookCount =
         instructions.stream()
             .filter(instruction -> isReported(instruction) || findCallHook(instruction) != null)
             .count();
     long addedLength =
         hookCount * MAX_HOOK_LENGTH
-            + instructions.stream().filter(ApplicationHookInserter::isContentWrite).count()
-                * MAX_CONTENT_HOOK_LENGTH;
+            + instructions.stream().filter(this::isContentWrite).count()
+                * ContentWriteInserter.MAX_HOOK_LENGTH;
     boolean lacksClassConstants =
         method.parent().orElseThrow().majorVersion() < ClassFile.JAVA_5_VERSION;
     isUnobserved =
         addedLength > 0
             && (lacksClassConstants || code.codeLength() + addedLength > MAX_CODE_LENGTH);
-    firstFreeSlot = code.maxLocals();
+    contentWrites = new ContentWriteInserter(code.maxLocals(), this::callHook);
   }
 
   static boolean supportsMethod(MethodModel method) {
@@ -121,6 +124,17 @@ final class ApplicationHookInserter implements CodeTransform {
                   .invokeinterface(HookInserter.LISTENER_TYPE, "accept", HOOK_TYPE)
                   .return_());
     }
+    builder.withMethodBody(
+        Hook.CONTENT_REPLACEMENT.name(),
+        REPLACEMENT_HOOK_TYPE,
+        ClassFile.ACC_PUBLIC | ClassFile.ACC_STATIC,
+        code -> {
+          code.getstatic(listeners, Hook.CONTENT_REPLACEMENT.name(), HookInserter.LISTENER_TYPE);
+          code.aload(0).iconst_2().anewarray(CD_Object);
+          code.dup().iconst_0().aload(1).aastore();
+          code.dup().iconst_1().aload(2).aastore();
+          code.invokeinterface(HookInserter.LISTENER_TYPE, "accept", HOOK_TYPE).return_();
+        });
   }
 
   @Override
@@ -142,13 +156,13 @@ final class ApplicationHookInserter implements CodeTransform {
         && !isOnlyCounted()) {
       reportAccess(code, access);
     } else if (isContentWrite(element)) {
-      reportContentWrite(code, (InvokeInstruction) element);
+      contentWrites.reportWrite(code, (Instruction) element);
     } else if (VolatileInputs.isTimeReference(element, VolatileInputs.MONOTONIC_TIME_METHOD)) {
       HookInserter.redirectTimeReference(
           code, element, listeners, VolatileInputs.MONOTONIC_TIME_METHOD);
     } else {
       Hook hook = findCallHook(element);
-      if (hook != null) {
+      if (hook != null && !(isTimerStop(element) && isPop(nextIndex))) {
         callHook(code.aconst_null().aconst_null(), hook);
       }
       code.with(element);
@@ -156,14 +170,40 @@ final class ApplicationHookInserter implements CodeTransform {
   }
 
   private @Nullable Hook findCallHook(CodeElement element) {
-    if (VolatileInputs.isTimeCall(element, VolatileInputs.MONOTONIC_TIME_METHOD)) {
+    if (VolatileInputs.isTimeCall(element, VolatileInputs.MONOTONIC_TIME_METHOD)
+        || isTimerStop(element)) {
       return Hook.MONOTONIC_TIME_READ;
+    } else if (readsFrameworkState(element)) {
+      return Hook.FRAMEWORK_STATE_READ;
     }
     return element instanceof InvokeInstruction call
             && isApplicationClass(call.owner().asInternalName())
             && NativeMethods.isNative(call, method.parent().orElseThrow(), loader)
         ? Hook.NATIVE_CALL
         : null;
+  }
+
+  private static boolean isTimerStop(CodeElement element) {
+    return element instanceof InvokeInstruction call
+        && call.name().equalsString("stop")
+        && call.owner().name().equalsString("io/micrometer/core/instrument/Timer$Sample");
+  }
+
+  /** Matches a call of a state getter, and the creation of a method reference to one. */
+  private static boolean readsFrameworkState(CodeElement element) {
+    return switch (element) {
+      case InvokeInstruction call ->
+          VerifiedClasses.isStateGetter(call.owner().asInternalName(), call.name().stringValue());
+      case InvokeDynamicInstruction call ->
+          call.invokedynamic().bootstrap().arguments().stream()
+              .anyMatch(
+                  argument ->
+                      argument instanceof MethodHandleEntry handle
+                          && VerifiedClasses.isStateGetter(
+                              handle.reference().owner().asInternalName(),
+                              handle.reference().name().stringValue()));
+      default -> false;
+    };
   }
 
   private boolean isApplicationClass(String internalName) {
@@ -191,8 +231,11 @@ final class ApplicationHookInserter implements CodeTransform {
         && call.owner().asInternalName().startsWith("java/util/concurrent/atomic/")
         && call.typeSymbol().parameterCount() == 0
         && COUNTING_METHOD.matcher(call.name().stringValue()).matches()
-        && (call.typeSymbol().returnType().equals(CD_void)
-            || List.of(Opcode.POP, Opcode.POP2).contains(instructions.get(nextIndex + 1).opcode()));
+        && (call.typeSymbol().returnType().equals(CD_void) || isPop(nextIndex + 1));
+  }
+
+  private boolean isPop(int index) {
+    return List.of(Opcode.POP, Opcode.POP2).contains(instructions.get(index).opcode());
   }
 
   private void reportAccess(CodeBuilder code, FieldInstruction access) {
@@ -222,35 +265,16 @@ final class ApplicationHookInserter implements CodeTransform {
     }
   }
 
-  private static boolean isContentWrite(CodeElement element) {
-    return element instanceof InvokeInstruction call
-        && call.opcode() != Opcode.INVOKESTATIC
-        && call.typeSymbol().parameterCount() <= 4 // Bounds the length of the hook.
-        && CONTAINER_PACKAGE.matcher(call.owner().asInternalName()).lookingAt()
-        && CONTENT_WRITER.matcher(call.name().stringValue()).matches();
-  }
-
-  /** No branch target lies between the uses of the new local variables, so no frame lists them. */
-  private void reportContentWrite(CodeBuilder code, InvokeInstruction call) {
-    List<TypeKind> kinds = call.typeSymbol().parameterList().stream().map(TypeKind::from).toList();
-    for (int index = kinds.size() - 1; index >= 0; index--) {
-      code.storeLocal(kinds.get(index), firstFreeSlot + 2 * index);
-    }
-    callHook(code.dup().dup().aconst_null(), Hook.CONTENT_WRITE);
-    for (int index = 0; index < kinds.size(); index++) {
-      code.loadLocal(kinds.get(index), firstFreeSlot + 2 * index);
-    }
-    code.with(call);
-    switch (TypeKind.from(call.typeSymbol().returnType()).slotSize()) {
-      case 1 -> code.swap();
-      case 2 -> code.dup2_x1().pop2();
-      default -> {}
-    }
-    callHook(code.aconst_null(), Hook.CONTENT_WRITE);
+  private boolean isContentWrite(CodeElement element) {
+    return ContentWriteInserter.isContainerWrite(element)
+        || (readsArrayField && ContentWriteInserter.isArrayWrite(element));
   }
 
   private void callHook(CodeBuilder code, Hook hook) {
-    code.invokestatic(listeners, hook.name(), HOOK_TYPE);
+    code.invokestatic(
+        listeners,
+        hook.name(),
+        hook == Hook.CONTENT_REPLACEMENT ? REPLACEMENT_HOOK_TYPE : HOOK_TYPE);
   }
 
   @Override

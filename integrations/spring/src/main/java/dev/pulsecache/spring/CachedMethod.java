@@ -109,10 +109,7 @@ final class CachedMethod {
       return runRestricting(invocation, scope);
     } finally {
       thread.nestedReads = outerReads;
-      MissCause cause = reads.findCause();
-      if (cause != null) {
-        scope.recordVolatileInput(cause);
-      }
+      scope.recordNestedReads(reads);
     }
   }
 
@@ -163,6 +160,9 @@ final class CachedMethod {
   void checkLocalRun(TrackingScope scope, FieldReads savedReads, byte[] key, byte[] output) {
     scope.checkFields();
     repeatedOutputs.checkRun(scope, key, output);
+    if (savedReads.exceedsSettingLimit(scope.fieldReads)) {
+      scope.markUncacheable(MissCause.TOO_MANY_SETTINGS);
+    }
     if (scope.findContext() != null) {
       savedReads.addAll(scope.fieldReads);
       scope.checkFields(); // A lookup may have missed a change of a field that was not yet listed.

@@ -42,6 +42,13 @@ final class ContentVersions {
         });
   }
 
+  /** The listener of {@link Hook#CONTENT_REPLACEMENT}. */
+  static void handleReplacement(@Nullable Object object, @Nullable Object values) {
+    if (values instanceof Object[] pair && !StateSnapshot.isSamePart(pair[0], pair[1])) {
+      handleWrite(object);
+    }
+  }
+
   static void handleWrite(@Nullable Object object) {
     if (object != null
         && HAS_VERSIONS.get(object.getClass()).get()

@@ -4,6 +4,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,27 +13,43 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe.
  */
 final class FieldReads {
+  /** Bounds the memory and the cost of a hit if the names of settings come from requests. */
+  static final int MAX_SETTING_COUNT = 1024;
+
   private static final AtomicLong nextId = new AtomicLong();
 
   final long id = nextId.incrementAndGet();
   private final Map<SharedField, StateSnapshot> snapshots = new ConcurrentHashMap<>();
 
-  /** Returns false if the content of {@code field} cannot be compared. */
-  boolean addField(SharedField field) {
-    if (snapshots.containsKey(field)) {
-      return true;
+  /**
+   * Returns the version that is kept, or null if the content of {@code field} cannot be compared.
+   */
+  @Nullable StateSnapshot addField(SharedField field) {
+    StateSnapshot kept = snapshots.get(field);
+    if (kept != null) {
+      return kept;
     }
     StateSnapshot snapshot = field.findSnapshot();
     if (snapshot == null || !snapshot.isComplete()) {
-      return false;
+      return null;
     }
     // Of two tasks, each must have seen the version that is kept.
-    return snapshot.equals(snapshots.computeIfAbsent(field, _ -> snapshot));
+    return snapshot.equals(snapshots.computeIfAbsent(field, _ -> snapshot)) ? snapshot : null;
   }
 
   /** Keeps the earlier version of a field, with which older results were computed. */
   void addAll(FieldReads other) {
     other.snapshots.forEach(snapshots::putIfAbsent);
+  }
+
+  /** Returns whether adding {@code other} would exceed {@link #MAX_SETTING_COUNT}. */
+  boolean exceedsSettingLimit(FieldReads other) {
+    return snapshots.size() + other.snapshots.size() > MAX_SETTING_COUNT
+        && Stream.concat(snapshots.keySet().stream(), other.snapshots.keySet().stream())
+                .filter(SharedField::isSetting)
+                .distinct()
+                .count()
+            > MAX_SETTING_COUNT;
   }
 
   @Nullable SharedField findChangedField() {

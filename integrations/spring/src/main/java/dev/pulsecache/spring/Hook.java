@@ -188,6 +188,12 @@ enum Hook {
   /** Precedes and follows a call that may remove or replace a part of its receiver's content. */
   CONTENT_WRITE,
 
+  /**
+   * Follows such a call instead. The argument is an array of two values, which differ after a
+   * change.
+   */
+  CONTENT_REPLACEMENT,
+
   /** Has the bean as its argument. */
   BEAN_LOOKUP(
       "org/springframework/beans/factory/support/AbstractBeanFactory doGetBean",
@@ -198,7 +204,13 @@ enum Hook {
       "java/lang/System getProperty getProperties",
       "+jakarta/servlet/ServletContext getAttribute",
       "org/springframework/core/env/AbstractEnvironment getProperty getRequiredProperty containsProperty"
-          + " resolvePlaceholders resolveRequiredPlaceholders"),
+          + " resolvePlaceholders resolveRequiredPlaceholders getSystemProperties"),
+
+  /** Precedes the application's calls that {@link VerifiedClasses#isStateGetter} matches. */
+  FRAMEWORK_STATE_READ,
+
+  /** A message source calls this once for each locale, or on each use if its bundles expire. */
+  BUNDLE_LOAD("org/springframework/context/support/ResourceBundleMessageSource doGetBundle"),
 
   /** Starts a method of the application that is too long or too old for the hooks above. */
   UNOBSERVED_METHOD,

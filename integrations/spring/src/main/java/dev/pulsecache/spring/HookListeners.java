@@ -26,6 +26,7 @@ final class HookListeners {
       case FIELD_READ -> SharedFields::handleRead;
       case FIELD_WRITE -> SharedFields::handleWrite;
       case CONTENT_WRITE -> (object, _) -> ContentVersions.handleWrite(object);
+      case CONTENT_REPLACEMENT -> ContentVersions::handleReplacement;
       case TASK_SUBMISSION -> ScopedTask::handleSubmission;
       case TASK_START -> ScopedTask::handleStart;
       case TASK_END -> ScopedTask::handleEnd;
@@ -260,6 +261,8 @@ final class HookListeners {
       }
       case BEAN_LOOKUP -> SharedFields.recordBeanLookup(scope, argument);
       case SETTING_READ -> SharedSettings.recordRead(scope, receiver, (String) argument);
+      case FRAMEWORK_STATE_READ -> scope.recordVolatileInput(MissCause.FRAMEWORK_STATE);
+      case BUNDLE_LOAD -> scope.recordVolatileInput(MissCause.FILE);
       case UNOBSERVED_METHOD -> scope.markUncacheable(MissCause.UNOBSERVED_METHOD);
       case CACHE_READ -> scope.markUncacheable(MissCause.OTHER_CACHE);
       case EXCEPTION_CREATION -> {

@@ -165,6 +165,7 @@ final class MethodCall {
   /** Returns whether an input that a caller's hit would skip is known before the run. */
   private boolean hasLocalInput() {
     TrackingScope scope = thread.scope;
+    scope.includeLibraryState();
     return method.readsLocalField()
         || scope.fieldReads.findLocalField() != null
         || scope.fieldReads.findChangedField() != null

@@ -99,6 +99,14 @@ record MissCause(String tag, String description, UnsavedReason reason) {
       create(
           "shared_state",
           "it ran a method that is too long or too old for its field reads to be observed");
+  static final MissCause FRAMEWORK_STATE =
+      create(
+          "shared_state",
+          "it read a meter, run-time statistics or property sources, and set no expiry");
+  static final MissCause TOO_MANY_SETTINGS =
+      create(
+          "shared_state",
+          "its runs have read over " + FieldReads.MAX_SETTING_COUNT + " distinct properties");
   static final MissCause EXCEPTION = createError("error", "it threw an exception");
 
   static final MissCause NEW_INPUT =
@@ -135,6 +143,14 @@ record MissCause(String tag, String description, UnsavedReason reason) {
             + ", whose content is being modified or has more than "
             + StateSnapshot.MAX_MUTABLE_PART_COUNT
             + " mutable parts");
+  }
+
+  static MissCause createUncomparableLibraryState(String fieldName) {
+    return create(
+        "shared_state",
+        "it read the field "
+            + fieldName
+            + ", which holds a library's object whose state cannot be compared, and set no expiry");
   }
 
   /** An error, since an audit must not compare such a run. */

@@ -1,5 +1,7 @@
 package dev.pulsecache.spring;
 
+import static java.util.Objects.requireNonNull;
+
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.List;
@@ -29,11 +31,16 @@ final class SharedField {
 
   private final String name;
   private final Getter getter;
+  private final StateReader reader;
+
+  /** This field with the state inside the objects of libraries, or null if this is that view. */
+  private final @Nullable SharedField libraryView;
 
   /** Whether {@link #handleWrite} follows every assignment. */
   private final boolean reportsWrites;
 
   private final boolean isFinal;
+  private final boolean isSetting;
   private final AtomicReference<@Nullable StateSnapshot> current = new AtomicReference<>();
 
   /** The nodes whose callers may hold a result that depends on this field. */
@@ -43,11 +50,26 @@ final class SharedField {
   private final AtomicReference<@Nullable CompletableFuture<Void>> revocation =
       new AtomicReference<>();
 
-  private SharedField(String name, Getter getter, boolean reportsWrites, boolean isFinal) {
+  private SharedField(
+      String name, Getter getter, boolean reportsWrites, boolean isFinal, boolean isSetting) {
     this.name = name;
     this.getter = getter;
     this.reportsWrites = reportsWrites;
     this.isFinal = isFinal;
+    this.isSetting = isSetting;
+    reader = StateReader.APPLICATION;
+    libraryView = new SharedField(name, getter);
+  }
+
+  /** Creates a library view. Its field, which each run records too, handles assignments. */
+  private SharedField(String name, Getter getter) {
+    this.name = name;
+    this.getter = getter;
+    reportsWrites = true;
+    isFinal = true;
+    isSetting = false;
+    reader = StateReader.LIBRARIES;
+    libraryView = null;
   }
 
   static SharedField createField(Field field, @Nullable Object owner) {
@@ -58,16 +80,22 @@ final class SharedField {
         field.getDeclaringClass().getName() + "." + field.getName(),
         () -> field.get(owner),
         !mayHaveUpdater,
-        Modifier.isFinal(field.getModifiers()));
+        Modifier.isFinal(field.getModifiers()),
+        /* isSetting= */ false);
   }
 
   static SharedField createSetting(String name, Getter getter) {
-    return new SharedField(name, getter, /* reportsWrites= */ false, /* isFinal= */ false);
+    return new SharedField(
+        name, getter, /* reportsWrites= */ false, /* isFinal= */ false, /* isSetting= */ true);
   }
 
   static SharedField createConstant(Object value) {
     return new SharedField(
-        value.getClass().getName(), () -> value, /* reportsWrites= */ true, /* isFinal= */ true);
+        value.getClass().getName(),
+        () -> value,
+        /* reportsWrites= */ true,
+        /* isFinal= */ true,
+        /* isSetting= */ false);
   }
 
   /** Forgets the assignments of a refresh, which revokes all results itself. */
@@ -82,6 +110,14 @@ final class SharedField {
     return name;
   }
 
+  boolean isSetting() {
+    return isSetting;
+  }
+
+  SharedField getLibraryView() {
+    return requireNonNull(libraryView);
+  }
+
   /** Returns the current version, or null if the content cannot be read now. */
   @Nullable StateSnapshot findSnapshot() {
     StateSnapshot snapshot = current.get();
@@ -89,7 +125,7 @@ final class SharedField {
       return snapshot;
     }
     try {
-      var created = new StateSnapshot(getter.getValue());
+      var created = new StateSnapshot(getter.getValue(), reader);
       return current.compareAndSet(null, created) ? created : current.get();
     } catch (IllegalAccessException | RuntimeException | LinkageError _) {
       return null;
@@ -138,6 +174,9 @@ final class SharedField {
 
   void discardSnapshot() {
     current.set(null);
+    if (libraryView != null) {
+      libraryView.discardSnapshot();
+    }
   }
 
   /** Returns whether {@link #handleWrite} follows every change, and has not yet had to revoke. */

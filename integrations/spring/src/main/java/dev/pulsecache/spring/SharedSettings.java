@@ -2,9 +2,9 @@ package dev.pulsecache.spring;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import jakarta.servlet.ServletContext;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.springframework.core.env.Environment;
 
@@ -13,10 +13,9 @@ import org.springframework.core.env.Environment;
  * context attributes to {@link SharedField}s. Thread-safe.
  */
 final class SharedSettings {
-  /** Bounds the memory and the cost of a hit if the names come from requests. */
-  private static final int MAX_SETTING_COUNT = 1024;
-
-  private static final Map<Setting, SharedField> fields = new ConcurrentHashMap<>();
+  /** The {@link FieldReads} of a run or of a method keep a field reachable. */
+  private static final Cache<Setting, SharedField> fields =
+      Caffeine.newBuilder().weakValues().executor(Runnable::run).build();
 
   /** {@code source} is null for a system property, and {@code name} too for all of them. */
   private record Setting(@Nullable Object source, @Nullable String name) {
@@ -43,19 +42,24 @@ final class SharedSettings {
         .isEmpty()) {
       return;
     }
-    var setting = new Setting(source, name);
-    if (fields.size() < MAX_SETTING_COUNT || fields.containsKey(setting)) {
-      scope.recordFieldRead(
-          fields.computeIfAbsent(
-              setting,
-              _ ->
-                  SharedField.createSetting(
-                      requireNonNullElse(name, "System.getProperties()"), setting::readValue)));
-    } else {
-      scope.markUncacheable(
-          MissCause.create(
-              "shared_state",
-              "the application has read over " + MAX_SETTING_COUNT + " distinct properties"));
+    scope.recordFieldRead(
+        fields.get(
+            new Setting(source, source instanceof Environment ? trimLiteralText(name) : name),
+            setting ->
+                SharedField.createSetting(
+                    requireNonNullElse(setting.name, "System.getProperties()"),
+                    setting::readValue)));
+  }
+
+  /** Removes the text around the placeholders of {@code name}, which may differ in each call. */
+  private static @Nullable String trimLiteralText(@Nullable String name) {
+    if (name == null || name.contains("\\")) {
+      return name; // A backslash may escape a placeholder.
     }
+    int startIndex = name.indexOf("${");
+    int endIndex = name.lastIndexOf('}');
+    return startIndex >= 0 && endIndex > startIndex
+        ? name.substring(startIndex, endIndex + 1)
+        : name;
   }
 }

@@ -199,13 +199,32 @@ final class TrackingScope {
   }
 
   void recordFieldRead(SharedField field) {
-    if (!fieldReads.addField(field)) {
+    StateSnapshot snapshot = fieldReads.addField(field);
+    if (snapshot == null) {
       markUncacheable(MissCause.createUncomparableState(field.getName()));
+    } else if (snapshot.isPartial()) {
+      getVolatileReads().addLibraryState(field);
+    }
+  }
+
+  /** Adds the state of libraries, unless an expiry accounts for it, to {@link #fieldReads}. */
+  void includeLibraryState() {
+    volatileReads.copyLibraryState(fieldReads);
+    filterReads.copyLibraryState(fieldReads);
+  }
+
+  /** Makes the enclosing method account for the inputs of a nested one that set no expiry. */
+  void recordNestedReads(VolatileReads reads) {
+    reads.copyLibraryState(getVolatileReads().libraryReads);
+    MissCause inputCause = reads.findCause();
+    if (inputCause != null) {
+      recordVolatileInput(inputCause);
     }
   }
 
   /** Prevents the save if a field that the run has read has changed since. */
   void checkFields() {
+    includeLibraryState();
     SharedField changedField = findContext() == null ? null : fieldReads.findChangedField();
     if (changedField != null) {
       markUncacheable(MissCause.createChangedState(changedField));

@@ -29,7 +29,8 @@ final class VolatileInputs {
               + "|jakarta|javax|net\\.bytebuddy|org\\.apache\\.juli|org\\.aspectj|org\\.hibernate(?!\\.validator)"
               + "|org\\.HdrHistogram|org\\.jboss\\.logging|org\\.jdbi|org\\.jooq|reactor"
               + "|org\\.apache\\.commons\\.lang3\\.time(?=\\.(DateUtils|FastDateP(arser|rinter)|StopWatch))"
-              + "|org\\.springframework(?!\\.(expression|security\\.(oauth2\\.jwt|authentication\\.ott)))"
+              + "|org\\.springframework(?!\\.(context\\.support\\.Reloadable|expression"
+              + "|security\\.(oauth2\\.jwt|authentication\\.ott)))"
               + "|dev\\.pulsecache\\.(api|bridge|config|http|postgres|protocol|runtime|store|transport))\\.");
 
   /** These pass what they read on to their caller. */

@@ -42,6 +42,7 @@ import org.springframework.data.jpa.repository.config.EnableJpaRepositories;
   SharedStateTest.SharedStateController.class,
   LibraryStateTest.Banner.class,
   LibraryStateTest.Fee.class,
+  LibraryObjectTest.ObjectController.class,
   SharedContentTest.ContentController.class,
   LibraryStateTest.LibraryController.class,
   NativeInputTest.NativeController.class,

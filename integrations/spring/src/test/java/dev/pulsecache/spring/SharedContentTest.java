@@ -1,12 +1,15 @@
 package dev.pulsecache.spring;
 
 import static dev.pulsecache.spring.Requests.getBody;
+import static dev.pulsecache.spring.Requests.readUncached;
 import static dev.pulsecache.spring.Requests.waitForHit;
 import static dev.pulsecache.spring.TestServices.back;
 import static java.lang.constant.ConstantDescs.CD_int;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.HashBiMap;
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import dev.pulsecache.store.StoreCluster;
 import java.lang.classfile.ClassFile;
@@ -14,6 +17,7 @@ import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.lang.invoke.MethodHandles;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Hashtable;
@@ -25,12 +29,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.springframework.core.env.StandardEnvironment;
 import org.springframework.web.bind.annotation.GetMapping;
 import org.springframework.web.bind.annotation.PathVariable;
 import org.springframework.web.bind.annotation.RestController;
@@ -47,7 +53,15 @@ class SharedContentTest {
     private final List<Integer> list = Collections.synchronizedList(new ArrayList<>(List.of(10)));
     private final AtomicLong atomic = new AtomicLong(10);
     private final SharedStateTest.Holder holder = new SharedStateTest.Holder();
-    private final int[] array = {10};
+    private final long[] array = {10};
+    private final Map<Integer, Boolean> flags = new ConcurrentHashMap<>(Map.of(1, false));
+    private final AtomicBoolean isHealthy = new AtomicBoolean(true);
+    private final AtomicReference<String> lastError = new AtomicReference<>();
+    private final StandardEnvironment environment = new StandardEnvironment();
+    private final List<Map.Entry<Integer, Integer>> entries =
+        new ArrayList<>(IntStream.range(0, 12_000).mapToObj(id -> Map.entry(id, id)).toList());
+    private final Supplier<Map<Integer, Integer>> largeTable =
+        Suppliers.memoize(() -> ImmutableMap.copyOf(entries));
 
     ContentController() {
       fillMap();
@@ -93,13 +107,72 @@ class SharedContentTest {
           discount = alias.value;
           alias.value = 10;
         }
-        default -> {
+        case "compare-and-set" -> {
+          atomic.compareAndSet(10, 0);
+          discount = atomic.get();
+          atomic.compareAndSet(0, 10);
+        }
+        case "put" -> {
+          map.put(1, 0);
+          discount = map.put(1, 10);
+        }
+        case "remove" -> {
+          flags.remove(1);
+          discount = flags.isEmpty() ? 0 : 10;
+          flags.putIfAbsent(1, false);
+        }
+        case "array" -> {
           array[0] = 0;
           discount = array[0];
           array[0] = 10;
         }
+        case "fill" -> {
+          Arrays.fill(array, 0);
+          discount = array[0];
+          Arrays.fill(array, 0, 1, 10);
+        }
+        default -> {
+          System.arraycopy(new long[] {0}, 0, array, 0, 1);
+          discount = array[0];
+          System.arraycopy(new long[] {10}, 0, array, 0, 1);
+        }
       }
       return discount;
+    }
+
+    @PulseCacheable
+    @GetMapping("/content/safe/{kind}")
+    long readSafeContent(@PathVariable String kind) {
+      switch (kind) {
+        case "set" -> {
+          isHealthy.set(true);
+          lastError.set(null);
+          atomic.set(10);
+        }
+        case "put" -> map.put(1, 10);
+        case "remove" -> {
+          map.remove(-1);
+          list.removeIf(value -> value < 0);
+        }
+        case "large-constant" -> {
+          return largeTable.get().get(10);
+        }
+        case "entries" -> {
+          return entries.get(10).getValue();
+        }
+        default ->
+            IntStream.range(0, 1100)
+                .forEach(id -> environment.resolvePlaceholders("${user.dir}/" + id));
+      }
+      return atomic.getAndSet(10);
+    }
+
+    @PulseCacheable
+    @GetMapping("/content/settings/{count}")
+    long countUnsetProperties(@PathVariable int count) {
+      return IntStream.range(0, count)
+          .filter(id -> environment.getProperty(count + "." + id) == null)
+          .count();
     }
   }
 
@@ -112,9 +185,49 @@ class SharedContentTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"map", "list", "atomic", "holder"})
+  @ValueSource(
+      strings = {
+        "map",
+        "list",
+        "atomic",
+        "holder",
+        "compare-and-set",
+        "put",
+        "remove",
+        "array",
+        "fill"
+      })
   void doesNotCacheRunThatSawUndoneChange(String kind) {
     assertThat(readAfterReload(kind)).isEqualTo("10");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"set", "put", "remove", "large-constant", "entries", "placeholders"})
+  void cachesRunThatChangesNothing(String kind) {
+    assertThat(waitForHit(back, "/content/safe/" + kind)).isEqualTo("10");
+  }
+
+  @Test
+  void runAboveSettingLimitDoesNotAffectOthers() {
+    assertThat(readUncached("shared_state", back, "/content/settings/1100")).isEqualTo("1100");
+
+    assertThat(waitForHit(back, "/content/settings/1")).isEqualTo("1");
+  }
+
+  @Test
+  void comparesMutableElementOfLargeImmutableList() {
+    var cell = new AtomicLong();
+    List<Object> elements = new ArrayList<>(Collections.nCopies(1000, "text"));
+    elements.add(cell);
+    List<Object> list = List.copyOf(elements);
+    for (int index = 0; index < 2; index++) {
+      var snapshot = new StateSnapshot(list, StateReader.APPLICATION);
+      assertThat(snapshot.matches(list)).isTrue();
+
+      cell.incrementAndGet();
+
+      assertThat(snapshot.matches(list)).isFalse();
+    }
   }
 
   @Test
@@ -130,7 +243,9 @@ class SharedContentTest {
             new StringBuffer(),
             new Vector<>(List.of(1)))) {
       synchronized (content) {
-        assertThat(CompletableFuture.supplyAsync(() -> new StateSnapshot(List.of(content))))
+        assertThat(
+                CompletableFuture.supplyAsync(
+                    () -> new StateSnapshot(List.of(content), StateReader.LIBRARIES)))
             .succeedsWithin(StoreCluster.TIMEOUT);
       }
     }

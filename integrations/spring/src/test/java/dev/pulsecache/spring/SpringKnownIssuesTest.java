@@ -7,43 +7,49 @@ import static dev.pulsecache.spring.Requests.waitForHit;
 import static dev.pulsecache.spring.TestServices.back;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.micrometer.core.instrument.Counter;
-import io.micrometer.core.instrument.MeterRegistry;
-import io.micrometer.core.instrument.Timer;
+import java.security.Security;
+import java.util.concurrent.TimeUnit;
+import java.util.logging.Level;
+import java.util.logging.Logger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.springframework.http.ResponseEntity;
 import org.springframework.web.bind.annotation.GetMapping;
 import org.springframework.web.bind.annotation.RestController;
+import reactor.core.scheduler.Schedulers;
 
 @ExtendWith(TestServices.Extension.class)
 class SpringKnownIssuesTest {
   @RestController
   static class UntrackedController {
-    private final Counter orders;
-    private final Timer timer;
-    private final Timer.Sample uptime = Timer.start();
+    private static final Logger logger = Logger.getLogger(UntrackedController.class.getName());
 
-    UntrackedController(MeterRegistry meters) {
-      orders = meters.counter("untracked.orders");
-      timer = meters.timer("untracked.uptime");
-    }
+    private volatile boolean isHealthy = true;
 
-    void addOrder() {
-      orders.increment();
+    @PulseCacheable
+    @GetMapping("/untracked/configuration")
+    boolean readLogLevel() {
+      return logger.isLoggable(Level.FINEST);
     }
 
     @PulseCacheable
-    @GetMapping("/untracked/library-state")
-    double readLibraryState() {
-      return orders.count();
+    @GetMapping("/untracked/static-state")
+    String readStaticState() {
+      return String.valueOf(Security.getProperty("known-issues-test"));
     }
 
     @PulseCacheable
     @GetMapping("/untracked/library-clock")
     long readLibraryClock() {
-      return uptime.stop(timer);
+      return Schedulers.immediate().now(TimeUnit.NANOSECONDS);
+    }
+
+    @PulseCacheable
+    @GetMapping("/untracked/assignment")
+    boolean assignSameValue() {
+      isHealthy = true;
+      return isHealthy;
     }
   }
 
@@ -59,14 +65,36 @@ class SpringKnownIssuesTest {
 
   @Test
   @ExpectedToFail(
-      value = "a result survives a change inside an object of a library",
+      value = "a result survives a change of the configuration of a verified class",
       withExceptions = AssertionError.class)
-  void noticesChangeInsideLibraryObject() {
-    readRepeatedly("/untracked/library-state");
+  void noticesChangedConfigurationOfFramework() {
+    readRepeatedly("/untracked/configuration");
 
-    back.getBean(UntrackedController.class).addOrder();
+    UntrackedController.logger.setLevel(Level.ALL);
 
-    assertThat(getBody(back, "/untracked/library-state")).isEqualTo("1.0");
+    assertThat(getBody(back, "/untracked/configuration")).isEqualTo("true");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a result survives a change of a static field of a library",
+      withExceptions = AssertionError.class)
+  void noticesChangedStaticStateOfLibrary() {
+    readRepeatedly("/untracked/static-state");
+
+    Security.setProperty("known-issues-test", "1");
+
+    assertThat(getBody(back, "/untracked/static-state")).isEqualTo("1");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a method that assigns a shared field its current value has no hits",
+      withExceptions = AssertionError.class)
+  void cachesRunThatAssignsSameValue() {
+    readRepeatedly("/untracked/assignment");
+
+    assertThat(isHit(sendGet(back, "/untracked/assignment"))).isTrue();
   }
 
   @Test
@@ -80,9 +108,9 @@ class SpringKnownIssuesTest {
 
   @Test
   @ExpectedToFail(
-      value = "a run that saw an array element change and change back is cached",
+      value = "a run that saw System.arraycopy change an element and change it back is cached",
       withExceptions = AssertionError.class)
   void doesNotCacheRunThatSawUndoneArrayWrite() {
-    assertThat(SharedContentTest.readAfterReload("array")).isEqualTo("10");
+    assertThat(SharedContentTest.readAfterReload("array-copy")).isEqualTo("10");
   }
 }

@@ -1,13 +1,15 @@
 package dev.pulsecache.spring;
 
 import java.util.function.Supplier;
-import org.springframework.util.function.SingletonSupplier;
+import org.springframework.aop.target.SingletonTargetSource;
 
-/** Hides a test's mutable state from the starter, which does not look inside library objects. */
+/** Hides a test's mutable state from the starter, in an object of {@link VerifiedClasses}. */
 final class Unobserved {
   private Unobserved() {}
 
+  @SuppressWarnings("unchecked") // The target is state.
   static <T> Supplier<T> hideState(T state) {
-    return SingletonSupplier.of(state);
+    var source = new SingletonTargetSource(state);
+    return () -> (T) source.getTarget();
   }
 }

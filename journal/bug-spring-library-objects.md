@@ -1,0 +1,24 @@
+# Spring: a result survived a change inside an object of a library
+
+- **Found by:** two model testers, on real processes.
+- **Symptom:** A hit survived a change of a shared `Calendar`, `ByteBuffer`, live map entry, value of an `ImmutableMultimap`, composed function or `FactoryBean` product.
+  So did results of `Binder`, `getSystemProperties()`, a meter's count and a reloadable `MessageSource`.
+- **Cause:** Snapshots entered only a list of containers. Every other object of a library counted by identity, so an unknown class failed open.
+- **Fix:** The default is reversed. Only `VerifiedClasses` count by identity; the fields of all others are compared. If that is impossible, the result needs an
+  expiry. A method with an expiry skips this comparison, so programs that followed the earlier advice keep their hits. The getters that expose
+  changing state of verified classes need an expiry too, as do message sources whose bundles expire. Products of a `FactoryBean` count as beans.
+- **Rejected:** Comparing all libraries left 60 of 61 ordinary methods without a hit, since repositories, meter registries and loggers lead to too much mutable
+  state. Refusing every unverified object would take the hits of each method that holds an immutable one.
+- **Test:** `LibraryObjectTest`
+- **Cost:** With a mutable object of an unverified class and no expiry, a result is cached only at the callee, and not at all if each run changes that object. The
+  [61 ordinary methods](bug-spring-safe-code-misses.md) hit as before.
+
+## Still open
+
+Each has a test in `SpringKnownIssuesTest`.
+
+- **Static state of a library** (`noticesChangedStaticStateOfLibrary`). No field of the application leads to it. Reporting the field reads of all libraries would
+  compare all their state, as in the rejected attempt.
+- **The configuration of a verified class** (`noticesChangedConfigurationOfFramework`), for the same reason.
+- **A clock that a framework reads** (`doesNotCacheClockOfFramework`). Each query and each timer reads one, so counting these reads would end all caching. The known
+  methods that return the time have hooks.
