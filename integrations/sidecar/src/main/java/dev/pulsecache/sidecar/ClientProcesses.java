@@ -19,6 +19,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -51,7 +52,10 @@ final class ClientProcesses implements AutoCloseable {
   /** Confined to the event loop. */
   private CompletableFuture<@Nullable Void> lastLookup = CompletableFuture.completedFuture(null);
 
-  private volatile long nextSampleNs = System.nanoTime();
+  /** Confined to the event loop. */
+  private long nextSampleNs = System.nanoTime();
+
+  private final AtomicBoolean needsFirstSample = new AtomicBoolean();
   private volatile Set<String> listenerPids = Set.of();
 
   ClientProcesses(InetSocketAddress proxyAddress) throws IOException {
@@ -62,7 +66,7 @@ final class ClientProcesses implements AutoCloseable {
   /** Makes the next request a sample, whose lookup inspects {@code pids} first. */
   void restartSampling(Set<String> pids) {
     listenerPids = pids;
-    nextSampleNs = System.nanoTime();
+    needsFirstSample.set(true);
   }
 
   /**
@@ -71,13 +75,15 @@ final class ClientProcesses implements AutoCloseable {
    */
   CompletableFuture<?> sampleClient(RequestContext context, InetSocketAddress client) {
     long nowNs = System.nanoTime();
-    if (context.isDetached() || nowNs - nextSampleNs < 0 || !lastLookup.isDone()) {
+    // The first request after a change may be the only one that the new server makes.
+    boolean isFirst = !context.isDetached() && needsFirstSample.getAndSet(false);
+    if (!isFirst && (context.isDetached() || nowNs - nextSampleNs < 0 || !lastLookup.isDone())) {
       return CompletableFuture.completedFuture(null);
     }
     nextSampleNs = nowNs + SAMPLE_INTERVAL_NS;
-    long timeoutMs = watchedProcesses.isEmpty() ? FIRST_LOOKUP_TIMEOUT_MS : LOOKUP_TIMEOUT_MS;
-    var lookup =
-        CompletableFuture.supplyAsync(() -> watchServer(client, context.startNs), executor);
+    long timeoutMs =
+        isFirst || watchedProcesses.isEmpty() ? FIRST_LOOKUP_TIMEOUT_MS : LOOKUP_TIMEOUT_MS;
+    var lookup = lastLookup.handleAsync((_, _) -> watchServer(client, context.startNs), executor);
     lastLookup = lookup.thenAccept(_ -> {});
     // A server is younger than a request that has waited in the other proxy, but outlives it.
     context.closeActions.add(
