@@ -13,6 +13,8 @@ final class TestEndpoints {
       ReadEndpoint.of("leaf.get", Integer.class, Integer.class);
   static final WriteEndpoint<Integer, Integer> FRONT_WRITE =
       WriteEndpoint.of("front.set", Integer.class, Integer.class);
+  static final WriteEndpoint<Integer, Integer> MIDDLE_WRITE =
+      WriteEndpoint.of("middle.set", Integer.class, Integer.class);
   static final WriteEndpoint<Integer, Integer> LEAF_WRITE =
       WriteEndpoint.of("leaf.set", Integer.class, Integer.class);
 

@@ -36,7 +36,7 @@ final class Connection implements LinkListener {
   private static final long PING_DELAY_NS = 100_000_000;
   private static final long STALL_TIMEOUT_NS = 300_000_000;
   private static final long PATH_CHECK_DELAY_NS = 3_000_000_000L;
-  private static final long IDLE_TIMEOUT_NS = 60_000_000_000L;
+  static final long IDLE_TIMEOUT_NS = 60_000_000_000L;
 
   private static final long LEADER_CHECK_INTERVAL_NS = 400_000_000;
   private static final long TRANSIT_SAMPLE_INTERVAL_NS = 1_000_000_000;
@@ -227,14 +227,12 @@ final class Connection implements LinkListener {
   }
 
   /** Implements {@link Peer#sendProbe}. */
-  void sendProbe(CallKey call, Consumer<Outcome> listener) {
+  void sendProbe(CallKey call, RequestKind kind, long timeoutNs, Consumer<Outcome> listener) {
     if (probeListener == null) {
       probeListener = listener;
       probeRequestId = ++lastRequestId;
       lastRequestNs = caller.clock.getMonotonicNs();
-      link.send(
-          new Frame.Request(
-              probeRequestId, RequestKind.READ_UNCACHED, call, IDLE_TIMEOUT_NS, null));
+      link.send(new Frame.Request(probeRequestId, kind, call, timeoutNs, null));
     } else {
       sendPing();
     }

@@ -31,6 +31,7 @@ final class Exchange implements Route.DeferredCall {
   private boolean isInDoubt;
 
   private int outstandingAttemptCount;
+  private long attemptStartNs;
 
   /** The failure of a write's last attempt. An earlier attempt may still succeed. */
   private @Nullable Outcome finalFailure;
@@ -92,6 +93,7 @@ final class Exchange implements Route.DeferredCall {
     }
     Connection selected = peer.getConnection();
     connection = selected;
+    attemptStartNs = nowNs;
     boolean isSent = selected.trySend(this, nowNs);
     outstandingAttemptCount++;
     if (!isSent) {
@@ -113,9 +115,19 @@ final class Exchange implements Route.DeferredCall {
       route.handleAnswer(source.peer);
       complete(outcome);
     } else if (endAttempt(source, Failures.mayHaveEffect(response.status()))) {
-      retryOrFail(
-          route.handleFailedResponse(source.peer, response.status(), response.body()), outcome);
+      retryOrFail(computeRetryDelayNs(source.peer, response), outcome);
     }
+  }
+
+  private long computeRetryDelayNs(Peer peer, Frame.Response failure) {
+    long delayNs = route.handleFailedResponse(peer, failure.status(), failure.body());
+    if (delayNs != Route.NO_RETRY
+        || !Failures.isDependencyUnreachable(failure.status(), failure.body())) {
+      return delayNs;
+    }
+    long nowNs = caller.clock.getMonotonicNs();
+    boolean hasTimeLeft = nowNs - attemptStartNs < deadlineNs - nowNs;
+    return route.handleUnreachableDependency(peer, key, hasTimeLeft) ? 0 : Route.NO_RETRY;
   }
 
   void handleLinkFailure(Connection source, boolean wasSent, String reason) {

@@ -11,10 +11,17 @@ import dev.pulsecache.api.UnauthenticatedException;
 import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.protocol.UnsavedReason;
+import java.util.regex.Pattern;
 
 /** Creates failed outcomes, and converts between them and the API's exceptions. */
 public final class Failures {
   private static final String SHED_MESSAGE = "the instance is overloaded";
+
+  /**
+   * A callee's name, and the message of a call that reached neither that service nor that shard.
+   */
+  private static final Pattern UNREACHABLE_CALLEE =
+      Pattern.compile("[^:]+: (link to |no leader of |the cluster has no instance )");
 
   /** The answer of an instance that shed the request itself. See {@link #isShed}. */
   public static final Outcome SHED = create(Status.OVERLOADED, SHED_MESSAGE);
@@ -38,6 +45,15 @@ public final class Failures {
    */
   public static boolean isShed(Status status, byte[] body) {
     return status == Status.OVERLOADED && new String(body, UTF_8).startsWith(SHED_MESSAGE);
+  }
+
+  /**
+   * Returns whether the called instance itself could not reach a dependency, so that another one
+   * may do better. The message of such a failure further down starts with several names.
+   */
+  public static boolean isDependencyUnreachable(Status status, byte[] body) {
+    return status == Status.UNAVAILABLE
+        && UNREACHABLE_CALLEE.matcher(new String(body, UTF_8)).lookingAt();
   }
 
   /** Returns the exception for a response of {@code endpoint} whose status is not OK. */

@@ -3,13 +3,14 @@ package dev.pulsecache.runtime.call;
 import dev.pulsecache.config.Address;
 import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Outcome;
+import dev.pulsecache.protocol.RequestKind;
 import dev.pulsecache.protocol.Status;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A process that this instance may call. Its link is opened on demand. Event loop only. */
 public final class Peer {
-  private static final long PROBE_INTERVAL_NS = 200_000_000;
+  static final long PROBE_INTERVAL_NS = 200_000_000;
 
   /** For a store replica, a read that only the leader of its shard answers. */
   final @Nullable CallKey leaderRead;
@@ -19,6 +20,7 @@ public final class Peer {
   private final @Nullable String id;
   private final KeyShare keyShare;
   private final SlowPeerDetector slowPeerDetector = new SlowPeerDetector();
+  private final DependencyMonitor dependencyMonitor;
   private @Nullable Connection connection;
 
   /** Whether the last link was lost, and no later one has carried a response. */
@@ -45,6 +47,7 @@ public final class Peer {
     this.address = address;
     this.id = id;
     this.keyShare = new KeyShare(caller.clock);
+    this.dependencyMonitor = new DependencyMonitor(this, caller.clock);
   }
 
   public Address getAddress() {
@@ -62,6 +65,10 @@ public final class Peer {
 
   public SlowPeerDetector getSlowPeerDetector() {
     return slowPeerDetector;
+  }
+
+  public DependencyMonitor getDependencyMonitor() {
+    return dependencyMonitor;
   }
 
   /** Returns whether this caller is moving the peer's entries to other instances (R16). */
@@ -142,8 +149,12 @@ public final class Peer {
    * stall. If one is still outstanding, this pings the link instead, which closes it if it is dead.
    */
   public void sendProbe(CallKey call, Consumer<Outcome> listener) {
+    sendProbe(call, RequestKind.READ_UNCACHED, Connection.IDLE_TIMEOUT_NS, listener);
+  }
+
+  void sendProbe(CallKey call, RequestKind kind, long timeoutNs, Consumer<Outcome> listener) {
     caller.retryCount++;
-    getConnection().sendProbe(call, listener);
+    getConnection().sendProbe(call, kind, timeoutNs, listener);
   }
 
   void measureTransit() {

@@ -35,6 +35,15 @@ public interface Route {
   long handleFailedResponse(Peer peer, Status status, byte[] body);
 
   /**
+   * Returns whether to repeat a call for which {@code peer} could not reach a dependency.
+   *
+   * @param hasTimeLeft whether an equally slow failure would arrive before the deadline
+   */
+  default boolean handleUnreachableDependency(Peer peer, CallKey call, boolean hasTimeLeft) {
+    return false;
+  }
+
+  /**
    * Returns the delay in nanoseconds before the next attempt, or {@link #NO_RETRY}.
    *
    * @param wasSent false if the request provably never left this process

@@ -1,8 +1,10 @@
 package dev.pulsecache.runtime.routing;
 
 import dev.pulsecache.config.Address;
+import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.RequestKind;
 import dev.pulsecache.protocol.Status;
+import dev.pulsecache.runtime.call.DependencyMonitor;
 import dev.pulsecache.runtime.call.Failures;
 import dev.pulsecache.runtime.call.Peer;
 import dev.pulsecache.runtime.call.Route;
@@ -21,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A call goes to the best healthy instance for its routing key, or spills to the second best if
  * that instance is much busier or sheds the call. An instance that is warming up or slow, or that
- * owns a hot range, leaves some of its calls to the second best.
+ * owns a hot range, leaves some of its calls to the second best. One that is cut off from a
+ * dependency leaves all for which others have capacity.
  */
 final class ServiceRouter implements Router {
   private static final int MAX_ATTEMPT_COUNT = 8;
@@ -121,8 +124,10 @@ final class ServiceRouter implements Router {
   }
 
   /**
-   * Retries only what the called instance itself caused. Retrying a failure from further down at
-   * every level would multiply the load by the depth of the graph.
+   * Retries only what the called instance itself may have caused. Retrying a failure from further
+   * down at every level would multiply the load by the depth of the graph. A read with an
+   * unreachable dependency is repeated only at an instance without a recent such failure, so those
+   * retries stop in an outage.
    */
   private final class ServiceRoute implements Route {
     private final Subset subset;
@@ -139,6 +144,12 @@ final class ServiceRouter implements Router {
 
     /** Its stall has been counted, so the failure of that link is no further loss. */
     private @Nullable Peer stalledPeer;
+
+    /** The owner of a read's key, if the next attempt avoids it for being cut off. */
+    private @Nullable Peer cutOffOwner;
+
+    /** Runs at an answer. Null until an instance has failed to reach a dependency. */
+    private @Nullable Runnable answerListener;
 
     ServiceRoute(Subset subset, long routingHash, boolean isWrite, boolean isResend) {
       this.subset = subset;
@@ -165,7 +176,10 @@ final class ServiceRouter implements Router {
     @Override
     public @Nullable Peer selectPeer() {
       attemptCount++;
-      int index = findBestInstance(lastPeer, true);
+      int index = answerListener == null ? KeyRing.NO_INSTANCE : findInstanceWithoutFailure();
+      if (index == KeyRing.NO_INSTANCE) {
+        index = findBestInstance(lastPeer, true);
+      }
       if (index == KeyRing.NO_INSTANCE) {
         unhealthyAttemptCount++;
         index = findBestInstance(members.size() > 1 ? lastPeer : null, false);
@@ -180,7 +194,14 @@ final class ServiceRouter implements Router {
     private int spillIfBusy(int index) {
       Peer peer = members.get(index);
       int next = KeyRing.NO_INSTANCE;
-      if (!peer.getKeyShare().containsKey(routingHash) || subset.load.isAboveBound(index)) {
+      DependencyMonitor monitor = peer.getDependencyMonitor();
+      // A write cannot be repeated elsewhere for a comparison, and loses little by moving.
+      if (isWrite ? monitor.hasFailedRecently() : monitor.isCutOff()) {
+        next =
+            subset.findInstance(
+                routingHash, other -> !subset.load.isAboveBound(other) && hasNoFailure(other));
+        cutOffOwner = isWrite || next == KeyRing.NO_INSTANCE ? null : peer;
+      } else if (!peer.getKeyShare().containsKey(routingHash) || subset.load.isAboveBound(index)) {
         next = subset.findInstance(routingHash, this::hasSpareCapacity);
       } else if (peer.getPendingCount() >= SPILL_MIN_PENDING_COUNT) {
         int secondIndex = findBestInstance(peer, true);
@@ -197,8 +218,20 @@ final class ServiceRouter implements Router {
       Peer peer = members.get(index);
       return !subset.load.isAboveBound(index)
           && peer.getKeyShare().containsKey(routingHash)
+          && !peer.getDependencyMonitor().isCutOff()
           && isEligible(peer)
           && peer.checkHealth();
+    }
+
+    private boolean hasNoFailure(int index) {
+      Peer peer = members.get(index);
+      return !peer.getDependencyMonitor().hasFailedRecently()
+          && isEligible(peer)
+          && peer.checkHealth();
+    }
+
+    private int findInstanceWithoutFailure() {
+      return subset.findInstance(routingHash, this::hasNoFailure);
     }
 
     private boolean isEligible(Peer peer) {
@@ -229,6 +262,41 @@ final class ServiceRouter implements Router {
       }
       wasShed = true;
       return tryAcquireAlternative(peer) ? 0 : NO_RETRY;
+    }
+
+    @Override
+    public boolean handleUnreachableDependency(Peer peer, CallKey call, boolean hasTimeLeft) {
+      peer.getDependencyMonitor().recordFailure();
+      if (isWrite || isResend || answerListener != null || attemptCount >= MAX_ATTEMPT_COUNT) {
+        return false;
+      }
+      int index = findInstanceWithoutFailure();
+      if (index == KeyRing.NO_INSTANCE) {
+        return false;
+      }
+      String endpoint = call.getEndpoint();
+      answerListener = () -> peer.getDependencyMonitor().recordAnswerElsewhere(endpoint);
+      if (hasTimeLeft && peer.getRetryBudget().tryAcquireRetry()) {
+        return true;
+      }
+      members.get(index).getDependencyMonitor().sendProbeIfDue(call, answerListener);
+      return false;
+    }
+
+    @Override
+    public CallKey prepareAttempt(CallKey key, boolean isEarlierAttemptInDoubt) {
+      if (cutOffOwner != null) {
+        cutOffOwner.getDependencyMonitor().probeRecovery(key);
+        cutOffOwner = null;
+      }
+      return key;
+    }
+
+    @Override
+    public void handleAnswer(Peer peer) {
+      if (answerListener != null) {
+        answerListener.run();
+      }
     }
 
     @Override
