@@ -11,8 +11,10 @@ import dev.pulsecache.transport.TlsCredentials;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
+import java.io.EOFException;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -25,6 +27,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class HttpsTest {
@@ -88,6 +92,35 @@ class HttpsTest {
       for (int index = 0; index < 5; index++) {
         assertThat(client.readResponse().body()).isEqualTo("1");
       }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void answersClientThatHasHalfClosed(boolean closesTcpOutput) throws Exception {
+    try (GatewayProcess process = startProcess("");
+        var socket =
+            new Socket(InetAddress.getLoopbackAddress(), process.gateway.getAddress().getPort()) {
+              @Override
+              public void shutdownOutput() throws IOException {
+                if (closesTcpOutput) {
+                  super.shutdownOutput();
+                }
+              }
+            };
+        var client =
+            new RawHttpClient(
+                memberContext
+                    .getSocketFactory()
+                    .createSocket(socket, "127.0.0.1", socket.getPort(), true))) {
+      client.sendText(
+          formatRequest("POST /shop/sleep?value=2000")
+              + formatRequest("GET /shop/zeros?value=1000000"));
+      client.shutdownOutput();
+
+      assertThat(client.readResponse().body()).isEqualTo("2000");
+      assertThat(client.readResponse().body()).hasSizeGreaterThanOrEqualTo(1_000_000);
+      assertThatIOException().isThrownBy(client::readResponse).isInstanceOf(EOFException.class);
     }
   }
 

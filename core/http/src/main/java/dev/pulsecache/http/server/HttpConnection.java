@@ -8,6 +8,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.socket.DuplexChannel;
+import io.netty.handler.ssl.ReferenceCountedOpenSslEngine;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -89,6 +90,10 @@ final class HttpConnection {
     channel.config().setRecvByteBufAllocator(READ_ALLOCATOR);
     channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
     channel.pipeline().addLast(reader);
+    SslHandler tls = channel.pipeline().get(SslHandler.class);
+    if (tls != null && tls.engine() instanceof ReferenceCountedOpenSslEngine engine) {
+      channel.pipeline().addFirst(new TlsHalfCloseHandler(engine, this::handleEndOfInput));
+    }
   }
 
   HttpServer getServer() {
