@@ -110,9 +110,9 @@ final class RequestDecoder {
 
     private void awaitResult() {
       var _ =
-          result
-              .handle((_, _) -> true)
-              .completeOnTimeout(false, timeout.toNanos(), TimeUnit.NANOSECONDS)
+          exchange
+              .getLoop()
+              .completeOnTimeout(result.handle((_, _) -> true), false, timeout.toNanos())
               .thenAccept(
                   isDone -> {
                     if (!isDone) {

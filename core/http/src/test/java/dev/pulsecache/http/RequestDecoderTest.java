@@ -4,12 +4,14 @@ import static dev.pulsecache.http.server.RawHttpClient.formatRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pulsecache.api.ReadEndpoint;
+import dev.pulsecache.api.WriteEndpoint;
 import dev.pulsecache.http.server.RawHttpClient;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -29,6 +31,50 @@ class RequestDecoderTest {
         started.countDown();
         released.join();
       }
+    }
+  }
+
+  @Test
+  void largeRequestDoesNotPreventCachingOfSlowComputation() throws Exception {
+    var computations = new LinkedBlockingQueue<CompletableFuture<Integer>>();
+    var compute = ReadEndpoint.of("shop.compute", Integer.class, Integer.class);
+    var measure = WriteEndpoint.of("shop.measure", String.class, Integer.class);
+    String body = '"' + "x".repeat(RequestDecoder.MAX_INLINE_BODY_BYTES) + '"';
+    try (var shop =
+            new GatewayProcess(
+                "request_timeout: 60s",
+                registry -> {
+                  registry.addRead(
+                      compute,
+                      (_, _) -> {
+                        var computation = new CompletableFuture<Integer>();
+                        computations.add(computation);
+                        return computation.join();
+                      });
+                  registry.addWrite(
+                      measure,
+                      (_, text) -> {
+                        Thread.sleep(100);
+                        return text.length();
+                      });
+                });
+        var reader = new RawHttpClient(shop.gateway.getAddress());
+        var writer = new RawHttpClient(shop.gateway.getAddress())) {
+      String head = "";
+      // A timer that an earlier test has left may prevent the save of one run.
+      for (int key = 0; key < 50 && !head.contains("stored"); key++) {
+        reader.sendText(formatRequest("GET /shop/compute?value=" + key));
+        CompletableFuture<Integer> computation = computations.take();
+        for (int index = 0; index < 5; index++) {
+          writer.sendText(
+              formatRequest("POST /shop/measure", "Content-Length: " + body.length()) + body);
+          assertThat(writer.readResponse().getStatusCode()).isEqualTo(200);
+        }
+        computation.complete(key);
+        head = reader.readResponse().head();
+      }
+
+      assertThat(head).contains("stored");
     }
   }
 

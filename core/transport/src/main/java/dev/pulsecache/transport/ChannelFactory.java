@@ -281,7 +281,7 @@ public final class ChannelFactory implements TransportFactory {
             && NetUtil.createByteArrayFromIpAddressString(address.getHostString()) == null;
     if (needsLookup) {
       RESOLVER
-          .resolveHost(address.getHostString())
+          .resolveHost(address.getHostString(), loop)
           .whenComplete(
               (host, failure) -> {
                 if (failure == null) {

@@ -10,7 +10,6 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +23,7 @@ final class HostResolver {
     InetAddress resolveHost(String host) throws IOException;
   }
 
-  private static final long FALLBACK_DELAY_MS = 1000;
+  private static final long FALLBACK_DELAY_NS = 1_000_000_000;
   private static final Executor THREADS =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("pulse-resolver").daemon().factory());
 
@@ -37,14 +36,18 @@ final class HostResolver {
     this.lookup = lookup;
   }
 
-  CompletableFuture<InetAddress> resolveHost(String host) {
-    CompletableFuture<InetAddress> answer =
-        latestLookups.compute(
-            host, (_, latest) -> latest == null || latest.isDone() ? startLookup(host) : latest);
+  CompletableFuture<InetAddress> resolveHost(String host, IoLoop loop) {
+    CompletableFuture<InetAddress> answer = refreshHost(host);
     InetAddress lastAnswer = lastAnswers.get(host);
     return lastAnswer == null
         ? answer
-        : answer.copy().completeOnTimeout(lastAnswer, FALLBACK_DELAY_MS, TimeUnit.MILLISECONDS);
+        : loop.completeOnTimeout(answer.copy(), lastAnswer, FALLBACK_DELAY_NS);
+  }
+
+  /** Returns the lookup in progress, or starts one. */
+  CompletableFuture<InetAddress> refreshHost(String host) {
+    return latestLookups.compute(
+        host, (_, latest) -> latest == null || latest.isDone() ? startLookup(host) : latest);
   }
 
   @Nullable InetAddress findLastAnswer(String host) {

@@ -46,6 +46,17 @@ public interface IoLoop extends Executor, AutoCloseable {
   @CanIgnoreReturnValue
   Timer schedule(Runnable task, long delayNs);
 
+  /**
+   * Like {@link CompletableFuture#completeOnTimeout}, but with this loop's timer. A slow handler
+   * run is not cached while the JDK's timer is in use.
+   */
+  default <T> CompletableFuture<T> completeOnTimeout(
+      CompletableFuture<T> future, T value, long timeoutNs) {
+    Timer timer = schedule(() -> future.complete(value), timeoutNs);
+    var _ = future.whenComplete((_, _) -> timer.cancel());
+    return future;
+  }
+
   /** Runs {@code task} repeatedly, with {@code delayNs} before each run. */
   @CanIgnoreReturnValue
   Timer scheduleWithFixedDelay(Runnable task, long delayNs);

@@ -41,7 +41,7 @@ final class StoreIdCheck {
       nextLookupNs = nowNs + LOOKUP_INTERVAL_NS;
       for (InetSocketAddress address : shardPeers.values()) {
         if (parseLiteral(address) == null) {
-          var _ = resolver.resolveHost(address.getHostString());
+          var _ = resolver.refreshHost(address.getHostString());
         }
       }
     }

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
 class HostResolverTest {
@@ -13,6 +14,7 @@ class HostResolverTest {
   private static final InetAddress FIRST = InetAddress.ofLiteral("127.0.0.2");
   private static final InetAddress SECOND = InetAddress.ofLiteral("127.0.0.3");
 
+  @AutoClose private final IoLoop loop = new EpollLoop("resolver");
   private volatile HostResolver.Lookup nameServer = _ -> FIRST;
   private final HostResolver resolver = new HostResolver(host -> nameServer.resolveHost(host));
 
@@ -24,7 +26,7 @@ class HostResolverTest {
     assertAnswer(FIRST);
 
     lateAnswer.complete(SECOND);
-    while (!resolver.resolveHost("store.test").join().equals(SECOND)) {
+    while (!resolver.resolveHost("store.test", loop).join().equals(SECOND)) {
       Thread.onSpinWait();
     }
     nameServer =
@@ -35,6 +37,8 @@ class HostResolverTest {
   }
 
   private void assertAnswer(InetAddress expected) {
-    assertThat(resolver.resolveHost("store.test")).succeedsWithin(TIMEOUT).isEqualTo(expected);
+    assertThat(resolver.resolveHost("store.test", loop))
+        .succeedsWithin(TIMEOUT)
+        .isEqualTo(expected);
   }
 }
