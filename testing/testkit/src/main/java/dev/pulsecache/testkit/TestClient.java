@@ -10,6 +10,7 @@ import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.runtime.call.Failures;
 import dev.pulsecache.runtime.handler.IdentifiedRequest;
+import dev.pulsecache.runtime.handler.LossyResponses;
 import java.util.Locale;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -110,7 +111,7 @@ public sealed class TestClient permits TestKit {
     if (outcome.status() != Status.OK) {
       throw createException(endpoint, outcome);
     }
-    return endpoint.getResponseCodec().decode(outcome.body());
+    return LossyResponses.decodeResponse(endpoint.getResponseCodec(), outcome.body());
   }
 
   private ServiceException createException(Endpoint<?, ?> endpoint, Outcome outcome) {

@@ -17,6 +17,7 @@ import dev.pulsecache.api.UnauthenticatedException;
 import dev.pulsecache.api.Update;
 import dev.pulsecache.api.UpdateFunction;
 import dev.pulsecache.api.WriteEndpoint;
+import java.time.DayOfWeek;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -262,6 +263,22 @@ final class TestKitTest {
     }
     assertThatThrownBy(() -> kit.runWithStore(store -> store.commit(batch)))
         .hasMessageContaining("limit of 10000");
+  }
+
+  @Test
+  void refusesResponseThatWouldNotReadBack() {
+    record Detail(Object value) {}
+    var endpoint = ReadEndpoint.of("web.get_detail", Integer.class, Detail.class);
+    Application application =
+        registry ->
+            registry.addRead(
+                endpoint, (_, key) -> new Detail(key == 0 ? DayOfWeek.MONDAY : "text"));
+
+    try (TestKit detailKit = TestKit.start(application)) {
+      assertThatThrownBy(() -> detailKit.call(endpoint, 0))
+          .hasMessageContaining("would not read back");
+      assertThat(detailKit.call(endpoint, 1)).isEqualTo(new Detail("text"));
+    }
   }
 
   @Test

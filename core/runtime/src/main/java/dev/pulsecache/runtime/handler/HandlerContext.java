@@ -10,7 +10,6 @@ import dev.pulsecache.api.Identity;
 import dev.pulsecache.api.ReadEndpoint;
 import dev.pulsecache.api.StoreWriter;
 import dev.pulsecache.api.WriteEndpoint;
-import dev.pulsecache.api.internal.JsonCodec;
 import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.runtime.call.CallScope;
@@ -213,11 +212,7 @@ public final class HandlerContext implements IntegrationContext {
   private record CodecDecoder<R>(Codec<R> codec) implements ResponseDecoder<R> {
     @Override
     public R decode(byte[] body) {
-      if (codec instanceof JsonCodec<R> && LossyResponses.hasMark(body)) {
-        throw new IllegalArgumentException(
-            "the response would not read back as it was written; its service's log names the field");
-      }
-      return codec.decode(body);
+      return LossyResponses.decodeResponse(codec, body);
     }
 
     @Override

@@ -1,5 +1,7 @@
 package dev.pulsecache.runtime.handler;
 
+import dev.pulsecache.api.Codec;
+import dev.pulsecache.api.internal.JsonCodec;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
@@ -7,7 +9,7 @@ import java.util.Arrays;
  * Marks a JSON response that would not decode to the handler's value. The mark is whitespace, so an
  * HTTP client gets valid JSON, and only a Java caller refuses it.
  */
-final class LossyResponses {
+public final class LossyResponses {
   private static final byte[] SUFFIX = {'\t', '\n'};
 
   private LossyResponses() {}
@@ -16,7 +18,18 @@ final class LossyResponses {
     return ByteBuffer.allocate(json.length + SUFFIX.length).put(json).put(SUFFIX).array();
   }
 
-  static boolean hasMark(byte[] body) {
+  /**
+   * Decodes a response for a Java caller. Throws {@link IllegalArgumentException} if it is marked.
+   */
+  public static <R> R decodeResponse(Codec<R> codec, byte[] body) {
+    if (codec instanceof JsonCodec<R> && hasMark(body)) {
+      throw new IllegalArgumentException(
+          "the response would not read back as it was written; its service's log names the field");
+    }
+    return codec.decode(body);
+  }
+
+  private static boolean hasMark(byte[] body) {
     return Arrays.equals(
         body, Math.max(0, body.length - SUFFIX.length), body.length, SUFFIX, 0, SUFFIX.length);
   }
