@@ -173,10 +173,8 @@ record StoreOperations(Map<String, Integer> partitionPartCounts) {
   private static CompletableFuture<byte[]> commitBatch(RequestContext context, Batch batch) {
     context.checkWritable();
     CallFuture<Boolean> commit = context.handlerContext.getStore().commitAsync(batch);
-    // The comparison of an expected value may take several calls, so a thread waits for it.
-    return (batch.getOperations().stream().anyMatch(Batch.Expect.class::isInstance)
-            ? CompletableFuture.supplyAsync(commit::join, Thread::startVirtualThread)
-            : context.adaptCall(commit))
+    // A commit may take several calls, or be queued behind one that does, so a thread waits for it.
+    return CompletableFuture.supplyAsync(commit::join, Thread::startVirtualThread)
         .thenApply(committed -> MAPPER.writeValueAsBytes(Map.of("committed", committed)));
   }
 

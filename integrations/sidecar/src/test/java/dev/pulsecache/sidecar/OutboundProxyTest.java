@@ -13,6 +13,7 @@ import java.net.http.HttpResponse;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -230,6 +231,32 @@ class OutboundProxyTest extends SidecarTestBase {
         .isEqualTo("{\"committed\":%s}", isEqual);
     assertThat(shop.sendOutbound("GET /store/weight?key=[1]", "", "none").body())
         .isEqualTo(isEqual ? "7" : stored);
+  }
+
+  @Test
+  @Timeout(60)
+  void putCompletesBesideAConditionalBatchOfItsRequest() throws Exception {
+    String batch =
+        """
+        [{"op": "expect", "table": "weight", "key": [3], "value": 2},
+         {"op": "delete", "table": "weight", "key": [3]}]
+        """;
+    shop.addRoute(
+        "/weigh",
+        exchange -> {
+          String token = getToken(exchange);
+          try (var executor = Executors.newCachedThreadPool()) {
+            for (int index = 0; index < 8; index++) {
+              var _ = executor.submit(() -> shop.sendOutbound("POST /store", batch, token));
+              var _ =
+                  executor.submit(() -> shop.sendOutbound("PUT /store/weight?key=[3]", "1", token));
+            }
+          }
+          sendResponse(exchange, 200, "");
+        });
+
+    assertThat(shop.sendInbound("POST /weigh").statusCode()).isEqualTo(200);
+    assertThat(shop.sendOutbound("GET /store/weight?key=[3]", "", "none").body()).isEqualTo("1");
   }
 
   @Test

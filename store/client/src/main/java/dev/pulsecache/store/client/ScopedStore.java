@@ -25,10 +25,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
@@ -41,12 +39,12 @@ final class ScopedStore implements StoreWriter {
   private final Set<ByteBuffer> readKeys = ConcurrentHashMap.newKeySet();
 
   private final CallScope scope;
-  private final Queue<CustomCodecCommit> customCodecCommits = new ConcurrentLinkedQueue<>();
-  private final Map<ByteBuffer, CustomCodecCommit> lastCommitsByKey = new ConcurrentHashMap<>();
+  private final WriteSequencer sequencer;
 
   ScopedStore(StoreClient client, CallScope scope) {
     this.client = client;
     this.scope = scope;
+    this.sequencer = new WriteSequencer(this, scope);
   }
 
   @Override
@@ -158,14 +156,14 @@ final class ScopedStore implements StoreWriter {
   @Override
   public <V, A, R> CallFuture<R> updateAsync(
       Key<V> key, UpdateFunction<V, A, R> function, A argument) {
-    awaitEarlierCommit(key);
-    var operand =
-        new KeyValue(key.toBytes(), JsonCodec.encodeAllFields(function.argumentCodec(), argument));
-    return startWrite(
-        key,
-        List.of(new WriteOperation.Apply(operand, function.name())),
-        Map.of(),
-        function.resultCodec()::decode);
+    var apply =
+        new Batch.Apply(
+            key, function.name(), JsonCodec.encodeAllFields(function.argumentCodec(), argument));
+    List<WriteOperation> encoded = List.of(encodeOperation(apply, Map.of()));
+    return sequencer.startWrite(
+        List.of(apply),
+        () -> startWrite(key, encoded, Map.of(), function.resultCodec()::decode),
+        null);
   }
 
   @Override
@@ -174,41 +172,11 @@ final class ScopedStore implements StoreWriter {
     if (operations.isEmpty()) {
       return () -> true;
     }
-    operations.forEach(operation -> awaitEarlierCommit(operation.key()));
-    CallFuture<Boolean> attempt = startCommit(operations);
-    if (operations.stream().noneMatch(ConditionalCommit::expectsValue)) {
-      return attempt;
+    if (operations.stream().noneMatch(RetriedCommit::mayCauseRetry)) {
+      return sequencer.startWrite(operations, () -> sendCommit(operations, Map.of()), null);
     }
-    var commit = new ConditionalCommit(this, operations, attempt);
-    scope.addDeferredCall(commit::finish);
-    return commit;
-  }
-
-  CallFuture<Boolean> startCommit(List<Batch.Operation> operations) {
-    CallFuture<Boolean> attempt = sendCommit(operations, Map.of());
-    if (operations.stream().noneMatch(CustomCodecCommit::putsCustomFields)) {
-      return attempt;
-    }
-    var commit = new CustomCodecCommit(this, scope, operations, attempt);
-    customCodecCommits.add(commit);
-    operations.stream()
-        .filter(Batch.Put.class::isInstance)
-        .forEach(put -> lastCommitsByKey.put(ByteBuffer.wrap(put.key().toBytes()), commit));
-    scope.addDeferredCall(commit::finish);
-    return commit;
-  }
-
-  /** Keeps a write of {@code key} from overtaking this handler's put that is sent again. */
-  private void awaitEarlierCommit(Key<?> key) {
-    CustomCodecCommit earlier =
-        lastCommitsByKey.isEmpty() ? null : lastCommitsByKey.get(ByteBuffer.wrap(key.toBytes()));
-    if (earlier != null) {
-      var _ = earlier.awaitOutcome();
-    }
-  }
-
-  void advanceCommits() {
-    customCodecCommits.removeIf(CustomCodecCommit::tryAdvance);
+    var commit = new RetriedCommit(this, operations);
+    return sequencer.startWrite(operations, commit::sendAttempt, commit);
   }
 
   /** {@code schemas} replace those that their codecs have by default. */
@@ -227,11 +195,6 @@ final class ScopedStore implements StoreWriter {
         operations.stream().map(operation -> encodeOperation(operation, schemas)).toList(),
         partCounts,
         new CommitDecoder());
-  }
-
-  /** Returns the stored bytes of each key. */
-  List<Optional<byte[]>> getAllEncoded(List<? extends Key<?>> keys) {
-    return scope.joinAll(keys.stream().map(this::startEncodedGet).toList());
   }
 
   CallFuture<Optional<byte[]>> startEncodedGet(Key<?> key) {
