@@ -90,8 +90,11 @@ public final class Restore {
       Path directory, List<ShardClient> shards, List<ShardUsage> usages, Options options)
       throws IOException {
     var restore = new Restore(directory, shards, options);
-    if (!options.mayReplace && restore.hasRows()) {
-      throw new InvalidInputException(NOT_EMPTY_MESSAGE);
+    if (!options.mayReplace) {
+      if (restore.hasRows()) {
+        throw new InvalidInputException(NOT_EMPTY_MESSAGE);
+      }
+      checkNoRestore(restore.layouts);
     }
     restore.checkCapacity(usages);
     if (restore.layouts.stream().anyMatch(layout -> layout.getMove() != null)) {
@@ -171,10 +174,12 @@ public final class Restore {
       List<WriteOperation> operations =
           new ArrayList<>(mayRepartition ? mapUpdate : List.of(mapUpdate.getFirst()));
       operations.add(new WriteOperation.Expect(ShardLayout.createMoveRow(null)));
+      // Otherwise revertMarkers could remove the marker of a restore that has started meanwhile.
+      operations.add(new WriteOperation.Expect(layout.getRestoreRow()));
       operations.add(new WriteOperation.Put(marker));
       if (!shards.get(layout.shardIndex).commitAsync(operations).join()) {
         revertMarkers(layouts.subList(0, layout.shardIndex));
-        throw new IOException("The store is being resharded.");
+        throw new IOException("The store is being resharded, or another restore has started.");
       }
     }
   }

@@ -17,7 +17,9 @@ import dev.pulsecache.protocol.RequestKind;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.store.client.KeyValue;
 import dev.pulsecache.store.client.Shard;
+import dev.pulsecache.store.client.WriteOperation;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -154,6 +156,33 @@ final class RestoreTest extends StoreScenario {
 
     assertThat(write.join().status()).isEqualTo(Status.OK);
     assertThat(cluster.call(WRITER, GET, "key")).isOne();
+  }
+
+  @Test
+  void restoreKeepsTheMarkerOfOneThatStartsAfterItsCheck() throws Exception {
+    startCluster(1);
+    Path backup = writeBackup("backup");
+    var shards = cluster.listShardClients(WRITER);
+    List<WriteOperation> otherRestore =
+        List.of(
+            new WriteOperation.Put(ShardLayout.createRestoreRow(1L)),
+            new WriteOperation.Put(new KeyValue(KEYS.getFirst().toBytes(), new byte[] {'7'})));
+    // A restore reads the usages between its first check for rows and its markers.
+    var usages =
+        new ArrayList<>(cluster.listUsages()) {
+          @Override
+          public ShardUsage get(int index) {
+            shards.get(index).commitAsync(otherRestore).join();
+            return super.get(index);
+          }
+        };
+    var options = new Restore.Options(false, Map.of(), false);
+
+    Throwable failure =
+        catchThrowable(() -> Restore.restoreBackup(backup, shards, usages, options));
+
+    assertThatThrownBy(() -> getRows(READER, KEYS)).hasMessageContaining("being restored");
+    assertThat(failure).hasMessageContaining("another restore");
   }
 
   @Test
