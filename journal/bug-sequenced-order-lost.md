@@ -6,4 +6,4 @@
 - **Fix:** The comparison follows declared types and lists the sequenced collections; a second encoding keeps their order, and is compared in order. Jackson's serializers could not decide this, because they see only run-time classes, and a `LinkedHashMap` in a `Map` field must still be sorted.
 - **Test:** `RoundTripTest.keepsOrderOnlyOfDeclaredSequencedTypes`.
 - **Cost:** Such values are encoded twice. Speed was not measured.
-- **Still open:** A later tester found that a getter which returns a view, a copy or a derived collection is sorted, because the comparison lists the field's object and the serializer sees the getter's. A put of the first two is refused; a response is sent sorted. No fix was tried; using the getter's declared type is the next step. `CodecKnownIssuesTest.keepsOrderOfSetThatAGetterCreates`.
+- **Second fix:** A later tester found that a getter's view, copy or derived collection was sorted, because the comparison lists the field's object and the serializer sees the getter's. A put was refused, and a response was sent sorted. `GetterOrder` now finds the collection's depth in the getter's result from the generator's context, and tests the declared type at that depth. The getter's type alone would miss the usual `Set<T> getItems()` over a `LinkedHashSet` field, so such a result takes the field's order. Test: `GetterOrderTest`, one of whose cases was an expected failure. A getter of a sequenced type must now return a deterministic order.

@@ -1,7 +1,6 @@
 package dev.pulsecache.api.internal;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
@@ -37,9 +36,25 @@ final class CollectionSorter extends ValueSerializerModifier {
     return writer.withAttribute(CollectionSorter.class, collections);
   }
 
-  private static boolean isOrderPreserved(Object collection, SerializationContext context) {
-    return context.getAttribute(CollectionSorter.class) instanceof Set<?> collections
-        && collections.contains(collection);
+  /** Returns the order of the elements or keys of {@code collection}, or null to sort them. */
+  private static @Nullable Comparator<Object> findDeclaredOrder(
+      Object collection,
+      @Nullable BeanProperty property,
+      JsonGenerator generator,
+      SerializationContext context) {
+    if (context.getAttribute(CollectionSorter.class) instanceof Set<?> collections
+        && collections.contains(collection)) {
+      return GetterOrder.ITERATION_ORDER;
+    }
+    return GetterOrder.findOrder(collection, property, generator.streamWriteContext(), context);
+  }
+
+  @Override
+  public ValueSerializer<?> modifySerializer(
+      SerializationConfig config,
+      BeanDescription.Supplier description,
+      ValueSerializer<?> serializer) {
+    return GetterOrder.observeJsonValue(description, serializer);
   }
 
   @Override
@@ -59,7 +74,7 @@ final class CollectionSorter extends ValueSerializerModifier {
       MapType type,
       BeanDescription.Supplier description,
       ValueSerializer<?> serializer) {
-    return new MapSerializer(serializer);
+    return new MapSerializer(serializer, null);
   }
 
   /** Applies a property's {@link JsonTypeInfo}, as Jackson does only for its own serializers. */
@@ -111,8 +126,9 @@ final class CollectionSorter extends ValueSerializerModifier {
                 context.findPrimaryPropertySerializer(type, property), property, context);
         listSerializer = serializer;
       }
-      if (isOrderPreserved(set, context)) {
-        serializer.serialize(new ArrayList<>(set), generator, context);
+      Comparator<Object> order = findDeclaredOrder(set, property, generator, context);
+      if (order != null) {
+        serializer.serialize(set.stream().sorted(order).toList(), generator, context);
         return;
       }
       List<?> elements =
@@ -142,38 +158,54 @@ final class CollectionSorter extends ValueSerializerModifier {
   }
 
   private static final class MapSerializer extends DelegatingSerializer {
-    MapSerializer(ValueSerializer<?> serializer) {
+    private final @Nullable BeanProperty property;
+
+    MapSerializer(ValueSerializer<?> serializer, @Nullable BeanProperty property) {
       super(serializer);
+      this.property = property;
     }
 
     @Override
     protected ValueSerializer<Object> newDelegatingInstance(ValueSerializer<?> serializer) {
-      return new MapSerializer(serializer);
+      return new MapSerializer(serializer, property);
     }
 
     @Override
     public ValueSerializer<?> createContextual(SerializationContext context, BeanProperty owner) {
       return new MapSerializer(
           addElementTypeIds(
-              context.handlePrimaryContextualization(_delegatee, owner), owner, context));
+              context.handlePrimaryContextualization(_delegatee, owner), owner, context),
+          owner);
     }
 
     @Override
     public void serialize(Object map, JsonGenerator generator, SerializationContext context) {
-      super.serialize(sortEntries((Map<?, ?>) map, context), generator, context);
+      super.serialize(sortEntries((Map<?, ?>) map, generator, context), generator, context);
     }
 
     @Override
     public void serializeWithType(
         Object map, JsonGenerator generator, SerializationContext context, TypeSerializer type) {
-      super.serializeWithType(sortEntries((Map<?, ?>) map, context), generator, context, type);
+      super.serializeWithType(
+          sortEntries((Map<?, ?>) map, generator, context), generator, context, type);
+    }
+
+    private Map<?, ?> sortEntries(
+        Map<?, ?> map, JsonGenerator generator, SerializationContext context) {
+      if (map.size() < 2) {
+        return map;
+      }
+      Comparator<Object> declared = findDeclaredOrder(map, property, generator, context);
+      Comparator<Object> order = declared != null ? declared : createKeyOrder(map, context);
+      Map<Object, Object> sorted = LinkedHashMap.newLinkedHashMap(map.size());
+      map.entrySet().stream()
+          .sorted(Map.Entry.comparingByKey(order))
+          .forEachOrdered(entry -> sorted.put(entry.getKey(), entry.getValue()));
+      return sorted;
     }
 
     @SuppressWarnings("unchecked") // Only keys of one comparable class are compared naturally.
-    private static Map<?, ?> sortEntries(Map<?, ?> map, SerializationContext context) {
-      if (map.size() < 2 || isOrderPreserved(map, context)) {
-        return map;
-      }
+    private static Comparator<Object> createKeyOrder(Map<?, ?> map, SerializationContext context) {
       Map<Object, String> names = new LinkedHashMap<>();
       Comparator<Object> order =
           Comparator.comparing(key -> names.computeIfAbsent(key, _ -> formatKey(key, context)));
@@ -183,11 +215,7 @@ final class CollectionSorter extends ValueSerializerModifier {
         Comparator<Object> natural = (left, right) -> ((Comparable<Object>) left).compareTo(right);
         order = natural.thenComparing(order);
       }
-      Map<Object, Object> sorted = LinkedHashMap.newLinkedHashMap(map.size());
-      map.entrySet().stream()
-          .sorted(Map.Entry.comparingByKey(order))
-          .forEachOrdered(entry -> sorted.put(entry.getKey(), entry.getValue()));
-      return sorted;
+      return order;
     }
 
     private static Class<?> getKeyClass(@Nullable Object key) {

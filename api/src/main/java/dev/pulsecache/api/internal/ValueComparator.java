@@ -26,8 +26,6 @@ import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.PriorityQueue;
 import java.util.Queue;
-import java.util.SequencedCollection;
-import java.util.SequencedMap;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
@@ -185,8 +183,7 @@ final class ValueComparator {
 
   /** Returns whether to compare the order of {@code collection}, a set or a map. */
   private boolean recordIfSequenced(Object collection, JavaType declaredType) {
-    if (!declaredType.isTypeOrSubTypeOf(SequencedCollection.class)
-        && !declaredType.isTypeOrSubTypeOf(SequencedMap.class)) {
+    if (!GetterOrder.isSequenced(declaredType)) {
       return false;
     }
     if (sequencedCollections == null) {

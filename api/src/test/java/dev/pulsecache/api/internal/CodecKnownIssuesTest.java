@@ -2,16 +2,11 @@ package dev.pulsecache.api.internal;
 
 import static dev.pulsecache.api.internal.UpdateVersionsTest.applyUpdate;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.pulsecache.api.Codec;
 import dev.pulsecache.api.internal.UpdateVersionsTest.SparseProduct;
 import dev.pulsecache.api.internal.UpdateVersionsTest.WrappedCodec;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.SequencedSet;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -52,24 +47,5 @@ class CodecKnownIssuesTest {
     assertThatThrownBy(
             () -> applyUpdate(codec, stored, codec, "{\"name\":\"pie\"}", (_, value) -> value))
         .isInstanceOf(UnknownFieldException.class);
-  }
-
-  static final class History {
-    public List<String> views = List.of("pear", "apple", "pear");
-
-    @JsonProperty(access = JsonProperty.Access.READ_ONLY)
-    public SequencedSet<String> getProducts() {
-      return new LinkedHashSet<>(views);
-    }
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "A sequenced set or map that a getter copies or derives is sorted",
-      withExceptions = AssertionError.class)
-  void keepsOrderOfSetThatAGetterCreates() {
-    assertThat(Codec.json(History.class).encode(new History()))
-        .asString(UTF_8)
-        .contains("\"products\":[\"pear\",\"apple\"]");
   }
 }
