@@ -58,7 +58,7 @@ record Commits(
     DatabaseMonitor database = monitor.get();
     long deadline = deadlineNs.getAsLong();
     BlockWriter.Target target = database.blockWriter.registerTarget("", parsed, deadline);
-    database.checkGeneration(target.sourceId(), parsed.generation(), deadline);
+    database.commitGuard.checkCommit(target, parsed.generation(), deadline);
     return notifyListener(database.blockWriter.passBarrier(target, parsed.transaction(), deadline));
   }
 
@@ -114,7 +114,7 @@ record Commits(
       target = blockWriter.registerTarget(changedKeys.attachmentId, parsed, deadline);
       transaction = parsed.transaction().isSchemaVersion1() ? parsed.transaction() : transaction;
     }
-    database.checkGeneration(target.sourceId(), changedKeys.generation, deadline);
+    database.commitGuard.checkCommit(target, changedKeys.generation, deadline);
     return blockWriter.passBarrier(target, transaction, deadline);
   }
 

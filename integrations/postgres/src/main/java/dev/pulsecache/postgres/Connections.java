@@ -102,6 +102,12 @@ final class Connections {
         });
   }
 
+  /** Avoids the pool if it can, since all its borrowers may be waiting for a second connection. */
+  static <T> T useSecondConnection(DataSource pool, SqlFunction<T> function) throws SQLException {
+    return useConnectionWithTimeout(
+        DataSources.findUnpooled(pool).orElse(pool), DatabaseMonitor.POLL_TIMEOUT, function);
+  }
+
   /** Rolls back any open transaction, and sets the mode. */
   static void resetConnection(Connection connection, boolean isAutoCommit) throws SQLException {
     if (!connection.getAutoCommit()) {

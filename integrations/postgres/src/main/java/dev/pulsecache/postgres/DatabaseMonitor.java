@@ -50,12 +50,12 @@ final class DatabaseMonitor implements AutoCloseable {
 
   final StoreAccess store;
   final BlockWriter blockWriter;
+  final CommitGuard commitGuard;
   final SessionCache sessions;
 
   private final DataSource dataSource;
   private final SourceRegistry registry;
   private final BlockResolver resolver;
-  private final GenerationGuard generationGuard;
   private final GenerationRenewer generationRenewer;
   private final ServerWatcher watcher;
   private final ScheduledThreadPoolExecutor executor;
@@ -101,8 +101,9 @@ final class DatabaseMonitor implements AutoCloseable {
     this.store = new StoreAccess(client);
     this.registry = new SourceRegistry(store, id -> sourceId.compareAndSet(0, id));
     this.resolver = new BlockResolver(dataSource, store);
-    this.generationGuard = new GenerationGuard(store);
+    var generationGuard = new GenerationGuard(store);
     this.generationRenewer = new GenerationRenewer(dataSource, store, generationGuard);
+    this.commitGuard = new CommitGuard(dataSource, generationGuard, generationRenewer);
     this.watcher = new ServerWatcher(dataSource, () -> watchedStartId, store::getMonotonicNs);
     this.blockWriter = new BlockWriter(store, registry, resolver, executor);
     scheduleTask(this::pollDatabase, POLL_INTERVAL_MS);
@@ -167,16 +168,6 @@ final class DatabaseMonitor implements AutoCloseable {
    */
   void recordExternalQuery() {
     hasExternalQueries = true;
-  }
-
-  /** Throws {@link ServiceException} if a copy of the store has taken over the database. */
-  void checkGeneration(long transactionSourceId, @Nullable Generation recorded, long deadlineNs) {
-    if (generationRenewer.isRefused(transactionSourceId)) {
-      throw new ServiceException(ServiceException.Kind.UNAVAILABLE, GenerationGuard.COPY_MESSAGE);
-    }
-    if (recorded != null) {
-      generationGuard.checkCovered(transactionSourceId, recorded, deadlineNs);
-    }
   }
 
   /** Makes the next fetched session compare the store's record with the database again. */
@@ -407,7 +398,12 @@ final class DatabaseMonitor implements AutoCloseable {
     }
     if (generationRenewer.isRefused(sourceId.get()) && revokeConfirmation()) {
       logger.warn(
-          "Dropped the results derived from PostgreSQL, because {}", GenerationGuard.COPY_MESSAGE);
+          "Dropped the results derived from PostgreSQL, because another copy of this store or a user has changed pulse.generation");
+    }
+    try {
+      generationRenewer.repairGeneration();
+    } catch (SQLException | ServiceException e) {
+      logger.debug("Cannot repair the generation of the database", e);
     }
   }
 

@@ -1,10 +1,7 @@
 package dev.pulsecache.postgres;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import java.sql.Connection;
-import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -22,7 +19,11 @@ final class GenerationRenewer {
   /** For the instance that advanced last. The others wait twice as long, and so rarely compete. */
   private static final long INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
 
-  private record Observation(long sourceId, long clusterId, Generation recorded) {}
+  private record Observation(long sourceId, long clusterId, Generation recorded) {
+    GenerationSequence getSequence() {
+      return new GenerationSequence(sourceId, clusterId);
+    }
+  }
 
   private record HighestNumber(long value, long observedAtNs) {}
 
@@ -30,12 +31,16 @@ final class GenerationRenewer {
   private final StoreAccess store;
   private final GenerationGuard guard;
   private final AtomicReference<@Nullable Observation> pendingObservation = new AtomicReference<>();
+  private final AtomicReference<@Nullable Observation> refusedObservation = new AtomicReference<>();
 
   /** The database whose generation this instance has advanced, or 0. */
   private volatile long advancedSourceId;
 
   /** The database whose generation the store does not cover, or 0. */
   private volatile long refusedSourceId;
+
+  /** The last generation that stayed refused after a repair, until the store covers one again. */
+  private volatile @Nullable Generation foreignGeneration;
 
   private volatile boolean hasCheckFailed;
   private volatile HighestNumber highestNumber = new HighestNumber(0, 0);
@@ -80,6 +85,27 @@ final class GenerationRenewer {
     return refusedSourceId == sourceId;
   }
 
+  boolean isRefusedAfterRepair(long sourceId) {
+    return isRefused(sourceId) && foreignGeneration != null;
+  }
+
+  /** Ends a refusal whose cause is a change of the sequence by hand or by a data-only restore. */
+  synchronized void repairGeneration() throws SQLException {
+    Observation observation = refusedObservation.getAndSet(null);
+    if (observation == null || observation.recorded.equals(foreignGeneration)) {
+      return;
+    }
+    Generation recorded =
+        Connections.useConnectionWithTimeout(
+            dataSource,
+            DatabaseMonitor.POLL_TIMEOUT,
+            connection ->
+                observation.getSequence().repairGeneration(connection, observation.recorded));
+    if (!checkRecorded(observation.sourceId, recorded)) {
+      foreignGeneration = recorded;
+    }
+  }
+
   /** Returns whether the store has not answered about the last observation. */
   boolean hasCheckFailed() {
     return hasCheckFailed;
@@ -88,7 +114,11 @@ final class GenerationRenewer {
   /** Checks the last observation against the store, and advances the generation if that is due. */
   synchronized void renewGeneration() throws SQLException {
     Observation observation = pendingObservation.getAndSet(null);
-    if (observation == null || !checkRecorded(observation.sourceId, observation.recorded)) {
+    if (observation == null) {
+      return;
+    }
+    if (!checkRecorded(observation.sourceId, observation.recorded)) {
+      refusedObservation.set(observation);
       return;
     }
     long nowNs = store.getMonotonicNs();
@@ -139,7 +169,8 @@ final class GenerationRenewer {
         Connections.useConnectionWithTimeout(
             dataSource,
             DatabaseMonitor.POLL_TIMEOUT,
-            connection -> advanceDatabase(connection, observation, expected, stored));
+            connection ->
+                observation.getSequence().advanceGeneration(connection, expected, stored));
     if (recorded.number() <= lastRecorded.number()
         || !checkRecorded(observation.sourceId, recorded)) {
       return false;
@@ -175,6 +206,9 @@ final class GenerationRenewer {
       boolean isCovered = guard.isCovered(sourceId, recorded, getDeadlineNs());
       hasAnswer = true;
       refusedSourceId = isCovered ? 0 : sourceId;
+      if (isCovered) {
+        foreignGeneration = null;
+      }
       return isCovered;
     } finally {
       hasCheckFailed = !hasAnswer;
@@ -183,25 +217,5 @@ final class GenerationRenewer {
 
   private long getDeadlineNs() {
     return store.getMonotonicNs() + StoreAccess.READ_TIMEOUT_NS;
-  }
-
-  /** Returns the database's generation afterwards, or {@code expected} if it is not attached. */
-  private static Generation advanceDatabase(
-      Connection connection, Observation observation, Generation expected, Generation stored)
-      throws SQLException {
-    connection.setAutoCommit(false);
-    // The pool's sessions may be read-only or serializable, and a synchronous standby may be down.
-    Connections.executeSql(
-        connection,
-        "SET TRANSACTION ISOLATION LEVEL READ COMMITTED, READ WRITE; SET LOCAL synchronous_commit = local; SET LOCAL lock_timeout = '1s'");
-    try (Statement statement = connection.createStatement()) {
-      // One round trip, so that a pause of this process cannot keep the lock of the advance.
-      statement.execute(
-          "SELECT pulse.advance_generation('%d', '%d') FROM pulse.installation WHERE source_id = '%d' AND cluster_id = '%d';COMMIT"
-              .formatted(
-                  expected.encode(), stored.encode(), observation.sourceId, observation.clusterId));
-      ResultSet row = statement.getResultSet();
-      return row.next() ? Generation.decode(row.getLong(1)) : expected;
-    }
   }
 }

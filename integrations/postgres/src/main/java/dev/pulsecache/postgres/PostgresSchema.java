@@ -14,7 +14,8 @@ import java.util.stream.Collectors;
 
 /** Installs the schema {@code pulse} and the triggers of tracked tables. */
 public final class PostgresSchema {
-  private static final int VERSION = 4;
+  private static final int VERSION = 5;
+  private static final int MIN_USABLE_VERSION = 4;
   private static final List<String> SCRIPT_NAMES =
       List.of("schema.sql", "catalog.sql", "writers.sql", "tracking.sql", "readers.sql", "ddl.sql");
 
@@ -68,17 +69,19 @@ public final class PostgresSchema {
             WHEN is_detached THEN 'Detaching has begun; "pulse postgres detach" completes it'
             WHEN binding.cluster_id IS NULL THEN 'The database attaches to the first cluster that uses it'
             ELSE 'The database is attached to cluster ' || to_hex(binding.cluster_id) END,
-          'not cached: ' || (pulse.get_session(true)).problem)
+          'not cached: ' || (pulse.get_session(true)).problem,
+          CASE WHEN pulse.get_version() < ? THEN 'run "pulse postgres install" to upgrade the schema' END)
         FROM pulse.installation, pulse.binding
         UNION ALL
         (SELECT concat(relation, ' (', array_to_string(column_names, ', '), ')',
                        '; not cached: ' || pulse.find_table_problem(relation))
          FROM pulse.tracked_tables ORDER BY 1)
-        """);
+        """,
+        VERSION);
   }
 
   private static void installIfOutdated(Connection connection) throws SQLException {
-    if (getVersion(connection) != VERSION) {
+    if (!hasUsableVersion(connection)) {
       installSchema(connection);
     }
   }
@@ -100,11 +103,16 @@ public final class PostgresSchema {
     }
   }
 
-  /** Throws unless the schema is installed and current. */
+  /** Throws unless the schema is installed in a usable version. */
   static void checkVersion(Connection connection) throws SQLException {
-    if (getVersion(connection) != VERSION) {
+    if (!hasUsableVersion(connection)) {
       throw new SQLException(Session.INSTALLATION_HINT);
     }
+  }
+
+  private static boolean hasUsableVersion(Connection connection) throws SQLException {
+    int version = getVersion(connection);
+    return version >= MIN_USABLE_VERSION && version <= VERSION;
   }
 
   /** Returns 0 for version 1 too, which had no number. */

@@ -258,12 +258,8 @@ public final class PostgresTracker implements AutoCloseable {
     }
   }
 
-  /** Avoids the pool if it can, since all its borrowers may be waiting for a second connection. */
   <T> T useSecondConnection(SqlFunction<T> function) throws SQLException {
-    return Connections.useConnectionWithTimeout(
-        DataSources.findUnpooled(dataSource).orElse(dataSource),
-        DatabaseMonitor.POLL_TIMEOUT,
-        function);
+    return Connections.useSecondConnection(dataSource, function);
   }
 
   void inspectConnection(Connection connection) throws SQLException {

@@ -1,5 +1,5 @@
 -- The database side of Pulse Cache, part 1 of 6: tables. The parts run in one transaction, are
--- idempotent, and upgrade versions 1 to 3. They require PostgreSQL 14 or later.
+-- idempotent, and upgrade versions 1 to 4. They require PostgreSQL 14 or later.
 --
 -- A key is a 64-bit hash, so a collision can only invalidate too much.
 --   0               blocked by DDL that can change the meaning of a query; read with every query
@@ -83,17 +83,30 @@ END $$;
 -- Unlike a row, a sequence shows its latest value to every snapshot.
 CREATE SEQUENCE IF NOT EXISTS pulse.generation START 2147483649;
 
+-- Shows a value of pulse.generation that no cluster has set. It is 0 until the first advance.
+CREATE SEQUENCE IF NOT EXISTS pulse.generation_checksum MINVALUE 0;
+
+CREATE OR REPLACE FUNCTION pulse.hash_generation(generation bigint) RETURNS bigint LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN (SELECT (hashint8extended(generation, source_id) & 1099511627775) + 1 FROM pulse.installation);
+END $$;
+
 CREATE OR REPLACE FUNCTION pulse.get_generation() RETURNS bigint LANGUAGE plpgsql AS $$
 BEGIN
   RETURN (SELECT last_value FROM pulse.generation);
 END $$;
 
+-- A compare-and-set. It also resets a value that no cluster has set to the first one.
 CREATE OR REPLACE FUNCTION pulse.advance_generation(expected bigint, new_generation bigint) RETURNS bigint
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   PERFORM pg_advisory_xact_lock(hashtextextended('pulse.generation', 0));
-  PERFORM setval('pulse.generation', new_generation)
-    WHERE pulse.get_generation() = expected AND new_generation > expected;
+  IF pulse.get_generation() <> expected OR new_generation <= expected THEN
+    new_generation := (SELECT 2147483649 FROM pulse.generation_checksum
+      WHERE last_value NOT IN (0, pulse.hash_generation(pulse.get_generation())));
+  END IF;
+  PERFORM setval('pulse.generation', new_generation), setval('pulse.generation_checksum', checksum)
+    FROM pulse.hash_generation(new_generation) AS checksum WHERE new_generation IS NOT NULL;
   RETURN pulse.get_generation();
 END $$;
 
@@ -105,7 +118,7 @@ RETURN CASE WHEN current_setting('synchronous_commit') = 'off' THEN set_config('
 -- Only versions 1 and 2 read the column.
 CREATE UNLOGGED TABLE IF NOT EXISTS pulse.commit_guard (guard_id text NOT NULL);
 
-CREATE OR REPLACE FUNCTION pulse.get_version() RETURNS int LANGUAGE sql RETURN 4;
+CREATE OR REPLACE FUNCTION pulse.get_version() RETURNS int LANGUAGE sql RETURN 5;
 
 -- Binds the database to the first cluster that uses it.
 CREATE OR REPLACE FUNCTION pulse.bind_cluster(id bigint, instance_lease_ms bigint) RETURNS void

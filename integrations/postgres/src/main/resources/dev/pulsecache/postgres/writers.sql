@@ -36,7 +36,9 @@ BEGIN
   IF (keys <> '') IS NOT TRUE THEN
     unused := set_config('pulse.keys',
       concat(' ', array_to_string(coalesce(row_keys, ARRAY[~table_key]) || table_key, ' '), ' '), true);
-    PERFORM set_config('pulse.cluster_id', cluster_id::text, true) FROM pulse.installation;
+    -- The lock shows the transaction to has_ended in a copy of this database on the same server.
+    PERFORM set_config('pulse.cluster_id', cluster_id::text, true), pg_advisory_xact_lock_shared(source_id)
+      FROM pulse.installation;
     unused := pulse.queue_commit_check();
     RETURN;
   END IF;
@@ -186,6 +188,8 @@ BEGIN
                    SELECT FROM pg_locks GROUP BY virtualtransaction
                    HAVING bool_or(granted AND age(transactionid) >= age(xid(id)))
                      AND bool_or(relation = 'pulse.commit_guard'::regclass
-                                 AND database = (SELECT oid FROM pg_database WHERE datname = current_database())))
+                                 AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
+                                 OR locktype = 'advisory'
+                                 AND ((classid::bigint << 32) | objid::bigint) = (SELECT source_id FROM pulse.installation)))
                  ELSE pg_visible_in_snapshot(id, pg_current_snapshot()) END);
 END $$;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Blocks whose writers do not delete them. */
@@ -70,6 +71,34 @@ final class BlockResolverTest extends TrackerTestBase {
 
     assertThat(readPrice(1)).isEqualTo("5");
     assertThat(cacheQuery(createPriceQuery(1))).isEqualTo("5");
+  }
+
+  @Test
+  void sharedBlockWaitsForTransactionInCloneOfTheDatabase() throws SQLException {
+    executeSql(connection, "CREATE DATABASE shop");
+    try (Connection shop = openDatabase("shop")) {
+      executeSql(shop, "CREATE TABLE prices AS SELECT 1 AS id, 100 AS cents");
+      PostgresSchema.trackTable(shop, "prices", List.of("id"));
+    }
+    executeSql(connection, "CREATE DATABASE outlet TEMPLATE shop");
+    try (Connection shop = openDatabase("shop");
+        Connection outlet = openDatabase("outlet")) {
+      executeSql(shop, "BEGIN; " + UPDATE);
+      executeSql(connection, "BEGIN; " + UPDATE); // Another installation does not count.
+      String endedSql =
+          "SELECT pulse.has_ended(pulse.get_start_id(), '%s', true)"
+              .formatted(executeSql(outlet, "SELECT pg_current_xact_id()"));
+      assertThat(executeSql(outlet, endedSql)).isEqualTo("f");
+
+      executeSql(shop, "ROLLBACK");
+      assertThat(executeSql(outlet, endedSql)).isEqualTo("t");
+    }
+  }
+
+  private static Connection openDatabase(String name) throws SQLException {
+    var dataSource = createDataSource(server.getUrl());
+    dataSource.setDatabaseName(name);
+    return dataSource.getConnection();
   }
 
   @Test

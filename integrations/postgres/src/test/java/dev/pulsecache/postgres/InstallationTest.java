@@ -99,6 +99,28 @@ final class InstallationTest extends TrackerTestBase {
     assertFresh(query, "7", "UPDATE prices SET cents = 5 WHERE id = 1", "5");
   }
 
+  @Test
+  void usesSchemaVersion4AndUpgradesIt() throws Exception {
+    installVersion(4);
+    PostgresSchema.trackTable(connection, "prices", List.of());
+    assertThat(PostgresSchema.describeTracking(connection).getFirst()).contains("upgrade");
+    assertFresh(createPriceQuery(1), "100", "UPDATE prices SET cents = 7", "7");
+    String identitySql = "SELECT (source_id, binding) FROM pulse.installation, pulse.binding";
+    String identity = executeSql(connection, identitySql);
+    long generation = Generation.fetch(connection).encode();
+
+    PostgresSchema.installSchema(connection);
+    PostgresSchema.installSchema(connection);
+
+    assertThat(PostgresSchema.describeTracking(connection).getFirst()).doesNotContain("upgrade");
+    assertThat(executeSql(connection, identitySql)).isEqualTo(identity);
+    assertThat(Connections.queryLong(connection, "SELECT pulse.advance_generation(0, 0)"))
+        .isGreaterThanOrEqualTo(generation);
+    assertThatThrownBy(() -> executeSql(connection, "DELETE FROM prices"))
+        .hasMessageContaining(REFUSAL);
+    assertFresh(createPriceQuery(1), "7", "UPDATE prices SET cents = 5", "5");
+  }
+
   /** Version 0.3 parses everything after the sixth field as numbers, and hashes that text. */
   @Test
   void acceptsReceiptOfEarlierSidecar() throws SQLException {

@@ -3,7 +3,6 @@ package dev.pulsecache.postgres;
 import static dev.pulsecache.postgres.TestSql.executeSql;
 import static dev.pulsecache.store.StoreCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pulsecache.store.StoreCluster;
@@ -131,19 +130,6 @@ final class PostgresKnownIssuesTest extends TrackerTestBase {
                 && Generation.fetch(connection).number() > number + 4);
 
     assertThat(cluster.isCached(READER, SCRIPT, script)).isTrue();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "After a change of pulse.generation, the only cluster counts as a copy",
-      withExceptions = AssertionError.class)
-  void commitsAfterAllSequencesAreRaised() throws SQLException {
-    cacheQuery(createPriceQuery(1));
-    executeSql(
-        connection,
-        "BEGIN; SELECT pulse.advance_generation(0, 0); SELECT setval('pulse.generation', pulse.get_generation() + 1000); COMMIT");
-
-    assertThatCode(() -> commitSql("DELETE FROM prices")).doesNotThrowAnyException();
   }
 
   private void setByteaOutput(String format) throws SQLException {

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -30,7 +31,8 @@ import org.postgresql.ds.PGSimpleDataSource;
 /** A second store with the rows of the first, as copied data directories have them. */
 final class StoreCopyTest extends TrackerTestBase {
   private static final String UPDATE = "UPDATE prices SET cents = 5 WHERE id = 1";
-  private static final String COPY_REFUSAL = "another copy of this store";
+  private static final String COPY_REFUSAL = "another copy of this store has used";
+  private static final String LOCK_GENERATION = "SELECT pulse.advance_generation(0, 0);";
 
   @AutoClose private StoreCluster copy;
   private long sourceId;
@@ -57,7 +59,11 @@ final class StoreCopyTest extends TrackerTestBase {
   }
 
   static void restoreGeneration(Connection connection, Generation generation) throws SQLException {
-    executeSql(connection, "SELECT setval('pulse.generation', " + generation.encode() + ")");
+    executeSql(
+        connection,
+        LOCK_GENERATION
+            + "SELECT setval('pulse.generation_checksum', pulse.hash_generation(setval('pulse.generation', %d)))"
+                .formatted(generation.encode()));
   }
 
   /** Advances only the store, as a new instance that uses a copy of the database does. */
@@ -118,6 +124,31 @@ final class StoreCopyTest extends TrackerTestBase {
 
     assertFresh(createPriceQuery(1), "100", UPDATE, "5");
     waitUntil(() -> Generation.fetch(connection).number() > later.number());
+  }
+
+  /** The second statement has the effect of a data-only restore of another installation. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT setval('pulse.' || sequencename, last_value + 1000) FROM pg_sequences WHERE schemaname = 'pulse'",
+        "SELECT setval('pulse.generation_checksum', (hashint8extended(setval('pulse.generation', 1e15::bigint), 7) & 1099511627775) + 1)",
+        "SELECT setval('pulse.generation', 1, false)"
+      })
+  void recoversFromChangeOfTheSequence(String sql) throws SQLException {
+    cacheQuery(createPriceQuery(1));
+    executeSql(connection, LOCK_GENERATION + sql);
+    commitSql(UPDATE);
+    assertThat(cacheQuery(createPriceQuery(1))).isEqualTo("5");
+
+    // Without a commit, the poll repairs it.
+    executeSql(connection, "BEGIN;" + LOCK_GENERATION + sql);
+    Generation changed = Generation.fetch(connection);
+    executeSql(connection, "COMMIT");
+    waitUntil(() -> !List.of(changed, Generation.INITIAL).contains(Generation.fetch(connection)));
+
+    copyRunningStore();
+    assertThatThrownBy(() -> copy.call(READER, EXECUTE, "DELETE FROM prices"))
+        .hasMessageContaining(COPY_REFUSAL);
   }
 
   /** A reload of the cluster file can replace the store between a check and an advance. */
@@ -214,11 +245,14 @@ final class StoreCopyTest extends TrackerTestBase {
     Generation copied = copyRows(copy, sourceId);
     waitUntil(() -> Generation.fetch(connection).number() > copied.number() + 3);
 
-    // Like a running copy, this keeps the generation changing.
+    // Like a running copy, this keeps the generation changing. The store covers both values, so no
+    // refusal drops the result.
+    var restoreCount = new AtomicInteger();
     waitUntil(
         () -> {
           restoreGeneration(
-              connection, new Generation(copied.number(), (int) System.nanoTime() >>> 1));
+              connection,
+              new Generation(copied.number() - restoreCount.incrementAndGet() % 2, copied.token()));
           return !isCached(createPriceQuery(1));
         });
     restoreGeneration(connection, copied);
