@@ -13,6 +13,11 @@
 - **Cost:** With a mutable object of an unverified class and no expiry, a result is cached only at the callee, and not at all if each run changes that object. The
   [61 ordinary methods](bug-spring-safe-code-misses.md) hit as before.
 
+A comparison with ed118e66 used 32 shared objects of the JDK and of libraries on real processes. Eight were stale before, among them the clients of OpenFeature,
+Togglz and Unleash (its fake), and none now. Of the 23 that nothing changed and that had hit at the caller, nine now hit only at the callee, such as libphonenumber and
+a Markdown parser, and one has no hits. That run also showed hits of 45 ms with a large Bloom filter, since an atomic array counted as one part. Now each cell
+counts. Snapshots also read the table of a `WeakHashMap` directly, because its iterator modifies it without the owner's lock.
+
 ## Still open
 
 Each has a test in `SpringKnownIssuesTest`.

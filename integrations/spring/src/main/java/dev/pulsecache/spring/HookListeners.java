@@ -231,7 +231,8 @@ final class HookListeners {
         }
       }
       case VOLATILE_READ, FILE_READ -> {
-        if (VolatileInputs.isReadByApplication(scope.isInMethod)) {
+        if (VolatileInputs.isReadByApplication(scope.isInMethod)
+            && !VolatileInputs.isCalendarConversion(receiver)) {
           scope.recordVolatileInput(
               hook == Hook.FILE_READ ? MissCause.FILE : MissCause.CLOCK_OR_RANDOM);
         }

@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.Properties;
 import java.util.Stack;
 import java.util.Vector;
+import java.util.WeakHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
@@ -33,12 +34,14 @@ import java.util.concurrent.atomic.DoubleAccumulator;
 import java.util.concurrent.atomic.DoubleAdder;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntFunction;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.springframework.aop.SpringProxy;
 import org.springframework.aop.framework.AopProxyUtils;
+import org.springframework.beans.DirectFieldAccessor;
 import org.springframework.util.ReflectionUtils;
 
 /**
@@ -242,6 +245,8 @@ final class StateReader {
   private static @Nullable Field findDelegateField(Class<?> type) {
     if (type == Vector.class || type == Stack.class) {
       return ReflectionUtils.findField(type, "elementData");
+    } else if (type == WeakHashMap.class) {
+      return ReflectionUtils.findField(type, "table"); // Its iterators remove stale entries.
     }
     return type.getName().startsWith("com.google.common.collect.Synchronized$")
         ? ReflectionUtils.findField(type, "delegate")
@@ -269,20 +274,21 @@ final class StateReader {
   private static @Nullable Collection<?> findCells(Object object) {
     if (object.getClass().isArray()) {
       int length = Array.getLength(object);
-      // One part beyond the limit makes the snapshot incomplete.
-      return length == 0
-          ? null
-          : IntStream.range(0, Math.min(length, StateSnapshot.MAX_MUTABLE_PART_COUNT + 1))
-              .mapToObj(index -> Array.get(object, index))
-              .toList();
+      return length == 0 ? null : listCells(length, index -> Array.get(object, index));
     }
     return switch (object) {
       case AtomicReference<?> cell -> Collections.singleton(cell.get());
+      case Map.Entry<?, ?> entry when entry.getClass().getNestHost() == WeakHashMap.class ->
+          Arrays.asList(
+              entry.getKey(),
+              entry.getValue(),
+              new DirectFieldAccessor(entry).getPropertyValue("next"));
       case Reference<?> cell -> Collections.singleton(cell.get());
       case AtomicMarkableReference<?> cell -> Arrays.asList(cell.getReference(), cell.isMarked());
       case AtomicStampedReference<?> cell -> Arrays.asList(cell.getReference(), cell.getStamp());
-      case AtomicReferenceArray<?> cells ->
-          IntStream.range(0, cells.length()).mapToObj(cells::get).toList();
+      case AtomicReferenceArray<?> cells -> listCells(cells.length(), cells::get);
+      case AtomicIntegerArray cells -> listCells(cells.length(), cells::get);
+      case AtomicLongArray cells -> listCells(cells.length(), cells::get);
       case AtomicLong _, LongAdder _, LongAccumulator _ -> List.of(((Number) object).longValue());
       case Map.Entry<?, ?> entry when KeyEncoder.isJdkClass(entry.getClass()) ->
           Arrays.asList(entry.getKey(), entry.getValue());
@@ -291,12 +297,17 @@ final class StateReader {
           AtomicInteger _,
           DoubleAdder _,
           DoubleAccumulator _,
-          AtomicIntegerArray _,
-          AtomicLongArray _,
           BitSet _,
           StringBuilder _ ->
           List.of(object.toString());
       default -> null;
     };
+  }
+
+  /** One part beyond the limit makes the snapshot incomplete. */
+  private static List<?> listCells(int length, IntFunction<?> getter) {
+    return IntStream.range(0, Math.min(length, StateSnapshot.MAX_MUTABLE_PART_COUNT + 1))
+        .mapToObj(getter)
+        .toList();
   }
 }

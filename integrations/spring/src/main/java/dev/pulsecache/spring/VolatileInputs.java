@@ -13,6 +13,7 @@ import java.lang.constant.DirectMethodHandleDesc;
 import java.lang.constant.MethodHandleDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.security.ProtectionDomain;
+import java.util.GregorianCalendar;
 import java.util.UUID;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -68,6 +69,18 @@ final class VolatileInputs {
     return CallerClassifier.findCaller(_ -> false)
         .filter(type -> !isFrameworkClass(type.getName(), type.getProtectionDomain()))
         .isPresent();
+  }
+
+  /** {@link GregorianCalendar#from} overwrites the time that the constructor has read. */
+  static boolean isCalendarConversion(@Nullable Object receiver) {
+    return receiver instanceof GregorianCalendar
+        && StackWalker.getInstance()
+            .walk(
+                frames ->
+                    frames.anyMatch(
+                        frame ->
+                            frame.getClassName().equals(GregorianCalendar.class.getName())
+                                && frame.getMethodName().equals("from")));
   }
 
   private static boolean isAccessor(Class<?> type) {

@@ -21,9 +21,11 @@ import io.micrometer.core.instrument.MeterRegistry;
 import jakarta.servlet.ServletContext;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.ZoneOffset;
 import java.util.AbstractMap;
 import java.util.ArrayList;
 import java.util.Date;
+import java.util.GregorianCalendar;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
@@ -201,6 +203,9 @@ class LibraryStateTest {
             ToStringBuilder.reflectionToString(new MutableInt(100), ToStringStyle.SIMPLE_STYLE);
         case "date-utils" ->
             DateUtils.addMilliseconds(Date.from(Instant.EPOCH), 100).toInstant().toEpochMilli();
+        case "calendar" ->
+            GregorianCalendar.from(Instant.ofEpochMilli(100).atZone(ZoneOffset.UTC))
+                .getTimeInMillis();
         case "timer" -> meters.timer(NAME).record(() -> 100);
         case "stopwatch" -> measureDurations().size();
         default -> CONSTANTS.get(NAME).getFirst();
@@ -260,6 +265,7 @@ class LibraryStateTest {
         "jooq",
         "date-format",
         "date-utils",
+        "calendar",
         "builder",
         "json-log",
         "timer",

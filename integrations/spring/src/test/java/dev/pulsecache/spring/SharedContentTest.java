@@ -16,6 +16,7 @@ import java.lang.classfile.ClassFile;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.lang.invoke.MethodHandles;
+import java.lang.ref.Reference;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -25,10 +26,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.Vector;
+import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -36,6 +39,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.springframework.beans.DirectFieldAccessor;
 import org.springframework.core.env.StandardEnvironment;
 import org.springframework.web.bind.annotation.GetMapping;
 import org.springframework.web.bind.annotation.PathVariable;
@@ -228,6 +232,31 @@ class SharedContentTest {
 
       assertThat(snapshot.matches(list)).isFalse();
     }
+  }
+
+  @Test
+  void comparesWeakMapWithoutModifyingIt() {
+    Map<String, Integer> map = new WeakHashMap<>(Map.of("stale", 0));
+    var staleEntry = (Reference<?>) map.entrySet().iterator().next();
+    map.put("Aa", 0);
+    map.put("BB", 0); // Precedes the other in their bucket.
+    staleEntry.enqueue();
+
+    var snapshot = new StateSnapshot(map, StateReader.LIBRARIES);
+
+    assertThat(snapshot.matches(map)).isTrue();
+    assertThat(new DirectFieldAccessor(map).getPropertyValue("size")).isEqualTo(3);
+    assertThat(map).hasSize(2);
+    snapshot = new StateSnapshot(map, StateReader.LIBRARIES);
+    Maps.filterKeys(map, "Aa"::equals).put("Aa", 1); // Leaves the version of the map unchanged.
+    assertThat(snapshot.matches(map)).isFalse();
+  }
+
+  @Test
+  void countsCellsOfAtomicArrayAgainstLimit() {
+    var cells = new AtomicLongArray(StateSnapshot.MAX_MUTABLE_PART_COUNT + 1);
+
+    assertThat(new StateSnapshot(cells, StateReader.LIBRARIES).isComplete()).isFalse();
   }
 
   @Test
