@@ -159,7 +159,7 @@ final class TrackedStatement extends JdbcProxy {
       if (isBatch || !AutoCommits.isRejectedInTransaction(sql, e)) {
         throw e;
       }
-      return execution.run();
+      return connection.runScript(execution);
     }
   }
 

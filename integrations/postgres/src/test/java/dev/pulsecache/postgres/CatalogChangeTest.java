@@ -239,6 +239,7 @@ final class CatalogChangeTest extends TrackerTestBase {
           true  | ""                    | DO 'BEGIN REVOKE staff FROM reader; COMMIT; END'
           false | ""                    | SELECT revoke_staff(); COMMIT
           false | ""                    | SELECT revoke_staff(); COMMIT AND CHAIN
+          true  | ""                    | CREATE INDEX CONCURRENTLY ON prices (cents); REVOKE staff FROM reader
           false | SELECT 1              | ROLLBACK; SELECT revoke_staff()
           true  | BEGIN                 | SELECT revoke_staff(); COMMIT
           true  | BEGIN; SELECT revoke_staff(); PREPARE TRANSACTION 'a' | COMMIT PREPARED 'a'

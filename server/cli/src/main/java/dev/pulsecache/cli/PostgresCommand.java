@@ -229,6 +229,10 @@ final class PostgresCommand {
       return Files.readString(sqlFile).replaceFirst("^\\uFEFF", "");
     }
     if (sqlFile == null && sqlText != null) {
+      if (sqlText.indexOf('\uFFFD') >= 0) {
+        throw new InvalidInputException(
+            "SQL has bytes that the locale cannot decode; set LC_ALL=C.UTF-8, or use --file");
+      }
       return sqlText;
     }
     throw new InvalidInputException("expected either SQL or --file");

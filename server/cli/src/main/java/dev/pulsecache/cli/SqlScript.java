@@ -17,6 +17,27 @@ final class SqlScript {
   private static final Pattern COPY_FROM_STDIN =
       Pattern.compile("(?im)(?:^|;)[ \\t]*COPY\\s[^;]*\\sFROM\\s+STDIN\\b[^;]*;?\\s*");
 
+  /** Restores the two defaults that the JDBC driver overrides. It needs dates in the ISO format. */
+  private static final String RESTORE_DEFAULTS_SQL =
+      """
+      DO $$
+      DECLARE
+        entry text[];
+      BEGIN
+        IF has_function_privilege('pg_show_all_file_settings()', 'EXECUTE') THEN
+          PERFORM set_config(name, setting, false) FROM pg_show_all_file_settings() WHERE name ~* '^timezone$' AND applied;
+        END IF;
+        FOR entry IN SELECT regexp_matches(assignment, '^(timezone|datestyle)=(.*)', 'i')
+            FROM pg_db_role_setting, unnest(setconfig) AS assignment
+            WHERE setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
+              AND (setrole = 0 OR pg_get_userbyid(setrole) = session_user)
+            ORDER BY setrole, setdatabase LOOP
+          PERFORM set_config(entry[1], entry[2], false);
+        END LOOP;
+        SET datestyle = ISO;
+      END $$
+      """;
+
   private final String sql;
   private final boolean readsStandardInput;
 
@@ -37,6 +58,9 @@ final class SqlScript {
 
   /** Runs it on a tracked auto-commit connection, and returns the number of changed rows. */
   long commitChanges(Connection connection) throws SQLException, IOException {
+    try (Statement statement = connection.createStatement()) {
+      statement.execute(RESTORE_DEFAULTS_SQL);
+    }
     connection.setAutoCommit(!readsStandardInput);
     long rowCount =
         readsStandardInput

@@ -6,10 +6,59 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.pulsecache.postgres.PostgresServer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.OffsetDateTime;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.postgresql.ds.PGSimpleDataSource;
 
 final class PostgresCommandTest {
+  @Test
+  void execRefusesUndecodableArgument() {
+    assertThatThrownBy(
+            () ->
+                new PostgresCommand()
+                    .executeSql(
+                        new PostgresCommand.DatabaseOption(),
+                        new PostgresCommand.ClusterOption(),
+                        null,
+                        "SELECT 'K\uFFFDse'"))
+        .hasMessageContaining("locale");
+  }
+
+  @Test
+  void execParsesTimesWithTheDefaultsOfTheDatabase() throws Exception {
+    try (var server = PostgresServer.start();
+        var connection = server.openConnection();
+        var statement = connection.createStatement()) {
+      statement.execute(
+          "CREATE ROLE app LOGIN; CREATE TABLE offers (starts_at timestamptz); GRANT ALL ON offers TO app");
+      statement.execute("ALTER SYSTEM SET timezone = 'Asia/Kolkata'");
+      assertThat(insertMidnight(server, "postgres")).isEqualTo("2030-01-01T18:30:00Z");
+
+      statement.execute(
+          "ALTER DATABASE postgres SET timezone = 'Europe/Berlin'; ALTER DATABASE postgres SET datestyle = 'SQL, DMY'");
+      statement.execute("ALTER ROLE app SET timezone = 'Asia/Tokyo'");
+      assertThat(insertMidnight(server, "postgres")).isEqualTo("2030-01-31T23:00:00Z");
+      assertThat(insertMidnight(server, "app")).isEqualTo("2030-01-31T15:00:00Z");
+    }
+  }
+
+  private static Instant insertMidnight(PostgresServer server, String user) throws Exception {
+    var dataSource = new PGSimpleDataSource();
+    dataSource.setUrl(server.getUrl());
+    dataSource.setUser(user);
+    try (var connection = dataSource.getConnection();
+        var statement = connection.createStatement()) {
+      var _ =
+          new SqlScript("TRUNCATE offers; INSERT INTO offers VALUES ('01/02/2030')")
+              .commitChanges(connection);
+      var rows = statement.executeQuery("TABLE offers");
+      rows.next();
+      return rows.getObject(1, OffsetDateTime.class).toInstant();
+    }
+  }
+
   @Test
   void execCommitsWhatTheDatabaseOtherwiseRefuses(@TempDir Path directory) throws Exception {
     var cli = new PulseCli(directory);
