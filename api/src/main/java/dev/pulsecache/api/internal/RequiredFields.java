@@ -10,16 +10,21 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
+import tools.jackson.core.exc.StreamReadException;
 import tools.jackson.databind.BeanDescription;
 import tools.jackson.databind.DeserializationConfig;
 import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.ValueDeserializer;
+import tools.jackson.databind.deser.BeanDeserializerBuilder;
+import tools.jackson.databind.deser.SettableBeanProperty;
 import tools.jackson.databind.deser.ValueDeserializerModifier;
 import tools.jackson.databind.deser.bean.BeanDeserializerBase;
+import tools.jackson.databind.deser.impl.NullsFailProvider;
 import tools.jackson.databind.deser.std.DelegatingDeserializer;
 import tools.jackson.databind.exc.MismatchedInputException;
 import tools.jackson.databind.introspect.AnnotatedMember;
@@ -29,35 +34,68 @@ import tools.jackson.databind.util.NameTransformer;
 import tools.jackson.databind.util.TokenBuffer;
 
 /**
- * Refuses a request that lacks a field or setter's value, unless its type is optional. Jackson
- * enforces required properties only for the parameters of creators.
+ * Refuses a request that lacks a field or setter's value, unless its type is optional, or that has
+ * a value under two aliases. Jackson enforces required properties only for the parameters of
+ * creators.
  */
 final class RequiredFields extends ValueDeserializerModifier {
+  /** {@code names} are the name of a property and then its aliases. */
+  private record Property(List<String> names, boolean isRequired) {}
+
   @Override
   public ValueDeserializer<?> modifyDeserializer(
       DeserializationConfig config,
       BeanDescription.Supplier description,
       ValueDeserializer<?> deserializer) {
-    if (!(deserializer instanceof BeanDeserializerBase bean)
-        || description.getBeanClass().isRecord()) {
+    if (!(deserializer instanceof BeanDeserializerBase bean)) {
       return deserializer;
+    }
+    Predicate<SettableBeanProperty> isRequired = createRequirement(description);
+    List<Property> properties = new ArrayList<>();
+    bean.properties()
+        .forEachRemaining(
+            property -> {
+              List<String> names = new ArrayList<>(List.of(property.getName()));
+              property.findAliases(config).forEach(alias -> names.add(alias.getSimpleName()));
+              if (isRequired.test(property) || names.size() > 1) {
+                properties.add(new Property(names, isRequired.test(property)));
+              }
+            });
+    return properties.isEmpty() ? deserializer : new CheckingDeserializer(bean, properties);
+  }
+
+  /** An empty string decodes as null for most scalar types. */
+  @Override
+  public BeanDeserializerBuilder updateBuilder(
+      DeserializationConfig config,
+      BeanDescription.Supplier description,
+      BeanDeserializerBuilder builder) {
+    List<SettableBeanProperty> properties = new ArrayList<>();
+    builder.getProperties().forEachRemaining(properties::add);
+    properties.stream()
+        .filter(createRequirement(description))
+        .forEach(
+            property ->
+                builder.addOrReplaceProperty(
+                    property.withNullProvider(NullsFailProvider.constructForProperty(property)),
+                    true));
+    return builder;
+  }
+
+  private static Predicate<SettableBeanProperty> createRequirement(
+      BeanDescription.Supplier description) {
+    if (description.getBeanClass().isRecord()) {
+      return _ -> false;
     }
     Set<String> optionalNames =
         description.get().findProperties().stream()
             .filter(RequiredFields::hasOptionalFieldOrGetter)
             .map(BeanPropertyDefinition::getName)
             .collect(Collectors.toSet());
-    List<List<String>> requiredNames = new ArrayList<>();
-    bean.properties()
-        .forEachRemaining(
-            property -> {
-              if (isRequired(property.getMember()) && !optionalNames.contains(property.getName())) {
-                List<String> names = new ArrayList<>(List.of(property.getName()));
-                property.findAliases(config).forEach(alias -> names.add(alias.getSimpleName()));
-                requiredNames.add(names);
-              }
-            });
-    return requiredNames.isEmpty() ? deserializer : new CheckingDeserializer(bean, requiredNames);
+    return property ->
+        property.getMember() != null
+            && isRequired(property.getMember())
+            && !optionalNames.contains(property.getName());
   }
 
   private static boolean hasOptionalFieldOrGetter(BeanPropertyDefinition property) {
@@ -81,17 +119,16 @@ final class RequiredFields extends ValueDeserializerModifier {
   }
 
   private static final class CheckingDeserializer extends DelegatingDeserializer {
-    /** For each required property, its name and then its aliases. */
-    private final List<List<String>> requiredNames;
+    private final List<Property> properties;
 
-    CheckingDeserializer(ValueDeserializer<?> delegate, List<List<String>> requiredNames) {
+    CheckingDeserializer(ValueDeserializer<?> delegate, List<Property> properties) {
       super(delegate);
-      this.requiredNames = requiredNames;
+      this.properties = properties;
     }
 
     @Override
     protected ValueDeserializer<?> newDelegatingInstance(ValueDeserializer<?> delegate) {
-      return new CheckingDeserializer(delegate, requiredNames);
+      return new CheckingDeserializer(delegate, properties);
     }
 
     @Override
@@ -99,8 +136,12 @@ final class RequiredFields extends ValueDeserializerModifier {
         DeserializationContext context, NameTransformer transformer) {
       return new CheckingDeserializer(
           _delegatee.unwrappingDeserializer(context, transformer),
-          requiredNames.stream()
-              .map(names -> names.stream().map(transformer::transform).toList())
+          properties.stream()
+              .map(
+                  property ->
+                      new Property(
+                          property.names().stream().map(transformer::transform).toList(),
+                          property.isRequired()))
               .toList());
     }
 
@@ -115,17 +156,25 @@ final class RequiredFields extends ValueDeserializerModifier {
       try (TokenBuffer buffer = context.bufferForInputBuffering(parser)) {
         // A name in another case is an unknown field, unless the class accepts it.
         Set<String> presentNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+        List<String> sentNames = new ArrayList<>();
         buffer.writeStartObject();
         for (; token == JsonToken.PROPERTY_NAME; token = parser.nextToken()) {
           String name = parser.currentName();
           buffer.copyCurrentStructure(parser);
           if (!parser.hasToken(JsonToken.VALUE_NULL)) {
             presentNames.add(name);
+            sentNames.add(name);
           }
         }
         buffer.writeEndObject();
-        for (List<String> names : requiredNames) {
-          if (names.stream().noneMatch(presentNames::contains)) {
+        for (Property property : properties) {
+          List<String> names = property.names();
+          if (names.size() > 1 && sentNames.stream().filter(names::contains).count() > 1) {
+            throw new StreamReadException(
+                parser,
+                "duplicate field '%s' under the names %s".formatted(names.getFirst(), names));
+          }
+          if (property.isRequired() && names.stream().noneMatch(presentNames::contains)) {
             throw MismatchedInputException.from(parser, handledType(), "Missing required property")
                 .prependPath(handledType(), names.getFirst());
           }

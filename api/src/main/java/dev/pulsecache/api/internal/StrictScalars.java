@@ -1,6 +1,7 @@
 package dev.pulsecache.api.internal;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
+import java.sql.Timestamp;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -13,14 +14,17 @@ import java.time.YearMonth;
 import java.time.ZonedDateTime;
 import java.util.Calendar;
 import java.util.Date;
+import java.util.GregorianCalendar;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TimeZone;
 import java.util.function.BiPredicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
+import tools.jackson.core.util.JsonParserDelegate;
 import tools.jackson.databind.BeanDescription;
 import tools.jackson.databind.BeanProperty;
 import tools.jackson.databind.DeserializationConfig;
@@ -29,12 +33,14 @@ import tools.jackson.databind.ValueDeserializer;
 import tools.jackson.databind.deser.ValueDeserializerModifier;
 import tools.jackson.databind.deser.std.DelegatingDeserializer;
 import tools.jackson.databind.exc.InvalidFormatException;
+import tools.jackson.databind.type.ArrayType;
 import tools.jackson.databind.util.ClassUtil;
 
 /**
  * Refuses scalars that Jackson converts by a guess, and for which it has no setting: a number as a
- * time (in which unit?) or a character, a time with more fields than its type, and a number that
- * overflows a byte or a floating-point type. A field with {@link JsonFormat} is exempt.
+ * time (in which unit?) or a character, a time with more fields than its type, an unknown time
+ * zone, and a number that overflows a byte or a floating-point type. A field with {@link
+ * JsonFormat} is exempt.
  */
 final class StrictScalars extends ValueDeserializerModifier {
   private static final Pattern NUMBER = Pattern.compile("\\s*[-+]?[\\d.]+\\s*");
@@ -59,11 +65,21 @@ final class StrictScalars extends ValueDeserializerModifier {
             MonthDay.class,
             Duration.class,
             Date.class,
-            Calendar.class)
+            java.sql.Date.class,
+            Timestamp.class,
+            Calendar.class,
+            GregorianCalendar.class)
         .forEach(type -> rules.put(type, isTime));
     rules.put(LocalDate.class, isTime.and((_, text) -> !text.contains("T")));
     rules.put(LocalTime.class, isTime.and((_, text) -> !text.contains("T")));
     rules.put(LocalDateTime.class, isTime.and((_, text) -> !text.strip().endsWith("Z")));
+    // An unknown id decodes as GMT.
+    rules.put(
+        TimeZone.class,
+        isString.and(
+            (_, text) ->
+                text.strip().matches("GMT|UT|Z|")
+                    || !TimeZone.getTimeZone(text.strip()).getID().equals("GMT")));
     rules.put(Character.class, isString);
     rules.put(Byte.class, (_, text) -> isWithinRange(text, Byte.MIN_VALUE, Byte.MAX_VALUE));
     rules.put(Float.class, (_, text) -> isWithinRange(text, -MAX_FLOAT_TEXT, MAX_FLOAT_TEXT));
@@ -86,7 +102,22 @@ final class StrictScalars extends ValueDeserializerModifier {
       DeserializationConfig config,
       BeanDescription.Supplier description,
       ValueDeserializer<?> deserializer) {
-    Class<?> type = description.getBeanClass();
+    return addCheck(deserializer, description.getBeanClass());
+  }
+
+  /** Jackson reads the elements of a primitive array without their deserializer. */
+  @Override
+  public ValueDeserializer<?> modifyArrayDeserializer(
+      DeserializationConfig config,
+      ArrayType type,
+      BeanDescription.Supplier description,
+      ValueDeserializer<?> deserializer) {
+    return type.hasRawClass(float[].class) || type.hasRawClass(double[].class)
+        ? addCheck(deserializer, type.getContentType().getRawClass())
+        : deserializer;
+  }
+
+  private static ValueDeserializer<?> addCheck(ValueDeserializer<?> deserializer, Class<?> type) {
     BiPredicate<JsonToken, String> rule =
         RULES.get(type.isPrimitive() ? ClassUtil.wrapperType(type) : type);
     return rule == null ? deserializer : new CheckedDeserializer(deserializer, rule);
@@ -115,11 +146,27 @@ final class StrictScalars extends ValueDeserializerModifier {
 
     @Override
     public Object deserialize(JsonParser parser, DeserializationContext context) {
+      if (!handledType().isArray() || !parser.isExpectedStartArrayToken()) {
+        checkToken(parser);
+        return super.deserialize(parser, context);
+      }
+      return super.deserialize(
+          new JsonParserDelegate(parser) {
+            @Override
+            public JsonToken nextToken() {
+              JsonToken token = super.nextToken();
+              checkToken(parser);
+              return token;
+            }
+          },
+          context);
+    }
+
+    private void checkToken(JsonParser parser) {
       if (!rule.test(parser.currentToken(), parser.getString())) {
         throw InvalidFormatException.from(
             parser, "ambiguous value", parser.getString(), handledType());
       }
-      return super.deserialize(parser, context);
     }
   }
 }

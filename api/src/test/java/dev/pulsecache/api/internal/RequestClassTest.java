@@ -4,12 +4,20 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.pulsecache.api.Codec;
+import java.math.BigDecimal;
+import java.sql.Timestamp;
 import java.util.List;
+import java.util.TimeZone;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Request bodies of classes that are no records. */
 class RequestClassTest {
@@ -81,5 +89,46 @@ class RequestClassTest {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> decodeBody(Basket.class, "{'ids':[1,null],'gaps':[]}"))
         .withMessageContaining("ids");
+  }
+
+  static final class Price {
+    public BigDecimal price = BigDecimal.ONE;
+    public @Nullable BigDecimal discount;
+  }
+
+  record Zone(TimeZone zone) {}
+
+  record Moment(Timestamp time) {}
+
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  record Weights(float[] weights) {}
+
+  record Line(@JsonAlias("qty") int quantity, @Nullable BigDecimal price) {}
+
+  static Stream<Arguments> listValidAndInvalidBodies() {
+    return Stream.of(
+        Arguments.of(Price.class, "price", "{'price':'2','discount':''}", "{'price':''}"),
+        Arguments.of(Zone.class, "zone", "{'zone':'Europe/Berlin'}", "{'zone':'Europe/Berlinn'}"),
+        Arguments.of(Zone.class, "zone", "{'zone':'GMT'}", "{'zone':'+02:00'}"),
+        Arguments.of(
+            Moment.class, "time", "{'time':'2030-01-01T00:00:00Z'}", "{'time':1700000000}"),
+        Arguments.of(Weights.class, "weights", "{'weights':[1.5,2]}", "{'weights':[1.5,1e60]}"),
+        Arguments.of(Line.class, "quantity", "{'qty':2}", "{'quantity':1,'qty':2}"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listValidAndInvalidBodies")
+  void refusesValueThatWouldDecodeAsAnother(
+      Class<?> type, String field, String validBody, String invalidBody) {
+    assertThat(decodeBody(type, validBody)).isInstanceOf(type);
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> decodeBody(type, invalidBody))
+        .withMessageContaining(field);
+  }
+
+  @Test
+  void keepsDecimalDigitsBesideAlias() {
+    assertThat(decodeBody(Line.class, "{'qty':2,'price':0.10000000000000000010}"))
+        .isEqualTo(new Line(2, new BigDecimal("0.10000000000000000010")));
   }
 }
