@@ -34,6 +34,27 @@ record ComparedField(Field field, String jsonName, JavaType type, Set<String> ig
         }
       };
 
+  private static final ClassValue<Boolean> HAS_IGNORED_FIELD =
+      new ClassValue<>() {
+        @Override
+        protected Boolean computeValue(Class<?> type) {
+          return listInstanceFields(type).size() > listFields(type).size();
+        }
+      };
+
+  static boolean hasIgnoredField(Class<?> type) {
+    return HAS_IGNORED_FIELD.get(type);
+  }
+
+  /** Like {@link #listFields}, but includes those that are not compared. */
+  static List<Field> listInstanceFields(Class<?> type) {
+    return Stream.<Class<?>>iterate(
+            type, owner -> owner != null && !isJdkClass(owner), Class::getSuperclass)
+        .flatMap(owner -> Stream.of(owner.getDeclaredFields()))
+        .filter(field -> !Modifier.isStatic(field.getModifiers()) && !field.isSynthetic())
+        .toList();
+  }
+
   /** Returns the fields of {@code type} and its superclasses, except those of the JDK. */
   static List<ComparedField> listFields(Class<?> type) {
     return FIELDS.get(type);
@@ -71,24 +92,22 @@ record ComparedField(Field field, String jsonName, JavaType type, Set<String> ig
     Set<String> ignoredNames =
         getIgnoredNames(description.getClassInfo().getAnnotation(JsonIgnoreProperties.class));
     List<ComparedField> fields = new ArrayList<>();
-    for (Class<?> owner = type; !isJdkClass(owner); owner = owner.getSuperclass()) {
-      for (Field field : owner.getDeclaredFields()) {
-        BeanPropertyDefinition property = properties.get(field.getName());
-        String jsonName = property == null ? field.getName() : property.getName();
-        if (ignoredNames.contains(jsonName)
-            || isIgnored(field, description)
-            || !field.trySetAccessible()) {
-          continue;
-        }
-        AnnotatedMember accessor = property == null ? null : property.getAccessor();
-        fields.add(
-            new ComparedField(
-                field,
-                jsonName,
-                resolveType(field, javaType),
-                getIgnoredNames(
-                    accessor == null ? null : accessor.getAnnotation(JsonIgnoreProperties.class))));
+    for (Field field : listInstanceFields(type)) {
+      BeanPropertyDefinition property = properties.get(field.getName());
+      String jsonName = property == null ? field.getName() : property.getName();
+      if (ignoredNames.contains(jsonName)
+          || isIgnored(field, description)
+          || !field.trySetAccessible()) {
+        continue;
       }
+      AnnotatedMember accessor = property == null ? null : property.getAccessor();
+      fields.add(
+          new ComparedField(
+              field,
+              jsonName,
+              resolveType(field, javaType),
+              getIgnoredNames(
+                  accessor == null ? null : accessor.getAnnotation(JsonIgnoreProperties.class))));
     }
     return List.copyOf(fields);
   }
@@ -98,8 +117,7 @@ record ComparedField(Field field, String jsonName, JavaType type, Set<String> ig
   }
 
   private static boolean isIgnored(Field field, BeanDescription description) {
-    if ((field.getModifiers() & (Modifier.STATIC | Modifier.TRANSIENT)) != 0
-        || field.isSynthetic()
+    if (Modifier.isTransient(field.getModifiers())
         || field.isAnnotationPresent(JsonIgnore.class)
         || field.getType().isAnnotationPresent(JsonIgnoreType.class)) {
       return true;

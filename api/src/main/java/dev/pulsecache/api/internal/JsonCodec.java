@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.pulsecache.api.Codec;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -27,6 +28,13 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** The default codec. Decoded lists, sets and maps are unmodifiable. */
 public final class JsonCodec<T> implements Codec<T> {
+  /**
+   * An encoded value. Unless {@code isExact}, it may decode with other ignored fields, or with an
+   * empty {@code Optional} for null.
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Never modified.
+  public record Encoding(byte[] bytes, boolean isExact) {}
+
   private static final JsonMapper MAPPER = StrictJson.MAPPER;
 
   private final ObjectReader reader;
@@ -92,26 +100,49 @@ public final class JsonCodec<T> implements Codec<T> {
 
   /**
    * Encodes the argument of an update function. It includes the fields that {@code @JsonInclude}
-   * omits, so that the store can tell a cleared field from one that the caller does not declare.
+   * omits, so that the store can tell a cleared field from one that the caller does not declare. If
+   * the function could tell those fields from omitted ones, a mark of the type replaces them.
    */
   public static <A> byte[] encodeAllFields(Codec<A> codec, A value) {
+    Encoding encoding = encodeWithoutOmissions(codec, value);
+    if (encoding.isExact()) {
+      return encoding.bytes();
+    }
+    byte[] sparse = codec.encode(value);
+    return Arrays.equals(sparse, encoding.bytes())
+        ? sparse
+        : MissingArgumentFields.appendTypeMark(codec, sparse);
+  }
+
+  static <A> Encoding encodeWithoutOmissions(Codec<A> codec, A value) {
     if (codec instanceof JsonCodec<A> json && json.schema != null && json.flatEncoder == null) {
       try {
         return json.encodeWith(AllFieldsJson.MAPPER.writerFor(json.reader.getValueType()), value);
       } catch (IllegalArgumentException | JacksonException e) {
-        return codec.encode(value); // The type refuses an explicit null, or the value is invalid.
+        // The type refuses an explicit null, or the value is invalid.
       }
     }
-    return codec.encode(value);
+    return encodeValue(codec, value);
+  }
+
+  /** Like {@link Codec#encode}. A custom codec is trusted to be exact. */
+  public static <V> Encoding encodeValue(Codec<V> codec, V value) {
+    return codec instanceof JsonCodec<V> json
+        ? json.encodeWith(json.writer, value)
+        : new Encoding(codec.encode(value), /* isExact= */ true);
   }
 
   @Override
   public byte[] encode(T value) {
-    return encodeWith(writer, value);
+    return encodeWith(writer, value).bytes();
   }
 
-  private byte[] encodeWith(ObjectWriter valueWriter, T value) {
+  private Encoding encodeWith(ObjectWriter valueWriter, T value) {
     var comparator = new ValueComparator(classListener);
+    return new Encoding(encodeWith(valueWriter, value, comparator), comparator.isExact());
+  }
+
+  private byte[] encodeWith(ObjectWriter valueWriter, T value, ValueComparator comparator) {
     byte[] json = flatEncoder == null || value == null ? null : flatEncoder.tryEncode(value);
     if (json != null) {
       checkUnchanged(value, requireNonNull(flatEncoder).copyRecord(value), json, comparator);

@@ -70,10 +70,39 @@ public final class MissingArgumentFields {
             });
   }
 
+  /** Marks {@code json} as complete for a store whose version of the type has the same fields. */
+  static byte[] appendTypeMark(Codec<?> codec, byte[] json) {
+    byte[] mark = createTypeMark(codec);
+    return ByteBuffer.allocate(json.length + mark.length).put(json).put(mark).array();
+  }
+
+  private static boolean hasTypeMark(Codec<?> codec, byte[] argument) {
+    byte[] mark = createTypeMark(codec);
+    return Arrays.equals(
+        argument,
+        Math.max(0, argument.length - mark.length),
+        argument.length,
+        mark,
+        0,
+        mark.length);
+  }
+
+  /** Returns the hash of the codec's schema as whitespace, which any JSON parser skips. */
+  private static byte[] createTypeMark(Codec<?> codec) {
+    int hash = String.valueOf(JsonCodec.findSchema(codec)).hashCode();
+    byte[] mark = new byte[Integer.SIZE];
+    for (int index = 0; index < mark.length; index++) {
+      mark[index] = (byte) (((hash >>> index) & 1) == 0 ? ' ' : '\t');
+    }
+    return mark;
+  }
+
   /** Returns the values that decoding adds to {@code argument}, by path. */
   private static Map<String, Object> findMissingFields(Codec<?> codec, byte[] argument) {
     byte[] reencoded =
-        JsonTrees.startsWithStructure(argument) ? tryAddMissingFields(codec, argument) : null;
+        JsonTrees.startsWithStructure(argument) && !hasTypeMark(codec, argument)
+            ? tryAddMissingFields(codec, argument)
+            : null;
     if (reencoded == null || Arrays.equals(reencoded, argument)) {
       return Map.of();
     }
@@ -92,7 +121,7 @@ public final class MissingArgumentFields {
   /** Returns null if the application's code refuses {@code argument}, with any exception. */
   private static <A> byte @Nullable [] tryAddMissingFields(Codec<A> codec, byte[] argument) {
     try {
-      return JsonCodec.encodeAllFields(codec, codec.decode(argument));
+      return JsonCodec.encodeWithoutOmissions(codec, codec.decode(argument)).bytes();
     } catch (RuntimeException e) {
       return null;
     }

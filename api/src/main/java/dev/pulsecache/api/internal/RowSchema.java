@@ -143,9 +143,12 @@ public final class RowSchema {
   int resolveIndex(int index, Object value) {
     return switch (index == OPAQUE ? null : document.nodes().get(index)) {
       case Node.Union(String property, Map<String, Integer> subtypes) ->
-          value instanceof Map<?, ?> fields && fields.get(property) instanceof String id
-              ? subtypes.getOrDefault(id, subtypes.getOrDefault(UNKNOWN_TYPE_ID, OPAQUE))
-              : OPAQUE;
+          switch (value instanceof Map<?, ?> fields ? fields.get(property) : null) {
+            case String id ->
+                subtypes.getOrDefault(id, subtypes.getOrDefault(UNKNOWN_TYPE_ID, OPAQUE));
+            case JsonTrees.Literal(String id) -> subtypes.getOrDefault(id, OPAQUE);
+            case null, default -> OPAQUE;
+          };
       case Node.Deduction(List<Integer> subtypes) ->
           value instanceof Map<?, ?> fields ? deduceSubtype(subtypes, fields.keySet()) : OPAQUE;
       case null, default -> index;

@@ -1,9 +1,11 @@
 package dev.pulsecache.api.internal;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.pulsecache.api.internal.RowSchema.Node;
+import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -28,6 +30,8 @@ import tools.jackson.databind.deser.AbstractDeserializer;
 import tools.jackson.databind.deser.SettableBeanProperty;
 import tools.jackson.databind.deser.bean.BeanDeserializerBase;
 import tools.jackson.databind.introspect.AnnotatedMember;
+import tools.jackson.databind.introspect.AnnotatedMethod;
+import tools.jackson.databind.introspect.BeanPropertyDefinition;
 import tools.jackson.databind.jsontype.NamedType;
 import tools.jackson.databind.jsontype.TypeDeserializer;
 import tools.jackson.databind.jsontype.impl.AsDeductionTypeDeserializer;
@@ -173,6 +177,14 @@ final class TypeInspector {
                 .getConfig()
                 .getSubtypeResolver()
                 .collectAndResolveSubtypesByClass(decoding.getConfig(), member, type));
+    // That list has only one name per class.
+    decoding
+        .getConfig()
+        .getSubtypeResolver()
+        .collectAndResolveSubtypesByTypeId(decoding.getConfig(), member, type)
+        .stream()
+        .filter(subtype -> subtype.hasName() && !subtypes.contains(subtype))
+        .forEach(subtypes::add);
     if (!isDeduced
         && (mechanism == JsonTypeInfo.Id.CLASS || mechanism == JsonTypeInfo.Id.MINIMAL_CLASS)) {
       hasUnlistedSubtypes = true;
@@ -203,9 +215,29 @@ final class TypeInspector {
       return addNode(new Node.Wrapper(indexesById));
     }
     if (ids.getDefaultImpl() != null) {
-      indexesById.put(RowSchema.UNKNOWN_TYPE_ID, addNode(new Node.Bean(Map.of())));
+      indexesById.put(RowSchema.UNKNOWN_TYPE_ID, addNode(visitDefaultSubtype(type, member, ids)));
     }
     return addNode(new Node.Union(typeProperty, indexesById));
+  }
+
+  /** A default subtype stands for an unlisted id only if it keeps that id in a field. */
+  private Node visitDefaultSubtype(
+      JavaType type, @Nullable AnnotatedMember member, TypeDeserializer ids) {
+    JsonTypeInfo info = findTypeInfo(type, member);
+    if (info != null
+        && info.visible()
+        && info.include() == JsonTypeInfo.As.EXISTING_PROPERTY
+        && type.isTypeOrSuperTypeOf(ids.getDefaultImpl())) {
+      JavaType subtype = decoding.constructSpecializedType(type, ids.getDefaultImpl());
+      if (decoding.findNonContextualValueDeserializer(subtype) instanceof BeanDeserializerBase bean
+          && bean.hasProperty(ids.getPropertyName())) {
+        int index = visitClass(subtype, null, ids.getPropertyName());
+        if (index != RowSchema.OPAQUE) {
+          return nodes.get(index);
+        }
+      }
+    }
+    return new Node.Bean(Map.of());
   }
 
   private int visitBean(BeanKey key, BeanDeserializerBase bean) {
@@ -243,6 +275,11 @@ final class TypeInspector {
       beanIndexes.put(key, valueIndex);
       return valueIndex;
     }
+    if (instantiator.canCreateUsingDelegate()
+        && instantiator.getDelegateCreator() instanceof AnnotatedMethod
+        && !Modifier.isFinal(type.getModifiers())) {
+      return visitCustomMapping(); // The factory may return any subclass.
+    }
     boolean hasAnyGetter = description.findAnyGetter() != null;
     if (!serializer.properties().hasNext() && !hasAnyGetter && hasInstanceFields(type)) {
       throw createError(type.getName() + " has fields, but no getter or public field to encode");
@@ -259,6 +296,9 @@ final class TypeInspector {
     bean.properties().forEachRemaining(property -> visitProperty(property, fields));
     for (var property : description.findProperties()) {
       AnnotatedMember accessor = property.getAccessor();
+      if (accessor != null) {
+        visitExternalTypeId(property, accessor, fields);
+      }
       JsonUnwrapped unwrapped =
           accessor == null ? null : accessor.getAnnotation(JsonUnwrapped.class);
       if (unwrapped != null && unwrapped.enabled()) {
@@ -276,6 +316,29 @@ final class TypeInspector {
       }
     }
     return index;
+  }
+
+  /** Jackson's deserializer lists neither such an id nor its property. */
+  private void visitExternalTypeId(
+      BeanPropertyDefinition property, AnnotatedMember accessor, Map<String, Integer> fields) {
+    JavaType type = accessor.getType();
+    JsonTypeInfo info = findTypeInfo(type, accessor);
+    TypeDeserializer ids =
+        info == null
+                || info.include() != JsonTypeInfo.As.EXTERNAL_PROPERTY
+                || findContentType(type) != null
+            ? null
+            : decoding.findPropertyTypeDeserializer(type, accessor);
+    if (ids != null && ids.getTypeInclusion() == JsonTypeInfo.As.EXTERNAL_PROPERTY) {
+      fields.putIfAbsent(ids.getPropertyName(), RowSchema.OPAQUE);
+      fields.put(property.getName(), visitType(type, accessor, ids));
+    }
+  }
+
+  private @Nullable JsonTypeInfo findTypeInfo(JavaType type, @Nullable AnnotatedMember member) {
+    return member != null && member.hasAnnotation(JsonTypeInfo.class)
+        ? member.getAnnotation(JsonTypeInfo.class)
+        : decoding.introspectBeanDescription(type).getClassInfo().getAnnotation(JsonTypeInfo.class);
   }
 
   private void visitProperty(SettableBeanProperty property, Map<String, Integer> fields) {
@@ -317,6 +380,9 @@ final class TypeInspector {
     BeanDescription description = decoding.introspectBeanDescription(type);
     var _ = description.findProperties(); // Collects the ignored names.
     List<String> names = new ArrayList<>(description.getIgnoredPropertyNames());
+    // An ignored helper method without a field may have the name of another version's field.
+    List<Field> instanceFields = ComparedField.listInstanceFields(type.getRawClass());
+    names.removeIf(name -> instanceFields.stream().noneMatch(field -> hasName(field, name)));
     var ignorals =
         decoding
             .getConfig()
@@ -325,6 +391,11 @@ final class TypeInspector {
       names.addAll(ignorals.getIgnored());
     }
     return names;
+  }
+
+  private static boolean hasName(Field field, String name) {
+    JsonProperty property = field.getAnnotation(JsonProperty.class);
+    return field.getName().equals(name) || (property != null && property.value().equals(name));
   }
 
   /** The application's class loader may hold its own Jackson, whose types this one would ignore. */

@@ -76,6 +76,7 @@ final class ValueComparator {
 
   private @Nullable Set<Object> sequencedCollections;
   private boolean checksOrder;
+  private boolean isExact = true;
 
   /** {@code classListener} receives the class of each object that is compared by its fields. */
   ValueComparator(Consumer<Class<?>> classListener) {
@@ -88,6 +89,14 @@ final class ValueComparator {
    */
   @Nullable Set<Object> getSequencedCollections() {
     return sequencedCollections;
+  }
+
+  /**
+   * Returns false if a comparison has skipped a transient or ignored field, or has equated null
+   * with an empty {@code Optional}.
+   */
+  boolean isExact() {
+    return isExact;
   }
 
   /** Makes later comparisons test the order of {@link #getSequencedCollections}. */
@@ -103,6 +112,7 @@ final class ValueComparator {
   private @Nullable String compareValues(
       @Nullable Object written, @Nullable Object read, Declaration declaration) {
     if (written == null || read == null) {
+      isExact &= written == null && read == null;
       return reportUnless(isAbsent(written) && isAbsent(read));
     }
     return switch (written) {
@@ -201,6 +211,8 @@ final class ValueComparator {
       return null;
     }
     classListener.accept(written.getClass());
+    isExact &=
+        declaration.ignoredNames.isEmpty() && !ComparedField.hasIgnoredField(written.getClass());
     JavaType ownerType = declaration.type;
     boolean isGeneric = ownerType.hasGenericTypes() && ownerType.hasRawClass(read.getClass());
     for (ComparedField field : ComparedField.listFields(written.getClass())) {

@@ -7,6 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.annotation.JsonAnySetter;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.fasterxml.jackson.annotation.JsonValue;
@@ -14,11 +17,13 @@ import dev.pulsecache.api.Codec;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An old version's write keeps the field {@code x} of a new version, or is refused. */
 class RowVersionsTest {
@@ -166,5 +171,128 @@ class RowVersionsTest {
     assertThatThrownBy(() -> mergeRows(Codec.json(Lists.class), stored, replacement))
         .isInstanceOf(UnknownFieldException.class)
         .hasMessageContaining("field 'x'");
+  }
+
+  private static void assertMerge(
+      Class<?> type, String stored, String replacement, String expected) {
+    assertThat(
+            mergeRows(Codec.json(type), stored.replace('\'', '"'), replacement.replace('\'', '"')))
+        .isEqualTo(expected.replace('\'', '"'));
+  }
+
+  sealed interface Payment {}
+
+  record Cash(int cents) implements Payment {}
+
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  static final class Purchase {
+    @JsonTypeInfo(
+        use = JsonTypeInfo.Id.SIMPLE_NAME,
+        include = JsonTypeInfo.As.EXTERNAL_PROPERTY,
+        property = "t")
+    public @Nullable Payment payment;
+  }
+
+  @Test
+  void removesExternalTypeIdWithItsValue() {
+    assertMerge(Purchase.class, "{'payment':{'cents':1},'t':'Cash','x':7}", "{}", "{'x':7}");
+    assertMerge(
+        Purchase.class,
+        "{'payment':{'cents':1,'x':7},'t':'Cash'}",
+        "{'payment':{'cents':2},'t':'Cash'}",
+        "{'payment':{'cents':2,'x':7},'t':'Cash'}");
+  }
+
+  record Stock(int count, @JsonIgnore int total) {
+    @JsonIgnore
+    public boolean isListed() {
+      return count > 0;
+    }
+  }
+
+  @Test
+  void keepsFieldWithNameOfIgnoredHelperMethod() {
+    assertMerge(
+        Stock.class,
+        "{'count':5,'listed':true,'total':1}",
+        "{'count':0}",
+        "{'count':0,'listed':true}");
+  }
+
+  @JsonTypeInfo(
+      use = JsonTypeInfo.Id.NAME,
+      include = JsonTypeInfo.As.EXISTING_PROPERTY,
+      property = "t",
+      visible = true,
+      defaultImpl = Voucher.class)
+  @JsonSubTypes({
+    @JsonSubTypes.Type(
+        value = Card.class,
+        names = {"visa", "amex"}),
+    @JsonSubTypes.Type(value = Transfer.class, name = "3")
+  })
+  interface Method {}
+
+  record Card(String t, int limit) implements Method {}
+
+  record Transfer(int t, int limit) implements Method {}
+
+  record Voucher(String t, int cents) implements Method {}
+
+  @ParameterizedTest
+  @ValueSource(strings = {"'visa'", "'amex'", "3"})
+  void keepsUndeclaredFieldUnderEachIdOfSubtype(String id) {
+    String prefix = "{'t':" + id + ",'limit':";
+
+    assertMerge(Method.class, prefix + "1,'x':7}", prefix + "2}", prefix + "2,'x':7}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"{'t':'gift','cents':2}", "{'t':'meal','cents':2}", "{'t':'visa','limit':2}"})
+  void replacesDefaultSubtypeThatHoldsAllOfTheRow(String replacement) {
+    assertMerge(Method.class, "{'t':'gift','cents':1}", replacement, replacement);
+    assertThatThrownBy(
+            () ->
+                assertMerge(Method.class, "{'t':'gift','cents':1,'x':7}", replacement, replacement))
+        .isInstanceOf(UnknownFieldException.class);
+  }
+
+  record Promotion(Discount discount) {}
+
+  abstract static class Discount {
+    public int revision;
+
+    @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+    static Discount parseFields(Map<String, Integer> fields) {
+      Discount discount =
+          fields.containsKey("percent")
+              ? new PercentDiscount(fields.get("percent"))
+              : new NoDiscount();
+      discount.revision = fields.getOrDefault("revision", 0);
+      return discount;
+    }
+  }
+
+  static final class NoDiscount extends Discount {}
+
+  static final class PercentDiscount extends Discount {
+    public final int percent;
+
+    PercentDiscount(int percent) {
+      this.percent = percent;
+    }
+  }
+
+  @Test
+  void replacesSubclassThatFactorySelects() {
+    assertThat(
+            UpdateVersionsTest.applyUpdate(
+                Codec.json(Promotion.class),
+                "{\"discount\":{\"percent\":50,\"revision\":1}}",
+                Codec.json(Integer.class),
+                "0",
+                (_, _) -> new Promotion(new NoDiscount())))
+        .isEqualTo("{\"discount\":{\"revision\":0}}");
   }
 }

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonValue;
@@ -18,6 +19,7 @@ import dev.pulsecache.api.UpdateFunction;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -321,5 +323,66 @@ class UpdateVersionsTest {
 
     assertThatNoException()
         .isThrownBy(() -> CustomFields.checkNoForeignEntryRemoved(codec, stored, empty, "row"));
+  }
+
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  @SuppressWarnings("NullableOptional") // Null keeps a value, and an empty Optional clears it.
+  static final class OptionalPatch {
+    public @Nullable Optional<String> name;
+    public @Nullable Optional<String> allergens;
+  }
+
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  static final class SetterPatch {
+    public @Nullable String allergens;
+    @JsonIgnore boolean hasAllergens;
+
+    public void setAllergens(@Nullable String value) {
+      allergens = value;
+      hasAllergens = true;
+    }
+  }
+
+  private static <A> String encodeArgument(Class<A> type, A value) {
+    return new String(JsonCodec.encodeAllFields(Codec.json(type), value), UTF_8);
+  }
+
+  private static <A> String updateCake(
+      Class<A> type, String argument, BiFunction<Product, A, Product> body) {
+    return applyUpdate(Codec.json(Product.class), CAKE, Codec.json(type), argument, body);
+  }
+
+  @Test
+  void functionTellsOmittedFieldFromClearedOne() {
+    var clearing = new OptionalPatch();
+    clearing.allergens = Optional.empty();
+
+    assertThat(
+            updateCake(
+                OptionalPatch.class,
+                encodeArgument(OptionalPatch.class, clearing),
+                (row, patch) ->
+                    new Product(
+                        patch.name == null ? row.name() : patch.name.orElse(""),
+                        patch.allergens == null ? row.allergens() : patch.allergens.orElse(null))))
+        .isEqualTo("{\"name\":\"cake\",\"allergens\":null}");
+    assertThat(
+            updateCake(
+                SetterPatch.class,
+                encodeArgument(SetterPatch.class, new SetterPatch()),
+                (row, patch) ->
+                    patch.hasAllergens ? new Product(row.name(), patch.allergens) : row))
+        .isEqualTo(CAKE);
+  }
+
+  @Test
+  void refusesPatchOfOlderTypeThatErasesField() {
+    String argument = encodeArgument(SetterPatch.class, new SetterPatch());
+
+    assertThatThrownBy(
+            () ->
+                updateCake(
+                    OptionalPatch.class, argument, (row, _) -> new Product("", row.allergens())))
+        .isInstanceOf(UnknownFieldException.class);
   }
 }

@@ -1,0 +1,8 @@
+# A patch argument erased the fields that it omitted
+
+- **Found by:** a model tester.
+- **Symptom:** An update whose `@JsonInclude(NON_NULL)` argument set only the email also erased the phone.
+- **Cause:** The fix for old arguments sent every omitted field as null. That decodes as an empty `Optional`, or calls a setter that records the field as given.
+- **Fix:** If the comparison cannot show that the complete encoding decodes exactly, the caller sends the ordinary one. It appends a hash of its type as whitespace, and a store with the same type skips the check for missing fields. Without that hash, the store would either refuse every patch that clears a value, or not see old arguments.
+- **Test:** `UpdateVersionsTest.functionTellsOmittedFieldFromClearedOne`, `refusesPatchOfOlderTypeThatErasesField`
+- **Cost:** One more encoding and 32 bytes for such arguments. While the two types differ, such a patch cannot clear a value.

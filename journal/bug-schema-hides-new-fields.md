@@ -1,0 +1,8 @@
+# An old version erased a new field beside a helper or a second type name
+
+- **Found by:** a model tester.
+- **Symptom:** In a rolling deploy, an old put erased the new component `listed` if the old type had an ignored `isListed()`, and any new field of a subtype under its second name.
+- **Cause:** The schema counted ignored helper methods as removed fields, and had one name per subtype. Numeric type ids were not matched either.
+- **Fix:** Only ignored fields and `@JsonIgnoreProperties` remove a field. The schema has every name, and matches numbers. A helper that is encoded stays a declared field: the old version itself writes its value.
+- **Test:** `RowVersionsTest.keepsFieldWithNameOfIgnoredHelperMethod`, `keepsUndeclaredFieldUnderEachIdOfSubtype`
+- **Cost:** A helper that an earlier version stored must be listed in `@JsonIgnoreProperties`, like any removed field. Its stored value looks the same as a later version's component.
