@@ -6,6 +6,7 @@ import static dev.pulsecache.runtime.TestEndpoints.LEAF_WRITE;
 import static dev.pulsecache.runtime.TestEndpoints.MIDDLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pulsecache.api.ForbiddenException;
 import dev.pulsecache.api.Handler;
 import dev.pulsecache.api.ReadEndpoint;
 import dev.pulsecache.api.RejectedException;
@@ -116,5 +117,18 @@ class WriteOutcomeTest {
     assertThat(cluster.getStatus(FRONT, 1)).isEqualTo(Status.FAILED);
     assertThat(cluster.getStatus(FRONT, 2)).isEqualTo(Status.FAILED);
     assertThat(writtenSum).hasValue(0);
+  }
+
+  @Test
+  void refusalDoesNotHideFaultOfUnjoinedWrite() {
+    startCluster(
+        (context, value) -> {
+          var _ = context.callAsync(value == 0 ? TestEndpoints.MIDDLE_WRITE : LEAF_WRITE, value);
+          throw new ForbiddenException("wrong pin");
+        });
+
+    assertThat(cluster.getStatus(FRONT_WRITE, 0)).isEqualTo(Status.UNAVAILABLE);
+    assertThat(cluster.getStatus(FRONT_WRITE, 1)).isEqualTo(Status.FORBIDDEN);
+    assertThat(cluster.getStatus(FRONT_WRITE, -1)).isEqualTo(Status.FORBIDDEN);
   }
 }

@@ -607,13 +607,21 @@ public final class CallScope {
     return false;
   }
 
-  /** After {@link #awaitWrites}, throws the failure of a write that the handler did not join. */
-  public void checkUnjoinedWrites() {
+  /**
+   * After {@link #awaitWrites}, returns the failures of the writes that the handler did not join.
+   */
+  public List<RuntimeException> listUnjoinedFailures() {
+    List<RuntimeException> failures = new ArrayList<>();
     for (Call<?> write : getWrites()) {
       if (!write.isJoined) {
-        write.decodeOutcome();
+        try {
+          write.decodeOutcome();
+        } catch (RuntimeException e) {
+          failures.add(e);
+        }
       }
     }
+    return failures;
   }
 
   private synchronized List<Call<?>> getWrites() {

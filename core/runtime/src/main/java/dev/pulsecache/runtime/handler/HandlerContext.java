@@ -198,7 +198,8 @@ public final class HandlerContext implements IntegrationContext {
   private <Q> CallKey createKey(Endpoint<Q, ?> endpoint, Q request) {
     byte[] argument = endpoint.getRequestCodec().encode(request);
     if (endpoint.requiresIdentity()) {
-      argument = new IdentifiedRequest(getIdentity(), argument).encode();
+      argument =
+          new IdentifiedRequest(getIdentity(), ProxiedRequest.requireUnreserved(argument)).encode();
     }
     return new CallKey(
         endpoint.getName(),

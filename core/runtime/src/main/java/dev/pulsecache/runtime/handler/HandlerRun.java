@@ -56,6 +56,7 @@ final class HandlerRun implements Runnable, DeadlineList.Operation {
   private final HandlerContext context;
   private Status status = Status.OK;
   private byte @Nullable [] body;
+  private @Nullable RuntimeException deferredFailure;
   private volatile boolean hasStarted;
 
   // Confined to the event loop.
@@ -176,7 +177,6 @@ final class HandlerRun implements Runnable, DeadlineList.Operation {
       return;
     }
     R response;
-    RuntimeException deferredFailure;
     try {
       response = registration.handler().handle(context, request);
     } finally {
@@ -213,6 +213,9 @@ final class HandlerRun implements Runnable, DeadlineList.Operation {
       IdentifiedRequest identified = IdentifiedRequest.decode(argument);
       context.setIdentity(IdentifiedRequest.IDENTITY_CODEC.decode(identified.identity()));
       argument = identified.request();
+      if (ProxiedRequest.matchesArgument(argument)) {
+        return ProxiedRequest.CODEC.decode(argument).decodeContent(declaration.getRequestCodec());
+      }
     }
     return declaration.getRequestCodec().decode(argument);
   }
@@ -225,15 +228,24 @@ final class HandlerRun implements Runnable, DeadlineList.Operation {
           Status.OUTCOME_UNKNOWN, "the handler returned during a write to an outside system");
       return;
     }
-    if (status == Status.OK) {
-      try {
-        scope.checkUnjoinedWrites();
-      } catch (RuntimeException e) {
-        recordException(e);
-      }
+    if (deferredFailure != null) {
+      recordUnjoinedFailure(deferredFailure);
+    }
+    if (Failures.isAnswer(status)) {
+      scope.listUnjoinedFailures().forEach(this::recordUnjoinedFailure);
     }
     if (!Failures.isAnswer(status)) {
       status = Failures.getFailedWriteStatus(status, mayHaveEffect);
+    }
+  }
+
+  /** A refusal, such as 409, implies that earlier writes stay, so a fault replaces it too. */
+  private void recordUnjoinedFailure(RuntimeException failure) {
+    boolean isAnswer =
+        failure instanceof ServiceException exception
+            && Failures.isAnswer(Failures.toStatus(exception));
+    if (status == Status.OK || (Failures.isAnswer(status) && !isAnswer)) {
+      recordException(failure);
     }
   }
 

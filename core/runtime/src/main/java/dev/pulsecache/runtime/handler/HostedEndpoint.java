@@ -12,7 +12,6 @@ import dev.pulsecache.runtime.call.LatencyHistogram;
 import dev.pulsecache.runtime.call.ResponseBudget;
 import dev.pulsecache.runtime.call.ReuseFilter;
 import dev.pulsecache.runtime.integration.EmbeddedEndpoint;
-import dev.pulsecache.runtime.integration.ProxiedRequest;
 import dev.pulsecache.runtime.scheduler.EndpointSchedule;
 import java.util.List;
 import java.util.Map;
@@ -89,8 +88,7 @@ public final class HostedEndpoint {
    * @throws IllegalArgumentException with a message for the client
    */
   public CallKey createKey(Map<String, List<String>> parameters) {
-    return new CallKey(
-        getName(), ProxiedRequest.requireUnreserved(registration.encodeParameters(parameters)));
+    return new CallKey(getName(), registration.encodeParameters(parameters));
   }
 
   /**
@@ -99,8 +97,7 @@ public final class HostedEndpoint {
    * @throws IllegalArgumentException with a message for the client
    */
   public CallKey createKey(byte[] body) {
-    return new CallKey(
-        getName(), ProxiedRequest.requireUnreserved(registration.canonicalizeRequest(body)));
+    return new CallKey(getName(), registration.canonicalizeRequest(body));
   }
 
   public CallCounters getCounters() {

@@ -3,6 +3,8 @@ package dev.pulsecache.runtime.handler;
 import dev.pulsecache.api.Codec;
 import dev.pulsecache.api.Endpoint;
 import dev.pulsecache.api.Handler;
+import dev.pulsecache.api.internal.JsonCodec;
+import dev.pulsecache.runtime.integration.ProxiedRequest;
 import java.util.List;
 import java.util.Map;
 
@@ -21,11 +23,18 @@ public record Registration<Q, R>(
 
   byte[] encodeParameters(Map<String, List<String>> parameters) {
     Codec<Q> codec = endpoint.getRequestCodec();
-    return codec.encode(codec.decodeParameters(parameters));
+    JsonCodec.Encoding encoding = JsonCodec.encodeValue(codec, codec.decodeParameters(parameters));
+    return encoding.isExact()
+        ? ProxiedRequest.requireUnreserved(encoding.bytes())
+        : ProxiedRequest.encodeParameters(parameters, encoding.bytes());
   }
 
+  /** A request whose encoding may omit some of the input reaches the handler as it was sent. */
   byte[] canonicalizeRequest(byte[] request) {
     Codec<Q> codec = endpoint.getRequestCodec();
-    return codec.encode(codec.decodeRequestBody(request));
+    JsonCodec.Encoding encoding = JsonCodec.encodeValue(codec, codec.decodeRequestBody(request));
+    return encoding.isExact()
+        ? ProxiedRequest.requireUnreserved(encoding.bytes())
+        : ProxiedRequest.CODEC.encode(ProxiedRequest.ofBody(request));
   }
 }

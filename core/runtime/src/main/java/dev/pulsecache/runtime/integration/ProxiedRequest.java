@@ -18,8 +18,9 @@ import java.util.TreeMap;
 
 /**
  * The body or query of an HTTP request, which a sidecar passes to a Java endpoint because it lacks
- * that endpoint's codec. The callee decodes it as strictly as a gateway. The argument starts with a
- * reserved prefix, so its content can never pass for an identity or a typed caller's request.
+ * that endpoint's codec, or a gateway because that codec would omit a field. The callee decodes it
+ * as strictly as a gateway. The argument starts with a reserved prefix, so its content can never
+ * pass for an identity or a typed caller's request.
  */
 public final class ProxiedRequest {
   public static final Codec<ProxiedRequest> CODEC =
@@ -75,6 +76,19 @@ public final class ProxiedRequest {
     return new ProxiedRequest(QUERY_TAG, lines.toString().getBytes(UTF_8));
   }
 
+  /**
+   * Returns the argument for a query, followed by {@code keySuffix}, which decoding ignores. That
+   * keeps the defaults of a request's constructor, such as today's date, in the cache key.
+   */
+  public static byte[] encodeParameters(Map<String, List<String>> parameters, byte[] keySuffix) {
+    byte[] query = ofParameters(parameters).argument;
+    return ByteBuffer.allocate(query.length + 1 + keySuffix.length)
+        .put(query)
+        .put((byte) 0)
+        .put(keySuffix)
+        .array();
+  }
+
   public static boolean matchesArgument(byte[] argument) {
     return argument.length > PREFIX.length
         && Arrays.equals(argument, 0, PREFIX.length, PREFIX, 0, PREFIX.length);
@@ -104,12 +118,18 @@ public final class ProxiedRequest {
       throw new ForbiddenException(
           endpoint + " requires an identity, which a sidecar cannot supply");
     }
+    return decodeContent(endpoint.getRequestCodec());
+  }
+
+  /** Like {@link #decodeRequest}, for a request whose identity the gateway has supplied. */
+  public <Q> Q decodeContent(Codec<Q> codec) {
     byte[] content = Arrays.copyOfRange(argument, PREFIX.length + 1, argument.length);
     if (argument[PREFIX.length] == BODY_TAG) {
-      return endpoint.getRequestCodec().decodeRequestBody(content);
+      return codec.decodeRequestBody(content);
     }
     Map<String, List<String>> parameters = new TreeMap<>();
     new String(content, UTF_8)
+        .split("\0", 2)[0]
         .lines()
         .map(line -> line.split("=", 2))
         .forEach(
@@ -117,6 +137,6 @@ public final class ProxiedRequest {
                 parameters
                     .computeIfAbsent(URLDecoder.decode(pair[0], UTF_8), _ -> new ArrayList<>())
                     .add(URLDecoder.decode(pair[1], UTF_8)));
-    return endpoint.getRequestCodec().decodeParameters(parameters);
+    return codec.decodeParameters(parameters);
   }
 }

@@ -1,0 +1,8 @@
+# A handler's refusal hid the failure of its write
+
+- **Found by:** a model tester.
+- **Symptom:** A handler called `putAsync` and threw `RejectedException` while the shard was down. The client got 409, which implies that the write stays, but there was none.
+- **Cause:** Unjoined writes were checked only after a normal return.
+- **Fix:** Their faults replace any answer of the handler.
+- **Test:** `WriteOutcomeTest.refusalDoesNotHideFaultOfUnjoinedWrite`
+- **Cost:** None.
