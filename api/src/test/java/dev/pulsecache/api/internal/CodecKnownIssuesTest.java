@@ -2,6 +2,7 @@ package dev.pulsecache.api.internal;
 
 import static dev.pulsecache.api.internal.UpdateVersionsTest.applyUpdate;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pulsecache.api.Codec;
@@ -47,5 +48,25 @@ class CodecKnownIssuesTest {
     assertThatThrownBy(
             () -> applyUpdate(codec, stored, codec, "{\"name\":\"pie\"}", (_, value) -> value))
         .isInstanceOf(UnknownFieldException.class);
+  }
+
+  record OldStock(int count) {
+    public boolean isListed() {
+      return count > 0;
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "An encoded helper method overwrites a newer version's field of its name",
+      withExceptions = AssertionError.class)
+  void keepsFieldWithNameOfEncodedHelperMethod() {
+    Codec<OldStock> codec = Codec.json(OldStock.class);
+    String stored = "{\"count\":5,\"listed\":true}";
+
+    assertThat(
+            UpdateVersionsTest.applyUpdate(
+                codec, stored, Codec.json(Integer.class), "0", (_, count) -> new OldStock(count)))
+        .contains("\"listed\":true");
   }
 }
