@@ -10,8 +10,9 @@ const server = version
   ? createHttpServer(async (request, response) => {
       const url = `http://127.0.0.1:${sidecarPort}/store/price?key=%5B1%5D`;
       const context = request.headers["pulse-context"];
+      const headers = { "Pulse-Context": context, Connection: httpClient === "close" ? "close" : "keep-alive" };
       if (httpClient === "curl") execFileSync("curl", ["-sf", "--noproxy", "*", "-H", `Pulse-Context: ${context}`, url]);
-      else if (httpClient === "fetch") await (await fetch(url, { headers: { "Pulse-Context": context } })).text();
+      else if (httpClient !== "none") await (await fetch(url, { headers })).text();
       response.end(version);
     })
   : createServer((client) => pipeline(client, connect(serverPort, "127.0.0.1"), client, () => {}));

@@ -58,6 +58,9 @@ final class ClientProcesses implements AutoCloseable {
   private final AtomicBoolean needsFirstSample = new AtomicBoolean();
   private volatile Set<String> listenerPids = Set.of();
 
+  /** Set from a search of all processes until a lookup succeeds. It selects the long timeout. */
+  private volatile boolean isOwnerUnknown;
+
   ClientProcesses(InetSocketAddress proxyAddress) throws IOException {
     this.proxyAddress = proxyAddress;
     this.sockets = new ListeningSockets(proxyAddress);
@@ -81,8 +84,6 @@ final class ClientProcesses implements AutoCloseable {
       return CompletableFuture.completedFuture(null);
     }
     nextSampleNs = nowNs + SAMPLE_INTERVAL_NS;
-    long timeoutMs =
-        isFirst || watchedProcesses.isEmpty() ? FIRST_LOOKUP_TIMEOUT_MS : LOOKUP_TIMEOUT_MS;
     var lookup = lastLookup.handleAsync((_, _) -> watchServer(client, context.startNs), executor);
     lastLookup = lookup.thenAccept(_ -> {});
     // A server is younger than a request that has waited in the other proxy, but outlives it.
@@ -99,13 +100,30 @@ final class ClientProcesses implements AutoCloseable {
         });
     // The runtime takes any use of CompletableFuture's timer for a handler's timeout.
     var completion = lastLookup.exceptionally(_ -> null);
-    scheduleTask(() -> completion.complete(null), timeoutMs);
+    scheduleTask(
+        () -> {
+          if (!isFirst && !isOwnerUnknown) {
+            completion.complete(null);
+          }
+        },
+        LOOKUP_TIMEOUT_MS);
+    scheduleTask(() -> completion.complete(null), FIRST_LOOKUP_TIMEOUT_MS);
     return completion;
   }
 
   /** Unlike {@link ProcessHandle#isAlive}, returns false for a zombie. */
   private static boolean isRunning(ProcessHandle process) {
-    return Files.exists(Path.of("/proc/" + process.pid() + "/exe"));
+    try {
+      return process.isAlive() && !readStatFields(process)[0].equals("Z");
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  /** Returns the fields after the process's name. */
+  private static String[] readStatFields(ProcessHandle process) throws IOException {
+    String stat = Files.readString(Path.of("/proc/" + process.pid() + "/stat"), ISO_8859_1);
+    return stat.substring(stat.lastIndexOf(')') + 1).strip().split(" ", -1);
   }
 
   private void scheduleTask(Runnable task, long delayMs) {
@@ -114,7 +132,7 @@ final class ClientProcesses implements AutoCloseable {
 
   /** Returns whether a watched process has exited since the previous call. */
   boolean pollExits() {
-    return watchedProcesses.removeIf(process -> !process.isAlive());
+    return watchedProcesses.removeIf(process -> !isRunning(process));
   }
 
   @Override
@@ -167,8 +185,7 @@ final class ClientProcesses implements AutoCloseable {
   /** {@link ProcessHandle.Info#startInstant} can be a second off. */
   private static boolean hasStartedBefore(ProcessHandle process, long timeNs) {
     try {
-      String stat = Files.readString(Path.of("/proc/" + process.pid() + "/stat"), ISO_8859_1);
-      String[] fields = stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1);
+      String[] fields = readStatFields(process);
       double uptimeS =
           Double.parseDouble(Files.readString(Path.of("/proc/uptime")).split(" ", -1)[0]);
       double minAgeS = uptimeS - (Long.parseLong(fields[START_TIME_INDEX]) + 1) * TICK_S;
@@ -190,16 +207,22 @@ final class ClientProcesses implements AutoCloseable {
     }
     var holders = new ApplicationProcesses(Set.of(socket));
     Predicate<ProcessHandle> isOwner = process -> holders.holdsSocket(Long.toString(process.pid()));
-    return Stream.concat(
-            watchedProcesses.stream(),
-            listenerPids.stream().flatMap(pid -> ProcessHandle.of(Long.parseLong(pid)).stream()))
-        .filter(isOwner)
-        .findFirst()
-        .or(
-            () ->
-                ProcessHandle.allProcesses()
-                    .sorted(Comparator.reverseOrder())
-                    .filter(isOwner)
-                    .findFirst());
+    Optional<ProcessHandle> owner =
+        Stream.concat(
+                watchedProcesses.stream(),
+                listenerPids.stream()
+                    .flatMap(pid -> ProcessHandle.of(Long.parseLong(pid)).stream()))
+            .filter(isOwner)
+            .findFirst();
+    if (owner.isEmpty()) {
+      isOwnerUnknown = true;
+      owner =
+          ProcessHandle.allProcesses()
+              .sorted(Comparator.reverseOrder())
+              .filter(isOwner)
+              .findFirst();
+    }
+    isOwnerUnknown = owner.isEmpty();
+    return owner;
   }
 }

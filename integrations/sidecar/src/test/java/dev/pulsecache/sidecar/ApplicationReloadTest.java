@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ApplicationReloadTest extends SidecarTestBase {
@@ -164,19 +165,58 @@ class ApplicationReloadTest extends SidecarTestBase {
     }
   }
 
+  /**
+   * The second server has a shell as its parent, which may never reap it. A newer process with many
+   * descriptors makes the search for its socket's owner outlast an undelayed response.
+   */
+  @ParameterizedTest
+  @CsvSource({"wait, 5000", "exec sleep 600, 0"})
+  void dropsResultsOfASecondServerWithAnotherParent(String parentCommand, int descriptorCount)
+      throws Exception {
+    List<Process> processes = new ArrayList<>();
+    try {
+      processes.add(startProxiedWorker(shop, "/cached/first"));
+      Process parent =
+          startProxiedWorker(shop, "/cached/second", "sh", "-c", "\"$@\" & " + parentCommand, "sh");
+      processes.add(parent);
+      String script =
+          "for (let i = 0; i < %d; i++) fs.openSync('/dev/null'); console.log(); process.stdin.resume()"
+              .formatted(descriptorCount);
+      processes.add(startScript(new ProcessBuilder("node", "-e", script)));
+      processes.getLast().inputReader().readLine();
+      shop.fetchUntilHit("/cached/first");
+      for (int index = 0; index < 2; index++) {
+        Thread.sleep(1100); // The sample interval.
+        shop.fetchUntilHit("/cached/second?" + index);
+      }
+
+      parent.children().forEach(ProcessHandle::destroyForcibly);
+
+      await()
+          .atMost(StoreCluster.TIMEOUT)
+          .until(() -> shop.sendInbound("GET /cached/second?1").body(), "2"::equals);
+    } finally {
+      processes.stream().flatMap(Process::children).forEach(ProcessHandle::destroyForcibly);
+      processes.forEach(Process::destroyForcibly);
+    }
+  }
+
   /** Routes {@code path} to a new process, which answers "1". After its exit, the answer is "2". */
-  static Process startProxiedWorker(TestSidecar sidecar, String path) throws IOException {
+  static Process startProxiedWorker(TestSidecar sidecar, String path, String... commandPrefix)
+      throws IOException {
     var address = TestSidecar.allocateAddress();
-    Process worker =
-        startScript(
-            new ProcessBuilder(
-                "node",
-                PROXIED_SERVER,
-                "" + address.port(),
-                "" + sidecar.proxyAddress.port(),
-                "1",
-                path.startsWith("/constant/") ? "none" : "fetch"));
+    List<String> command = new ArrayList<>(List.of(commandPrefix));
+    command.addAll(
+        List.of(
+            "node",
+            PROXIED_SERVER,
+            "" + address.port(),
+            "" + sidecar.proxyAddress.port(),
+            "1",
+            path.startsWith("/constant/") ? "none" : "close"));
+    Process worker = startScript(new ProcessBuilder(command));
     worker.inputReader().readLine();
+    long pid = worker.children().findFirst().orElse(worker.toHandle()).pid();
     sidecar.addRoute(
         path,
         exchange -> {
@@ -184,7 +224,7 @@ class ApplicationReloadTest extends SidecarTestBase {
           TestSidecar.sendResponse(
               exchange,
               200,
-              worker.isAlive()
+              Files.exists(Path.of("/proc/" + pid + "/exe"))
                   ? sidecar.sendRequest(address, "GET /", "", "Pulse-Context", token).body()
                   : "2");
         });
