@@ -1,5 +1,6 @@
 package dev.pulsecache.postgres;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.pulsecache.api.ServiceException;
 import java.sql.SQLException;
 import javax.sql.DataSource;
@@ -7,12 +8,25 @@ import org.jspecify.annotations.Nullable;
 
 /** Refuses the commits through a store of which another copy uses the database. Thread-safe. */
 final class CommitGuard {
+  private record Check(long sourceId, Generation recorded) {}
+
   private final DataSource dataSource;
+  private final StoreAccess store;
   private final GenerationGuard guard;
   private final GenerationRenewer renewer;
+  private volatile @Nullable Check lastCheck;
 
-  CommitGuard(DataSource dataSource, GenerationGuard guard, GenerationRenewer renewer) {
+  /** The epoch in which a commit of this process has advanced the generation. */
+  @GuardedBy("this")
+  private @Nullable RecoveryEpoch advancedEpoch;
+
+  @GuardedBy("this")
+  private long failedAtNs = Long.MIN_VALUE;
+
+  CommitGuard(
+      DataSource dataSource, StoreAccess store, GenerationGuard guard, GenerationRenewer renewer) {
     this.dataSource = dataSource;
+    this.store = store;
     this.guard = guard;
     this.renewer = renewer;
   }
@@ -29,11 +43,58 @@ final class CommitGuard {
       return;
     }
     var sequence = new GenerationSequence(sourceId, target.clusterId());
-    if (!guard.isCovered(sourceId, recorded, deadlineNs)) {
-      guard.checkCovered(
-          sourceId,
-          updateSequence(connection -> sequence.repairGeneration(connection, recorded)),
-          deadlineNs);
+    boolean isCovered = guard.isCovered(sourceId, recorded, deadlineNs);
+    Generation current =
+        isCovered
+            ? recorded
+            : updateSequence(connection -> sequence.repairGeneration(connection, recorded));
+    if (!isCovered) {
+      guard.checkCovered(sourceId, current, deadlineNs);
+    }
+    var check = new Check(sourceId, recorded);
+    if (!check.equals(lastCheck)) {
+      RecoveryEpoch epoch = RecoveryEpoch.fetch(store, sourceId, deadlineNs);
+      if (epoch.mayBeCopy()) {
+        excludeCopies(sequence, current, epoch, store.getMonotonicNs(), deadlineNs);
+      }
+      lastCheck = check;
+    }
+  }
+
+  /** Without an advance, the original of a copy would never learn of the commit. */
+  private synchronized void excludeCopies(
+      GenerationSequence sequence,
+      Generation recorded,
+      RecoveryEpoch epoch,
+      long startNs,
+      long deadlineNs) {
+    if (epoch.equals(advancedEpoch)) {
+      return;
+    }
+    if (failedAtNs > startNs) { // The waiting commits must not time out one after another.
+      throw new ServiceException(
+          ServiceException.Kind.UNAVAILABLE,
+          "cannot advance pulse.generation after a restart of the store");
+    }
+    try {
+      overtakeCopies(sequence, recorded, deadlineNs);
+      advancedEpoch = epoch;
+    } catch (ServiceException e) {
+      failedAtNs = store.getMonotonicNs();
+      throw e;
+    }
+  }
+
+  private void overtakeCopies(GenerationSequence sequence, Generation recorded, long deadlineNs) {
+    Generation next = guard.overtakeCopies(sequence.sourceId(), recorded, deadlineNs);
+    for (Generation current = recorded, previous = null; !current.equals(previous); ) {
+      guard.checkCovered(sequence.sourceId(), current, deadlineNs);
+      previous = current;
+      if (current.number() < next.number()) {
+        Generation expected = current;
+        current =
+            updateSequence(connection -> sequence.advanceGeneration(connection, expected, next));
+      }
     }
   }
 

@@ -103,7 +103,7 @@ final class DatabaseMonitor implements AutoCloseable {
     this.resolver = new BlockResolver(dataSource, store);
     var generationGuard = new GenerationGuard(store);
     this.generationRenewer = new GenerationRenewer(dataSource, store, generationGuard);
-    this.commitGuard = new CommitGuard(dataSource, generationGuard, generationRenewer);
+    this.commitGuard = new CommitGuard(dataSource, store, generationGuard, generationRenewer);
     this.watcher = new ServerWatcher(dataSource, () -> watchedStartId, store::getMonotonicNs);
     this.blockWriter = new BlockWriter(store, registry, resolver, executor);
     scheduleTask(this::pollDatabase, POLL_INTERVAL_MS);

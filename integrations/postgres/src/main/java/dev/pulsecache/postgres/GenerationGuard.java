@@ -88,6 +88,7 @@ final class GenerationGuard {
       long number = Math.max(recorded.number(), stored == null ? 0 : stored.number()) + 2;
       var next = new Generation(number, generateToken());
       if (replaceStored(sourceId, writer, stored, next)) {
+        coveredBySourceId.remove(sourceId); // A reload may have replaced the store.
         return next;
       }
     }

@@ -129,38 +129,46 @@ final class GenerationRenewer {
       }
       dueAtNs = nowNs + 2 * INTERVAL_NS;
     }
-    if (advancedSourceId != observation.sourceId) {
+    long sourceId = observation.sourceId;
+    if (hasExcludedCopies(sourceId) && nowNs < dueAtNs) {
+      return;
+    }
+    RecoveryEpoch epoch = RecoveryEpoch.fetch(store, sourceId, getDeadlineNs());
+    if (advancedSourceId != sourceId) {
       // A copy that was made during an advance also has the next generation.
       for (int count = 0; count < 2; count++) {
-        if (!advanceGeneration(observation)) {
+        if (!advanceGeneration(observation, /* replacesToken= */ true)) {
           return;
         }
       }
-      earlierTransactionIds = listTransactionsWithoutBlock(observation.sourceId);
-      advancedSourceId = observation.sourceId;
-      return;
-    }
-    List<Long> earlierIds = earlierTransactionIds;
-    if (!earlierIds.isEmpty()) {
+      // With a confirmed epoch, any copy would have had to advance before its first commit.
       earlierTransactionIds =
-          listTransactionsWithoutBlock(observation.sourceId).stream()
-              .filter(earlierIds::contains)
-              .toList();
+          epoch.isConfirmed() ? List.of() : listTransactionsWithoutBlock(sourceId);
+      advancedSourceId = sourceId;
+    } else {
+      List<Long> earlierIds = earlierTransactionIds;
+      earlierTransactionIds =
+          earlierIds.isEmpty() || epoch.isConfirmed()
+              ? List.of()
+              : listTransactionsWithoutBlock(sourceId).stream()
+                  .filter(earlierIds::contains)
+                  .toList();
+      boolean replacesToken = epoch.needsConfirmation() && hasExcludedCopies(sourceId);
+      if (nowNs < dueAtNs || !advanceGeneration(observation, replacesToken)) {
+        return;
+      }
     }
-    if (nowNs >= dueAtNs) {
-      var _ = advanceGeneration(observation);
+    if (epoch.needsConfirmation() && hasExcludedCopies(sourceId)) {
+      epoch.confirmEpoch(store, getDeadlineNs());
     }
   }
 
   /** Returns whether the database now has a later generation that the store covers. */
   @GuardedBy("this")
-  private boolean advanceGeneration(Observation observation) throws SQLException {
+  private boolean advanceGeneration(Observation observation, boolean replacesToken)
+      throws SQLException {
     Generation stored =
-        guard.advanceStore(
-            observation.sourceId,
-            lastRecorded,
-            advancedSourceId != observation.sourceId,
-            getDeadlineNs());
+        guard.advanceStore(observation.sourceId, lastRecorded, replacesToken, getDeadlineNs());
     Generation expected = lastRecorded;
     if (!checkRecorded(observation.sourceId, expected)) {
       return false;

@@ -114,24 +114,6 @@ final class PostgresKnownIssuesTest extends TrackerTestBase {
     }
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "A new instance caches no table while a writer is paused in its commit",
-      withExceptions = AssertionError.class)
-  void newInstanceCachesOtherRowsWhileWriterIsPaused() throws SQLException {
-    cacheQuery(createPriceQuery(1));
-    executeSql(connection, "BEGIN; DELETE FROM prices WHERE id = 2; SELECT pulse.get_changes()");
-    int script = addQueryScript(readerTracker, createPriceQuery(1).sql());
-    long number = Generation.fetch(connection).number();
-
-    waitUntil(
-        () ->
-            cluster.call(READER, SCRIPT, script).equals("100")
-                && Generation.fetch(connection).number() > number + 4);
-
-    assertThat(cluster.isCached(READER, SCRIPT, script)).isTrue();
-  }
-
   private void setByteaOutput(String format) throws SQLException {
     executeSql(connection, "ALTER SYSTEM SET bytea_output = " + format);
     executeSql(connection, "SELECT pg_reload_conf()");

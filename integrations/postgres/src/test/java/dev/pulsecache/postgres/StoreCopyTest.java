@@ -4,6 +4,7 @@ import static dev.pulsecache.postgres.TestSql.executeSql;
 import static dev.pulsecache.store.StoreCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.pulsecache.api.Batch;
 import dev.pulsecache.api.Key;
@@ -328,6 +329,60 @@ final class StoreCopyTest extends TrackerTestBase {
       assertThat(cluster.call(READER, SCRIPT, script)).isEqualTo("5");
       assertThat(cluster.callUntilCached(READER, SCRIPT, script)).isEqualTo("5");
     }
+  }
+
+  @Test
+  void newInstanceCachesOtherRowsWhileWriterIsPaused() throws SQLException {
+    cacheQuery(createPriceQuery(1));
+    waitUntil(() -> fetchEpoch(cluster, sourceId).isConfirmed());
+    executeSql(connection, "BEGIN; DELETE FROM prices WHERE id = 2; SELECT pulse.get_changes()");
+
+    try (var reader = new PostgresTracker(createDataSource(server.getUrl()))) {
+      int script = addQueryScript(reader, createPriceQuery(1).sql());
+      assertThat(cluster.callUntilCached(READER, SCRIPT, script)).isEqualTo("100");
+    }
+  }
+
+  /** Like {@code pulse postgres exec}, the writer would end before its first poll. */
+  @Test
+  void advancesBeforeFirstCommitThroughCopy() throws SQLException {
+    // No other tracker polls this database, so the original cannot advance.
+    executeSql(connection, "CREATE DATABASE outlet");
+    PGSimpleDataSource dataSource = createDataSource(server.getUrl());
+    dataSource.setDatabaseName("outlet");
+    try (Connection session = dataSource.getConnection()) {
+      executeSql(session, "CREATE TABLE prices AS SELECT 1 AS id, 100 AS cents");
+      PostgresSchema.trackTable(session, "prices", List.of("id"));
+      long outletId = Connections.queryLong(session, "SELECT source_id FROM pulse.installation");
+      try (var reader = new PostgresTracker(dataSource)) {
+        cluster.callUntilCached(READER, SCRIPT, addQueryScript(reader, "TABLE prices"));
+        waitUntil(() -> fetchEpoch(cluster, outletId).isConfirmed());
+      }
+      var _ = copyRows(copy, outletId);
+      var _ = copyRow(copy, RecoveryEpoch.TABLE.getKey(outletId));
+      List<String> replicaIds = List.of("store-0-0", "store-0-1", "store-0-2");
+      replicaIds.forEach(copy::stopProcess);
+      replicaIds.forEach(copy::startProcess);
+      waitUntil(() -> catchThrowable(() -> fetchEpoch(copy, outletId)) == null);
+
+      executeSql(session, "BEGIN; " + UPDATE);
+      try (var writer = new PostgresTracker(dataSource)) {
+        assertThat(writer.prepareCommit(copy.getInstance(READER), session)).isPresent();
+      }
+
+      var store = new StoreAccess(StoreClient.fromNode(cluster.getInstance(READER)));
+      long deadlineNs = store.getMonotonicNs() + StoreCluster.TIMEOUT.toNanos();
+      assertThat(
+              new GenerationGuard(store).isCovered(outletId, Generation.fetch(session), deadlineNs))
+          .isFalse();
+      executeSql(session, "COMMIT");
+    }
+  }
+
+  private static RecoveryEpoch fetchEpoch(StoreCluster target, long sourceId) {
+    var store = new StoreAccess(StoreClient.fromNode(target.getInstance(READER)));
+    return RecoveryEpoch.fetch(
+        store, sourceId, store.getMonotonicNs() + StoreCluster.TIMEOUT.toNanos());
   }
 
   private static void assertDetached(StoreCluster reader) {

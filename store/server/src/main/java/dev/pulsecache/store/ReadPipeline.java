@@ -13,7 +13,9 @@ import dev.pulsecache.runtime.InitialValueFunction;
 import dev.pulsecache.runtime.call.Failures;
 import dev.pulsecache.runtime.handler.ResponsePacer;
 import dev.pulsecache.store.client.CallExtent;
+import dev.pulsecache.store.client.ExternalKeys;
 import dev.pulsecache.store.client.RoutedArgument;
+import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +35,8 @@ final class ReadPipeline {
       Failures.create(Status.OVERLOADED, "the read waited too long in the shard's read queue");
   private static final WriteReply ABSENT = new WriteReply(Status.NOT_FOUND, new byte[0]);
   private static final WriteReply DEFERRED = new WriteReply(Status.UNAVAILABLE, new byte[0]);
+  private static final byte[] RECOVERY_EPOCH_PREFIX =
+      ExternalKeys.RECOVERY_EPOCHS.getKey().toBytes();
 
   private final StoreContext context;
   private final RowTable rows;
@@ -217,6 +221,9 @@ final class ReadPipeline {
         return new WriteReply(Status.OK, value);
       } else if (initialValue != null) {
         return initialValue;
+      } else if (RowTable.hasPrefix(key, RECOVERY_EPOCH_PREFIX)) {
+        return new WriteReply(
+            Status.OK, ByteBuffer.allocate(Long.BYTES).putLong(log.getRecoveryEpoch()).array());
       }
       InitialValueFunction function = context.registry().findInitialValueFunction(key);
       if (function == null) {

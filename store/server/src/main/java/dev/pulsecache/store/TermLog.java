@@ -41,6 +41,10 @@ final class TermLog implements OriginLog {
     return (int) state.exportRecord().valueVersion() != (int) log.getRecoveryEpoch();
   }
 
+  long getRecoveryEpoch() {
+    return log.getRecoveryEpoch();
+  }
+
   void commitCommands(List<Command> commands, Runnable onApplied) {
     var _ =
         log.proposeEntry(new LogEntry(term, commands).encode())

@@ -27,5 +27,13 @@ public final class ExternalKeys {
   public static final Table<byte[]> MEMBERS =
       Table.of("pulse.block_members", Codec.bytes()).withPartitionParts(1);
 
+  /**
+   * Never stored, and only for uncached reads. Each key has a random number that changes when a
+   * majority of its shard's replicas start together, as those of a copy do. Earlier releases have
+   * none.
+   */
+  public static final Table<byte[]> RECOVERY_EPOCHS =
+      Table.of("pulse.recovery_epochs", Codec.bytes()).withPartitionParts(1);
+
   private ExternalKeys() {}
 }

@@ -1,0 +1,50 @@
+package dev.pulsecache.postgres;
+
+import dev.pulsecache.api.Batch;
+import dev.pulsecache.api.StoreWriter;
+import dev.pulsecache.api.Table;
+import dev.pulsecache.store.client.ExternalKeys;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells a store that has kept running from one that has started from disk, and so may be a copy.
+ *
+ * @param current the value of {@link ExternalKeys#RECOVERY_EPOCHS}, if the store has one
+ * @param confirmed the last epoch in which an instance had excluded all other copies, if any
+ */
+record RecoveryEpoch(long sourceId, @Nullable Long current, @Nullable Long confirmed) {
+  static final Table<Long> TABLE =
+      Table.of("pulse.postgres_confirmed_epochs", Long.class).withPartitionParts(1);
+
+  static RecoveryEpoch fetch(StoreAccess store, long sourceId, long deadlineNs) {
+    StoreWriter reader = store.createStore(deadlineNs);
+    return new RecoveryEpoch(
+        sourceId,
+        store
+            .runCall(() -> reader.getAsync(ExternalKeys.RECOVERY_EPOCHS.getKey(sourceId)))
+            .map(bytes -> ByteBuffer.wrap(bytes).getLong())
+            .orElse(null),
+        store.runCall(() -> reader.getAsync(TABLE.getKey(sourceId))).orElse(null));
+  }
+
+  boolean isConfirmed() {
+    return current != null && current.equals(confirmed);
+  }
+
+  boolean needsConfirmation() {
+    return current != null && !isConfirmed();
+  }
+
+  /** Returns whether another store with these rows may have cached results. */
+  boolean mayBeCopy() {
+    return confirmed != null && needsConfirmation();
+  }
+
+  void confirmEpoch(StoreAccess store, long deadlineNs) {
+    if (current != null) {
+      Batch batch = new Batch().put(TABLE.getKey(sourceId), current);
+      store.runCall(() -> store.createStore(deadlineNs).commitAsync(batch));
+    }
+  }
+}
