@@ -171,6 +171,8 @@ final class TypeInspector {
     JsonTypeInfo.Id mechanism = ids.getTypeIdResolver().getMechanism();
     boolean isDeduced =
         ids.getTypeInclusion() == null || ids instanceof AsDeductionTypeDeserializer;
+    // The application's resolver may select subtypes that no declaration lists.
+    hasCustomMapping |= mechanism == JsonTypeInfo.Id.CUSTOM;
     List<NamedType> subtypes =
         new ArrayList<>(
             decoding

@@ -28,9 +28,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import tools.jackson.core.JsonParser;
+import tools.jackson.databind.DatabindContext;
 import tools.jackson.databind.DeserializationContext;
+import tools.jackson.databind.JavaType;
 import tools.jackson.databind.ValueDeserializer;
 import tools.jackson.databind.annotation.JsonDeserialize;
+import tools.jackson.databind.annotation.JsonTypeIdResolver;
+import tools.jackson.databind.jsontype.impl.TypeIdResolverBase;
 
 /** An update function loses no field, whichever of its caller, itself and the row is older. */
 class UpdateVersionsTest {
@@ -384,5 +388,48 @@ class UpdateVersionsTest {
                 updateCake(
                     OptionalPatch.class, argument, (row, _) -> new Product("", row.allergens())))
         .isInstanceOf(UnknownFieldException.class);
+  }
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.CUSTOM, property = "t")
+  @JsonTypeIdResolver(EventResolver.class)
+  interface Event {}
+
+  record Sale(int cents) implements Event {}
+
+  record Visit() implements Event {}
+
+  static final class EventResolver extends TypeIdResolverBase {
+    private static final long serialVersionUID = 1;
+
+    @Override
+    public String idFromValue(DatabindContext context, Object value) {
+      return value.getClass().getSimpleName();
+    }
+
+    @Override
+    public String idFromValueAndType(DatabindContext context, Object value, Class<?> type) {
+      return idFromValue(context, value);
+    }
+
+    @Override
+    public JavaType typeFromId(DatabindContext context, String id) {
+      return context.constructType(id.equals("Sale") ? Sale.class : Visit.class);
+    }
+
+    @Override
+    public JsonTypeInfo.Id getMechanism() {
+      return JsonTypeInfo.Id.CUSTOM;
+    }
+  }
+
+  @Test
+  void refusesToDropFieldOfSubtypeThatCustomResolverSelects() {
+    Codec<Event> codec = Codec.json(Event.class);
+    String sale = "{\"t\":\"Sale\",\"cents\":1}";
+
+    assertThatThrownBy(() -> rewriteRow(codec, sale.replace("}", ",\"x\":7}")))
+        .hasMessageContaining("/x");
+    assertThat(applyUpdate(codec, sale, Codec.json(Integer.class), "1", (_, _) -> new Visit()))
+        .isEqualTo("{\"t\":\"Visit\"}");
   }
 }
