@@ -66,6 +66,27 @@ final class StoreInitTest {
   }
 
   @Test
+  void shardDoesNotServeFromThreeEarlierVolumes() throws Exception {
+    writeClusterFile("");
+    for (String name : List.of("earlier", "later")) {
+      startReplicas();
+      assertInitCreatesShard();
+      killReplicas();
+      moveDirectory("volume", name);
+    }
+
+    moveDirectory("earlier", "volume");
+    startReplicas();
+    assertShardRefuses("have lost their data");
+
+    killReplicas();
+    moveDirectory("volume", "earlier");
+    moveDirectory("later", "volume");
+    startReplicas();
+    waitUntilReady();
+  }
+
+  @Test
   void initWaitsForReplicasThatAreStarting() throws Exception {
     writeClusterFile("");
     startReplicas();
@@ -74,10 +95,14 @@ final class StoreInitTest {
   }
 
   private void assertShardAwaitsInit() throws Exception {
+    assertShardRefuses("pulse store init");
+  }
+
+  private void assertShardRefuses(String expectedMessage) throws Exception {
     for (String id : REPLICA_IDS) {
       await()
           .atMost(TIMEOUT)
-          .until(() -> Files.readString(getLogFile(id)).contains("pulse store init"));
+          .until(() -> Files.readString(getLogFile(id)).contains(expectedMessage));
     }
     assertThat(fetchReadinessStatuses()).containsOnly(503);
   }

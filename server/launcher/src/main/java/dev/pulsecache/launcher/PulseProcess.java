@@ -135,6 +135,7 @@ public final class PulseProcess implements AutoCloseable {
     return (settings, loop, channelFactory, stateMachine) -> {
       if (history != null) {
         history.prepareDirectory(settings);
+        settings = settings.withSyncRecordFile(history.getSyncRecordFile());
       }
       return ReplicatedLog.open(settings, loop, channelFactory, stateMachine);
     };

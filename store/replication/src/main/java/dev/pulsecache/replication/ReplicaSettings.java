@@ -3,6 +3,7 @@ package dev.pulsecache.replication;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The configuration of one replica.
@@ -14,6 +15,7 @@ import java.util.List;
  *     longer
  * @param snapshotThresholdBytes the least growth of the log between two snapshots
  * @param maxLogHeapBytes the heap that the entries since the last snapshot may occupy
+ * @param syncRecordFile where to record each sync outside {@code dataDirectory}, or null
  */
 public record ReplicaSettings(
     String groupId,
@@ -23,7 +25,8 @@ public record ReplicaSettings(
     Duration leaderTimeout,
     Duration leaseDuration,
     long snapshotThresholdBytes,
-    long maxLogHeapBytes) {
+    long maxLogHeapBytes,
+    @Nullable Path syncRecordFile) {
   public static final Duration DEFAULT_LEADER_TIMEOUT = Duration.ofMillis(600);
   public static final long DEFAULT_SNAPSHOT_THRESHOLD_BYTES = 8 << 20;
   public static final long DEFAULT_MAX_LOG_HEAP_BYTES = Runtime.getRuntime().maxMemory() / 4;
@@ -59,7 +62,21 @@ public record ReplicaSettings(
         DEFAULT_LEADER_TIMEOUT,
         leaseDuration,
         DEFAULT_SNAPSHOT_THRESHOLD_BYTES,
-        DEFAULT_MAX_LOG_HEAP_BYTES);
+        DEFAULT_MAX_LOG_HEAP_BYTES,
+        /* syncRecordFile= */ null);
+  }
+
+  public ReplicaSettings withSyncRecordFile(Path file) {
+    return new ReplicaSettings(
+        groupId,
+        localId,
+        members,
+        dataDirectory,
+        leaderTimeout,
+        leaseDuration,
+        snapshotThresholdBytes,
+        maxLogHeapBytes,
+        file);
   }
 
   /** Returns the ids of all members, sorted. */

@@ -6,7 +6,8 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Overlapping faults under load. For a longer run, set -Dfault.rounds and -Dfault.seed. */
 class RandomFaultTest extends GroupTestBase {
@@ -15,8 +16,10 @@ class RandomFaultTest extends GroupTestBase {
   private final Random random = new Random(Long.getLong("fault.seed", 1));
   private final Map<String, Path> backups = new HashMap<>();
 
-  @Test
-  void keepsEveryAcknowledgedEntry() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsEveryAcknowledgedEntry(boolean hasSyncRecords) throws Exception {
+    group.hasSyncRecords = hasSyncRecords;
     group.snapshotThresholdBytes = 2048;
     group.leaderTimeout = Duration.ofMillis(150);
     group.startAll();

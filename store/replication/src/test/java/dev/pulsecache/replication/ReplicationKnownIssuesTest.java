@@ -13,7 +13,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class ReplicationKnownIssuesTest extends GroupTestBase {
   @Test
   @ExpectedToFail(
-      value = "Two disks copied since their replicas' last start lose writes undetected",
+      value = "Without their sync records, two old disks can lose writes undetected",
       withExceptions = AssertionError.class)
   void servesNoStateThatLacksAnAcknowledgedWrite() throws IOException {
     group.startAll();

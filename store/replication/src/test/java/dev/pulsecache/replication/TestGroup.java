@@ -52,6 +52,7 @@ public final class TestGroup implements AutoCloseable {
   long snapshotThresholdBytes = ReplicaSettings.DEFAULT_SNAPSHOT_THRESHOLD_BYTES;
   long maxLogHeapBytes = ReplicaSettings.DEFAULT_MAX_LOG_HEAP_BYTES;
   Duration leaderTimeout = ReplicaSettings.DEFAULT_LEADER_TIMEOUT;
+  boolean hasSyncRecords;
 
   public TestGroup(Path directory, String... ids) throws IOException {
     this.directory = directory;
@@ -147,7 +148,12 @@ public final class TestGroup implements AutoCloseable {
         leaderTimeout,
         Duration.ofSeconds(2),
         snapshotThresholdBytes,
-        maxLogHeapBytes);
+        maxLogHeapBytes,
+        hasSyncRecords ? getSyncRecordFile(id) : null);
+  }
+
+  Path getSyncRecordFile(String id) {
+    return directory.resolve("records", id);
   }
 
   public TestReplica startReplica(String id) throws IOException {

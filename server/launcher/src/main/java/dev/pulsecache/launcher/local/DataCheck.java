@@ -6,6 +6,9 @@ import dev.pulsecache.config.ProcessConfig;
 import dev.pulsecache.config.ReplicaConfig;
 import dev.pulsecache.config.ShardConfig;
 import dev.pulsecache.replication.disk.DataDirectory;
+import dev.pulsecache.replication.disk.SyncRecord;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -140,7 +143,18 @@ final class DataCheck {
     if (entry != null && entry.hasEarlierStart(directory)) {
       return new Problem(replica, "is a copy from before the last start", false);
     }
+    if (entry != null && lacksLastSync(replica)) {
+      return new Problem(replica, "is a copy from before the last write", false);
+    }
     return null;
+  }
+
+  private boolean lacksLastSync(ReplicaConfig replica) {
+    try {
+      return SyncRecord.isAheadOf(state.getSyncRecordFile(replica.id()), replica.dataDirectory());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private static String describe(Problem problem) {

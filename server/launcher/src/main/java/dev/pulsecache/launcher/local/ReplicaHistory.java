@@ -67,6 +67,16 @@ public final class ReplicaHistory {
     return Path.of(clusterFile + ".replicas", replica.id());
   }
 
+  static Path getSyncRecordFile(Path clusterFile, String replicaId) {
+    return Path.of(clusterFile + ".replicas", replicaId + ".synced");
+  }
+
+  public Path getSyncRecordFile() {
+    return state == null
+        ? getSyncRecordFile(clusterFile, replica.id())
+        : state.getSyncRecordFile(replica.id());
+  }
+
   /** Returns whether the replica may create its shard if all three data directories are empty. */
   public boolean mayCreateShard() {
     return mayCreateShard;
@@ -146,11 +156,15 @@ public final class ReplicaHistory {
   }
 
   private static RecordedState checkStart(
-      StateDirectory state, ClusterConfig config, ReplicaConfig replica) {
+      StateDirectory state, ClusterConfig config, ReplicaConfig replica) throws IOException {
     DataLocations locations = DataLocations.loadUnmoved(state);
     var check = new DataCheck(state, locations, null);
     var _ = check.checkStart(config, List.of(replica));
     DataLocations.Entry entry = locations.findEntry(replica.id());
+    if (entry == null) {
+      // By removing the entry, an operator accepts the directory as it is.
+      Files.deleteIfExists(state.getSyncRecordFile(replica.id()));
+    }
     return new RecordedState(entry != null && entry.isCreated(), check.isSuperseded(replica));
   }
 }

@@ -25,6 +25,7 @@ import java.util.stream.Stream;
  * <pre>
  * cluster.yaml   the resolved cluster file, which the processes watch
  * cluster.yaml.id  see {@link StateDirectoryId}
+ * cluster.yaml.replicas/  the last sync of each replica
  * launch.yaml    the launch options
  * data.yaml      the data directories that each replica has used
  * data/ID/       the log and snapshots of a store replica
@@ -51,6 +52,10 @@ record StateDirectory(Path root) {
 
   Path getDataLocationsFile() {
     return root.resolve("data.yaml");
+  }
+
+  Path getSyncRecordFile(String id) {
+    return ReplicaHistory.getSyncRecordFile(getClusterFile(), id);
   }
 
   Path getLogFile(String id) {

@@ -14,6 +14,7 @@ import dev.pulsecache.replication.disk.DataDirectory;
 import dev.pulsecache.replication.disk.LogWriter;
 import dev.pulsecache.replication.disk.StartIds;
 import dev.pulsecache.replication.disk.StoredState;
+import dev.pulsecache.replication.disk.SyncRecord;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -263,7 +264,7 @@ final class DataLocationsTest {
 
   private void initializeDirectory(Path path, boolean isComplete) throws IOException {
     try (var data = new DataDirectory(path, "shard", "replica", List.of("replica"))) {
-      new LogWriter(data, StoredState.loadFrom(data)).close();
+      new LogWriter(data, StoredState.loadFrom(data), SyncRecord.NONE).close();
       if (isComplete) {
         data.writeStartIds(
             new StartIds(List.of(new UUID(startCount.incrementAndGet(), 0)), Map.of()));

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -93,6 +94,48 @@ final class StateDirectoryTest {
       } finally {
         Files.move(movedPath, owner.getStateDirectory());
       }
+    }
+  }
+
+  @Test
+  void refusesCopiesFromBeforeTheLastWriteUntilTheLossIsAccepted() throws Exception {
+    StateDirectory state = StateDirectory.create(directory.resolve(".pulse"));
+    Path data = state.root().resolve("data");
+    ClusterFile file =
+        ClusterFile.parse(
+            "{application: {class: %s}, services: {gateway: {entry: true}}, store: {shards: 1}}"
+                .formatted(RowApplication.class.getName()));
+    try (var cluster = LocalCluster.startOwned(state.root(), file, OPTIONS)) {
+      setPrice(cluster, 1);
+      copyDirectory(data, directory.resolve("old"));
+      setPrice(cluster, 2);
+    }
+    Files.move(data, directory.resolve("current"));
+    Files.move(directory.resolve("old"), data);
+
+    assertThatThrownBy(() -> LocalCluster.startOwned(state.root(), file, OPTIONS).close())
+        .hasMessageContaining("is a copy from before the last write");
+
+    Files.writeString(
+        state.getDataLocationsFile(), "{state_directory: '" + state.root() + "', replicas: {}}");
+    LocalCluster.startOwned(state.root(), file, OPTIONS).close();
+  }
+
+  private static void setPrice(LocalCluster cluster, int value) {
+    ClusterConfig config = cluster.getConfig();
+    Map<String, Integer> body = Map.of("first", 0, "end", 1, "value", value);
+    try (var client = new AdminClient(config, TIMEOUT)) {
+      await()
+          .atMost(TIMEOUT)
+          .untilAsserted(
+              () ->
+                  assertThat(
+                          client.postJson(
+                              config.getHttpAddresses().getFirst(),
+                              "/gateway/put_prices",
+                              body,
+                              Object.class))
+                      .succeedsWithin(TIMEOUT));
     }
   }
 

@@ -48,7 +48,7 @@ public final class DataDirectory implements Closeable {
   private final FileChannel lockChannel;
   private final Object lockFileKey;
   private final String identity;
-  private StartIds startIds = StartIds.EMPTY;
+  private volatile StartIds startIds = StartIds.EMPTY;
 
   /** Creates {@code path} if necessary and locks it against other processes. */
   public DataDirectory(Path path, String groupId, String localId, List<String> memberIds)
@@ -203,7 +203,12 @@ public final class DataDirectory implements Closeable {
 
   /** Returns the highest generation of the files named {@code prefix}, or 0 if there are none. */
   long findLastGeneration(String prefix) throws IOException {
-    return listFiles(prefix + "\\d{10}").stream()
+    checkLocation();
+    return findLastGeneration(path, prefix);
+  }
+
+  static long findLastGeneration(Path path, String prefix) throws IOException {
+    return listFiles(path, prefix + "\\d{10}").stream()
         .mapToLong(DataDirectory::parseGeneration)
         .max()
         .orElse(0);
@@ -303,6 +308,10 @@ public final class DataDirectory implements Closeable {
 
   private List<Path> listFiles(String namePattern) throws IOException {
     checkLocation();
+    return listFiles(path, namePattern);
+  }
+
+  private static List<Path> listFiles(Path path, String namePattern) throws IOException {
     try (Stream<Path> files = Files.list(path)) {
       return files.filter(file -> file.getFileName().toString().matches(namePattern)).toList();
     }

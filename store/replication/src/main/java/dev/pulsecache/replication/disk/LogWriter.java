@@ -30,6 +30,7 @@ public final class LogWriter implements Closeable {
 
   private final DataDirectory directory;
   private final FileChannel markFile;
+  private final SyncRecord syncRecord;
   private final Queue<Append> appends = new ConcurrentLinkedQueue<>();
 
   private volatile PeerIndexes peerIndexes;
@@ -54,7 +55,9 @@ public final class LogWriter implements Closeable {
   private @Nullable IOException failure;
 
   /** Continues the log after {@code state}, and makes that state durable. */
-  public LogWriter(DataDirectory directory, StoredState state) throws IOException {
+  public LogWriter(DataDirectory directory, StoredState state, SyncRecord syncRecord)
+      throws IOException {
+    this.syncRecord = syncRecord;
     this.directory = directory;
     appendGeneration = state.lastGeneration();
     fileGeneration = appendGeneration;
@@ -165,6 +168,7 @@ public final class LogWriter implements Closeable {
       directory.checkLocation();
       position = endPosition;
       writeMark();
+      syncRecord.writePosition(directory.getStartIds().getStartNumber(), fileGeneration, position);
       for (LogRecord record : records.reversed()) {
         if (record instanceof LogRecord.Entry entry) {
           syncedIndex = entry.index();

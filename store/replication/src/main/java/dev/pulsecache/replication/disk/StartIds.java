@@ -39,9 +39,13 @@ public record StartIds(List<UUID> localIds, Map<String, UUID> peerIds) {
   static long findStartNumber(String text) {
     return text.lines()
         .filter(line -> line.startsWith(LOCAL_KEY + "="))
-        .mapToLong(line -> parseLines(line).localIds.getFirst().getMostSignificantBits())
+        .mapToLong(line -> parseLines(line).getStartNumber())
         .max()
         .orElse(0);
+  }
+
+  long getStartNumber() {
+    return localIds.isEmpty() ? 0 : localIds.getLast().getMostSignificantBits();
   }
 
   public String formatLines() {

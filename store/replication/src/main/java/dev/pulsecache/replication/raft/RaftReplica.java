@@ -11,6 +11,7 @@ import dev.pulsecache.replication.StateMachine;
 import dev.pulsecache.replication.disk.DataDirectory;
 import dev.pulsecache.replication.disk.LogRecord;
 import dev.pulsecache.replication.disk.StoredState;
+import dev.pulsecache.replication.disk.SyncRecord;
 import dev.pulsecache.transport.ChannelFactory;
 import dev.pulsecache.transport.IoLoop;
 import io.microraft.QueryPolicy;
@@ -26,6 +27,7 @@ import io.microraft.impl.statemachine.NoOp;
 import io.microraft.report.RaftNodeReport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
@@ -55,6 +57,7 @@ public final class RaftReplica implements ReplicatedLog {
   private final ReplicaSettings settings;
   private final IoLoop loop;
   private final DataDirectory directory;
+  private final SyncRecord syncRecord;
   private final TaskRunner runner;
   private final RaftScheduler scheduler;
   private final RaftStorage storage;
@@ -85,12 +88,15 @@ public final class RaftReplica implements ReplicatedLog {
       IoLoop loop,
       ChannelFactory channelFactory,
       StateMachine stateMachine,
-      DataDirectory directory)
+      DataDirectory directory,
+      SyncRecord syncRecord)
       throws IOException {
     this.settings = settings;
     this.loop = loop;
     this.directory = directory;
+    this.syncRecord = syncRecord;
     StoredState state = StoredState.loadFrom(directory);
+    checkSyncRecord();
     if (state.snapshot() != null) {
       state.snapshot().previewIn(stateMachine);
     }
@@ -101,7 +107,7 @@ public final class RaftReplica implements ReplicatedLog {
     var models = new RaftModels(settings);
     runner = new TaskRunner(loop, this::handleFailure);
     scheduler = new RaftScheduler(loop, runner, settings.leaderTimeout(), this::syncLeaderLog);
-    storage = new RaftStorage(directory, state, runner);
+    storage = new RaftStorage(directory, state, syncRecord, runner);
     compactor = new LogCompactor(stateMachine, storage, models, settings);
     driver = new StateMachineDriver(stateMachine, this::getNode, runner, storage, compactor);
     policy = new ElectionPolicy(settings.getPeerIds(), settings.leaseDuration());
@@ -119,6 +125,14 @@ public final class RaftReplica implements ReplicatedLog {
             policy,
             this::resetData);
     node = createNode(state);
+  }
+
+  private void checkSyncRecord() throws IOException {
+    Path file = settings.syncRecordFile();
+    if (file != null && SyncRecord.isAheadOf(file, settings.dataDirectory())) {
+      logger.warn("{} is an old copy: it lacks the sync that {} records", directory, file);
+      directory.markIncomplete();
+    }
   }
 
   private void resetData() throws IOException {
@@ -165,13 +179,17 @@ public final class RaftReplica implements ReplicatedLog {
             settings.groupId(),
             settings.localId(),
             settings.getMemberIds());
+    var syncRecord = new SyncRecord(settings.syncRecordFile());
     try {
-      var replica = new RaftReplica(settings, loop, channelFactory, stateMachine, directory);
+      var replica =
+          new RaftReplica(settings, loop, channelFactory, stateMachine, directory, syncRecord);
       replica.start();
       return replica;
     } catch (IOException | RuntimeException e) {
-      directory.close();
-      throw e;
+      try (directory;
+          syncRecord) {
+        throw e;
+      }
     }
   }
 
@@ -298,6 +316,7 @@ public final class RaftReplica implements ReplicatedLog {
       logger.debug("The event loop of {} has already stopped", settings.localId(), e);
     }
     try (directory;
+        syncRecord;
         storage) {
       runner.close();
     } catch (IOException e) {

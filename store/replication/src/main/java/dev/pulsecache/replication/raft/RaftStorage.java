@@ -7,6 +7,7 @@ import dev.pulsecache.replication.disk.LogWriter;
 import dev.pulsecache.replication.disk.PeerIndexes;
 import dev.pulsecache.replication.disk.SnapshotFile;
 import dev.pulsecache.replication.disk.StoredState;
+import dev.pulsecache.replication.disk.SyncRecord;
 import io.microraft.RaftEndpoint;
 import io.microraft.model.log.LogEntry;
 import io.microraft.model.log.RaftGroupMembersView;
@@ -36,16 +37,19 @@ final class RaftStorage implements RaftStore, Closeable {
 
   private final DataDirectory directory;
   private final TaskRunner runner;
+  private final SyncRecord syncRecord;
   private LogWriter writer;
   private LogRecord.Vote vote;
   private @Nullable SnapshotFile snapshot;
   private int downloadedChunkCount;
   private long backlogBytes;
 
-  RaftStorage(DataDirectory directory, StoredState state, TaskRunner runner) throws IOException {
+  RaftStorage(DataDirectory directory, StoredState state, SyncRecord syncRecord, TaskRunner runner)
+      throws IOException {
     this.directory = directory;
     this.runner = runner;
-    writer = new LogWriter(directory, state);
+    this.syncRecord = syncRecord;
+    writer = new LogWriter(directory, state, syncRecord);
 
     vote = state.vote();
     snapshot = state.snapshot();
@@ -54,7 +58,7 @@ final class RaftStorage implements RaftStore, Closeable {
   /** Starts again in the directory, whose files were moved away before anything was written. */
   void resetState() throws IOException {
     writer.close();
-    writer = new LogWriter(directory, StoredState.EMPTY);
+    writer = new LogWriter(directory, StoredState.EMPTY, syncRecord);
     vote = StoredState.EMPTY.vote();
     snapshot = null;
   }

@@ -340,7 +340,7 @@ final class RecoveryGate {
     } else if (recovery.isMajorityLost()) {
       logger.error(
           "{} cannot recover: a majority of its shard's replicas have lost their data, so acknowledged writes may be missing."
-              + " Restore their data directories, or accept the loss by deleting {} and the same file of the other replicas",
+              + " Restore their data directories, or accept the loss by deleting {} and the same file of the other replicas while they run",
           localId,
           directory.getIncompleteMarker());
     } else {

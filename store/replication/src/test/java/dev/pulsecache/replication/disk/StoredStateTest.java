@@ -34,7 +34,7 @@ class StoredStateTest {
   @BeforeEach
   void writeSnapshotAndTwoBatches() throws IOException {
     directory = openDirectory("a");
-    try (var writer = new LogWriter(directory, StoredState.loadFrom(directory))) {
+    try (var writer = new LogWriter(directory, StoredState.loadFrom(directory), SyncRecord.NONE)) {
       long generation = writer.startGeneration();
       writer.appendRecords(List.of(new LogRecord.Vote(3, "b"), createEntry(11, "first")));
       writer.syncRecords();
@@ -189,7 +189,7 @@ class StoredStateTest {
   }
 
   private void appendEntry(long index, String value) throws IOException {
-    try (var writer = new LogWriter(directory, StoredState.loadFrom(directory))) {
+    try (var writer = new LogWriter(directory, StoredState.loadFrom(directory), SyncRecord.NONE)) {
       writer.appendRecords(List.of(createEntry(index, value)));
       writer.syncRecords();
     }

@@ -1,0 +1,130 @@
+package dev.pulsecache.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Old disks that no peer can expose, but the records outside the data directories can. */
+class SyncRecordTest extends GroupTestBase {
+  private static final List<String> IDS = List.of("a", "b", "c");
+
+  /** What follows the copies, besides a write. */
+  enum LaterEvent {
+    NONE,
+    SNAPSHOT,
+    RESTART
+  }
+
+  @BeforeEach
+  void enableRecords() {
+    group.hasSyncRecords = true;
+    group.snapshotThresholdBytes = 4096;
+  }
+
+  @Test
+  void refusesTwoCopiesFromAnOutageOfTheThirdReplica() throws IOException {
+    group.startAll();
+    group.makeLeader("a");
+    group.stopReplica("c");
+    group.writeValues("first");
+    Map<String, Path> oldDisks = backUpDisks(List.of("a", "b"));
+    group.writeValues("second");
+    group.stopAll();
+    Map<String, Path> currentDisks = backUpDisks(List.of("a", "b"));
+
+    restoreDisks(oldDisks);
+    group.assertRefusalToRun();
+
+    restoreDisks(currentDisks);
+    group.startAll();
+    group.waitForValues("first", "second");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void refusesThreeCopiesUntilTheLossIsAccepted(LaterEvent event) throws IOException {
+    group.startAll();
+    group.writeValues("first");
+    group.waitForValues("first");
+    Map<String, Path> oldDisks = backUpDisks(IDS);
+    if (event == LaterEvent.RESTART) {
+      group.stopAll();
+      group.startAll();
+    }
+    String value = "x".repeat(event == LaterEvent.SNAPSHOT ? 8192 : 1);
+    group.writeValues(value);
+    group.waitForValues("first", value);
+    if (event == LaterEvent.SNAPSHOT) {
+      for (String id : IDS) {
+        TestGroup.waitUntil(
+            () -> Files.exists(group.getDataDirectory(id).resolve("snapshot-0000000001")));
+      }
+    }
+
+    restoreDisks(oldDisks);
+    group.assertRefusalToRun();
+
+    for (String id : List.of("a", "b")) {
+      Files.deleteIfExists(group.getDataDirectory(id).resolve("incomplete"));
+    }
+    group.startAll();
+    assertRestartKeeps("first");
+  }
+
+  @Test
+  void ignoresDamagedRecords() throws IOException {
+    group.startAll();
+    group.writeValues("first");
+    group.stopAll();
+    for (String id : IDS) {
+      byte[] content = Files.readAllBytes(group.getSyncRecordFile(id));
+      Arrays.fill(content, Byte.MAX_VALUE);
+      Files.write(group.getSyncRecordFile(id), content);
+    }
+
+    assertRestartKeeps("first");
+  }
+
+  @Test
+  void servesWhereNoRecordCanBeWritten() throws IOException {
+    // Unlike a permission, a file in place of the directory also stops root.
+    Files.createFile(group.getSyncRecordFile("a").getParent());
+    group.startAll();
+    group.writeValues("first");
+
+    assertRestartKeeps("first");
+  }
+
+  private void assertRestartKeeps(String value) throws IOException {
+    group.stopAll();
+    group.startReplica("a");
+    assertThat(group.getDataDirectory("a").resolve("incomplete")).doesNotExist();
+    group.startAll();
+    group.waitForValues(value);
+  }
+
+  private Map<String, Path> backUpDisks(List<String> ids) throws IOException {
+    Map<String, Path> backups = new HashMap<>();
+    for (String id : ids) {
+      backups.put(id, group.backUpDisk(id));
+    }
+    return backups;
+  }
+
+  private void restoreDisks(Map<String, Path> backups) throws IOException {
+    group.stopAll();
+    for (var backup : backups.entrySet()) {
+      group.restoreDisk(backup.getKey(), backup.getValue());
+    }
+  }
+}
