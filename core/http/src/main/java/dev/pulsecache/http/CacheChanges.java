@@ -27,7 +27,7 @@ record CacheChanges(List<Change> changes) {
     AUDIT_FAILURE
   }
 
-  /** {@code timeMs} is from the wall clock of the instance that recorded the change. */
+  /** {@code timeMs} is from the wall clock of the command line or instance that made the change. */
   record Change(Kind kind, String target, long timeMs) {
     private boolean replaces(Change earlier) {
       return CacheModes.covers(target, earlier.target)
@@ -41,9 +41,18 @@ record CacheChanges(List<Change> changes) {
 
   /** Appends a change, after all others even if the clock is behind theirs. */
   CacheChanges withChange(Kind kind, String target) {
-    long minTimeMs = changes.isEmpty() ? 0 : changes.getLast().timeMs + 1;
+    long minTimeMs = getLastTimeMs() + 1;
     var change = new Change(kind, target, Math.max(minTimeMs, System.currentTimeMillis()));
     return mergeWith(new CacheChanges(List.of(change)));
+  }
+
+  long getLastTimeMs() {
+    return changes.isEmpty() ? 0 : changes.getLast().timeMs;
+  }
+
+  /** Returns whether a merge with {@code other} would add no change. */
+  boolean includes(CacheChanges other) {
+    return changes.containsAll(mergeWith(other).changes);
   }
 
   CacheChanges mergeWith(CacheChanges other) {

@@ -19,7 +19,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The admin routes behind {@code pulse cache}, {@code explain} and {@code dashboard}. */
 public final class CacheRoutes {
-  /** GET returns {@link EndpointStates}. POST takes a {@link ModeChange} and returns them too. */
+  /**
+   * GET returns {@link EndpointStates}. POST, which {@link CacheStateReplicator} serves, takes a
+   * {@link ModeChange} and returns them too.
+   */
   public static final String MODES_PATH = "/cache/modes";
 
   /** POST takes an {@link ExplainRequest} and returns a {@link CallExplanation}. */
@@ -39,11 +42,31 @@ public final class CacheRoutes {
   /** A {@link dev.pulsecache.protocol.HotKey} with its key as text. */
   public record HotKeyReport(String key, double writeRate, double fanOut) {}
 
-  /** A null {@code mode} removes the overrides and audit failures of {@code target}. */
-  public record ModeChange(String target, @Nullable CacheMode mode) {}
+  /**
+   * A null {@code mode} removes the overrides and audit failures of {@code target}. {@code timeMs}
+   * orders it among other changes, however late it arrives; if null, it follows all that the
+   * instance has.
+   */
+  public record ModeChange(String target, @Nullable CacheMode mode, @Nullable Long timeMs) {
+    public ModeChange(String target, @Nullable CacheMode mode) {
+      this(target, mode, null);
+    }
+  }
 
-  /** The mode of each endpoint, and whether this instance's audit failed it. */
-  public record EndpointStates(Map<String, EndpointState> endpoints) {}
+  /**
+   * How an instance recorded a {@link ModeChange}.
+   *
+   * @param previousTimeMs the time of the latest change that it had before
+   * @param isSaved whether its file has the resulting overrides and audit failures
+   */
+  public record ChangeResult(long previousTimeMs, boolean isSaved) {}
+
+  /**
+   * The mode of each endpoint, and whether this instance's audit failed it. Only the response to a
+   * change has a {@code changeResult}.
+   */
+  public record EndpointStates(
+      Map<String, EndpointState> endpoints, @Nullable ChangeResult changeResult) {}
 
   public record EndpointState(CacheMode mode, boolean auditFailed) {}
 
@@ -53,35 +76,28 @@ public final class CacheRoutes {
   private CacheRoutes() {}
 
   public static void addRoutes(AdminServer server, ServiceNode node) {
-    server.addQuery(MODES_PATH, _ -> getStates(node));
-    server.addAction(
-        MODES_PATH,
-        request -> {
-          ModeChange change = request.decodeBody(ModeChange.class);
-          node.overrideCacheMode(requireField("target", change.target()), change.mode()).join();
-          return getStates(node);
-        });
+    server.addQuery(MODES_PATH, _ -> getStates(node, null));
     server.addAction(
         EXPLAIN_PATH, request -> explainCall(node, request.decodeBody(ExplainRequest.class)));
     server.addQuery(WRITTEN_KEYS_PATH, _ -> new NodeDiagnostics(node).listWrittenKeys());
     server.addQuery(AWAITED_HOLDERS_PATH, _ -> new NodeDiagnostics(node).listAwaitedHolders());
   }
 
-  private static String requireField(String name, @Nullable String value) {
+  static String requireField(String name, @Nullable String value) {
     if (value == null) {
       throw new ProblemException(400, "Field '" + name + "' is required");
     }
     return value;
   }
 
-  private static EndpointStates getStates(ServiceNode node) {
+  static EndpointStates getStates(ServiceNode node, @Nullable ChangeResult changeResult) {
     Map<String, EndpointState> states = new TreeMap<>();
     for (HostedEndpoint endpoint : node.getEndpoints()) {
       states.put(
           endpoint.getName(),
           new EndpointState(endpoint.getMode(), node.hasFailedAudit(endpoint.getName())));
     }
-    return new EndpointStates(states);
+    return new EndpointStates(states, changeResult);
   }
 
   private static CallExplanation explainCall(ServiceNode node, ExplainRequest request) {

@@ -37,13 +37,33 @@ final class CacheStateFile {
           .readValue(file);
     } catch (JacksonException e) {
       throw new InvalidInputException(
-          "%s: %s. Delete the file to discard its cache overrides and audit failures."
+          "%s: %s. Delete the file to start without its cache overrides and audit failures."
               .formatted(file, e.getOriginalMessage()));
     }
   }
 
   CacheChanges getContent() {
     return content;
+  }
+
+  /** Merges the files of all instances, for one that is new. Skips those that it cannot read. */
+  CacheChanges readDirectory() {
+    CacheChanges merged = CacheChanges.EMPTY;
+    if (file == null || !Files.isDirectory(file.getParent())) {
+      return merged;
+    }
+    try (var files = Files.newDirectoryStream(file.getParent(), "*.json")) {
+      for (Path otherFile : files) {
+        try {
+          merged = merged.mergeWith(readContent(otherFile));
+        } catch (InvalidInputException e) {
+          logger.warn("Ignoring {}", e.getMessage());
+        }
+      }
+    } catch (IOException e) {
+      logger.warn("Cannot list {}: {}", file.getParent(), e.toString());
+    }
+    return merged;
   }
 
   /** Only logs a failure, because the directory of the cluster file may be read-only. */

@@ -6,7 +6,10 @@ import dev.pulsecache.config.CacheModes;
 import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.config.InstanceConfig;
 import dev.pulsecache.config.ServiceConfig;
+import dev.pulsecache.http.CacheChanges.Change;
 import dev.pulsecache.http.CacheChanges.Kind;
+import dev.pulsecache.http.CacheRoutes.ChangeResult;
+import dev.pulsecache.http.CacheRoutes.ModeChange;
 import dev.pulsecache.http.server.ProblemException;
 import dev.pulsecache.runtime.CacheState;
 import dev.pulsecache.runtime.ServiceNode;
@@ -22,9 +25,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,11 +40,12 @@ import org.slf4j.LoggerFactory;
  * Makes audit failures and {@code pulse cache} overrides apply to every instance of a service, also
  * after a restart. A cluster may have no store, so the instances themselves hold this state: those
  * of the service, and {@linkplain #listBackups a few backups} for all services. A failed audit is
- * sent to them, and a starting instance copies their state. It merges that with its own {@link
- * CacheStateFile}. Thread-safe.
+ * sent to them, and a starting instance copies their state. It merges that with every {@link
+ * CacheStateFile} beside its cluster file, and sends the result to those that may have started
+ * without it. Thread-safe.
  */
 public final class CacheStateReplicator implements AutoCloseable {
-  /** GET returns the {@link CacheChanges}. POST merges others, and returns the result. */
+  /** GET returns a {@link Report}. POST merges {@link CacheChanges}, and returns one too. */
   static final String PATH = "/cache/state";
 
   private static final Logger logger = LoggerFactory.getLogger(CacheStateReplicator.class);
@@ -46,10 +53,18 @@ public final class CacheStateReplicator implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
   private static final int MAX_ATTEMPT_COUNT = 100;
+  private static final int MAX_CONCURRENT_REQUEST_COUNT = 256;
+
+  /** While {@code isStarting}, an instance has not sent its saved changes to others. */
+  private record Report(List<Change> changes, @Nullable Boolean isStarting) {
+    boolean hasPublished(CacheChanges others) {
+      return !Boolean.TRUE.equals(isStarting) && new CacheChanges(changes).includes(others);
+    }
+  }
 
   /** The instances that answered a request, and those that may be running but did not. */
   private record Responses(
-      Map<InstanceConfig, CacheChanges> states, List<InstanceConfig> silentInstances) {}
+      Map<InstanceConfig, Report> states, List<InstanceConfig> silentInstances) {}
 
   private final ServiceNode node;
   private final InstanceConfig self;
@@ -58,12 +73,14 @@ public final class CacheStateReplicator implements AutoCloseable {
   // Guarded by this object's monitor, which the event loop never takes.
   private final CacheStateFile file;
   private CacheChanges changes;
+  private boolean isStarting = true;
 
   private CacheStateReplicator(ServiceNode node, InstanceConfig self, CacheStateFile file) {
     this.file = file;
-    this.changes = file.getContent();
     this.node = node;
     this.self = self;
+    this.changes =
+        file.getContent().mergeWith(file.readDirectory().filterTargets(this::holdsTarget));
   }
 
   /**
@@ -74,9 +91,14 @@ public final class CacheStateReplicator implements AutoCloseable {
       AdminServer server, ServiceNode node, InstanceConfig instance, @Nullable Path clusterFile) {
     var replicator =
         new CacheStateReplicator(node, instance, new CacheStateFile(clusterFile, instance.id()));
-    server.addQuery(PATH, _ -> replicator.getChanges());
+    server.addQuery(PATH, _ -> replicator.getReport());
     server.addAction(
-        PATH, request -> replicator.mergeChanges(request.decodeBody(CacheChanges.class)));
+        PATH, request -> replicator.receiveChanges(request.decodeBody(CacheChanges.class)));
+    server.addAction(
+        CacheRoutes.MODES_PATH,
+        request ->
+            CacheRoutes.getStates(
+                node, replicator.applyCommand(request.decodeBody(ModeChange.class))));
     node.setOverrideListener(replicator::recordCommand);
     node.getAuditor().setFailureListener(replicator::publishFailure);
     replicator
@@ -91,8 +113,45 @@ public final class CacheStateReplicator implements AutoCloseable {
     return changes;
   }
 
-  private synchronized void recordCommand(String target, @Nullable CacheMode mode) {
-    applyChanges(changes.withChange(mode == null ? Kind.RESET : Kind.valueOf(mode.name()), target));
+  private synchronized Report getReport() {
+    return new Report(changes.changes(), isStarting);
+  }
+
+  private synchronized void finishStart() {
+    isStarting = false;
+  }
+
+  private synchronized ChangeResult applyCommand(ModeChange command) {
+    String target = CacheRoutes.requireField("target", command.target());
+    Kind kind = command.mode() == null ? Kind.RESET : Kind.valueOf(command.mode().name());
+    long previousTimeMs = changes.getLastTimeMs();
+    applyChanges(
+        command.timeMs() == null
+            ? changes.withChange(kind, target)
+            : changes.mergeWith(
+                new CacheChanges(List.of(new Change(kind, target, command.timeMs())))));
+    CacheState state = changes.computeState();
+    if (kind == Kind.RESET) {
+      // Failures of the store's endpoints are never recorded.
+      node.getAuditor()
+          .clearFailures(
+              name -> CacheModes.covers(target, name) && !state.failedEndpoints().contains(name));
+    }
+    return new ChangeResult(previousTimeMs, file.getContent().computeState().equals(state));
+  }
+
+  private void recordCommand(String target, @Nullable CacheMode mode) {
+    var _ = applyCommand(new ModeChange(target, mode));
+  }
+
+  /** A backup forwards a cluster-wide change, because its sender tells only one service. */
+  private synchronized Report receiveChanges(CacheChanges others) {
+    CacheChanges previous = changes;
+    if (!previous.includes(mergeChanges(others).filterTargets(CacheModes.CLUSTER::equals))
+        && isBackup()) {
+      publishChanges(_ -> true, () -> {});
+    }
+    return getReport();
   }
 
   private synchronized void recordFailure(String endpoint) {
@@ -158,7 +217,8 @@ public final class CacheStateReplicator implements AutoCloseable {
   }
 
   private boolean tryCopyState() {
-    List<InstanceConfig> peers = new ArrayList<>(resolveService(self.service()));
+    List<InstanceConfig> peers =
+        new ArrayList<>(resolveServices(self.service()::equals).flatMap(List::stream).toList());
     peers.removeIf(this::isSelf);
     Collections.shuffle(peers);
     List<InstanceConfig> backups =
@@ -172,31 +232,75 @@ public final class CacheStateReplicator implements AutoCloseable {
     if (responses.states().isEmpty()) {
       responses = fetchStates(peers.subList(sampleSize, peers.size()));
     }
-    responses.states().values().forEach(this::mergeChanges);
-    CacheState state = getChanges().computeState();
-    boolean isKnownToService =
-        responses.states().entrySet().stream()
-            .anyMatch(
-                entry ->
-                    entry.getKey().service().equals(self.service())
-                        && entry.getValue().computeState().equals(state));
-    if (!isKnownToService && !state.equals(CacheChanges.EMPTY.computeState())) {
-      // An instance without a saved state may have started first.
-      publishChanges(self.service(), () -> {});
+    Map<InstanceConfig, Report> reports = new HashMap<>(responses.states());
+    if (backups.stream().noneMatch(reports::containsKey)) {
+      // Every instance has the cluster-wide changes.
+      reports.putAll(fetchStates(sampleOtherServices(backups)).states());
     }
+    publishSavedChanges(reports, backups);
+    finishStart();
     return !responses.states().isEmpty()
         || (!hasSilentSource && responses.silentInstances().isEmpty());
   }
 
+  private List<InstanceConfig> sampleOtherServices(List<InstanceConfig> backups) {
+    return resolveServices(name -> !name.equals(self.service()))
+        .map(instances -> instances.stream().filter(other -> !backups.contains(other)).toList())
+        .filter(instances -> !instances.isEmpty())
+        .map(instances -> instances.get(ThreadLocalRandom.current().nextInt(instances.size())))
+        .toList();
+  }
+
+  /** Instances without a saved state may have started first, unless another has told them. */
+  private void publishSavedChanges(
+      Map<InstanceConfig, Report> reports, List<InstanceConfig> otherBackups) {
+    CacheChanges all = getChanges();
+    CacheChanges clusterWide = all.filterTargets(CacheModes.CLUSTER::equals);
+    boolean hasClusterOverride = !clusterWide.computeState().overrides().equals(CacheModes.EMPTY);
+    if (isBackup()
+        ? isUnpublished(all, reports, otherBackups::contains)
+        : otherBackups.isEmpty()
+            && hasClusterOverride
+            && isUnpublished(clusterWide, reports, _ -> true)) {
+      publishChanges(_ -> true, () -> {});
+    } else if (isUnpublished(
+        all.filterTargets(this::affectsService),
+        reports,
+        peer -> peer.service().equals(self.service()))) {
+      publishChanges(self.service()::equals, () -> {});
+    }
+  }
+
+  private static boolean isUnpublished(
+      CacheChanges changes,
+      Map<InstanceConfig, Report> reports,
+      Predicate<InstanceConfig> isPublisher) {
+    return !changes.equals(CacheChanges.EMPTY)
+        && reports.entrySet().stream()
+            .noneMatch(
+                entry ->
+                    isPublisher.test(entry.getKey()) && entry.getValue().hasPublished(changes));
+  }
+
+  /** Merges the state of each source that answers. */
   private Responses fetchStates(List<InstanceConfig> sources) {
-    return sendRequests(
-        sources, (client, address) -> client.getJson(address, PATH, CacheChanges.class));
+    Responses responses =
+        sendRequests(sources, (client, address) -> client.getJson(address, PATH, Report.class));
+    responses.states().values().forEach(report -> mergeChanges(new CacheChanges(report.changes())));
+    return responses;
   }
 
   private boolean holdsTarget(String target) {
+    return affectsService(target) || isBackup();
+  }
+
+  private boolean affectsService(String target) {
     return target.equals(CacheModes.CLUSTER)
-        || CacheModes.getService(target).equals(self.service())
-        || listBackups(node.getConfig()).stream().anyMatch(this::isSelf);
+        || CacheModes.getService(target).equals(self.service());
+  }
+
+  private boolean isBackup() {
+    return listBackups(node.getConfig()).stream().anyMatch(this::isSelf);
   }
 
   private void publishFailure(String endpoint) {
@@ -204,14 +308,15 @@ public final class CacheStateReplicator implements AutoCloseable {
     if (!node.getConfig().services().containsKey(service)) {
       return; // An endpoint of the store.
     }
-    publishChanges(service, () -> recordFailure(endpoint));
+    publishChanges(service::equals, () -> recordFailure(endpoint));
   }
 
   /**
-   * In the background, runs {@code preparation} and sends the changes to each instance until it
-   * answers, or refuses connections.
+   * In the background, runs {@code preparation} and sends the changes to each backup and each
+   * instance of the services that {@code serviceFilter} accepts, until it answers, or refuses
+   * connections.
    */
-  private void publishChanges(String service, Runnable preparation) {
+  private void publishChanges(Predicate<String> serviceFilter, Runnable preparation) {
     List<InstanceConfig> recipients = new ArrayList<>();
     var _ =
         startAttempts(
@@ -219,7 +324,8 @@ public final class CacheStateReplicator implements AutoCloseable {
               if (recipients.isEmpty()) {
                 preparation.run();
                 Stream.concat(
-                        resolveService(service).stream(), listBackups(node.getConfig()).stream())
+                        resolveServices(serviceFilter).flatMap(List::stream),
+                        listBackups(node.getConfig()).stream())
                     .filter(instance -> !isSelf(instance))
                     .distinct()
                     .forEach(recipients::add);
@@ -228,15 +334,16 @@ public final class CacheStateReplicator implements AutoCloseable {
                   sendRequests(
                       recipients,
                       (client, address) ->
-                          client.postJson(address, PATH, getChanges(), CacheChanges.class));
+                          client.postJson(address, PATH, getChanges(), Report.class));
               recipients.retainAll(responses.silentInstances());
               return recipients.isEmpty();
             });
   }
 
-  private List<InstanceConfig> resolveService(String name) {
-    ServiceConfig service = node.getConfig().services().get(name);
-    return service == null ? List.of() : service.resolveInstances();
+  private Stream<List<InstanceConfig>> resolveServices(Predicate<String> serviceFilter) {
+    return node.getConfig().services().values().stream()
+        .filter(service -> serviceFilter.test(service.name()))
+        .map(ServiceConfig::resolveInstances);
   }
 
   private boolean isSelf(InstanceConfig instance) {
@@ -245,16 +352,21 @@ public final class CacheStateReplicator implements AutoCloseable {
 
   private Responses sendRequests(
       List<InstanceConfig> instances,
-      BiFunction<AdminClient, Address, CompletableFuture<CacheChanges>> sender) {
+      BiFunction<AdminClient, Address, CompletableFuture<Report>> sender) {
     var responses = new Responses(new HashMap<>(), new ArrayList<>());
     if (instances.isEmpty()) {
       return responses;
     }
     try (var client = new AdminClient(node.getConfig(), TIMEOUT)) {
-      var futures =
-          instances.stream()
-              .map(instance -> sender.apply(client, instance.adminAddress()))
-              .toList();
+      var permits = new Semaphore(MAX_CONCURRENT_REQUEST_COUNT);
+      List<CompletableFuture<Report>> futures = new ArrayList<>();
+      for (InstanceConfig instance : instances) {
+        permits.acquireUninterruptibly();
+        futures.add(
+            sender
+                .apply(client, instance.adminAddress())
+                .whenComplete((_, _) -> permits.release()));
+      }
       for (int index = 0; index < instances.size(); index++) {
         try {
           responses.states().put(instances.get(index), futures.get(index).join());

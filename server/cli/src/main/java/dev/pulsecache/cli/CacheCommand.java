@@ -7,12 +7,14 @@ import dev.pulsecache.config.InstanceConfig;
 import dev.pulsecache.config.InvalidInputException;
 import dev.pulsecache.http.AdminClient;
 import dev.pulsecache.http.CacheRoutes;
+import dev.pulsecache.http.CacheRoutes.ChangeResult;
 import dev.pulsecache.http.CacheRoutes.EndpointStates;
 import dev.pulsecache.http.CacheStateReplicator;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -57,7 +59,14 @@ final class CacheCommand extends AdminCommand {
               .filter(backup -> !instances.contains(backup))
               .toList());
     }
-    var responses = instances.stream().map(instance -> sendRequest(client, instance)).toList();
+    long timeMs = System.currentTimeMillis();
+    var responses = sendRequests(client, instances, timeMs);
+    long previousTimeMs =
+        listResults(responses).stream().mapToLong(ChangeResult::previousTimeMs).max().orElse(0);
+    if (previousTimeMs >= timeMs) {
+      // A clock that is ahead of this one has stamped an earlier change.
+      responses = sendRequests(client, instances, previousTimeMs + 1);
+    }
     Map<String, Integer> instanceCountsByState = new TreeMap<>();
     int exitStatus = ExitCode.OK;
     for (int index = 0; index < instances.size(); index++) {
@@ -73,17 +82,39 @@ final class CacheCommand extends AdminCommand {
     }
     instanceCountsByState.forEach(
         (state, count) -> System.out.printf("%s (instances: %d)%n", state, count));
+    List<ChangeResult> results = listResults(responses);
+    if (!results.isEmpty() && results.stream().noneMatch(ChangeResult::isSaved)) {
+      System.err.println(
+          "The change applies, but no instance could save it beside its cluster file, so it ends"
+              + " when all of them stop. Make that directory writable, or set the mode in the file.");
+      return ExitCode.SOFTWARE;
+    }
     return exitStatus;
   }
 
+  private List<CompletableFuture<EndpointStates>> sendRequests(
+      AdminClient client, List<InstanceConfig> instances, long timeMs) {
+    return instances.stream().map(instance -> sendRequest(client, instance, timeMs)).toList();
+  }
+
+  /** Waits for the responses. An instance of an earlier release reports no result. */
+  private static List<ChangeResult> listResults(List<CompletableFuture<EndpointStates>> responses) {
+    return responses.stream()
+        .map(
+            response ->
+                response.thenApply(EndpointStates::changeResult).exceptionally(_ -> null).join())
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
   private CompletableFuture<EndpointStates> sendRequest(
-      AdminClient client, InstanceConfig instance) {
+      AdminClient client, InstanceConfig instance, long timeMs) {
     if (action == Action.STATUS) {
       return client.getJson(instance.adminAddress(), CacheRoutes.MODES_PATH, EndpointStates.class);
     }
     var change =
         new CacheRoutes.ModeChange(
-            target, action == Action.RESET ? null : CacheMode.valueOf(action.name()));
+            target, action == Action.RESET ? null : CacheMode.valueOf(action.name()), timeMs);
     return client.postJson(
         instance.adminAddress(), CacheRoutes.MODES_PATH, change, EndpointStates.class);
   }

@@ -7,6 +7,7 @@ import dev.pulsecache.api.Application;
 import dev.pulsecache.api.ReadEndpoint;
 import dev.pulsecache.api.Registry;
 import dev.pulsecache.config.Address;
+import dev.pulsecache.config.CacheMode;
 import dev.pulsecache.config.ClusterFile;
 import dev.pulsecache.http.AdminClient;
 import dev.pulsecache.http.CacheRoutes;
@@ -155,6 +156,38 @@ final class ForegroundProcessTest {
 
     assertThat(pulse.runCommand("cache", "reset", "echo", "--config", "tool.yaml").exitStatus())
         .isOne();
+  }
+
+  @Test
+  void failsAnOverrideThatNoInstanceCanSave() throws Exception {
+    Files.createFile(directory.resolve("cluster.yaml.cache-state"));
+    startProcess(createRunCommand());
+
+    PulseCli.Result result = pulse.runCommand("cache", "off", "--config", "cluster.yaml");
+
+    assertThat(result.exitStatus()).isOne();
+    assertThat(result.output()).contains("echo.get_text: off");
+    assertThat(result.errorOutput()).contains("no instance could save it");
+    assertThat(pulse.getOutput("cache", "reset", "--config", "cluster.yaml"))
+        .contains("echo.get_text: on");
+  }
+
+  @Test
+  void overrideReplacesOneFromAClockThatIsAhead() throws Exception {
+    startProcess(createRunCommand());
+    long futureTimeMs = System.currentTimeMillis() + Duration.ofDays(1).toMillis();
+    var earlier = new CacheRoutes.ModeChange("echo", CacheMode.ON, futureTimeMs);
+    try (var client =
+        new AdminClient(ClusterFile.read(directory.resolve("cluster.yaml")).getConfig(), TIMEOUT)) {
+      client.postJson(admin, CacheRoutes.MODES_PATH, earlier, Object.class).join();
+
+      assertThat(pulse.getOutput("cache", "off", "--config", "cluster.yaml"))
+          .contains("echo.get_text: off");
+
+      client.postJson(admin, CacheRoutes.MODES_PATH, earlier, Object.class).join();
+    }
+    assertThat(pulse.getOutput("cache", "status", "--config", "cluster.yaml"))
+        .contains("echo.get_text: off");
   }
 
   @Test

@@ -31,7 +31,10 @@ final class UntrackedCluster implements AutoCloseable {
     public void register(Registry registry) {
       var counter = new AtomicInteger();
       registry.addRead(UNTRACKED, (_, _) -> counter.incrementAndGet());
-      registry.addRead(ReadEndpoint.of("admin.get", Integer.class, Integer.class), (_, key) -> key);
+      for (String service : List.of("admin", "basket", "catalog", "delivery")) {
+        registry.addRead(
+            ReadEndpoint.of(service + ".get", Integer.class, Integer.class), (_, key) -> key);
+      }
     }
   }
 
@@ -53,7 +56,24 @@ final class UntrackedCluster implements AutoCloseable {
 
   /** The instances save their cache state beside {@code clusterFile}, which they do not read. */
   UntrackedCluster(int shopInstanceCount, @Nullable Path clusterFile) {
+    this(Map.of("admin", 1, "shop", shopInstanceCount), clusterFile);
+  }
+
+  UntrackedCluster(Map<String, Integer> instanceCountsByService, @Nullable Path clusterFile) {
     this.clusterFile = clusterFile;
+    Map<String, Object> services = new HashMap<>();
+    var nextIndex = new AtomicInteger();
+    instanceCountsByService.forEach(
+        (name, count) ->
+            services.put(
+                name,
+                Map.of(
+                    "instances",
+                    IntStream.range(0, count)
+                        .mapToObj(
+                            index ->
+                                createInstance(name + "-" + index, nextIndex.getAndIncrement()))
+                        .toList())));
     config =
         ClusterFile.of(
                 Map.of(
@@ -64,14 +84,7 @@ final class UntrackedCluster implements AutoCloseable {
                     "audit_sample_rate",
                     1,
                     "services",
-                    Map.of(
-                        "admin", Map.of("instances", List.of(createInstance("admin-0", 0))),
-                        "shop",
-                            Map.of(
-                                "instances",
-                                IntStream.range(0, shopInstanceCount)
-                                    .mapToObj(index -> createInstance("shop-" + index, index + 1))
-                                    .toList()))))
+                    services))
             .getConfig();
   }
 
@@ -89,6 +102,11 @@ final class UntrackedCluster implements AutoCloseable {
 
   /** Starts or restarts an instance. */
   ServiceNode startInstance(String id) throws IOException {
+    return startInstance(id, clusterFile);
+  }
+
+  /** Starts an instance on a host whose copy of the cluster file is {@code clusterFile}. */
+  ServiceNode startInstance(String id, @Nullable Path clusterFile) throws IOException {
     stopInstance(id);
     var process =
         PulseProcess.start(
