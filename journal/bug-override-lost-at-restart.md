@@ -6,4 +6,3 @@
 - **Fix:** A start asks the remaining peers if none answers. A peer's cluster-wide override counts only for its service when a backup has answered.
 - **Test:** `CacheStateTest.copiesOverrideFromTheOnlyRunningInstance`, `restartedBackupKeepsAnotherServicesException`.
 - **Cost:** The first instance of a cold start tries every peer's admin port once.
-- **Also open:** A later tester found that each instance stamps a command on arrival, so one that a pause delayed replaces later ones (`CacheStateKnownIssuesTest.delayedCommandDoesNotUndoALaterOne`), and that a service which is added to a stopped cluster and starts first misses a cluster-wide override. No fix was tried; the command line should stamp a command once.
