@@ -49,10 +49,11 @@ final class CacheStateFile {
   /** Merges the files of all instances, for one that is new. Skips those that it cannot read. */
   CacheChanges readDirectory() {
     CacheChanges merged = CacheChanges.EMPTY;
-    if (file == null || !Files.isDirectory(file.getParent())) {
+    Path directory = file == null ? null : file.getParent();
+    if (directory == null || !Files.isDirectory(directory)) {
       return merged;
     }
-    try (var files = Files.newDirectoryStream(file.getParent(), "*.json")) {
+    try (var files = Files.newDirectoryStream(directory, "*.json")) {
       for (Path otherFile : files) {
         try {
           merged = merged.mergeWith(readContent(otherFile));
@@ -61,7 +62,7 @@ final class CacheStateFile {
         }
       }
     } catch (IOException e) {
-      logger.warn("Cannot list {}: {}", file.getParent(), e.toString());
+      logger.warn("Cannot list {}: {}", directory, e.toString());
     }
     return merged;
   }
