@@ -77,6 +77,10 @@ final class FieldReads {
     return snapshots.values().stream().anyMatch(snapshot -> snapshot.containsAny(objects));
   }
 
+  boolean hasValue(Object object) {
+    return snapshots.values().stream().anyMatch(snapshot -> snapshot.hasValue(object));
+  }
+
   boolean hasLong() {
     return snapshots.values().stream().anyMatch(StateSnapshot::hasLong);
   }

@@ -230,11 +230,15 @@ final class HookListeners {
                   "found a " + receiver.getClass().getName() + " unavailable"));
         }
       }
-      case VOLATILE_READ, FILE_READ -> {
+      case VOLATILE_READ -> {
         if (VolatileInputs.isReadByApplication(scope.isInMethod)
             && !VolatileInputs.isCalendarConversion(receiver)) {
-          scope.recordVolatileInput(
-              hook == Hook.FILE_READ ? MissCause.FILE : MissCause.CLOCK_OR_RANDOM);
+          scope.recordVolatileInput(MissCause.CLOCK_OR_RANDOM);
+        }
+      }
+      case FILE_READ -> {
+        if (VolatileInputs.isFileInput(scope.isInMethod)) {
+          scope.recordVolatileInput(MissCause.FILE);
         }
       }
       case SYSTEM_TIME_READ -> {

@@ -155,18 +155,26 @@ final class MethodRun {
     }
   }
 
-  /** Returns whether a change of {@code result} can reach an argument or a shared field. */
+  /**
+   * Returns whether a change of {@code result} can reach an argument or a shared field, or whether
+   * it contains a constant that a caller may compare by identity.
+   */
   private boolean hasSharedPart(Object result) {
     if (scope.findContext() == null) {
       return false;
     }
     Set<Object> parts =
-        ObjectGraph.findMutableObjects(
+        ObjectGraph.findObjects(
             result instanceof ResponseEntity<?> entity
                 ? Optional.ofNullable(entity.getBody())
                 : result,
             _ -> true);
-    parts.removeIf(part -> !KeyEncoder.isMutable(part));
+    if (parts.stream()
+        .filter(part -> !KeyEncoder.isJdkClass(part.getClass()))
+        .anyMatch(part -> ObjectGraph.isNamedConstant(part) || scope.fieldReads.hasValue(part))) {
+      return true;
+    }
+    parts.removeIf(part -> !ObjectGraph.isMutable(part) || !KeyEncoder.isMutable(part));
     return !parts.isEmpty()
         && (scope.fieldReads.containsAny(parts)
             || !Collections.disjoint(parts, ObjectGraph.findMutableObjects(arguments, _ -> true)));

@@ -67,7 +67,7 @@ record MissCause(String tag, String description, UnsavedReason reason) {
       create(
           "lossy_encoding",
           "advice or a Java caller needs its return value, whose JSON does not decode to an equal"
-              + " value, or which shares a mutable part with an argument or a field");
+              + " value, or which contains a constant or shares a mutable part with an argument or a field");
   static final MissCause NOT_RENDERED =
       create(
           "not_rendered",

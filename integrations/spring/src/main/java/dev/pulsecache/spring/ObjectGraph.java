@@ -1,5 +1,7 @@
 package dev.pulsecache.spring;
 
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
 import java.util.ArrayDeque;
 import java.util.Calendar;
 import java.util.Collection;
@@ -16,8 +18,19 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.springframework.util.ReflectionUtils;
 
-/** Finds the objects through which a value can be modified. */
+/** Finds the objects through which a value can be modified, or whose identity matters. */
 final class ObjectGraph {
+  private static final ClassValue<List<Field>> CONSTANT_FIELDS =
+      new ClassValue<>() {
+        @Override
+        protected List<Field> computeValue(Class<?> type) {
+          return Stream.of(type.getDeclaredFields())
+              .filter(field -> Modifier.isStatic(field.getModifiers()))
+              .filter(field -> field.getType().isAssignableFrom(type) && field.trySetAccessible())
+              .toList();
+        }
+      };
+
   private ObjectGraph() {}
 
   /**
@@ -25,6 +38,13 @@ final class ObjectGraph {
    * does not enter an object that {@code isTraversable} rejects.
    */
   static Set<Object> findMutableObjects(Object root, Predicate<Object> isTraversable) {
+    Set<Object> objects = findObjects(root, isTraversable);
+    objects.removeIf(value -> !isMutable(value));
+    return objects;
+  }
+
+  /** Like {@link #findMutableObjects}, but includes immutable objects other than enum constants. */
+  static Set<Object> findObjects(Object root, Predicate<Object> isTraversable) {
     Set<Object> visited = Collections.newSetFromMap(new IdentityHashMap<>());
     Deque<Object> pending = new ArrayDeque<>(List.of(root));
     while (!pending.isEmpty()) {
@@ -33,8 +53,14 @@ final class ObjectGraph {
         listReferences(value).filter(Objects::nonNull).forEach(pending::push);
       }
     }
-    visited.removeIf(value -> !isMutable(value));
     return visited;
+  }
+
+  /** Returns whether a static field of the class of {@code value} holds it. */
+  @SuppressWarnings("ReferenceEquality") // Callers compare constants by identity.
+  static boolean isNamedConstant(Object value) {
+    return CONSTANT_FIELDS.get(value.getClass()).stream()
+        .anyMatch(field -> ReflectionUtils.getField(field, null) == value);
   }
 
   private static Stream<?> listReferences(Object value) {
@@ -50,7 +76,7 @@ final class ObjectGraph {
     };
   }
 
-  private static boolean isMutable(Object value) {
+  static boolean isMutable(Object value) {
     Class<?> type = value.getClass();
     if (value instanceof Collection || value instanceof Map) {
       return !type.getName().startsWith("java.util.ImmutableCollections")

@@ -99,8 +99,12 @@ final class StateSnapshot {
         || partsByMutableObject.values().stream().flatMap(List::stream).anyMatch(objects::contains);
   }
 
+  boolean hasValue(@Nullable Object value) {
+    return isSamePart(root, value);
+  }
+
   boolean matches(@Nullable Object value) {
-    if (!isSamePart(root, value)) {
+    if (!hasValue(value)) {
       return false;
     }
     for (var entry : partsByMutableObject.entrySet()) {

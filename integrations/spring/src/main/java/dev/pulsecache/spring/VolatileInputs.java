@@ -43,6 +43,12 @@ final class VolatileInputs {
               + "|jdk\\.internal\\.(foreign|reflect|random|util\\.random)|tools\\.jackson|com\\.fasterxml"
               + "|org\\.springframework\\.(core\\.io\\.\\w*Resource$|util\\.(FileCopyUtils|\\w*IdGenerator)|security\\.crypto)");
 
+  /** These read classes, the JDK's configuration, or their own log files. */
+  private static final Pattern INTERNAL_FILE_READER =
+      Pattern.compile(
+          "(java|jdk|sun|ch\\.qos\\.logback|org\\.apache\\.(catalina|juli|logging)"
+              + "|org\\.springframework\\.boot\\.(devtools|loader))\\.");
+
   static final String SYSTEM_TIME_METHOD = "currentTimeMillis";
   static final String MONOTONIC_TIME_METHOD = "nanoTime";
 
@@ -61,6 +67,16 @@ final class VolatileInputs {
                 isInMethod
                     ? !isFrameworkClass(type.getName(), type.getProtectionDomain())
                     : ApplicationClasses.contains(type))
+        .isPresent();
+  }
+
+  /** Must be called inside {@link Hook#FILE_READ}. In the method, a framework's read counts too. */
+  static boolean isFileInput(boolean isInMethod) {
+    if (!isInMethod) {
+      return isReadByApplication(/* isInMethod= */ false);
+    }
+    return CallerClassifier.findCaller(VolatileInputs::isAccessor)
+        .filter(type -> !INTERNAL_FILE_READER.matcher(type.getName()).lookingAt())
         .isPresent();
   }
 

@@ -42,6 +42,11 @@ class SharedStateTest {
     int value;
   }
 
+  record Offer(int cents) {
+    static final Offer NONE = new Offer(0);
+    static final List<Offer> CONSTANTS = List.of(NONE);
+  }
+
   static class Defaults {
     static int inheritedValue;
   }
@@ -64,6 +69,7 @@ class SharedStateTest {
     private final Holder capturedHolder = new Holder();
     private final Supplier<Integer> lambda = createSupplier(capturedHolder);
     private final List<String> names = new ArrayList<>();
+    private final Offer defaultOffer = new Offer(1);
     private volatile int volatileValue;
     private long wideValue;
     private int plainValue;
@@ -146,6 +152,11 @@ class SharedStateTest {
     int recordView(@PathVariable int id) {
       lastId = id;
       return id;
+    }
+
+    @PulseCacheable
+    List<Offer> listOffers(int cents) {
+      return new ArrayList<>(List.of(cents == 0 ? Offer.CONSTANTS.getFirst() : defaultOffer));
     }
 
     int getLastId() {
@@ -248,6 +259,18 @@ class SharedStateTest {
     for (int index = 0; index < 4; index++) {
       assertThat(controller.listNames()).isSameAs(names);
       assertThat(controller.filterNames(candidates)).isSameAs(candidates);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void returnsConstantItselfToJavaCaller(int cents) {
+    SharedStateController controller = back.getBean(SharedStateController.class);
+    waitForHit(back, "/price");
+    Offer constant = controller.listOffers(cents).getFirst();
+
+    for (int index = 0; index < 4; index++) {
+      assertThat(controller.listOffers(cents).getFirst()).isSameAs(constant);
     }
   }
 

@@ -32,6 +32,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.springframework.core.io.FileSystemResource;
 import org.springframework.core.io.UrlResource;
+import org.springframework.core.io.support.PathMatchingResourcePatternResolver;
+import org.springframework.core.io.support.PropertiesLoaderUtils;
 import org.springframework.expression.spel.standard.SpelExpressionParser;
 import org.springframework.http.ResponseEntity;
 import org.springframework.security.crypto.keygen.KeyGenerators;
@@ -101,6 +103,13 @@ class VolatileInputTest {
             case "random" -> Math.random();
             case "thread-local-random" -> ThreadLocalRandom.current().nextInt(10);
             case "resource" -> new FileSystemResource("pom.xml").getContentAsByteArray().length;
+            case "properties" ->
+                PropertiesLoaderUtils.loadProperties(
+                    new FileSystemResource("src/test/resources/library-messages.properties"));
+            case "listing" ->
+                new PathMatchingResourcePatternResolver()
+                    .getResources("file:src/test/resources/*.xml")
+                    .length;
             case "method-reference" -> clock.getAsLong();
             case "generator" -> generator.nextLong();
             case "key-generator" -> KeyGenerators.string().generateKey();
@@ -137,6 +146,8 @@ class VolatileInputTest {
         "random",
         "thread-local-random",
         "resource",
+        "properties",
+        "listing",
         "method-reference",
         "generator",
         "key-generator",

@@ -1,0 +1,8 @@
+# Spring: files that a method read through a framework were untracked
+
+- **Found by:** a model tester, on real processes.
+- **Symptom:** Results of `PropertiesLoaderUtils`, `YamlMapFactoryBean`, `ImageIO.read` and `PathMatchingResourcePatternResolver` stayed hits after the files changed.
+- **Cause:** A read by any framework class counted as that framework's own.
+- **Fix:** Inside a method, every file read counts, except the own reads of the JDK, Tomcat, Spring Boot's class loaders and loggers.
+- **Test:** `VolatileInputTest.cachesResultOnlyWithExpiry`
+- **Cost:** A run during which a framework loads a file once is not saved. The next one is.
