@@ -8,4 +8,4 @@
 - **Third tester:** Ordering by every key of a batch serialized batches that only expect or update a shared key (3,000 got 504). Only keys that are put now count. Batches that all put one key still ran one at a time, until [writes were queued](bug-retried-commit-overtakes-write.md): 1,000 to 3,000 took 2 to 5 s (0.1 to 0.3 s at b98583b), and two of four runs got 504.
 - **Rejected:** Checking only at the client lets a put without a read, or one that races a new version's, erase a field.
 - **Test:** `CustomCodecCommitTest`, `UpdateVersionsTest.checkOfRemovedFieldsAllocatesInProportionToTheRow`
-- **Cost:** The leader still reads both rows. A list whose objects have different fields always takes three round trips. An element that moves to another list is not checked if the remaining ones have all of its field names.
+- **Cost:** The leader still reads both rows. A list whose objects have different fields always takes three round trips. See also [moved elements](bug-custom-codec-moved-element.md).

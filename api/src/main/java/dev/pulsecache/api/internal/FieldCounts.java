@@ -31,6 +31,12 @@ final class FieldCounts {
     return countHashes(path.getWildcardHash());
   }
 
+  /** Returns whether some path has more objects here than in {@code other}. */
+  boolean hasMoreObjectsThan(FieldCounts other) {
+    return Arrays.stream(hashes)
+        .anyMatch(hash -> hash % 2 != 0 && countHashes(hash) > other.countHashes(hash));
+  }
+
   private int countHashes(long hash) {
     return countHashesUpTo(hash) - countHashesUpTo(hash - 1);
   }

@@ -97,12 +97,8 @@ final class GetterOrder {
     return depth == 0 ? findFieldOrder(owner, jsonName, collection) : null;
   }
 
-  /** A sorted type restores its own order, so its JSON is sorted like that of a plain one. */
   private static boolean declaresOrder(JavaType type, Object collection) {
-    return isSequenced(type)
-        && type.getRawClass().isInstance(collection)
-        && !type.isTypeOrSubTypeOf(SortedSet.class)
-        && !type.isTypeOrSubTypeOf(SortedMap.class);
+    return isSequenced(type) && type.getRawClass().isInstance(collection);
   }
 
   static boolean isSequenced(JavaType type) {
@@ -117,14 +113,14 @@ final class GetterOrder {
   /** Covers a getter of type {@code Set} or {@code Map} whose field has a sequenced type. */
   private static @Nullable Comparator<Object> findFieldOrder(
       Object owner, @Nullable String jsonName, Object collection) {
-    if (collection instanceof SortedSet<?> || collection instanceof SortedMap<?, ?>) {
-      return null;
-    }
     for (ComparedField field : ComparedField.listFields(owner.getClass())) {
       Object value =
           jsonName == null || field.jsonName().equals(jsonName) ? field.getValue(owner) : null;
       if ((value instanceof Set<?> || value instanceof Map<?, ?>)
           && declaresOrder(field.type(), value)) {
+        if (collection instanceof SortedSet<?> || collection instanceof SortedMap<?, ?>) {
+          return ITERATION_ORDER;
+        }
         Map<Object, Integer> indexes = new HashMap<>();
         getKeys(value).forEach(key -> indexes.put(key, indexes.size()));
         if (indexes.keySet().containsAll(getKeys(collection))) {

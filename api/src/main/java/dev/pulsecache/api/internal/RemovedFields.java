@@ -26,6 +26,9 @@ final class RemovedFields {
   private final int maxMemberCount;
   private final List<Member> members = new ArrayList<>();
 
+  /** Those of the stored row if the replacement adds an object, which it may have moved. */
+  private @Nullable FieldCounts countsBeforeMove;
+
   private RemovedFields(RowSchema schema, int maxMemberCount) {
     this.schema = schema;
     this.maxMemberCount = maxMemberCount;
@@ -43,7 +46,7 @@ final class RemovedFields {
   /**
    * Returns the members of {@code stored}, whose tree is {@code tree}, that {@code replacement} may
    * remove although the schema does not permit it. Array elements may move, so a member is kept
-   * only if every object at its owner's path has it.
+   * only if every object at its owner's path has it, and none seems to have left for another path.
    */
   static List<Member> listUnpermitted(
       RowSchema schema, byte[] stored, @Nullable Object tree, byte[] replacement) {
@@ -62,6 +65,10 @@ final class RemovedFields {
     FieldCounts counts = FieldCounts.tryParse(replacement);
     if (counts == null) {
       return List.of();
+    }
+    FieldCounts storedCounts = FieldCounts.tryParse(stored);
+    if (storedCounts != null && counts.hasMoreObjectsThan(storedCounts)) {
+      countsBeforeMove = storedCounts;
     }
     List<Member> removed =
         JsonTrees.tryReadStructure(
@@ -94,6 +101,9 @@ final class RemovedFields {
       FieldPath path,
       FieldCounts counts) {
     int objectCount = Math.max(1, counts.countObjects(path));
+    if (countsBeforeMove != null) {
+      objectCount = Math.max(objectCount, countsBeforeMove.countObjects(path));
+    }
     while (parser.nextName() != null) {
       FieldPath memberPath = path.appendName(parser.currentName());
       int memberCount = counts.countMembers(memberPath);

@@ -159,13 +159,13 @@ final class ValueComparator {
     String path =
         switch (written) {
           case Set<?> set when read instanceof Collection<?> other ->
-              isSorted || recordIfSequenced(set, declaration.type)
+              recordIfSequenced(set, declaration.type) || isSorted
                   ? compareInOrder(set, other, declaration.getContent())
                   : compareUnordered(set, other, element -> element, declaration.getContent());
           case Collection<?> elements when read instanceof Collection<?> other ->
               compareInOrder(elements, other, declaration.getContent());
           case Map<?, ?> map when read instanceof Map<?, ?> other ->
-              isSorted || recordIfSequenced(map, declaration.type)
+              recordIfSequenced(map, declaration.type) || isSorted
                   ? compareInOrder(map.entrySet(), other.entrySet(), declaration)
                   : this.<Map.Entry<?, ?>>compareUnordered(
                       map.entrySet(), other.entrySet(), Map.Entry::getKey, declaration);

@@ -1,13 +1,18 @@
 package dev.pulsecache.api.internal;
 
 import static dev.pulsecache.api.internal.UpdateVersionsTest.applyUpdate;
+import static dev.pulsecache.api.internal.UpdateVersionsTest.replaceBasket;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pulsecache.api.Codec;
+import dev.pulsecache.api.internal.UpdateVersionsTest.Basket;
+import dev.pulsecache.api.internal.UpdateVersionsTest.Food;
+import dev.pulsecache.api.internal.UpdateVersionsTest.Gift;
 import dev.pulsecache.api.internal.UpdateVersionsTest.SparseProduct;
 import dev.pulsecache.api.internal.UpdateVersionsTest.WrappedCodec;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -68,5 +73,15 @@ class CodecKnownIssuesTest {
             UpdateVersionsTest.applyUpdate(
                 codec, stored, Codec.json(Integer.class), "0", (_, count) -> new OldStock(count)))
         .contains("\"listed\":true");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A moved element is not noticed if one with its field names takes its position",
+      withExceptions = AssertionError.class)
+  void refusesToMoveElementThatAnotherOneReplaces() {
+    var basket = new Basket(List.of(new Gift("a"), new Gift("c")), List.of(new Food()));
+
+    assertThatThrownBy(() -> replaceBasket(basket)).hasMessageContaining("/lines/note");
   }
 }

@@ -87,7 +87,11 @@ class GetterOrderTest {
     }
   }
 
-  record Sizes(SortedSet<Integer> items) {}
+  record Sizes(SortedSet<Integer> items) {
+    public SortedSet<Integer> getLargest() {
+      return items.reversed();
+    }
+  }
 
   @Test
   void keepsOrderOfFieldWhoseGetterCopiesIt() {
@@ -113,8 +117,9 @@ class GetterOrderTest {
   }
 
   @Test
-  void sortedSetHasTheBytesOfAPlainOne() {
-    assertThat(encodeValue(new Sizes(new TreeSet<>(List.of(9, 10))))).isEqualTo("{items:[10,9]}");
+  void keepsOrderOfSortedType() {
+    assertThat(encodeValue(new Sizes(new TreeSet<>(List.of(9, 10)))))
+        .isEqualTo("{items:[9,10],largest:[10,9]}");
   }
 
   private static LinkedHashSet<String> createSet() {

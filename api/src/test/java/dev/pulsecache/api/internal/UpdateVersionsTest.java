@@ -85,6 +85,8 @@ class UpdateVersionsTest {
 
   record Order(List<Line> lines) {}
 
+  record Basket(List<Line> lines, List<Line> saved) {}
+
   record Counts(Map<Integer, Integer> byId) {}
 
   /** A custom codec, whose fields the store cannot list. */
@@ -244,6 +246,27 @@ class UpdateVersionsTest {
 
     assertThatThrownBy(() -> rewriteRow(new WrappedCodec<>(Codec.json(Order.class)), stored))
         .hasMessageContaining("/lines/note");
+  }
+
+  /** Replaces a row whose gift has a declared note, and whose food has an undeclared one. */
+  static void replaceBasket(Basket basket) {
+    var _ =
+        applyUpdate(
+            new WrappedCodec<>(Codec.json(Basket.class)),
+            """
+        {"lines":[{"t":"Gift","note":"a"},{"t":"Food","note":"b"}],"saved":[]}""",
+            Codec.json(Integer.class),
+            "1",
+            (_, _) -> basket);
+  }
+
+  @Test
+  void refusesToMoveElementWithFieldThatOnlyAnotherElementDeclares() {
+    List<Line> gifts = List.of(new Gift("a"));
+
+    assertThatThrownBy(() -> replaceBasket(new Basket(gifts, List.of(new Food()))))
+        .hasMessageContaining("/lines/note");
+    assertThatNoException().isThrownBy(() -> replaceBasket(new Basket(gifts, List.of())));
   }
 
   @Test
