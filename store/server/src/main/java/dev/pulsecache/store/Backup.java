@@ -102,7 +102,8 @@ public final class Backup {
                       BackupManifest.getShardPath(directory, index)));
       Restore.checkNoRestore(layouts);
       if (isEveryPartitionOwned(layouts)) {
-        return new BackupManifest(config.name(), time, initialShardCount, files);
+        return new BackupManifest(
+            BackupManifest.FORMAT_VERSION, config.name(), time, initialShardCount, files);
       }
       if (attempt == MAX_ATTEMPT_COUNT) {
         throw new IOException("partitions are still passing between two shards; try again");

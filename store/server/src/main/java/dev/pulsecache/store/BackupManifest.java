@@ -17,9 +17,13 @@ import java.util.Map;
  * @param time when the rows were captured, in ISO 8601
  */
 public record BackupManifest(
-    String clusterName, String time, int initialShardCount, List<ShardFile> shards) {
+    int formatVersion,
+    String clusterName,
+    String time,
+    int initialShardCount,
+    List<ShardFile> shards) {
   static final String FILE_NAME = "backup.yaml";
-  private static final int FORMAT_VERSION = 3;
+  static final int FORMAT_VERSION = 3;
 
   /** The number of rows in a shard's file, and the CRC-32C of the whole file. */
   public record ShardFile(long rowCount, long checksum) {}
@@ -66,12 +70,16 @@ public record BackupManifest(
       }
     }
     return new BackupManifest(
-        root.get("cluster").asString(), root.get("time").asString(), initialShardCount, shards);
+        version,
+        root.get("cluster").asString(),
+        root.get("time").asString(),
+        initialShardCount,
+        shards);
   }
 
   void writeTo(Path directory) throws IOException {
     Map<String, Object> fields = new LinkedHashMap<>();
-    fields.put("format", FORMAT_VERSION);
+    fields.put("format", formatVersion);
     fields.put("cluster", clusterName);
     fields.put("time", time);
     fields.put("initial_shards", initialShardCount);

@@ -14,6 +14,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.ObjIntConsumer;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
@@ -21,7 +22,7 @@ import java.util.zip.CheckedInputStream;
 /** Reads the files of a backup, whose checksums it has verified. */
 final class BackupReader {
   final BackupManifest manifest;
-  final List<ShardLayout> layouts = new ArrayList<>();
+  final List<ShardLayout> layouts;
 
   private final Path directory;
 
@@ -31,22 +32,67 @@ final class BackupReader {
     this.directory = directory;
     this.manifest = BackupManifest.readFrom(directory);
     for (int index = 0; index < manifest.shards().size(); index++) {
-      Path file = BackupManifest.getShardPath(directory, index);
-      verifyChecksum(file, manifest.shards().get(index).checksum());
-      var layout = new ShardLayout(new Shard(index, manifest.initialShardCount()));
-      try (InputStream input = Files.newInputStream(file)) {
+      verifyChecksum(
+          BackupManifest.getShardPath(directory, index), manifest.shards().get(index).checksum());
+    }
+    this.layouts = readLayouts(manifest.initialShardCount());
+    verifyRowCount();
+  }
+
+  /** The manifest has no checksum, and a wrong initial shard count would hide rows. */
+  private void verifyRowCount() throws IOException {
+    long rowCount = countRows(layouts);
+    if (rowCount == manifest.getRowCount()) {
+      return;
+    }
+    // Version 2 also counts stale copies, but no initial shard count makes all of its rows visible
+    // then.
+    boolean isDamaged = manifest.formatVersion() != 2;
+    int maxShardCount = Math.max(layouts.size(), manifest.initialShardCount());
+    for (int shardCount = 1; !isDamaged && shardCount <= maxShardCount; shardCount++) {
+      isDamaged = countRows(readLayouts(shardCount)) == manifest.getRowCount();
+    }
+    if (isDamaged) {
+      throw new InvalidInputException(
+          "%s is damaged: it lists %d rows, but with initial_shards %d the shards hold %d"
+              .formatted(
+                  directory.resolve(BackupManifest.FILE_NAME),
+                  manifest.getRowCount(),
+                  manifest.initialShardCount(),
+                  rowCount));
+    }
+  }
+
+  private long countRows(List<ShardLayout> assumedLayouts) throws IOException {
+    var rowCount = new LongAdder();
+    readRows(assumedLayouts, (_, _) -> rowCount.increment());
+    return rowCount.sum();
+  }
+
+  private List<ShardLayout> readLayouts(int initialShardCount) throws IOException {
+    List<ShardLayout> result = new ArrayList<>();
+    for (int index = 0; index < manifest.shards().size(); index++) {
+      var layout = new ShardLayout(new Shard(index, initialShardCount));
+      try (InputStream input =
+          Files.newInputStream(BackupManifest.getShardPath(directory, index))) {
         var reader = new SnapshotFormat.Reader(input);
         while (reader.readCommand() instanceof Command.SetRow(KeyValue row)
             && ShardLayout.isLayoutKey(row.key())) {
           layout.applyRow(row);
         }
       }
-      layouts.add(layout);
+      result.add(layout);
     }
+    return result;
   }
 
   /** Passes each row of the application, in key order, with the shard from which it came. */
   void readRows(ObjIntConsumer<KeyValue> consumer) throws IOException {
+    readRows(layouts, consumer);
+  }
+
+  private void readRows(List<ShardLayout> assumedLayouts, ObjIntConsumer<KeyValue> consumer)
+      throws IOException {
     Queue<NextRow> nextRows =
         new PriorityQueue<>(
             Comparator.comparing((NextRow next) -> next.row.key(), Arrays::compareUnsigned));
@@ -58,7 +104,7 @@ final class BackupReader {
       }
       for (NextRow next; (next = nextRows.poll()) != null; ) {
         if (!ShardLayout.isLayoutKey(next.row.key())
-            && !layouts.get(next.shardIndex).isHidden(next.row.key())) {
+            && !assumedLayouts.get(next.shardIndex).isHidden(next.row.key())) {
           consumer.accept(next.row, next.shardIndex);
         }
         readNextRow(next.reader, next.shardIndex, nextRows);

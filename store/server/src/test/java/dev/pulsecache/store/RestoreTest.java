@@ -18,6 +18,7 @@ import dev.pulsecache.protocol.Status;
 import dev.pulsecache.store.client.KeyValue;
 import dev.pulsecache.store.client.Shard;
 import dev.pulsecache.store.client.WriteOperation;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -183,6 +184,23 @@ final class RestoreTest extends StoreScenario {
 
     assertThatThrownBy(() -> getRows(READER, KEYS)).hasMessageContaining("being restored");
     assertThat(failure).hasMessageContaining("another restore");
+  }
+
+  @Test
+  void refusesAManifestWithAnotherInitialShardCount() throws Exception {
+    startCluster(1);
+    putRows(createKeys(COUNTERS, 100), 7);
+    growStore(2);
+    Path backup = writeBackup("backup");
+    Path manifest = backup.resolve(BackupManifest.FILE_NAME);
+    String damaged = Files.readString(manifest).replace("initial_shards: 1", "initial_shards: 2");
+
+    for (String format : List.of("format: 3", "format: 2")) {
+      Files.writeString(manifest, damaged.replace("format: 3", format));
+      assertThatThrownBy(() -> restoreBackup(WRITER, backup, Map.of()))
+          .hasMessageContainingAll("is damaged", "initial_shards");
+    }
+    assertThat(getRows(READER, KEYS)).containsOnly(Optional.of(7L));
   }
 
   @Test
