@@ -91,7 +91,7 @@ class RoutingTest {
 
     var responses =
         IntStream.rangeClosed(1, 40)
-            .mapToObj(key -> cluster.invoke(bulk, key, Duration.ofSeconds(5)))
+            .mapToObj(key -> cluster.invoke(bulk, key, Duration.ofSeconds(2)))
             .toList();
 
     assertThat(responses).map(response -> response.join().status()).containsOnly(Status.OK);
