@@ -31,7 +31,10 @@ public interface ReadContext {
     return joinAll(futures);
   }
 
-  /** Waits for all of {@code futures}, then returns their responses or throws the first failure. */
+  /**
+   * Waits for all of {@code futures}, then returns their responses or throws the first failure. In
+   * a write handler, a fault such as a timeout takes precedence over an earlier refusal.
+   */
   @CanIgnoreReturnValue
   <R> List<R> joinAll(List<? extends CallFuture<? extends R>> futures);
 

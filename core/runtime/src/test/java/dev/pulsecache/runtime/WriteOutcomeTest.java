@@ -14,6 +14,7 @@ import dev.pulsecache.api.WriteContext;
 import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.Status;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -130,5 +131,19 @@ class WriteOutcomeTest {
     assertThat(cluster.getStatus(FRONT_WRITE, 0)).isEqualTo(Status.UNAVAILABLE);
     assertThat(cluster.getStatus(FRONT_WRITE, 1)).isEqualTo(Status.FORBIDDEN);
     assertThat(cluster.getStatus(FRONT_WRITE, -1)).isEqualTo(Status.FORBIDDEN);
+  }
+
+  @Test
+  void joinAllPrefersFaultToEarlierRefusal() {
+    startCluster(
+        (context, value) ->
+            context
+                .joinAll(
+                    List.of(
+                        context.callAsync(LEAF_WRITE, -1),
+                        context.callAsync(TestEndpoints.MIDDLE_WRITE, value)))
+                .size());
+
+    assertThat(cluster.getStatus(FRONT_WRITE, 1)).isEqualTo(Status.OUTCOME_UNKNOWN);
   }
 }

@@ -339,7 +339,7 @@ public final class CallScope {
     return call;
   }
 
-  /** Waits for all of {@code futures}, then returns their values or throws the first failure. */
+  /** Implements {@link dev.pulsecache.api.ReadContext#joinAll}. */
   public <R> List<R> joinAll(List<? extends CallFuture<? extends R>> futures) {
     checkOpen();
     waiter.awaitAll(futures);
@@ -350,7 +350,10 @@ public final class CallScope {
       try {
         values.add(future.join());
       } catch (RuntimeException e) {
-        failure = failure == null ? e : failure;
+        if (failure == null
+            || (allowsWrites() && Failures.isAnswer(failure) && !Failures.isAnswer(e))) {
+          failure = e;
+        }
       }
     }
     if (failure != null) {

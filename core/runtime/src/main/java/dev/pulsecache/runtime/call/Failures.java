@@ -108,6 +108,10 @@ public final class Failures {
     return status.isCacheable() || isRefusal(status);
   }
 
+  public static boolean isAnswer(RuntimeException failure) {
+    return failure instanceof ServiceException exception && isAnswer(toStatus(exception));
+  }
+
   /** Returns whether {@code status} is an answer with which the application refuses a request. */
   public static boolean isRefusal(Status status) {
     return status.isRefusal();

@@ -241,10 +241,7 @@ final class HandlerRun implements Runnable, DeadlineList.Operation {
 
   /** A refusal, such as 409, implies that earlier writes stay, so a fault replaces it too. */
   private void recordUnjoinedFailure(RuntimeException failure) {
-    boolean isAnswer =
-        failure instanceof ServiceException exception
-            && Failures.isAnswer(Failures.toStatus(exception));
-    if (status == Status.OK || (Failures.isAnswer(status) && !isAnswer)) {
+    if (status == Status.OK || (Failures.isAnswer(status) && !Failures.isAnswer(failure))) {
       recordException(failure);
     }
   }
