@@ -96,9 +96,11 @@ public final class CacheStateReplicator implements AutoCloseable {
         PATH, request -> replicator.receiveChanges(request.decodeBody(CacheChanges.class)));
     server.addAction(
         CacheRoutes.MODES_PATH,
-        request ->
-            CacheRoutes.getStates(
-                node, replicator.applyCommand(request.decodeBody(ModeChange.class))));
+        request -> {
+          ChangeResult result = replicator.applyCommand(request.decodeBody(ModeChange.class));
+          node.awaitRevocations().join();
+          return CacheRoutes.getStates(node, result);
+        });
     node.setOverrideListener(replicator::recordCommand);
     node.getAuditor().setFailureListener(replicator::publishFailure);
     replicator
