@@ -45,6 +45,7 @@ final class GenerationGuard {
       return false;
     }
     coveredBySourceId.put(sourceId, recorded);
+    store.recordWriteSuccess(); // Some instance has written this generation.
     return true;
   }
 
@@ -105,7 +106,14 @@ final class GenerationGuard {
     if (expected != null && expected.token() != next.token()) {
       batch.put(expected.getHistoryKey(sourceId), expected);
     }
-    return store.runCall(() -> writer.commitAsync(batch));
+    try {
+      return store.runCall(() -> writer.commitAsync(batch));
+    } catch (ServiceException e) {
+      if (e.getKind() == ServiceException.Kind.OUTCOME_UNKNOWN) {
+        store.recordWriteTimeout();
+      }
+      throw e;
+    }
   }
 
   private int generateToken() {

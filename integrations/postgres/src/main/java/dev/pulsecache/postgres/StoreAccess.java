@@ -56,6 +56,7 @@ final class StoreAccess {
 
   private volatile long nextProbeNs;
   private volatile long readsPausedUntilNs = Long.MIN_VALUE;
+  private volatile long writesStalledUntilNs = Long.MIN_VALUE;
 
   StoreAccess(StoreClient client) {
     this.client = client;
@@ -79,9 +80,21 @@ final class StoreAccess {
     return client.createDetachedStore(BACKGROUND_TIMEOUT_NS);
   }
 
+  /**
+   * Makes reads skip the store for {@link #READ_PAUSE_NS}, or until {@link #recordWriteSuccess}.
+   * Unlike a probe, a write shows a lost majority before the leases lapse and every read misses.
+   */
+  void recordWriteTimeout() {
+    writesStalledUntilNs = getMonotonicNs() + READ_PAUSE_NS;
+  }
+
+  void recordWriteSuccess() {
+    writesStalledUntilNs = Long.MIN_VALUE;
+  }
+
   /** Throws {@link ServiceException} if the breaker is open. */
   void checkReadable() {
-    if (isFailing() || getMonotonicNs() < readsPausedUntilNs) {
+    if (isFailing() || getMonotonicNs() < Math.max(readsPausedUntilNs, writesStalledUntilNs)) {
       throw reportOutage();
     }
   }

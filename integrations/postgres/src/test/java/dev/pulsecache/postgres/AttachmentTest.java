@@ -13,6 +13,7 @@ import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.runtime.ServiceNode;
 import dev.pulsecache.store.StoreCluster;
+import dev.pulsecache.store.client.StoreClient;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -122,6 +123,35 @@ final class AttachmentTest extends TrackerTestBase {
     assumeTrue(System.nanoTime() - startNs < TimeUnit.SECONDS.toNanos(3), "the pause has ended");
     assertThat(outcome).hasFieldOrPropertyWithValue("reason", UnsavedReason.STORE_UNAVAILABLE);
     cacheQuery(createPriceQuery(2));
+  }
+
+  /** A leader without a majority answers reads too, but only until its lease ends. */
+  @Test
+  void readsSkipTheStoreWhileOnlyItsWritesTimeOut() throws Exception {
+    var store = new StoreAccess(StoreClient.fromNode(cluster.getInstance(READER)));
+    var guard = new GenerationGuard(store);
+    long sourceId = 7;
+    int script =
+        addScript(context -> context.getStore().get(Generation.TABLE.getKey(sourceId)).toString());
+    cluster.callUntilCached(READER, SCRIPT, script);
+    cluster.callUntilCached(WRITER, SCRIPT, script);
+    cluster.getNetwork().isolateProcess(WRITER); // The write waits for its lease.
+    try (AutoCloseable _ = cluster.getNetwork()::unblockTraffic) {
+      assertThatThrownBy(
+          () ->
+              guard.advanceStore(
+                  sourceId,
+                  Generation.INITIAL,
+                  /* replacesToken= */ true,
+                  store.getMonotonicNs() + StoreAccess.READ_TIMEOUT_NS));
+
+      assertThatThrownBy(store::checkReadable).hasMessage(StoreAccess.OUTAGE_MESSAGE);
+    }
+
+    long deadlineNs = store.getMonotonicNs() + StoreCluster.TIMEOUT.toNanos();
+    guard.checkCovered(
+        sourceId, guard.overtakeCopies(sourceId, Generation.INITIAL, deadlineNs), deadlineNs);
+    store.checkReadable();
   }
 
   /** The pool's timeout is shorter than the time for which commits otherwise await an election. */

@@ -5,11 +5,15 @@ import static dev.pulsecache.store.StoreCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.zaxxer.hikari.HikariDataSource;
+import dev.pulsecache.runtime.ServiceNode;
 import dev.pulsecache.store.StoreCluster;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -112,6 +116,44 @@ final class PostgresKnownIssuesTest extends TrackerTestBase {
         assertThat(cluster.call(READER, SCRIPT, script)).isNotEqualTo(previous);
       }
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Without the store, a read waits 1 s for it, and again for a pool that commits hold",
+      withExceptions = AssertionError.class)
+  void readWaitsOnlyOnceWithoutTheStore() throws Exception {
+    ServiceNode node = cluster.getInstance(READER);
+    var hasConnection = new CompletableFuture<String>();
+    SqlFunction<Boolean> update =
+        session -> hasConnection.complete(executeSql(session, "UPDATE prices SET cents = 1"));
+    long elapsedNs;
+    try (var smallPool = new HikariDataSource();
+        var pooledTracker = new PostgresTracker(smallPool);
+        var executor = Executors.newSingleThreadExecutor()) {
+      smallPool.setJdbcUrl(server.getUrl());
+      smallPool.setMaximumPoolSize(1);
+      cluster.callUntilCached(
+          READER, SCRIPT, addQueryScript(pooledTracker, createPriceQuery(1).sql()));
+      int script =
+          addScript(
+              context -> {
+                String sum =
+                    pooledTracker.runQuery(context, session -> executeSql(session, SUM_SQL));
+                var _ = executor.submit(() -> pooledTracker.runTransaction(node, update));
+                hasConnection.get();
+                return sum
+                    + pooledTracker.runQuery(context, session -> executeSql(session, SUM_SQL));
+              });
+      long startNs = System.nanoTime();
+      cluster.getNetwork().isolateProcess(READER);
+      try (AutoCloseable _ = cluster.getNetwork()::unblockTraffic) {
+        cluster.invoke(READER, SCRIPT, script, StoreCluster.TIMEOUT).join();
+        elapsedNs = System.nanoTime() - startNs;
+      }
+    }
+
+    assertThat(elapsedNs).isLessThan(StoreAccess.READ_TIMEOUT_NS * 5 / 4);
   }
 
   private void setByteaOutput(String format) throws SQLException {
