@@ -145,6 +145,11 @@ final class OwnershipCheck {
       // A grant for a client's leader search would make it wait for this shard after its removal.
       return WriteReply.createError(Status.REJECTED, "the shard owns no partition");
     }
+    if (isScan && key.length == 0 && call.extent().equals(UNROUTED_EXTENT)) {
+      // Only a restore of wire version 2 scans all tables. It would fail after some of its writes.
+      return WriteReply.createError(
+          Status.FAILED, "the store was upgraded; use pulse store restore of its release");
+    }
     if (isRestoring && isApplicationCall(call.extent(), key)) {
       return RESTORING;
     }

@@ -87,17 +87,21 @@ public final class Reshard {
 
   /**
    * Tells every shard of the moves between others, so that the map survives the loss of shard 0 and
-   * the removal of a source. Returns false if a shard's map has changed since {@code layouts}.
+   * the removal of a source. Returns false if a shard's map or move has changed since {@code
+   * layouts}.
    */
   private boolean tryWriteMap(List<ShardLayout> layouts, PartitionMap map) {
-    return layouts.stream()
-        .filter(layout -> !layout.getMap().equals(map))
-        .allMatch(
-            layout ->
-                shards
-                    .get(layout.shardIndex)
-                    .commitAsync(layout.createMapUpdate(map.listMovedRanges()))
-                    .join());
+    for (ShardLayout layout : layouts) {
+      List<WriteOperation> mapUpdate = layout.createMapUpdate(map.listMovedRanges());
+      List<WriteOperation> operations =
+          new ArrayList<>(layout.getMap().equals(map) ? List.of(mapUpdate.getFirst()) : mapUpdate);
+      // Unlike a read, it queues behind the start of a move that an interrupted command has sent.
+      operations.add(new WriteOperation.Expect(ShardLayout.createMoveRow(null)));
+      if (!shards.get(layout.shardIndex).commitAsync(operations).join()) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private List<ShardLayout> fetchLayouts() throws IOException {

@@ -7,15 +7,18 @@ import static dev.pulsecache.store.TestApplication.GET;
 import static dev.pulsecache.store.TestApplication.INCREMENT;
 import static dev.pulsecache.store.TestApplication.READER;
 import static dev.pulsecache.store.TestApplication.WRITER;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.pulsecache.api.Key;
 import dev.pulsecache.protocol.Frame;
+import dev.pulsecache.protocol.KeyRange;
 import dev.pulsecache.protocol.RequestKind;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.store.client.KeyValue;
+import dev.pulsecache.store.client.ScanRequest;
 import dev.pulsecache.store.client.Shard;
 import dev.pulsecache.store.client.WriteOperation;
 import java.nio.file.Files;
@@ -65,6 +68,32 @@ final class RestoreTest extends StoreScenario {
                     != null));
 
     assertThat(isRefused).isCompletedWithValue(true);
+  }
+
+  @Test
+  void refusesTheFirstScanOfARestoreOfWireVersion2() {
+    startCluster(1);
+    var request =
+        new Frame.Request(
+            1,
+            RequestKind.READ,
+            new Shard(0, 1).createScanCall(new ScanRequest(KeyRange.ALL, 2000, false)),
+            0,
+            null);
+    var answer = new CompletableFuture<byte[]>();
+
+    runOnLeader(
+        0,
+        term ->
+            answer.complete(
+                new RangeScan(
+                        term.ownership.decodeArgument(request),
+                        term.ownership,
+                        term.getRows(),
+                        Runnable::run)
+                    .readBody()));
+
+    assertThat(answer.join()).asString(UTF_8).contains("pulse store restore");
   }
 
   @Test
