@@ -5,4 +5,6 @@
 - **Cause:** The gateway encodes each request again, and its comparison skips ignored fields and equates null with empty.
 - **Fix:** If the comparison did either, the handler decodes what the client sent. A read keeps the encoding in its key too, because a constructor may supply defaults such as the date.
 - **Test:** `RequestFieldsTest`
-- **Cost:** Such a read is cached apart from the same call of a Java caller. A handler that passes the request to another service still sends only its encoding.
+- **Cost:** Such a read is cached apart from the same call of a Java caller. A handler that relied on an empty `Optional` for an omitted field must initialize that field.
+- **Second fix:** A model tester showed that forwarding the request still turned the omitted field into a clear. Calls of writes now use `JsonCodec.encodePatch`.
+- **Still open:** A call omits a field that is ignored only on output. That annotation may exist to keep a secret from other services, so sending it or refusing the call would break such programs. See `CodecKnownIssuesTest`.

@@ -34,16 +34,18 @@ record ComparedField(Field field, String jsonName, JavaType type, Set<String> ig
         }
       };
 
-  private static final ClassValue<Boolean> HAS_IGNORED_FIELD =
+  private static final ClassValue<List<Field>> IGNORED_FIELDS =
       new ClassValue<>() {
         @Override
-        protected Boolean computeValue(Class<?> type) {
-          return listInstanceFields(type).size() > listFields(type).size();
+        protected List<Field> computeValue(Class<?> type) {
+          List<Field> fields = new ArrayList<>(listInstanceFields(type));
+          listFields(type).forEach(compared -> fields.remove(compared.field));
+          return fields.stream().filter(Field::trySetAccessible).toList();
         }
       };
 
-  static boolean hasIgnoredField(Class<?> type) {
-    return HAS_IGNORED_FIELD.get(type);
+  static List<Field> listIgnoredFields(Class<?> type) {
+    return IGNORED_FIELDS.get(type);
   }
 
   /** Like {@link #listFields}, but includes those that are not compared. */
@@ -74,6 +76,10 @@ record ComparedField(Field field, String jsonName, JavaType type, Set<String> ig
   }
 
   @Nullable Object getValue(Object owner) {
+    return getValue(field, owner);
+  }
+
+  static @Nullable Object getValue(Field field, Object owner) {
     try {
       return field.get(owner);
     } catch (IllegalAccessException e) {

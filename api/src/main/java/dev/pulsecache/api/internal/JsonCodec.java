@@ -3,6 +3,7 @@ package dev.pulsecache.api.internal;
 import static java.util.Objects.requireNonNull;
 
 import dev.pulsecache.api.Codec;
+import java.lang.reflect.Field;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.util.Arrays;
@@ -108,10 +109,54 @@ public final class JsonCodec<T> implements Codec<T> {
     if (encoding.isExact()) {
       return encoding.bytes();
     }
-    byte[] sparse = codec.encode(value);
+    byte[] sparse = encodePatch(codec, value);
     return Arrays.equals(sparse, encoding.bytes())
         ? sparse
         : MissingArgumentFields.appendTypeMark(codec, sparse);
+  }
+
+  /**
+   * Encodes the argument of a write, in which an omitted field may keep a value and a null clear
+   * it. Overrides {@code @JsonInclude} where that would turn one into the other.
+   *
+   * @throws IllegalArgumentException if no inclusion rule suits all fields
+   */
+  public static <A> byte[] encodePatch(Codec<A> codec, A value) {
+    if (!(codec instanceof JsonCodec<A> json)) {
+      return codec.encode(value);
+    }
+    var comparator = new ValueComparator(json.classListener);
+    byte[] bytes = json.encodeWith(json.writer, value, comparator);
+    return comparator.getChangedFields().isEmpty()
+        ? bytes
+        : json.selectInclusion(value, bytes, comparator.getChangedFields());
+  }
+
+  /**
+   * A field that changes under every inclusion rule does not depend on it, as a transient cache.
+   */
+  private byte[] selectInclusion(T value, byte[] declaredJson, Set<Field> changedFields) {
+    Map<Set<Field>, byte[]> jsonByChangedFields =
+        new HashMap<>(Map.of(changedFields, declaredJson));
+    Set<Field> alwaysChangedFields = new HashSet<>(changedFields);
+    for (JsonMapper mapper : List.of(AllFieldsJson.NON_NULL_MAPPER, AllFieldsJson.MAPPER)) {
+      var comparator = new ValueComparator(classListener);
+      try {
+        byte[] json = encodeWith(mapper.writerFor(reader.getValueType()), value, comparator);
+        jsonByChangedFields.putIfAbsent(comparator.getChangedFields(), json);
+        alwaysChangedFields.retainAll(comparator.getChangedFields());
+      } catch (IllegalArgumentException | JacksonException e) {
+        // The value does not read back under this rule.
+      }
+    }
+    byte[] json = jsonByChangedFields.get(alwaysChangedFields);
+    if (json == null) {
+      throw new IllegalArgumentException(
+          "the fields %s of %s would not read back, because its JSON cannot tell an omitted field from a cleared one; use Optional fields"
+              .formatted(
+                  changedFields.stream().map(Field::getName).sorted().toList(), getTypeName()));
+    }
+    return json;
   }
 
   static <A> Encoding encodeWithoutOmissions(Codec<A> codec, A value) {

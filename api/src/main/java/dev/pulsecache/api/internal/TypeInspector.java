@@ -333,7 +333,8 @@ final class TypeInspector {
             : decoding.findPropertyTypeDeserializer(type, accessor);
     if (ids != null && ids.getTypeInclusion() == JsonTypeInfo.As.EXTERNAL_PROPERTY) {
       fields.putIfAbsent(ids.getPropertyName(), RowSchema.OPAQUE);
-      fields.put(property.getName(), visitType(type, accessor, ids));
+      // No node selects a subtype by a sibling, and subtypes may share the names of their fields.
+      fields.put(property.getName(), visitCustomMapping());
     }
   }
 
@@ -397,7 +398,9 @@ final class TypeInspector {
 
   private static boolean hasName(Field field, String name) {
     JsonProperty property = field.getAnnotation(JsonProperty.class);
-    return field.getName().equals(name) || (property != null && property.value().equals(name));
+    return field.getName().equalsIgnoreCase(name)
+        || field.getName().equalsIgnoreCase("is" + name)
+        || (property != null && property.value().equals(name));
   }
 
   /** The application's class loader may hold its own Jackson, whose types this one would ignore. */

@@ -3,15 +3,18 @@ package dev.pulsecache.api.internal;
 import static dev.pulsecache.api.internal.ComparedField.isJdkClass;
 import static java.util.Objects.requireNonNullElse;
 
+import java.lang.reflect.Field;
 import java.math.BigDecimal;
 import java.net.URL;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Calendar;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
@@ -77,6 +80,7 @@ final class ValueComparator {
   private @Nullable Set<Object> sequencedCollections;
   private boolean checksOrder;
   private boolean isExact = true;
+  private final Set<Field> changedFields = new HashSet<>();
 
   /** {@code classListener} receives the class of each object that is compared by its fields. */
   ValueComparator(Consumer<Class<?>> classListener) {
@@ -97,6 +101,11 @@ final class ValueComparator {
    */
   boolean isExact() {
     return isExact;
+  }
+
+  /** Returns the fields with a tolerated difference; see {@link #isExact}. */
+  Set<Field> getChangedFields() {
+    return changedFields;
   }
 
   /** Makes later comparisons test the order of {@link #getSequencedCollections}. */
@@ -211,8 +220,13 @@ final class ValueComparator {
       return null;
     }
     classListener.accept(written.getClass());
-    isExact &=
-        declaration.ignoredNames.isEmpty() && !ComparedField.hasIgnoredField(written.getClass());
+    isExact &= declaration.ignoredNames.isEmpty();
+    for (Field field : ComparedField.listIgnoredFields(written.getClass())) {
+      isExact = false;
+      if (!Objects.equals(summarizeField(field, written), summarizeField(field, read))) {
+        changedFields.add(field);
+      }
+    }
     JavaType ownerType = declaration.type;
     boolean isGeneric = ownerType.hasGenericTypes() && ownerType.hasRawClass(read.getClass());
     for (ComparedField field : ComparedField.listFields(written.getClass())) {
@@ -224,6 +238,9 @@ final class ValueComparator {
                 field.getValue(written),
                 field.getValue(read),
                 new Declaration(type, field.ignoredNames()));
+        if (!isExact && (field.getValue(written) == null) != (field.getValue(read) == null)) {
+          changedFields.add(field.field());
+        }
         if (path != null && !isCachedHashCode(field, written, read)) {
           visitedPairs.remove(new IdentityPair(written, read));
           return "." + field.field().getName() + path;
@@ -231,6 +248,19 @@ final class ValueComparator {
       }
     }
     return null;
+  }
+
+  /**
+   * Returns a flag's value, or else whether it is set. An ignored object may have no usable equals.
+   */
+  private static Object summarizeField(Field field, Object owner) {
+    Object value = ComparedField.getValue(field, owner);
+    return value instanceof Boolean
+            || value instanceof Number
+            || value instanceof BitSet
+            || value instanceof EnumSet<?>
+        ? value
+        : Boolean.valueOf(value != null);
   }
 
   /** Returns whether {@code hashCode} gives the field the same value in both objects. */

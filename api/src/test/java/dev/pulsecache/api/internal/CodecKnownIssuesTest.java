@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import dev.pulsecache.api.Codec;
 import dev.pulsecache.api.internal.UpdateVersionsTest.Basket;
 import dev.pulsecache.api.internal.UpdateVersionsTest.Food;
@@ -83,5 +84,19 @@ class CodecKnownIssuesTest {
     var basket = new Basket(List.of(new Gift("a"), new Gift("c")), List.of(new Food()));
 
     assertThatThrownBy(() -> replaceBasket(basket)).hasMessageContaining("/lines/note");
+  }
+
+  @JsonIgnoreProperties(value = "pin", allowSetters = true)
+  record Login(String user, String pin) {}
+
+  @Test
+  @ExpectedToFail(
+      value = "A call to another service omits a request field that is ignored only on output",
+      withExceptions = AssertionError.class)
+  void forwardsWriteOnlyField() {
+    Codec<Login> codec = Codec.json(Login.class);
+    var login = new Login("ann", "1234");
+
+    assertThat(codec.decode(JsonCodec.encodePatch(codec, login))).isEqualTo(login);
   }
 }

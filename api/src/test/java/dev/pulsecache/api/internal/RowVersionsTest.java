@@ -196,11 +196,38 @@ class RowVersionsTest {
   @Test
   void removesExternalTypeIdWithItsValue() {
     assertMerge(Purchase.class, "{'payment':{'cents':1},'t':'Cash','x':7}", "{}", "{'x':7}");
-    assertMerge(
-        Purchase.class,
-        "{'payment':{'cents':1,'x':7},'t':'Cash'}",
-        "{'payment':{'cents':2},'t':'Cash'}",
-        "{'payment':{'cents':2,'x':7},'t':'Cash'}");
+  }
+
+  record Coupons(List<Item> parts) implements Payment {}
+
+  record Installments(List<DeducedName> parts) implements Payment {}
+
+  private static String replacePayment(String stored, Payment payment) {
+    var purchase = new Purchase();
+    purchase.payment = payment;
+    return UpdateVersionsTest.applyUpdate(
+        Codec.json(Purchase.class),
+        stored.replace('\'', '"'),
+        Codec.json(Integer.class),
+        "0",
+        (_, _) -> purchase);
+  }
+
+  @Test
+  void refusesToDropOnlyUndeclaredFieldBesideExternalTypeId() {
+    assertThat(
+            replacePayment(
+                "{'payment':{'parts':[{'id':1}]},'t':'Coupons'}",
+                new Coupons(List.of(new Item(2)))))
+        .contains(":2");
+    assertThat(
+            replacePayment(
+                "{'payment':{'parts':[{'name':'may'}]},'t':'Installments'}",
+                new Installments(List.of(new DeducedName("june")))))
+        .contains("june");
+    assertThatThrownBy(
+            () -> replacePayment("{'payment':{'cents':1,'x':7},'t':'Cash'}", new Cash(2)))
+        .hasMessageContaining("/payment/x");
   }
 
   record Stock(int count, @JsonIgnore int total) {

@@ -49,6 +49,10 @@ class RequestFieldsTest {
     registry.addWrite(
         WriteEndpoint.of("shop.has_phone", Patch.class, Boolean.class),
         (_, patch) -> patch.phone != null);
+    registry.addWrite(
+        WriteEndpoint.of("shop.forward", Patch.class, Boolean.class),
+        (context, patch) ->
+            context.call(WriteEndpoint.of("shop.has_phone", Patch.class, Boolean.class), patch));
   }
 
   private RawHttpClient.Response sendRequest(String methodAndTarget, String body)
@@ -69,6 +73,12 @@ class RequestFieldsTest {
   void handlerTellsOmittedFieldFromNull() throws IOException {
     assertThat(sendRequest("POST /shop/has_phone", "{}").body()).isEqualTo("false");
     assertThat(sendRequest("POST /shop/has_phone", "{\"phone\":null}").body()).isEqualTo("true");
+  }
+
+  @Test
+  void calleeTellsOmittedFieldFromNull() throws IOException {
+    assertThat(sendRequest("POST /shop/forward", "{}").body()).isEqualTo("false");
+    assertThat(sendRequest("POST /shop/forward", "{\"phone\":null}").body()).isEqualTo("true");
   }
 
   @Test

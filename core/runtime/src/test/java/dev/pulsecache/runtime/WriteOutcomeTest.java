@@ -13,6 +13,7 @@ import dev.pulsecache.api.RejectedException;
 import dev.pulsecache.api.WriteContext;
 import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.Status;
+import dev.pulsecache.runtime.handler.HandlerContext;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -145,5 +146,20 @@ class WriteOutcomeTest {
                 .size());
 
     assertThat(cluster.getStatus(FRONT_WRITE, 1)).isEqualTo(Status.OUTCOME_UNKNOWN);
+  }
+
+  @Test
+  void refusalOfDeferredWriteDoesNotHideFaultOfAnother() {
+    startCluster(
+        (context, value) -> {
+          for (var endpoint : List.of(LEAF_WRITE, TestEndpoints.MIDDLE_WRITE)) {
+            ((HandlerContext) context)
+                .getScope()
+                .addDeferredCall(() -> context.call(endpoint, value));
+          }
+          return 0;
+        });
+
+    assertThat(cluster.getStatus(FRONT_WRITE, -1)).isEqualTo(Status.OUTCOME_UNKNOWN);
   }
 }

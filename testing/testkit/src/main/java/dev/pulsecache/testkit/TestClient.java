@@ -11,6 +11,7 @@ import dev.pulsecache.protocol.Status;
 import dev.pulsecache.runtime.call.Failures;
 import dev.pulsecache.runtime.handler.IdentifiedRequest;
 import dev.pulsecache.runtime.handler.LossyResponses;
+import dev.pulsecache.runtime.handler.Registration;
 import java.util.Locale;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -122,7 +123,7 @@ public sealed class TestClient permits TestKit {
   }
 
   private <Q> CallKey createKey(Endpoint<Q, ?> endpoint, Q request) {
-    byte[] argument = endpoint.getRequestCodec().encode(request);
+    byte[] argument = Registration.encodeRequest(endpoint, request);
     if (endpoint.requiresIdentity()) {
       if (identity == null) {
         throw new IllegalStateException(

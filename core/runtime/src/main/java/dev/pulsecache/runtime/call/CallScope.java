@@ -544,22 +544,22 @@ public final class CallScope {
 
   /**
    * Runs the tasks of {@link #addDeferredCall} on the handler's thread, before {@link #close}.
-   * Returns the first failure, or null.
+   * Returns their failures.
    */
-  public @Nullable RuntimeException runDeferredCalls() {
+  public List<RuntimeException> runDeferredCalls() {
     List<Runnable> tasks;
     synchronized (this) {
       tasks = deferredCalls == null ? List.of() : List.copyOf(deferredCalls);
     }
-    RuntimeException failure = null;
+    List<RuntimeException> failures = new ArrayList<>();
     for (Runnable task : tasks) {
       try {
         task.run();
       } catch (RuntimeException e) {
-        failure = failure == null ? e : failure;
+        failures.add(e);
       }
     }
-    return failure;
+    return failures;
   }
 
   /** Counts the handler's output until {@link #releaseMemory}. Returns its refusal, or null. */

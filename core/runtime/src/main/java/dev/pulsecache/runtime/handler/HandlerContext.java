@@ -196,7 +196,7 @@ public final class HandlerContext implements IntegrationContext {
   }
 
   private <Q> CallKey createKey(Endpoint<Q, ?> endpoint, Q request) {
-    byte[] argument = endpoint.getRequestCodec().encode(request);
+    byte[] argument = Registration.encodeRequest(endpoint, request);
     if (endpoint.requiresIdentity()) {
       argument =
           new IdentifiedRequest(getIdentity(), ProxiedRequest.requireUnreserved(argument)).encode();

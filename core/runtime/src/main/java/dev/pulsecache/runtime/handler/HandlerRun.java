@@ -24,6 +24,7 @@ import dev.pulsecache.runtime.integration.ProxiedRequest;
 import dev.pulsecache.runtime.scheduler.HandlerThread;
 import dev.pulsecache.transport.IoLoop;
 import dev.pulsecache.transport.WireLimits;
+import java.util.List;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -56,7 +57,7 @@ final class HandlerRun implements Runnable, DeadlineList.Operation {
   private final HandlerContext context;
   private Status status = Status.OK;
   private byte @Nullable [] body;
-  private @Nullable RuntimeException deferredFailure;
+  private List<RuntimeException> deferredFailures = List.of();
   private volatile boolean hasStarted;
 
   // Confined to the event loop.
@@ -180,10 +181,7 @@ final class HandlerRun implements Runnable, DeadlineList.Operation {
     try {
       response = registration.handler().handle(context, request);
     } finally {
-      deferredFailure = scope.runDeferredCalls();
-    }
-    if (deferredFailure != null) {
-      throw deferredFailure;
+      deferredFailures = scope.runDeferredCalls();
     }
     body = encodeResponse(registration.endpoint().getResponseCodec(), response);
   }
@@ -228,9 +226,7 @@ final class HandlerRun implements Runnable, DeadlineList.Operation {
           Status.OUTCOME_UNKNOWN, "the handler returned during a write to an outside system");
       return;
     }
-    if (deferredFailure != null) {
-      recordUnjoinedFailure(deferredFailure);
-    }
+    deferredFailures.forEach(this::recordUnjoinedFailure);
     if (Failures.isAnswer(status)) {
       scope.listUnjoinedFailures().forEach(this::recordUnjoinedFailure);
     }

@@ -3,6 +3,7 @@ package dev.pulsecache.runtime.handler;
 import dev.pulsecache.api.Codec;
 import dev.pulsecache.api.Endpoint;
 import dev.pulsecache.api.Handler;
+import dev.pulsecache.api.WriteEndpoint;
 import dev.pulsecache.api.internal.JsonCodec;
 import dev.pulsecache.runtime.integration.ProxiedRequest;
 import java.util.List;
@@ -19,6 +20,14 @@ public record Registration<Q, R>(
   /** Creates the registration of an integration's handler, which is never re-run. */
   public Registration(Endpoint<Q, R> endpoint, Handler<? super HandlerContext, Q, R> handler) {
     this(endpoint, handler, false);
+  }
+
+  /** Encodes the request of a Java caller. */
+  public static <Q> byte[] encodeRequest(Endpoint<Q, ?> endpoint, Q request) {
+    Codec<Q> codec = endpoint.getRequestCodec();
+    return endpoint instanceof WriteEndpoint
+        ? JsonCodec.encodePatch(codec, request)
+        : codec.encode(request);
   }
 
   byte[] encodeParameters(Map<String, List<String>> parameters) {
