@@ -13,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.pulsecache.api.Key;
+import dev.pulsecache.api.Table;
 import dev.pulsecache.protocol.Frame;
 import dev.pulsecache.protocol.KeyRange;
 import dev.pulsecache.protocol.RequestKind;
@@ -94,6 +95,16 @@ final class RestoreTest extends StoreScenario {
                     .readBody()));
 
     assertThat(answer.join()).asString(UTF_8).contains("pulse store restore");
+  }
+
+  @Test
+  void refusesAPutToAReservedTableThatNoBackupWouldHold() {
+    startCluster(1);
+    List<Key<Long>> keys = List.of(Table.of("pulse.orders", Long.class).getKey(1));
+
+    assertThatThrownBy(() -> putRows(keys, 7)).hasMessageContaining("pulse.orders is reserved");
+
+    assertThat(getRows(READER, keys)).containsExactly(Optional.empty());
   }
 
   @Test

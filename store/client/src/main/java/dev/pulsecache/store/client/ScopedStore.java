@@ -28,10 +28,14 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Translates one handler run's store operations into calls of its scope. Thread-safe. */
 final class ScopedStore implements StoreWriter {
+  /** The reserved table names, except those that Pulse Cache itself uses. */
+  private static final Pattern UNUSED_RESERVED_NAME =
+      Pattern.compile("pulse\\.(?!(keys|blocks|block_members|constant_writes|postgres_\\w+)$).*");
 
   final StoreClient client;
 
@@ -232,6 +236,7 @@ final class ScopedStore implements StoreWriter {
 
   private static WriteOperation encodeOperation(
       Batch.Operation operation, Map<Codec<?>, RowSchema> schemas) {
+    checkTableName(operation);
     byte[] key = operation.key().toBytes();
     return switch (operation) {
       case Batch.Expect expect -> new WriteOperation.Expect(new KeyValue(key, expect.value()));
@@ -246,6 +251,18 @@ final class ScopedStore implements StoreWriter {
       case Batch.Apply apply ->
           new WriteOperation.Apply(new KeyValue(key, apply.argument()), apply.functionName());
     };
+  }
+
+  /** Backups omit reserved tables. Rows of earlier releases can still be read and deleted. */
+  private static void checkTableName(Batch.Operation operation) {
+    String name = operation.key().getTable().getName();
+    boolean storesValue =
+        operation instanceof Batch.Apply
+            || (operation instanceof Batch.Put put && put.value() != null);
+    if (storesValue && name.startsWith("pulse.") && UNUSED_RESERVED_NAME.matcher(name).matches()) {
+      throw new IllegalArgumentException(
+          "the table name %s is reserved, because it starts with 'pulse.'".formatted(name));
+    }
   }
 
   private record ValueDecoder<V>(Codec<V> codec) implements ResponseDecoder<Optional<V>> {
