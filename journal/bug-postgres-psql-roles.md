@@ -12,8 +12,15 @@ with `pulse.trust_role_changes`.
 
 **Open.** A role that loses all access to a table gets hits with the table's current rows, instead of errors, until the poll. Every role can
 lose its access in this way except through a direct grant, so the same rule would stop caching for superusers, owners and group roles,
-which is nearly every application. Holding a lock on `pg_authid` while results are cached was rejected without being built: a paused
-instance would block the role changes of the whole server, and a broken connection would release the lock while hits continue.
+which is nearly every application.
+
+An instance could hold a lock on the catalogs while it caches, and invalidate before it yields to a waiter. That was tried by hand, on PostgreSQL 15:
+
+| `SHARE` lock on | Result |
+|---|---|
+| `pg_authid`, `pg_auth_members` | `REVOKE` waits, but `REASSIGN OWNED` does not. |
+| `pg_shdepend` too | Both wait, but so does an ordinary role's `CREATE TEMP TABLE`, so each would empty the cache. |
+| Either, and the holder is killed | `REVOKE` completes in 20 ms, while the holder's callers would have hits for a lease. |
 
 No other fix exists. The command completes without running any code of the schema `pulse` and without a message to another session, so an
 instance cannot tell a hit just after it from one just before it, unless it queries the server for each hit.

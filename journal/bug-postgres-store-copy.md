@@ -29,14 +29,18 @@ Three gaps remained after that.
 The first compare-and-set trusted an earlier check of the store, so an instance whose file now named an empty store reset the generation. A
 tester's script showed that. The check is now repeated whenever the store and the database differ.
 
-**Open.** If a copy of a running store advances before the original's next advance, the original has hits until its next poll, and the copy
-can commit meanwhile. A copy cannot tell that it is one: to it, this is the start of a new instance in the original. The only fix left is to
-refuse every new process's commits for 2 s plus a lease, including those of each `pulse postgres exec`. That would fail writes in every
-deploy, and was not built.
+A fourth model tester found two regressions of availability: [a paused writer](bug-postgres-paused-writer.md) and
+[a changed sequence](bug-postgres-changed-sequence.md).
 
-A fourth model tester found two regressions of availability. While a writer is paused in a commit without a block of its own, a new instance
-caches nothing. And a change of the sequence by hand or by a foreign data-only restore makes the only cluster a copy, until `detach` and `attach`.
-No fix was tried, for lack of time. The changes stay, because the gaps that they close left results stale.
+**Open.** If a copy of a running store advances before the original's next advance, the original has hits until its next poll, and the copy
+can commit meanwhile. A copy serves only one lease after its start, so this takes an original that cannot advance for that long.
+
+The copy has no link to the original's caches, so it can only wait until their hits have ended: 2 s plus a lease after its advance. That was
+built, for stores that have started from disk. But an ordinary restart looks the same. After `pulse down` and `up`, commits were refused for 6.6 s
+from their first attempt, and `exec` failed three times out of three; without the wait, none failed. `exec` could wait instead, but a request cannot,
+since its timeout is 5 s. The change was discarded, because it fails writes in plain use to close a window of 250 ms that needs two faults.
+
+Ending the original's hits whenever it cannot advance was not built. They would have to end at once to be exact, and so in every election.
 
 **Tests.** `StoreCopyTest`; the open part in `PostgresKnownIssuesTest`. The tester's script ran with a plain `HikariDataSource`.
 
