@@ -44,7 +44,7 @@ final class PostgresCommandTest {
     }
   }
 
-  private static Instant insertMidnight(PostgresServer server, String user) throws Exception {
+  static Instant insertMidnight(PostgresServer server, String user) throws Exception {
     var dataSource = new PGSimpleDataSource();
     dataSource.setUrl(server.getUrl());
     dataSource.setUser(user);
