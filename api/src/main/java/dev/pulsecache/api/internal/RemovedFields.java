@@ -150,7 +150,8 @@ final class RemovedFields {
           Object other = counterpart.get(name);
           if (other != null) {
             visitValue(child, field, path.appendName(name), other);
-          } else if (!(node instanceof Node.Bean)) {
+          } else if (!(node instanceof Node.Bean)
+              && !(node instanceof Node.OpenBean bean && bean.fields().containsKey(name))) {
             members.add(new Member(object, path, path.appendName(name)));
           }
         });

@@ -280,7 +280,10 @@ final class TypeInspector {
     if (instantiator.canCreateUsingDelegate()
         && instantiator.getDelegateCreator() instanceof AnnotatedMethod
         && !Modifier.isFinal(type.getModifiers())) {
-      return visitCustomMapping(); // The factory may return any subclass.
+      hasCustomMapping = true; // The factory may return any subclass.
+      Map<String, Integer> droppedFields = new TreeMap<>();
+      listDroppedNames(key.type()).forEach(name -> droppedFields.put(name, RowSchema.OPAQUE));
+      return addNode(new Node.OpenBean(droppedFields));
     }
     boolean hasAnyGetter = description.findAnyGetter() != null;
     if (!serializer.properties().hasNext() && !hasAnyGetter && hasInstanceFields(type)) {

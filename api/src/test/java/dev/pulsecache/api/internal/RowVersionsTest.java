@@ -8,6 +8,7 @@ import com.fasterxml.jackson.annotation.JsonAnySetter;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
@@ -287,6 +288,7 @@ class RowVersionsTest {
 
   record Promotion(Discount discount) {}
 
+  @JsonIgnoreProperties("tax")
   abstract static class Discount {
     public int revision;
 
@@ -316,7 +318,7 @@ class RowVersionsTest {
     assertThat(
             UpdateVersionsTest.applyUpdate(
                 Codec.json(Promotion.class),
-                "{\"discount\":{\"percent\":50,\"revision\":1}}",
+                "{\"discount\":{\"percent\":50,\"tax\":3,\"revision\":1}}",
                 Codec.json(Integer.class),
                 "0",
                 (_, _) -> new Promotion(new NoDiscount())))
