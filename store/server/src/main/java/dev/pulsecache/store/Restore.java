@@ -49,6 +49,9 @@ public final class Restore {
   private final Map<String, Integer> partCounts;
   private final Map<String, PartCountEvidence> evidenceByTable;
 
+  /** The rows that {@link #marker} has replaced, by shard index. */
+  private final List<KeyValue> previousMarkers = new ArrayList<>();
+
   private Restore(Path directory, List<ShardClient> shards, Options options) throws IOException {
     this.backup = new BackupReader(directory);
     List<ShardLayout> allLayouts = ShardLayout.fetchLayouts(shards);
@@ -101,10 +104,10 @@ public final class Restore {
       throw new IOException("The store is being resharded.");
     }
     try {
-      restore.writeMarkers(options.mayRepartition);
+      restore.writeMarkers(options);
       boolean hasRows = restore.hasRows(); // The application could write until now.
       if (hasRows && !options.mayReplace) {
-        restore.revertMarkers(restore.layouts);
+        restore.revertMarkers();
         throw new InvalidInputException(NOT_EMPTY_MESSAGE);
       }
       restore.writePartCounts();
@@ -168,25 +171,39 @@ public final class Restore {
   }
 
   /** No move starts at a shard that has a marker. */
-  private void writeMarkers(boolean mayRepartition) throws IOException {
+  private void writeMarkers(Options options) throws IOException {
     for (ShardLayout layout : layouts) {
-      List<WriteOperation> mapUpdate = layout.createMapUpdate(List.of());
-      List<WriteOperation> operations =
-          new ArrayList<>(mayRepartition ? mapUpdate : List.of(mapUpdate.getFirst()));
-      operations.add(new WriteOperation.Expect(ShardLayout.createMoveRow(null)));
-      // Otherwise revertMarkers could remove the marker of a restore that has started meanwhile.
-      operations.add(new WriteOperation.Expect(layout.getRestoreRow()));
-      operations.add(new WriteOperation.Put(marker));
-      if (!shards.get(layout.shardIndex).commitAsync(operations).join()) {
-        revertMarkers(layouts.subList(0, layout.shardIndex));
+      boolean isMarked = tryWriteMarker(layout, layout.getRestoreRow(), options);
+      if (!isMarked && options.mayReplace) {
+        // The marker of an interrupted restore may have been waiting for a lease.
+        KeyValue current = ShardLayout.fetchLayout(shards.get(layout.shardIndex)).getRestoreRow();
+        isMarked = tryWriteMarker(layout, current, options);
+      }
+      if (!isMarked) {
+        revertMarkers();
         throw new IOException("The store is being resharded, or another restore has started.");
       }
     }
   }
 
-  private void revertMarkers(List<ShardLayout> markedLayouts) {
-    for (ShardLayout marked : markedLayouts) {
-      replaceMarker(shards.get(marked.shardIndex), marked.getRestoreRow());
+  private boolean tryWriteMarker(ShardLayout layout, KeyValue previous, Options options) {
+    List<WriteOperation> mapUpdate = layout.createMapUpdate(List.of());
+    List<WriteOperation> operations =
+        new ArrayList<>(options.mayRepartition ? mapUpdate : List.of(mapUpdate.getFirst()));
+    operations.add(new WriteOperation.Expect(ShardLayout.createMoveRow(null)));
+    // Otherwise revertMarkers could remove the marker of a restore that has started meanwhile.
+    operations.add(new WriteOperation.Expect(previous));
+    operations.add(new WriteOperation.Put(marker));
+    boolean isMarked = shards.get(layout.shardIndex).commitAsync(operations).join();
+    if (isMarked) {
+      previousMarkers.add(previous);
+    }
+    return isMarked;
+  }
+
+  private void revertMarkers() {
+    for (int index = 0; index < previousMarkers.size(); index++) {
+      replaceMarker(shards.get(index), previousMarkers.get(index));
     }
   }
 

@@ -200,7 +200,21 @@ final class RestoreTest extends StoreScenario {
   }
 
   @Test
-  void restoreKeepsTheMarkerOfOneThatStartsAfterItsCheck() throws Exception {
+  void restoreKeepsTheMarkerOfOneThatStartsAfterItsCheck() {
+    Throwable failure = catchThrowable(() -> restoreAfterAnotherStarts(/* mayReplace= */ false));
+
+    assertThatThrownBy(() -> getRows(READER, KEYS)).hasMessageContaining("being restored");
+    assertThat(failure).hasMessageContaining("another restore");
+  }
+
+  @Test
+  void replacingRestoreSupersedesOneThatStartsAfterItsCheck() throws Exception {
+    restoreAfterAnotherStarts(/* mayReplace= */ true);
+
+    assertThat(getRows(READER, KEYS)).containsOnly(Optional.empty());
+  }
+
+  private void restoreAfterAnotherStarts(boolean mayReplace) throws Exception {
     startCluster(1);
     Path backup = writeBackup("backup");
     var shards = cluster.listShardClients(WRITER);
@@ -217,13 +231,7 @@ final class RestoreTest extends StoreScenario {
             return super.get(index);
           }
         };
-    var options = new Restore.Options(false, Map.of(), false);
-
-    Throwable failure =
-        catchThrowable(() -> Restore.restoreBackup(backup, shards, usages, options));
-
-    assertThatThrownBy(() -> getRows(READER, KEYS)).hasMessageContaining("being restored");
-    assertThat(failure).hasMessageContaining("another restore");
+    Restore.restoreBackup(backup, shards, usages, new Restore.Options(mayReplace, Map.of(), false));
   }
 
   @Test
