@@ -1,8 +1,8 @@
-# Writes wait a lease after an instance and the leader drain together (open)
+# An instance and a leader that drained together made writes wait a lease
 
 - **Found by:** a model tester.
-- **Symptom:** An instance and a shard's leader get SIGTERM within 50 ms. Both exit with 0, and the shard's writes sometimes wait 4 s. Nothing is stale or lost.
-- **Cause:** The leader hands over once every registered link is open. If the instance exits after that check, the successor inherits its link, and nobody retires it.
-- **Fix:** None. Two designs were examined, and neither was built. The instance could close its link and then contact the leader before it exits; but the search for the leader is a read, which registers the new link and so repeats the race. That needs a new, acknowledged retirement in the protocol. Staying until the idle link is unregistered adds more than a lease to every drain. Stopping instances before replicas avoids the wait.
-- **Test:** Open: `StoreKnownIssuesTest.writeWaitsNoLeaseAfterAHolderAndTheLeaderDrainTogether`.
-- **Cost:** None.
+- **Symptom:** Both got SIGTERM within 50 ms, as at the shutdown of their host. Every write of the shard then waited 4 s.
+- **Cause:** A handover leaves the open links registered, for their holders to retire at the successor. An instance that exited after that decision never did.
+- **Fix:** The last step of a drain closes the store links and probes each shard twice on a new one, which a probe does not register. A leader that answers has not decided yet, and removes the closed link first. Otherwise the probes reach the successor, with `RETIRE` between them. A second check at the leader would only have narrowed the race.
+- **Test:** `StoreFaultTest.instanceThatDrainsDuringAHandoverSparesTheSuccessorItsWait`
+- **Cost:** One connection and two round trips per shard and drain. If a shard is down, the drain waits for those probes to fail, within its existing limit.

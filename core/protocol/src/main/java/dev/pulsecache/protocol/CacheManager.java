@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -79,10 +80,20 @@ public final class CacheManager extends Manager {
 
   void resend(
       CallKey key, long routingHash, Consumer<Outcome> listener, Runnable congestionListener) {
+    resend(key, routingHash, RequestKind.READ, listener, congestionListener);
+  }
+
+  void resend(
+      CallKey key,
+      long routingHash,
+      RequestKind kind,
+      Consumer<Outcome> listener,
+      Runnable congestionListener) {
     var resend =
         new Resend(
             key,
             routingHash,
+            kind,
             2 * settings.linkTimeoutNs(),
             outcome -> runStep(() -> listener.accept(outcome)),
             congestionListener);
@@ -369,6 +380,27 @@ public final class CacheManager extends Manager {
     runStep(() -> holder.links.values().forEach(HolderLink::flushReplies));
     clear(_ -> true, () -> {});
     this.onDrained = onDrained;
+  }
+
+  /**
+   * R18: closes and retires the store links of a drained manager. A leader that is handing over
+   * would otherwise leave them to its successor, which waits a lease for a holder that has exited.
+   * {@code onRetired} runs when each shard has confirmed that, or has failed to answer.
+   */
+  public void retireStoreLinks(Runnable onRetired) {
+    runStep(
+        () -> {
+          List<LinkGroup> groups =
+              groupsByName.values().stream().filter(group -> group.leaderRead != null).toList();
+          groups.forEach(LinkGroup::closeLinks);
+          scanHolderLinks(clock.getMonotonicNs());
+          var _ =
+              CompletableFuture.allOf(
+                      groups.stream()
+                          .map(LinkGroup::confirmRetirement)
+                          .toArray(CompletableFuture<?>[]::new))
+                  .thenRun(() -> runBeforeFlush(onRetired));
+        });
   }
 
   @Override

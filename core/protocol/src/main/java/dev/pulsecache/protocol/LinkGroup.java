@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** A holder's links to one service instance, or to the replicas of one shard, over time. */
@@ -20,6 +21,7 @@ final class LinkGroup {
   private final Long2LongLinkedOpenHashMap expiriesByRetiredId = new Long2LongLinkedOpenHashMap(0);
 
   private boolean isSearching;
+  private boolean isLeaving;
   private long nextSearchNs;
   private long searchEndNs = Long.MIN_VALUE;
 
@@ -59,7 +61,7 @@ final class LinkGroup {
    * is repeated until a link is current, or for the retention time.
    */
   void searchLeader() {
-    if (leaderRead != null) {
+    if (leaderRead != null && !isLeaving) {
       nextSearchNs = manager.clock.getMonotonicNs();
       searchEndNs = nextSearchNs + manager.settings.getRetentionNs();
       sendLeaderRead();
@@ -72,6 +74,37 @@ final class LinkGroup {
       nextSearchNs = manager.clock.getMonotonicNs() + manager.settings.leaseIntervalNs() / 2;
       manager.resend(requireNonNull(leaderRead), 0, _ -> isSearching = false, () -> {});
     }
+  }
+
+  /** Closes every link without a search, whose read would register another one (R10). */
+  void closeLinks() {
+    isLeaving = true;
+    searchEndNs = Long.MIN_VALUE;
+    links.stream()
+        .filter(link -> !link.isClosed)
+        .toList()
+        .forEach(link -> link.close("the instance has drained"));
+  }
+
+  /**
+   * Probes the leader, which refuses during a handover. Its answer makes the link report the
+   * retired ones, and a second answer shows that the report has arrived.
+   */
+  CompletableFuture<Boolean> confirmRetirement() {
+    return probeLeader()
+        .thenCompose(
+            isAnswered -> isAnswered ? probeLeader() : CompletableFuture.completedFuture(false));
+  }
+
+  private CompletableFuture<Boolean> probeLeader() {
+    var isAnswered = new CompletableFuture<Boolean>();
+    manager.resend(
+        requireNonNull(leaderRead),
+        0,
+        RequestKind.READ_UNCACHED,
+        outcome -> isAnswered.complete(outcome.status().isCacheable()),
+        () -> {});
+    return isAnswered;
   }
 
   /** Returns a link on which the entries of {@code link} can be reclaimed, or null (R17). */

@@ -14,6 +14,7 @@ import java.util.function.Consumer;
 public record Resend(
     CallKey key,
     long routingHash,
+    RequestKind kind,
     long timeoutNs,
     Consumer<Outcome> listener,
     Runnable congestionListener) {}

@@ -20,7 +20,9 @@ final class Drain {
     MIGRATING,
     /** The manager revokes its remaining results and releases its entries. */
     RELEASING,
-    FINISHING_REQUESTS
+    FINISHING_REQUESTS,
+    RETIRING_LINKS,
+    FINISHED
   }
 
   private final CacheManager manager;
@@ -58,8 +60,13 @@ final class Drain {
       migrationEndNs = nowNs;
       manager.drain(() -> state = State.FINISHING_REQUESTS);
     }
-    return state == State.FINISHING_REQUESTS
-        && ((hasNoCallers && admission.getRunningHandlerCount() == 0)
-            || nowNs - migrationEndNs >= requestTimeoutNs);
+    boolean isIdle = hasNoCallers && admission.getRunningHandlerCount() == 0;
+    if (state == State.FINISHING_REQUESTS && isIdle) {
+      state = State.RETIRING_LINKS;
+      manager.retireStoreLinks(() -> state = State.FINISHED);
+    }
+    return (state == State.FINISHED && isIdle)
+        || (state.compareTo(State.FINISHING_REQUESTS) >= 0
+            && nowNs - migrationEndNs >= requestTimeoutNs);
   }
 }

@@ -27,6 +27,7 @@ import dev.pulsecache.transport.IoLoop;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -363,6 +364,24 @@ final class StoreFaultTest {
 
     assertThat(cluster.call(WRITER, INCREMENT, "key")).isOne();
     assertThat(cluster.call(READER, GET, "key")).isOne();
+  }
+
+  @Test
+  void instanceThatDrainsDuringAHandoverSparesTheSuccessorItsWait() {
+    Map<String, Object> settings = new HashMap<>(TestApplication.LONG_LEASE);
+    settings.put("request_timeout", "60s");
+    cluster = TestApplication.startCluster(directory, 1, settings);
+    cluster.callUntilCached(READER, GET, "key");
+    String leaderId = cluster.awaitLeaderId(0);
+    REPLICA_IDS.forEach(
+        id -> cluster.getNetwork().delayTraffic(id, READER, Duration.ofMillis(250)));
+
+    assertThat(cluster.getReplica(leaderId).drain()).succeedsWithin(TIMEOUT);
+    assertThat(cluster.getInstance(READER).drain()).succeedsWithin(TIMEOUT);
+    cluster.stopProcess(READER);
+    cluster.stopProcess(leaderId);
+
+    assertThat(cluster.call(WRITER, INCREMENT, "key")).isOne();
   }
 
   @Test

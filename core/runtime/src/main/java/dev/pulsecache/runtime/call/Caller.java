@@ -243,10 +243,12 @@ public final class Caller {
     startExchange(
         new Exchange(
             this,
-            callee.router.createResendRoute(resend.routingHash()),
+            resend.kind() == RequestKind.READ
+                ? callee.router.createResendRoute(resend.routingHash())
+                : callee.router.createRoute(resend.routingHash(), resend.kind()),
             key,
             resend.routingHash(),
-            RequestKind.READ,
+            resend.kind(),
             policy,
             null,
             deadlineNs,

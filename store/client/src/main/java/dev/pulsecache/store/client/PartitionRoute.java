@@ -62,7 +62,11 @@ final class PartitionRoute implements Route {
   @Override
   public CallKey prepareAttempt(CallKey key, boolean isEarlierAttemptInDoubt) {
     isWriteInDoubt = kind == RequestKind.WRITE && isEarlierAttemptInDoubt;
-    byte[] argument = new RoutedArgument(extent, rangeVersion, key.getArgument()).encode();
+    boolean isProbe = kind == RequestKind.READ_UNCACHED && key.getArgument().length == 0;
+    byte[] argument =
+        isProbe
+            ? key.getArgument()
+            : new RoutedArgument(extent, rangeVersion, key.getArgument()).encode();
     return route.prepareAttempt(
         new CallKey(endpoint.apply(target.shard()), argument), isEarlierAttemptInDoubt);
   }
