@@ -385,6 +385,23 @@ final class StoreFaultTest {
   }
 
   @Test
+  void writeWaitsNoLeaseAfterAHolderAndTheLeaderDrainTogether() {
+    cluster = TestApplication.startCluster(directory, 1, TestApplication.LONG_LEASE);
+    String leaderId = cluster.awaitLeaderId(0);
+    cluster.callUntilCached(READER, GET, "key");
+
+    cluster.getInstance(READER).drain().join();
+    // The process exits before it can reach the successor, but after the leader's last check.
+    cluster
+        .getNetwork()
+        .blockTraffic((sender, receiver) -> sender.equals(READER) && !receiver.equals(leaderId));
+    assertThat(cluster.getReplica(leaderId).drain()).succeedsWithin(TIMEOUT);
+    cluster.stopProcess(READER);
+
+    assertThat(cluster.call(WRITER, INCREMENT, "key")).isOne();
+  }
+
+  @Test
   void restoresSnapshotAndLogAfterAllReplicasStop() {
     cluster = TestApplication.startCluster(directory, 1, Map.of());
     for (int index = 0; index < 20; index++) {

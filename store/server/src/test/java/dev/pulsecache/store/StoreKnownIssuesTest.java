@@ -111,29 +111,6 @@ final class StoreKnownIssuesTest extends StoreScenario {
     assertThat(Duration.ofNanos(System.nanoTime() - startNs)).isLessThan(Duration.ofMillis(3500));
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "A drained instance that exits during a handover does not retire its link",
-      withExceptions = AssertionError.class)
-  void writeWaitsNoLeaseAfterAHolderAndTheLeaderDrainTogether() {
-    startCluster(1);
-    String leaderId = cluster.awaitLeaderId(0);
-    long startNs = System.nanoTime();
-    cluster.callUntilCached(READER, GET, "key");
-
-    cluster.getInstance(READER).drain().join();
-    // The process exits before it can reach the successor, but after the leader's last check.
-    cluster
-        .getNetwork()
-        .blockTraffic((sender, receiver) -> sender.equals(READER) && !receiver.equals(leaderId));
-    cluster.getReplica(leaderId).drain().join();
-    cluster.stopProcess(READER);
-    cluster.call(WRITER, INCREMENT, "key");
-
-    assertThat(System.nanoTime() - startNs)
-        .isLessThan(cluster.getConfig().lease().leaseDurationNs());
-  }
-
   private CompletableFuture<Boolean> startUpdate(int key, boolean isEndless) {
     return cluster.evaluateAsync(
         WRITER,
