@@ -65,6 +65,25 @@ class UpgradedDirectoryTest extends GroupTestBase {
     assertThat(group.getDataDirectory("c")).isDirectoryNotContaining("glob:**/superseded-*");
   }
 
+  @Test
+  void refusesThreeCopiesFromBeforeTheUpgrade() throws IOException {
+    group.startAll();
+    group.writeValues("first");
+    stopAndDowngrade();
+    List<Path> backups =
+        List.of(group.backUpDisk("a"), group.backUpDisk("b"), group.backUpDisk("c"));
+    group.hasSyncRecords = true;
+    group.startAll();
+    group.writeValues("second");
+    group.waitForValues("first", "second");
+    group.stopAll();
+    for (String id : IDS) {
+      group.restoreDisk(id, backups.get(IDS.indexOf(id)));
+    }
+
+    group.assertRefusalToRun();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void refusesTwoDamagedLogs(boolean isTruncated) throws IOException {

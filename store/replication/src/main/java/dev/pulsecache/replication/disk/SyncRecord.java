@@ -59,19 +59,27 @@ public final class SyncRecord implements Closeable {
     }
     long recordedStartNumber = record.getLong();
     long startNumber = DataDirectory.readStartNumber(dataDirectory);
-    if (startNumber != recordedStartNumber) {
-      return startNumber > 0 && startNumber < recordedStartNumber;
+    if (startNumber == 0) {
+      // Disk formats before 4 have no start number, so any data of theirs precedes the record.
+      return DataDirectory.isInitialized(dataDirectory) && compareLogEnd(dataDirectory, 0, 0) > 0;
     }
-    long recordedGeneration = record.getLong();
+    return startNumber == recordedStartNumber
+        ? compareLogEnd(dataDirectory, record.getLong(), record.getLong()) < 0
+        : startNumber < recordedStartNumber;
+  }
+
+  /** Compares the end of the log with a position. Returns 0 if its segment is corrupt. */
+  private static int compareLogEnd(Path dataDirectory, long otherGeneration, long otherBytes)
+      throws IOException {
     long generation = DataDirectory.findLastGeneration(dataDirectory, LOG_PREFIX);
-    if (generation != recordedGeneration) {
-      return generation < recordedGeneration;
+    if (generation != otherGeneration) {
+      return Long.compare(generation, otherGeneration);
     }
     Path segment = dataDirectory.resolve(DataDirectory.formatFileName(LOG_PREFIX, generation));
     try {
-      return SegmentFormat.readSegment(segment, _ -> {}).validBytes() < record.getLong();
+      return Long.compare(SegmentFormat.readSegment(segment, _ -> {}).validBytes(), otherBytes);
     } catch (CorruptDataException | NoSuchFileException _) {
-      return false;
+      return 0;
     }
   }
 
