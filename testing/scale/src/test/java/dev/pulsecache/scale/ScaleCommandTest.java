@@ -3,9 +3,21 @@ package dev.pulsecache.scale;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import dev.pulsecache.api.Key;
+import dev.pulsecache.bench.service.WorkloadSchema;
+import dev.pulsecache.runtime.routing.KeyRing;
+import dev.pulsecache.runtime.routing.RoutingHash;
+import dev.pulsecache.workload.Overrides;
+import dev.pulsecache.workload.Workload;
+import dev.pulsecache.workload.WorkloadFile;
+import dev.pulsecache.workload.expression.ListValue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -98,7 +110,26 @@ class ScaleCommandTest {
         .as("every instance has keys")
         .isGreaterThan(55);
     // Routed by the shop's number, each of the 12 instances links to all 10 shards.
-    assertThat(links.get("stock -> store").asInt()).isLessThanOrEqualTo(57);
+    assertThat(links.get("stock -> store").asInt())
+        .isEqualTo(countRequiredStoreLinks(directory.resolve("workload.yaml")))
+        .isEqualTo(57);
+  }
+
+  /** Counts the pairs of a stock instance and a shard that own the same one of 5,000 shops. */
+  private static int countRequiredStoreLinks(Path workloadFile) {
+    Workload workload = WorkloadFile.read(List.of(workloadFile), Overrides.NONE).workload();
+    var schema = new WorkloadSchema(workload);
+    var endpoint = schema.getEndpoint(workload.getEndpoint("stock.get_level"));
+    var ring = new KeyRing(IntStream.range(0, 12).mapToObj(index -> "stock-" + index).toList());
+    Set<List<Integer>> pairs = new HashSet<>();
+    for (int shop = 0; shop < 5000; shop++) {
+      var key = (Key<?>) endpoint.getRoutingKey(ListValue.ofLongs(shop, 0));
+      pairs.add(
+          List.of(
+              ring.findOwner(RoutingHash.hashRequest(key, new byte[0], 10)),
+              Math.floorMod(key.getPartitionHash(), 10)));
+    }
+    return pairs.size();
   }
 
   @Test
