@@ -17,6 +17,7 @@ import dev.pulsecache.bench.load.Balancing;
 import dev.pulsecache.bench.load.LoadGenerator;
 import dev.pulsecache.bench.load.RunClock;
 import dev.pulsecache.bench.load.TrafficShare;
+import dev.pulsecache.bench.multihost.HostCounters;
 import dev.pulsecache.bench.report.BenchReport;
 import dev.pulsecache.bench.report.GoodputResult;
 import dev.pulsecache.bench.report.Measurements;
@@ -50,6 +51,7 @@ record BenchRun(
   private static final Duration START_DELAY = Duration.ofSeconds(1);
 
   private static final int PROGRESS_INTERVAL_S = 5;
+  private static final int MIN_AVAILABLE_MEMORY_PERCENT = 2;
   private static final String HISTORY_FILE = "history.bin";
 
   /** What the runs of one command share. {@code serverBuild} is null for this build. */
@@ -78,6 +80,21 @@ record BenchRun(
   /** Returns the checked report. {@code baseline} is that of the same load in mode {@code off}. */
   BenchReport runBenchmark(@Nullable BenchReport baseline)
       throws IOException, InterruptedException {
+    MemoryGuard.runGuarded(
+        HostCounters::readAvailableMemoryBytes,
+        HostCounters.getTotalMemoryBytes() / 100 * MIN_AVAILABLE_MEMORY_PERCENT,
+        () -> recordRun(baseline));
+    new RunHistories(
+            setup.deployment.workloadFile().mergedText(),
+            workload.scale(),
+            0,
+            List.of(new RunHistories.History(HISTORY_FILE, List.of())))
+        .writeIndex(directory.path);
+    setup.progressLog.accept("checking the history");
+    return RunHistories.checkRun(directory.path, setup.progressLog);
+  }
+
+  private void recordRun(@Nullable BenchReport baseline) throws IOException, InterruptedException {
     setup.progressLog.accept("starting the cluster");
     try (BenchCluster servers = startServers();
         var history = new HistoryWriter(directory.path.resolve(HISTORY_FILE))) {
@@ -88,14 +105,6 @@ record BenchRun(
     } finally {
       CpuLayout.setOwnAffinity(setup.cpus.allCpus());
     }
-    new RunHistories(
-            setup.deployment.workloadFile().mergedText(),
-            workload.scale(),
-            0,
-            List.of(new RunHistories.History(HISTORY_FILE, List.of())))
-        .writeIndex(directory.path);
-    setup.progressLog.accept("checking the history");
-    return RunHistories.checkRun(directory.path, setup.progressLog);
   }
 
   private BenchCluster startServers() throws IOException, InterruptedException {

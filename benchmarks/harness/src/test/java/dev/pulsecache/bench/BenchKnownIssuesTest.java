@@ -13,7 +13,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class BenchKnownIssuesTest {
   @Test
   @ExpectedToFail(
-      value = "The documented pulse compare-faults can exhaust a machine with 32 GiB",
+      value = "The documented pulse compare-faults does not fit a machine with 32 GiB",
       withExceptions = AssertionError.class)
   void cacheBudgetsOfTheFaultComparisonFit32Gib() {
     List<Path> files =

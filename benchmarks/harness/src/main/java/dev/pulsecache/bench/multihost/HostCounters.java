@@ -4,6 +4,7 @@ import com.sun.management.OperatingSystemMXBean;
 import dev.pulsecache.bench.process.Metric;
 import dev.pulsecache.config.Address;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.net.DatagramSocket;
 import java.net.NetworkInterface;
@@ -15,7 +16,7 @@ import java.util.List;
 import java.util.Map;
 
 /** Reads the counters of this machine from Linux; see proc_stat(5). */
-final class HostCounters {
+public final class HostCounters {
   private static final long NS_PER_TICK = 10_000_000;
 
   /** The columns user, nice, system, irq and softirq of {@code /proc/stat}. */
@@ -41,12 +42,21 @@ final class HostCounters {
   Map<Metric, Long> readValues() throws IOException {
     Map<Metric, Long> values = readTotals();
     baseline.forEach((metric, start) -> values.merge(metric, -start, Long::sum));
-    long totalBytes =
-        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-    long availableKib =
-        Long.parseLong(readLines("/proc/meminfo", "MemAvailable:").getFirst().get(1));
-    values.put(Metric.USED_MEMORY_BYTES, Math.max(0, totalBytes - availableKib * 1024));
+    values.put(
+        Metric.USED_MEMORY_BYTES, Math.max(0, getTotalMemoryBytes() - readAvailableMemoryBytes()));
     return values;
+  }
+
+  public static long getTotalMemoryBytes() {
+    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+  }
+
+  public static long readAvailableMemoryBytes() {
+    try {
+      return 1024 * Long.parseLong(readLines("/proc/meminfo", "MemAvailable:").getFirst().get(1));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private Map<Metric, Long> readTotals() throws IOException {
