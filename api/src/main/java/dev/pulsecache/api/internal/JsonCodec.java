@@ -34,7 +34,7 @@ public final class JsonCodec<T> implements Codec<T> {
    * empty {@code Optional} for null.
    */
   @SuppressWarnings("ArrayRecordComponent") // Never modified.
-  public record Encoding(byte[] bytes, boolean isExact) {}
+  public record Encoding(byte[] bytes, boolean isExact, Set<Field> changedFields) {}
 
   private static final JsonMapper MAPPER = StrictJson.MAPPER;
 
@@ -109,7 +109,15 @@ public final class JsonCodec<T> implements Codec<T> {
     if (encoding.isExact()) {
       return encoding.bytes();
     }
-    byte[] sparse = encodePatch(codec, value);
+    byte[] sparse;
+    try {
+      sparse = encodePatch(codec, value);
+    } catch (RoundTripException e) {
+      if (!encoding.changedFields().isEmpty()) {
+        throw e;
+      }
+      return encoding.bytes(); // An omitted null would decode as its field's initial value.
+    }
     return Arrays.equals(sparse, encoding.bytes())
         ? sparse
         : MissingArgumentFields.appendTypeMark(codec, sparse);
@@ -125,11 +133,10 @@ public final class JsonCodec<T> implements Codec<T> {
     if (!(codec instanceof JsonCodec<A> json)) {
       return codec.encode(value);
     }
-    var comparator = new ValueComparator(json.classListener);
-    byte[] bytes = json.encodeWith(json.writer, value, comparator);
-    return comparator.getChangedFields().isEmpty()
-        ? bytes
-        : json.selectInclusion(value, bytes, comparator.getChangedFields());
+    Encoding encoding = json.encodeWith(json.writer, value);
+    return encoding.changedFields().isEmpty()
+        ? encoding.bytes()
+        : json.selectInclusion(value, encoding.bytes(), encoding.changedFields());
   }
 
   /**
@@ -174,7 +181,7 @@ public final class JsonCodec<T> implements Codec<T> {
   public static <V> Encoding encodeValue(Codec<V> codec, V value) {
     return codec instanceof JsonCodec<V> json
         ? json.encodeWith(json.writer, value)
-        : new Encoding(codec.encode(value), /* isExact= */ true);
+        : new Encoding(codec.encode(value), /* isExact= */ true, Set.of());
   }
 
   @Override
@@ -184,7 +191,10 @@ public final class JsonCodec<T> implements Codec<T> {
 
   private Encoding encodeWith(ObjectWriter valueWriter, T value) {
     var comparator = new ValueComparator(classListener);
-    return new Encoding(encodeWith(valueWriter, value, comparator), comparator.isExact());
+    return new Encoding(
+        encodeWith(valueWriter, value, comparator),
+        comparator.isExact(),
+        comparator.getChangedFields());
   }
 
   private byte[] encodeWith(ObjectWriter valueWriter, T value, ValueComparator comparator) {

@@ -74,4 +74,18 @@ class PatchEncodingTest {
         .isThrownBy(() -> transferArgument(FlagPatch.class, patch))
         .withMessageContaining("hasPhone");
   }
+
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  static final class Note {
+    public @Nullable String text = "none";
+    transient int cachedLength;
+  }
+
+  @Test
+  void sendsNullOfFieldWithInitialValue() {
+    var note = new Note();
+    note.text = null;
+
+    assertThat(transferArgument(Note.class, note).text).isNull();
+  }
 }
