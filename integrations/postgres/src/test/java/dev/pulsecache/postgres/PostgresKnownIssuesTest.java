@@ -3,6 +3,7 @@ package dev.pulsecache.postgres;
 import static dev.pulsecache.postgres.TestSql.executeSql;
 import static dev.pulsecache.store.StoreCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.zaxxer.hikari.HikariDataSource;
@@ -10,6 +11,7 @@ import dev.pulsecache.runtime.ServiceNode;
 import dev.pulsecache.store.StoreCluster;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -154,6 +156,18 @@ final class PostgresKnownIssuesTest extends TrackerTestBase {
     }
 
     assertThat(elapsedNs).isLessThan(StoreAccess.READ_TIMEOUT_NS * 5 / 4);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A text that commits by itself cannot pass the barrier, so its write is refused",
+      withExceptions = AssertionError.class)
+  void commitsWriteInTextThatCommitsByItself() {
+    var writer = tracker.wrapConnection(connection, cluster.getInstance(WRITER), () -> null);
+
+    assertThat(List.of("BEGIN; DELETE FROM prices; COMMIT", "VACUUM prices; DELETE FROM prices"))
+        .allSatisfy(
+            sql -> assertThatCode(() -> executeSql(writer, sql)).doesNotThrowAnyException());
   }
 
   private void setByteaOutput(String format) throws SQLException {
