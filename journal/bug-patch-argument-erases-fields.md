@@ -6,4 +6,5 @@
 - **Fix:** If the comparison cannot show that the complete encoding decodes exactly, the caller sends the ordinary one. It appends a hash of its type as whitespace, and a store with the same type skips the check for missing fields. Without that hash, the store would either refuse every patch that clears a value, or not see old arguments.
 - **Test:** `UpdateVersionsTest.functionTellsOmittedFieldFromClearedOne`, `refusesPatchOfOlderTypeThatErasesField`
 - **Cost:** One more encoding and 32 bytes for such arguments. While the two types differ, such a patch cannot clear a value.
-- **Second fix:** A model tester showed that the ordinary encoding omits a clear under `NON_ABSENT`, or one that a setter's flag records. `JsonCodec.encodePatch` now tries three inclusion rules, takes the one that preserves the `Optional` fields and flags, and throws if they need different rules. A flag in a collection other than a `BitSet` or `EnumSet` is not compared. Test: `PatchEncodingTest`.
+- **Second fix:** A model tester showed that the ordinary encoding omits a clear under `NON_ABSENT`, or one that a setter's flag records. `JsonCodec.encodePatch` now tries four inclusion rules, takes the one that preserves the `Optional` fields and flags, and throws if they need different rules. Test: `PatchEncodingTest`.
+- **Still open:** A patch that records its given fields in one collection, if it both omits and clears a field, or in a bit mask. That collection differs under every rule, like a cache. Numbers were compared at first, but an ignored timestamp then failed 32 of 300 calls. See `CodecKnownIssuesTest`.

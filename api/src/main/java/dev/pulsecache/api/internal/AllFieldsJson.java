@@ -1,6 +1,8 @@
 package dev.pulsecache.api.internal;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.Optional;
+import java.util.function.Predicate;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.cfg.MapperConfig;
 import tools.jackson.databind.introspect.Annotated;
@@ -9,31 +11,39 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** Encodes as {@link CanonicalJson} does, but lets {@link JsonInclude} omit no field. */
 final class AllFieldsJson {
-  static final JsonMapper MAPPER = createMapper(JsonInclude.Include.ALWAYS);
+  static final JsonMapper MAPPER = createMapper(_ -> false);
 
   /** Omits exactly the null fields, so that an empty {@code Optional} differs from them. */
-  static final JsonMapper NON_NULL_MAPPER = createMapper(JsonInclude.Include.NON_NULL);
+  static final JsonMapper NON_NULL_MAPPER = createMapper(_ -> true);
+
+  /** Omits only the null {@code Optional} fields. */
+  static final JsonMapper OPTIONAL_MAPPER =
+      createMapper(member -> member.getRawType() == Optional.class);
 
   private AllFieldsJson() {}
 
-  private static JsonMapper createMapper(JsonInclude.Include inclusion) {
+  private static JsonMapper createMapper(Predicate<Annotated> omitsNull) {
     return CanonicalJson.createBuilder(new JsonFactory())
-        .annotationIntrospector(new IncludingIntrospector(inclusion))
+        .annotationIntrospector(new IncludingIntrospector(omitsNull))
         .build();
   }
 
   private static final class IncludingIntrospector extends JacksonAnnotationIntrospector {
     private static final long serialVersionUID = 1;
 
-    private final JsonInclude.Include inclusion;
+    private final Predicate<Annotated> omitsNull;
 
-    IncludingIntrospector(JsonInclude.Include inclusion) {
-      this.inclusion = inclusion;
+    IncludingIntrospector(Predicate<Annotated> omitsNull) {
+      this.omitsNull = omitsNull;
     }
 
     @Override
     public JsonInclude.Value findPropertyInclusion(MapperConfig<?> config, Annotated annotated) {
-      return super.findPropertyInclusion(config, annotated).withValueInclusion(inclusion);
+      return super.findPropertyInclusion(config, annotated)
+          .withValueInclusion(
+              omitsNull.test(annotated)
+                  ? JsonInclude.Include.NON_NULL
+                  : JsonInclude.Include.ALWAYS);
     }
   }
 }

@@ -3,7 +3,6 @@ package dev.pulsecache.api.internal;
 import static java.util.Objects.requireNonNull;
 
 import dev.pulsecache.api.Codec;
-import java.lang.reflect.Field;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.util.Arrays;
@@ -34,7 +33,7 @@ public final class JsonCodec<T> implements Codec<T> {
    * empty {@code Optional} for null.
    */
   @SuppressWarnings("ArrayRecordComponent") // Never modified.
-  public record Encoding(byte[] bytes, boolean isExact, Set<Field> changedFields) {}
+  public record Encoding(byte[] bytes, boolean isExact, Set<ChangedField> changedFields) {}
 
   private static final JsonMapper MAPPER = StrictJson.MAPPER;
 
@@ -142,11 +141,13 @@ public final class JsonCodec<T> implements Codec<T> {
   /**
    * A field that changes under every inclusion rule does not depend on it, as a transient cache.
    */
-  private byte[] selectInclusion(T value, byte[] declaredJson, Set<Field> changedFields) {
-    Map<Set<Field>, byte[]> jsonByChangedFields =
+  private byte[] selectInclusion(T value, byte[] declaredJson, Set<ChangedField> changedFields) {
+    Map<Set<ChangedField>, byte[]> jsonByChangedFields =
         new HashMap<>(Map.of(changedFields, declaredJson));
-    Set<Field> alwaysChangedFields = new HashSet<>(changedFields);
-    for (JsonMapper mapper : List.of(AllFieldsJson.NON_NULL_MAPPER, AllFieldsJson.MAPPER)) {
+    Set<ChangedField> alwaysChangedFields = new HashSet<>(changedFields);
+    for (JsonMapper mapper :
+        List.of(
+            AllFieldsJson.OPTIONAL_MAPPER, AllFieldsJson.NON_NULL_MAPPER, AllFieldsJson.MAPPER)) {
       var comparator = new ValueComparator(classListener);
       try {
         byte[] json = encodeWith(mapper.writerFor(reader.getValueType()), value, comparator);
@@ -161,7 +162,12 @@ public final class JsonCodec<T> implements Codec<T> {
       throw new IllegalArgumentException(
           "the fields %s of %s would not read back, because its JSON cannot tell an omitted field from a cleared one; use Optional fields"
               .formatted(
-                  changedFields.stream().map(Field::getName).sorted().toList(), getTypeName()));
+                  changedFields.stream()
+                      .map(changed -> changed.field().getName())
+                      .distinct()
+                      .sorted()
+                      .toList(),
+                  getTypeName()));
     }
     return json;
   }

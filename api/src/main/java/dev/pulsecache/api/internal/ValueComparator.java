@@ -80,7 +80,7 @@ final class ValueComparator {
   private @Nullable Set<Object> sequencedCollections;
   private boolean checksOrder;
   private boolean isExact = true;
-  private final Set<Field> changedFields = new HashSet<>();
+  private final Set<ChangedField> changedFields = new HashSet<>();
 
   /** {@code classListener} receives the class of each object that is compared by its fields. */
   ValueComparator(Consumer<Class<?>> classListener) {
@@ -104,7 +104,7 @@ final class ValueComparator {
   }
 
   /** Returns the fields with a tolerated difference; see {@link #isExact}. */
-  Set<Field> getChangedFields() {
+  Set<ChangedField> getChangedFields() {
     return changedFields;
   }
 
@@ -224,7 +224,7 @@ final class ValueComparator {
     for (Field field : ComparedField.listIgnoredFields(written.getClass())) {
       isExact = false;
       if (!Objects.equals(summarizeField(field, written), summarizeField(field, read))) {
-        changedFields.add(field);
+        changedFields.add(new ChangedField(field, System.identityHashCode(written)));
       }
     }
     JavaType ownerType = declaration.type;
@@ -239,7 +239,7 @@ final class ValueComparator {
                 field.getValue(read),
                 new Declaration(type, field.ignoredNames()));
         if (!isExact && (field.getValue(written) == null) != (field.getValue(read) == null)) {
-          changedFields.add(field.field());
+          changedFields.add(new ChangedField(field.field(), System.identityHashCode(written)));
         }
         if (path != null && !isCachedHashCode(field, written, read)) {
           visitedPairs.remove(new IdentityPair(written, read));
@@ -251,16 +251,19 @@ final class ValueComparator {
   }
 
   /**
-   * Returns a flag's value, or else whether it is set. An ignored object may have no usable equals.
+   * Compares only what may record a call of a setter. A number may be a time, and an ignored object
+   * may have no usable equals.
    */
   private static Object summarizeField(Field field, Object owner) {
-    Object value = ComparedField.getValue(field, owner);
-    return value instanceof Boolean
-            || value instanceof Number
-            || value instanceof BitSet
-            || value instanceof EnumSet<?>
-        ? value
-        : Boolean.valueOf(value != null);
+    return switch (ComparedField.getValue(field, owner)) {
+      case null -> false;
+      case Boolean flag -> flag;
+      case BitSet flags -> flags;
+      case EnumSet<?> flags -> flags;
+      case Collection<?> names when isJdkClass(names.getClass()) -> names.size();
+      case Map<?, ?> names when isJdkClass(names.getClass()) -> names.size();
+      default -> true;
+    };
   }
 
   /** Returns whether {@code hashCode} gives the field the same value in both objects. */

@@ -99,4 +99,18 @@ class CodecKnownIssuesTest {
 
     assertThat(codec.decode(JsonCodec.encodePatch(codec, login))).isEqualTo(login);
   }
+
+  @Test
+  @ExpectedToFail(
+      value = "One ignored field that records all given fields of a patch looks like a cache",
+      withExceptions = AssertionError.class)
+  void tellsClearedFieldFromOmittedOneByRecordedNames() {
+    var patch = new PatchEncodingTest.NamesPatch();
+    patch.setPhone(null);
+
+    assertThat(
+            PatchEncodingTest.transferArgument(PatchEncodingTest.NamesPatch.class, patch)
+                .givenNames)
+        .containsExactly("phone");
+  }
 }
