@@ -152,11 +152,17 @@ final class DataLocations {
   }
 
   /** Adds the replicas that {@code pulse run} has run with {@code file}. */
-  void importMarkers(ClusterFile file) {
+  void importMarkers(ClusterFile file) throws IOException {
     Path source = file.getSource();
     for (ReplicaConfig replica : listReplicas(file.getConfig())) {
       if (source != null && Files.exists(ReplicaHistory.getMarker(source, replica))) {
         addListedDirectory(replica);
+        Path syncRecord = ReplicaHistory.getSyncRecordFile(source, replica.id());
+        Path copy = state.getSyncRecordFile(replica.id());
+        if (Files.isReadable(syncRecord) && Files.notExists(copy)) {
+          Files.createDirectories(copy.getParent());
+          Files.copy(syncRecord, copy);
+        }
       }
     }
   }

@@ -121,6 +121,25 @@ final class StateDirectoryTest {
     LocalCluster.startOwned(state.root(), file, OPTIONS).close();
   }
 
+  @Test
+  void refusesCopiesFromBeforeTheLastRunUnderASupervisor() throws Exception {
+    Path file = writeProject(directory);
+    Path volume = directory.resolve("volume");
+    for (String copyName : List.of("old", "current")) {
+      startInForeground(file, REPLICA_IDS);
+      killForegroundProcesses();
+      copyDirectory(volume, directory.resolve(copyName));
+    }
+    Files.move(volume, directory.resolve("unmounted"));
+    Files.move(directory.resolve("old"), volume);
+
+    assertThatThrownBy(() -> runProject(file)).hasMessageContaining("before the last write");
+
+    Files.move(volume, directory.resolve("old"));
+    Files.move(directory.resolve("current"), volume);
+    runProject(file);
+  }
+
   private static void setPrice(LocalCluster cluster, int value) {
     ClusterConfig config = cluster.getConfig();
     Map<String, Integer> body = Map.of("first", 0, "end", 1, "value", value);
