@@ -116,7 +116,9 @@ final class RemovedFields {
         members.add(new Member(object, path, memberPath));
       }
       Integer child = findChildIndex(node, memberPath.name);
-      if (child == null || memberCount == 0) {
+      // A bean that has moved takes the custom values in its fields along.
+      boolean mayHaveMoved = countsBeforeMove != null && node instanceof Node.Bean;
+      if (child == null || (memberCount == 0 && !mayHaveMoved)) {
         parser.skipChildren();
       } else {
         readValue(parser, child, object.get(memberPath.name), memberPath, counts);

@@ -5,8 +5,10 @@ import static dev.pulsecache.api.internal.UpdateVersionsTest.replaceBasket;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.pulsecache.api.Codec;
 import dev.pulsecache.api.internal.UpdateVersionsTest.Basket;
 import dev.pulsecache.api.internal.UpdateVersionsTest.Food;
@@ -112,5 +114,37 @@ class CodecKnownIssuesTest {
             PatchEncodingTest.transferArgument(PatchEncodingTest.NamesPatch.class, patch)
                 .givenNames)
         .containsExactly("phone");
+  }
+
+  sealed interface Charge {}
+
+  @JsonIgnoreProperties("tax")
+  record Fee(int cents) implements Charge {}
+
+  record Invoice(
+      @JsonTypeInfo(
+              use = JsonTypeInfo.Id.SIMPLE_NAME,
+              include = JsonTypeInfo.As.EXTERNAL_PROPERTY,
+              property = "t")
+          Charge charge) {}
+
+  @Test
+  @ExpectedToFail(
+      value = "A subtype with an external or custom type id cannot list a field as removed",
+      withExceptions = AssertionError.class)
+  void dropsRemovedFieldOfSubtypeWithExternalTypeId() {
+    String stored = "{\"charge\":{\"cents\":1,\"tax\":3},\"t\":\"Fee\"}";
+
+    Throwable failure =
+        catchThrowable(
+            () ->
+                UpdateVersionsTest.applyUpdate(
+                    Codec.json(Invoice.class),
+                    stored,
+                    Codec.json(Integer.class),
+                    "0",
+                    (row, _) -> row));
+
+    assertThat(String.valueOf(failure)).doesNotContain("/charge/tax");
   }
 }

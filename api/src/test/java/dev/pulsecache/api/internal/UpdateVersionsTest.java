@@ -455,4 +455,22 @@ class UpdateVersionsTest {
     assertThat(applyUpdate(codec, sale, Codec.json(Integer.class), "1", (_, _) -> new Visit()))
         .isEqualTo("{\"t\":\"Visit\"}");
   }
+
+  record Offers(List<Offer> open, List<Offer> closed) {}
+
+  private static String closeOffers(String price) {
+    return applyUpdate(
+        Codec.json(Offers.class),
+        "{\"open\":[{\"price\":" + price + "}],\"closed\":[]}",
+        Codec.json(Integer.class),
+        "1",
+        (row, _) -> new Offers(List.of(), row.open()));
+  }
+
+  @Test
+  void refusesToMoveRecordWhoseCustomValueHasUndeclaredField() {
+    assertThatThrownBy(() -> closeOffers("{\"cents\":1,\"x\":7}")).hasMessageContaining("/price/x");
+    assertThat(closeOffers("{\"cents\":1}"))
+        .isEqualTo("{\"open\":[],\"closed\":[{\"price\":{\"cents\":1}}]}");
+  }
 }
