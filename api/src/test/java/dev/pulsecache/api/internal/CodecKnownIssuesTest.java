@@ -4,6 +4,7 @@ import static dev.pulsecache.api.internal.UpdateVersionsTest.applyUpdate;
 import static dev.pulsecache.api.internal.UpdateVersionsTest.replaceBasket;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -16,6 +17,7 @@ import dev.pulsecache.api.internal.UpdateVersionsTest.Gift;
 import dev.pulsecache.api.internal.UpdateVersionsTest.SparseProduct;
 import dev.pulsecache.api.internal.UpdateVersionsTest.WrappedCodec;
 import java.util.List;
+import java.util.SortedSet;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -146,5 +148,27 @@ class CodecKnownIssuesTest {
                     (row, _) -> row));
 
     assertThat(String.valueOf(failure)).doesNotContain("/charge/tax");
+  }
+
+  record Shoe(SortedSet<Integer> sizes) {}
+
+  record Rack(List<Shoe> shoes) {}
+
+  @Test
+  @ExpectedToFail(
+      value = "A sorted set in an earlier release's order makes its list element seem changed",
+      withExceptions = AssertionError.class)
+  void keepsElementWhoseSortedSetHasTheEarlierOrder() {
+    String stored = "{\"shoes\":[{\"sizes\":[10,9],\"color\":\"red\"}]}";
+
+    assertThatCode(
+            () ->
+                applyUpdate(
+                    Codec.json(Rack.class),
+                    stored,
+                    Codec.json(Integer.class),
+                    "0",
+                    (row, _) -> row))
+        .doesNotThrowAnyException();
   }
 }
