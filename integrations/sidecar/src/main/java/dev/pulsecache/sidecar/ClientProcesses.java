@@ -162,8 +162,8 @@ final class ClientProcesses implements AutoCloseable {
   }
 
   /**
-   * Behind another proxy, also watches the siblings with the same executable. They may be workers
-   * that no sample meets, and the last of a gradual reload.
+   * Behind another proxy, also watches the siblings with the same executable and script. They may
+   * be workers that no sample meets, and the last of a gradual reload.
    */
   private void watchWithSiblings(ProcessHandle server) {
     watchedProcesses.add(server);
@@ -179,7 +179,16 @@ final class ClientProcesses implements AutoCloseable {
             sibling ->
                 executable.equals(
                     ApplicationProcesses.findExecutable(Long.toString(sibling.pid()))))
+        .filter(sibling -> findScript(sibling).equals(findScript(server)))
         .forEach(watchedProcesses::add);
+  }
+
+  /** Returns the first argument that is no option, such as a script, a module or a jar. */
+  private static Optional<String> findScript(ProcessHandle process) {
+    return process.info().arguments().stream()
+        .flatMap(Stream::of)
+        .filter(argument -> !argument.isEmpty() && !argument.startsWith("-"))
+        .findFirst();
   }
 
   /** {@link ProcessHandle.Info#startInstant} can be a second off. */

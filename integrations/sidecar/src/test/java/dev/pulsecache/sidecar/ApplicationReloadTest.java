@@ -165,6 +165,27 @@ class ApplicationReloadTest extends SidecarTestBase {
     }
   }
 
+  @Test
+  void keepsResultsWhenASiblingWithAnotherScriptExits() throws Exception {
+    // Starts before the sidecar, because it holds the proxy's socket until its exec.
+    Process job =
+        startScript(new ProcessBuilder("node", "-e", "console.log(); process.stdin.resume()"));
+    job.inputReader().readLine();
+    List<Process> processes = new ArrayList<>(List.of(job));
+    try (var sidecar = new TestSidecar(store, Map.of())) {
+      processes.add(startProxiedWorker(sidecar, "/cached/version"));
+      sidecar.fetchUntilHit("/cached/version");
+
+      job.destroyForcibly().waitFor();
+      Thread.sleep(500); // The sidecar polls every 20 ms.
+
+      assertThat(TestSidecar.getCacheStatus(sidecar.sendInbound("GET /cached/version")))
+          .isEqualTo("pulse; hit");
+    } finally {
+      processes.forEach(Process::destroyForcibly);
+    }
+  }
+
   /**
    * The second server has a shell as its parent, which may never reap it. A newer process with many
    * descriptors makes the search for its socket's owner outlast an undelayed response.
