@@ -7,3 +7,8 @@
   themselves, and objects of the JDK, such as `BigDecimal.ZERO`, are still copied.
 - **Test:** `SharedStateTest.returnsConstantItselfToJavaCaller`
 - **Cost:** Such results have no hits if advice or a Java caller needs the value. Rendered results are not affected.
+
+## Still open
+
+A string constant, and a constant of another class that the method takes from a collection, are still copied (`SpringKnownIssuesTest.returnsConstantOfCollectionItself`).
+The copy has the same content, but `==` fails. No fix was tried: refusing every part of a shared table would take the hits of each lookup in one.

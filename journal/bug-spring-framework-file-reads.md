@@ -6,3 +6,5 @@
 - **Fix:** Inside a method, every file read counts, except the own reads of the JDK, Tomcat, Spring Boot's class loaders and loggers.
 - **Test:** `VolatileInputTest.cachesResultOnlyWithExpiry`
 - **Cost:** A run during which a framework loads a file once is not saved. The next one is.
+
+A class path resource that changes at run time stays untracked: the JDK reads it as it reads classes and service files, which frameworks do in many calls.

@@ -18,6 +18,10 @@ Togglz and Unleash (its fake), and none now. Of the 23 that nothing changed and 
 a Markdown parser, and one has no hits. That run also showed hits of 45 ms with a large Bloom filter, since an atomic array counted as one part. Now each cell
 counts. Snapshots also read the table of a `WeakHashMap` directly, because its iterator modifies it without the owner's lock.
 
+Another model tester found stale hits behind `@Lazy` and hot-swappable proxies, whose targets snapshots now read. The verified packages also included data holders, such
+as Spring Data's `Pair`, a DOM tree and `StaticMessageSource`, which are now compared. `StringBuffer`, which this fix had made comparable, needs an expiry. So does
+a library's subclass of a collection that declares public methods: a snapshot called a synchronized `keySet()` and deadlocked. A missing bundle no longer counts as a file read.
+
 ## Still open
 
 Each has a test in `SpringKnownIssuesTest`.

@@ -7,7 +7,7 @@
 - **Fix:** A call whose result tells whether it changed anything replaces the version only then; an atomic's `set` becomes `getAndSet` for that. A snapshot
   keeps and compares only the direct parts of mutable objects. The limit on settings applies to each method, and text around placeholders does not count.
 - **Test:** `SharedContentTest.cachesRunThatChangesNothing`, `runAboveSettingLimitDoesNotAffectOthers`
-- **Cost:** None measured.
+- **Cost:** The first version missed `put(key, null)` and its removal, as a model tester found. Putting null now always counts as a change.
 
 ## Still open
 

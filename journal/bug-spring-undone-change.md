@@ -8,11 +8,12 @@
 - **Cost:** Writing an equal value drops results too. With a lookup of the version on each call, 2 million `put` calls on an unshared map took about 200 ms.
   A filter by hash code brought that to 17 and 30 ms in two runs.
 
-`compareAndSet` has a hook now too. So have array stores and `Arrays.fill`, in methods that read an array from a field. A cacheable method that stores
-an equal value in a shared array therefore has no hits.
+`compareAndSet`, `Arrays.fill` and some other writers have hooks now too. Hooks on the array stores of methods that read an array field were tried and reverted: a model
+tester measured 354 and 532 ms for a loop that had taken 21 ms, and a method with a large array literal became too long to instrument.
 
 ## Still open
 
 A change and its reversal that both bypass those hooks (`SpringKnownIssuesTest.doesNotCacheRunThatSawUndoneArrayWrite`): iterators, views,
-`System.arraycopy`, stores in an array parameter, and writes by a library. Comparing at every read was tried, and [failed](bug-spring-snapshot-deadlock.md).
+`System.arraycopy`, array stores, method references, calls through the application's own collection type,
+`LongAdder.add`, and methods of other classes, such as `StringBuilder` and JSON trees. Comparing at every read was tried, and [failed](bug-spring-snapshot-deadlock.md).
 A hook on every array store would slow all numeric loops, and the JDK's intrinsic and `VarHandle` writes cannot be hooked, so no set of hooks is complete.

@@ -60,10 +60,6 @@ final class ApplicationHookInserter implements CodeTransform {
   private final List<Instruction> instructions;
   private final boolean isUnobserved;
   private final ContentWriteInserter contentWrites;
-
-  /** The array stores of other methods, such as tight numeric loops, stay unchanged. */
-  private final boolean readsArrayField;
-
   private int nextIndex;
 
   ApplicationHookInserter(
@@ -82,21 +78,13 @@ final class ApplicationHookInserter implements CodeTransform {
             .filter(Instruction.class::isInstance)
             .map(Instruction.class::cast)
             .toList();
-    readsArrayField =
-        instructions.stream()
-            .anyMatch(
-                instruction ->
-                    instruction instanceof FieldInstruction access
-                        && List.of(Opcode.GETFIELD, Opcode.GETSTATIC).contains(access.opcode())
-                        && access.typeSymbol().isArray()
-                        && isReported(access));
     long hookCount =
         instructions.stream()
             .filter(instruction -> isReported(instruction) || findCallHook(instruction) != null)
             .count();
     long addedLength =
         hookCount * MAX_HOOK_LENGTH
-            + instructions.stream().filter(this::isContentWrite).count()
+            + instructions.stream().filter(ContentWriteInserter::isContentWrite).count()
                 * ContentWriteInserter.MAX_HOOK_LENGTH;
     boolean lacksClassConstants =
         method.parent().orElseThrow().majorVersion() < ClassFile.JAVA_5_VERSION;
@@ -155,8 +143,8 @@ final class ApplicationHookInserter implements CodeTransform {
         && isReported(access)
         && !isOnlyCounted()) {
       reportAccess(code, access);
-    } else if (isContentWrite(element)) {
-      contentWrites.reportWrite(code, (Instruction) element);
+    } else if (ContentWriteInserter.isContentWrite(element)) {
+      contentWrites.reportWrite(code, (InvokeInstruction) element);
     } else if (VolatileInputs.isTimeReference(element, VolatileInputs.MONOTONIC_TIME_METHOD)) {
       HookInserter.redirectTimeReference(
           code, element, listeners, VolatileInputs.MONOTONIC_TIME_METHOD);
@@ -263,11 +251,6 @@ final class ApplicationHookInserter implements CodeTransform {
         callHook(code.ldc(name), Hook.FIELD_WRITE);
       }
     }
-  }
-
-  private boolean isContentWrite(CodeElement element) {
-    return ContentWriteInserter.isContainerWrite(element)
-        || (readsArrayField && ContentWriteInserter.isArrayWrite(element));
   }
 
   private void callHook(CodeBuilder code, Hook hook) {

@@ -2,15 +2,14 @@ package dev.pulsecache.spring;
 
 import static java.lang.constant.ConstantDescs.CD_Long;
 import static java.lang.constant.ConstantDescs.CD_Object;
+import static java.lang.constant.ConstantDescs.CD_Void;
 import static java.lang.constant.ConstantDescs.CD_boolean;
 import static java.lang.constant.ConstantDescs.CD_long;
 
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
-import java.lang.classfile.Instruction;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.TypeKind;
-import java.lang.classfile.instruction.ArrayStoreInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
@@ -33,7 +32,8 @@ record ContentWriteInserter(int firstFreeSlot, BiConsumer<CodeBuilder, Hook> hoo
   private static final Pattern CONTENT_WRITER =
       Pattern.compile(
           "clear|remove.*|retainAll|poll.*|pop|put(All)?|replace.*|compute(IfPresent)?|merge"
-              + "|set(Property|Value)?|lazySet|sort|reset|getAnd.*|.*AndGet|decrement|compareAndSet");
+              + "|set(Property|Value)?|lazySet|sort|reset|getAnd.*|.*AndGet|decrement"
+              + "|compareAnd(Exchange|Set)|drainTo|flip|setTime|take");
 
   /** These return the value that their last argument has replaced. */
   private static final Pattern REPLACING_METHOD =
@@ -46,38 +46,41 @@ record ContentWriteInserter(int firstFreeSlot, BiConsumer<CodeBuilder, Hook> hoo
   private static final Pattern ATOMIC_CLASS =
       Pattern.compile("java/util/concurrent/atomic/Atomic(Boolean|Integer|Long|Reference)");
 
-  static boolean isContainerWrite(CodeElement element) {
+  static boolean isContentWrite(CodeElement element) {
     return element instanceof InvokeInstruction call
-        && call.opcode() != Opcode.INVOKESTATIC
+        && (isContainerWrite(call) || isArrayFill(call));
+  }
+
+  private static boolean isContainerWrite(InvokeInstruction call) {
+    return call.opcode() != Opcode.INVOKESTATIC
         && call.typeSymbol().parameterCount() <= 4 // Bounds the length of the hook.
         && CONTAINER_PACKAGE.matcher(call.owner().asInternalName()).lookingAt()
         && CONTENT_WRITER.matcher(call.name().stringValue()).matches();
   }
 
-  static boolean isArrayWrite(CodeElement element) {
-    return element instanceof ArrayStoreInstruction
-        || (element instanceof InvokeInstruction call
-            && call.owner().name().equalsString("java/util/Arrays")
-            && call.name().equalsString("fill"));
+  private static boolean isArrayFill(InvokeInstruction call) {
+    return call.owner().name().equalsString("java/util/Arrays") && call.name().equalsString("fill");
   }
 
-  void reportWrite(CodeBuilder code, Instruction write) {
-    List<TypeKind> kinds = listArgumentKinds(write);
+  void reportWrite(CodeBuilder code, InvokeInstruction call) {
+    List<TypeKind> kinds =
+        call.typeSymbol().parameterList().stream()
+            .skip(call.opcode() == Opcode.INVOKESTATIC ? 1 : 0)
+            .map(TypeKind::from)
+            .toList();
     for (int index = kinds.size() - 1; index >= 0; index--) {
       code.storeLocal(kinds.get(index), getSlot(index));
     }
     code.dup();
-    if (write instanceof InvokeInstruction call && reportComparedWrite(code, call, kinds)) {
+    if (reportComparedWrite(code, call, kinds)) {
       return;
     }
     hookCaller.accept(code.dup().aconst_null(), Hook.CONTENT_WRITE);
-    loadArguments(code, kinds).with(write);
-    if (write instanceof InvokeInstruction call) {
-      switch (TypeKind.from(call.typeSymbol().returnType()).slotSize()) {
-        case 1 -> code.swap();
-        case 2 -> code.dup2_x1().pop2();
-        default -> {}
-      }
+    loadArguments(code, kinds).with(call);
+    switch (TypeKind.from(call.typeSymbol().returnType()).slotSize()) {
+      case 1 -> code.swap();
+      case 2 -> code.dup2_x1().pop2();
+      default -> {}
     }
     hookCaller.accept(code.aconst_null(), Hook.CONTENT_WRITE);
   }
@@ -108,22 +111,17 @@ record ContentWriteInserter(int firstFreeSlot, BiConsumer<CodeBuilder, Hook> hoo
         && !kinds.isEmpty()
         && kinds.getLast() == TypeKind.REFERENCE) {
       loadArguments(code, kinds).with(call).dup_x1().aload(getSlot(kinds.size() - 1));
+      // Putting null counts as a change, since a null result may mean that the key was absent.
+      code.ldc(CD_Void)
+          .invokestatic(
+              ClassDesc.of("java.util.Objects"),
+              "requireNonNullElse",
+              MethodTypeDesc.of(CD_Object, CD_Object, CD_Object));
     } else {
       return false;
     }
     hookCaller.accept(code, Hook.CONTENT_REPLACEMENT);
     return true;
-  }
-
-  /** Returns the kinds of the operands above the object that {@code write} modifies. */
-  private static List<TypeKind> listArgumentKinds(Instruction write) {
-    if (write instanceof InvokeInstruction call) {
-      return call.typeSymbol().parameterList().stream()
-          .skip(call.opcode() == Opcode.INVOKESTATIC ? 1 : 0)
-          .map(TypeKind::from)
-          .toList();
-    }
-    return List.of(TypeKind.INT, ((ArrayStoreInstruction) write).typeKind());
   }
 
   private int getSlot(int argumentIndex) {

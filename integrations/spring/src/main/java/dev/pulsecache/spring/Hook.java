@@ -209,7 +209,7 @@ enum Hook {
   /** Precedes the application's calls that {@link VerifiedClasses#isStateGetter} matches. */
   FRAMEWORK_STATE_READ,
 
-  /** A message source calls this once for each locale, or on each use if its bundles expire. */
+  /** This returns a bundle once for each locale, or on each use if bundles expire. */
   BUNDLE_LOAD("org/springframework/context/support/ResourceBundleMessageSource doGetBundle"),
 
   /** Starts a method of the application that is too long or too old for the hooks above. */

@@ -119,7 +119,10 @@ record HookInserter(ClassDesc listeners, Hook hook, MethodModel method) implemen
   }
 
   private boolean reportsResult() {
-    return hook == Hook.STATUS_CHECK || hook == Hook.ID_CREATION || hook == Hook.BEAN_LOOKUP;
+    return hook == Hook.STATUS_CHECK
+        || hook == Hook.ID_CREATION
+        || hook == Hook.BEAN_LOOKUP
+        || hook == Hook.BUNDLE_LOAD;
   }
 
   private boolean isConstructor() {

@@ -40,7 +40,10 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.springframework.aop.SpringProxy;
+import org.springframework.aop.TargetSource;
+import org.springframework.aop.framework.Advised;
 import org.springframework.aop.framework.AopProxyUtils;
+import org.springframework.aop.target.HotSwappableTargetSource;
 import org.springframework.beans.DirectFieldAccessor;
 import org.springframework.util.ReflectionUtils;
 
@@ -112,7 +115,7 @@ final class StateReader {
    */
   Content readContent(Object object) {
     if (object instanceof SpringProxy) {
-      return createConstant(AopProxyUtils.getSingletonTarget(object));
+      return readProxyTarget(object);
     } else if (Proxy.isProxyClass(object.getClass())) {
       return createConstant(Proxy.getInvocationHandler(object));
     } else if (object instanceof Optional<?> optional) {
@@ -158,6 +161,21 @@ final class StateReader {
         new Content(Arrays.asList(snapshot.hasLong() ? 0L : null), false, snapshot.isPartial());
     summariesByCollection.put(collection, summary);
     return summary;
+  }
+
+  /** Other target sources, such as those of scoped beans, look their bean up in each call. */
+  private static Content readProxyTarget(Object proxy) {
+    if (proxy instanceof Advised advised) {
+      TargetSource source = advised.getTargetSource();
+      boolean isLazy = source.getClass().getName().endsWith("$LazyDependencyTargetSource");
+      if (isLazy || source instanceof HotSwappableTargetSource) {
+        // getTarget() would create the bean, or take a monitor.
+        Object target =
+            new DirectFieldAccessor(source).getPropertyValue(isLazy ? "cachedTarget" : "target");
+        return new Content(Collections.singletonList(target), !isLazy || target == null, false);
+      }
+    }
+    return createConstant(AopProxyUtils.getSingletonTarget(proxy));
   }
 
   private static Content createConstant(@Nullable Object value) {
@@ -209,7 +227,7 @@ final class StateReader {
     if (!ApplicationClasses.contains(type) && !isContainer(type)) {
       if (type == Object.class || type == Record.class || VerifiedClasses.contains(type)) {
         return Layout.EMPTY;
-      } else if (!entersLibraries) {
+      } else if (!entersLibraries || mayTakeMonitor(type)) {
         return Layout.UNREADABLE;
       }
     }
@@ -231,6 +249,14 @@ final class StateReader {
         inherited.isCollection,
         inherited.isMutable || !declaredFields.stream().allMatch(StateReader::isFinal),
         inherited.isPartial);
+  }
+
+  /** Reading the elements of a library's subclass of a collection may run any of its overrides. */
+  private boolean mayTakeMonitor(Class<?> type) {
+    return type == StringBuffer.class
+        || (layouts.get(type.getSuperclass()).isCollection
+            && Stream.of(type.getDeclaredMethods())
+                .anyMatch(method -> Modifier.isPublic(method.getModifiers())));
   }
 
   private static boolean isImmutableContainer(Class<?> type) {

@@ -57,6 +57,13 @@ final class VerifiedClasses {
               + "|io\\.BaseEncoding|util\\.concurrent\\.\\w*RateLimiter)"
               + "|org\\.apache\\.commons\\.lang3\\.time\\.FastDate|org\\.joda\\.time\\.(?!Mutable|base\\.)");
 
+  /** These hold the application's data, although they match one of the patterns above. */
+  private static final Pattern DATA_CLASS =
+      Pattern.compile(
+          "org\\.springframework\\.(context\\.support\\.StaticMessageSource|core\\.AttributeAccessorSupport"
+              + "|data\\.util\\.(Lazy|Pair)$|expression\\..*EvaluationContext$)"
+              + "|com\\.sun\\.org\\.apache\\.xerces\\.internal\\.dom\\.|io\\.netty\\.util\\.collection\\.");
+
   /** The methods, as OWNER.NAME, that expose changing state of these classes. */
   private static final Pattern STATE_GETTER =
       Pattern.compile(
@@ -74,6 +81,8 @@ final class VerifiedClasses {
     String name = type.getName();
     if (SUPERTYPES.stream().anyMatch(supertype -> supertype.isAssignableFrom(type))) {
       return true;
+    } else if (DATA_CLASS.matcher(name).lookingAt()) {
+      return false;
     } else if (KeyEncoder.isJdkClass(type)) {
       return Enum.class.isAssignableFrom(type) || JDK_CLASS.matcher(name).lookingAt();
     } else if (name.startsWith("org.springframework.")) {

@@ -24,6 +24,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Properties;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
@@ -33,14 +35,20 @@ import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.springframework.aop.framework.ProxyFactory;
+import org.springframework.aop.target.HotSwappableTargetSource;
+import org.springframework.beans.factory.annotation.Autowired;
 import org.springframework.beans.factory.config.PropertiesFactoryBean;
 import org.springframework.boot.context.properties.bind.Binder;
 import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.context.MessageSource;
 import org.springframework.context.annotation.Bean;
+import org.springframework.context.annotation.Lazy;
 import org.springframework.context.support.AbstractResourceBasedMessageSource;
 import org.springframework.context.support.ReloadableResourceBundleMessageSource;
 import org.springframework.context.support.ResourceBundleMessageSource;
+import org.springframework.context.support.StaticMessageSource;
+import org.springframework.data.util.Pair;
 import org.springframework.http.HttpHeaders;
 import org.springframework.security.core.userdetails.User;
 import org.springframework.security.provisioning.InMemoryUserDetailsManager;
@@ -88,6 +96,15 @@ class LibraryObjectTest {
                 configureSource(new ReloadableResourceBundleMessageSource(), 3600));
     private final Semaphore permits = new Semaphore(1);
     private final Timer.Sample uptime = Timer.start();
+    private final HotSwappableTargetSource targetSource = new HotSwappableTargetSource(List.of(0));
+    private final List<?> swappedList = ProxyFactory.getProxy(List.class, targetSource);
+    private final Pair<String, AtomicInteger> pair = Pair.of(NAME, new AtomicInteger());
+    private final StaticMessageSource staticMessages = new StaticMessageSource();
+
+    @SuppressWarnings("JdkObsolete") // Applications use it.
+    private final StringBuffer text = new StringBuffer("text");
+
+    @Lazy @Autowired private ConcurrentMap<Integer, Integer> lazyRates;
     private final Counter orders;
     private final Timer timer;
     private final ConfigurableApplicationContext context;
@@ -103,9 +120,17 @@ class LibraryObjectTest {
       return new PropertiesFactoryBean();
     }
 
+    @Bean
+    static ConcurrentMap<Integer, Integer> createLazyRates() {
+      return new ConcurrentHashMap<>();
+    }
+
     private static MessageSource configureSource(
         AbstractResourceBasedMessageSource source, int cacheSeconds) {
-      source.setBasename("library-messages");
+      if (cacheSeconds < 0) {
+        source.setBasename("missing-messages"); // With a cache duration, Spring would throw.
+      }
+      source.addBasenames("library-messages");
       source.setCacheSeconds(cacheSeconds);
       return source;
     }
@@ -119,6 +144,10 @@ class LibraryObjectTest {
         case "headers" -> headers.setContentLength(value);
         case "users" -> users.updateUser(new User(NAME, "" + value, List.of()));
         case "entries" -> entries.getFirst().setValue(value);
+        case "lazy" -> lazyRates.put(1, value);
+        case "swapped" -> targetSource.swap(List.of(value));
+        case "pair" -> pair.getSecond().set(value);
+        case "static-messages" -> staticMessages.addMessage(NAME, Locale.UK, "" + value);
         case "composed" -> map.put(NAME, value);
         case "multimap" -> multimap.get(NAME).getFirst().set(value);
         case "product" ->
@@ -143,6 +172,11 @@ class LibraryObjectTest {
             case "headers" -> headers.getContentLength();
             case "users" -> users.loadUserByUsername(NAME).getPassword();
             case "entries" -> entries.getFirst().getValue();
+            case "lazy" -> lazyRates.get(1);
+            case "swapped" -> swappedList.get(0);
+            case "pair" -> pair.getSecond();
+            case "static-messages" -> staticMessages.getMessage(NAME, null, Locale.UK);
+            case "text" -> text;
             case "composed" -> lookup.apply(NAME);
             case "multimap" -> multimap.get(NAME).getFirst();
             case "product" -> context.getBean("createFees", Properties.class).get(NAME);
@@ -184,6 +218,10 @@ class LibraryObjectTest {
         "users",
         "entries",
         "composed",
+        "lazy",
+        "swapped",
+        "pair",
+        "static-messages",
         "multimap",
         "product",
         "properties",
@@ -204,6 +242,7 @@ class LibraryObjectTest {
   @ParameterizedTest
   @CsvSource({
     "buffer, shared_state",
+    "text, shared_state",
     "binder, shared_state",
     "count, shared_state",
     "count-reference, shared_state",

@@ -35,6 +35,7 @@ import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.antlr.v4.runtime.misc.OrderedHashSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -57,6 +58,7 @@ class SharedContentTest {
     private final List<Integer> list = Collections.synchronizedList(new ArrayList<>(List.of(10)));
     private final AtomicLong atomic = new AtomicLong(10);
     private final SharedStateTest.Holder holder = new SharedStateTest.Holder();
+    private final Map<Integer, Integer> nullableValues = new HashMap<>();
     private final long[] array = {10};
     private final Map<Integer, Boolean> flags = new ConcurrentHashMap<>(Map.of(1, false));
     private final AtomicBoolean isHealthy = new AtomicBoolean(true);
@@ -125,10 +127,14 @@ class SharedContentTest {
           discount = flags.isEmpty() ? 0 : 10;
           flags.putIfAbsent(1, false);
         }
-        case "array" -> {
-          array[0] = 0;
-          discount = array[0];
-          array[0] = 10;
+        case "null-value" -> {
+          nullableValues.put(1, null);
+          discount = nullableValues.isEmpty() ? 10 : 0;
+          nullableValues.remove(1);
+        }
+        case "exchange" -> {
+          atomic.compareAndExchange(10, 0);
+          discount = atomic.compareAndExchange(0, 10);
         }
         case "fill" -> {
           Arrays.fill(array, 0);
@@ -136,9 +142,9 @@ class SharedContentTest {
           Arrays.fill(array, 0, 1, 10);
         }
         default -> {
-          System.arraycopy(new long[] {0}, 0, array, 0, 1);
+          array[0] = 0;
           discount = array[0];
-          System.arraycopy(new long[] {10}, 0, array, 0, 1);
+          array[0] = 10;
         }
       }
       return discount;
@@ -198,7 +204,8 @@ class SharedContentTest {
         "compare-and-set",
         "put",
         "remove",
-        "array",
+        "null-value",
+        "exchange",
         "fill"
       })
   void doesNotCacheRunThatSawUndoneChange(String kind) {
@@ -250,6 +257,13 @@ class SharedContentTest {
     snapshot = new StateSnapshot(map, StateReader.LIBRARIES);
     Maps.filterKeys(map, "Aa"::equals).put("Aa", 1); // Leaves the version of the map unchanged.
     assertThat(snapshot.matches(map)).isFalse();
+  }
+
+  @Test
+  void doesNotCallOverridesOfLibraryCollection() {
+    var set = new OrderedHashSet<String>();
+
+    assertThat(new StateSnapshot(set, StateReader.LIBRARIES).isPartial()).isTrue();
   }
 
   @Test

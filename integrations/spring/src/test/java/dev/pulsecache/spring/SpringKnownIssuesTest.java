@@ -8,6 +8,7 @@ import static dev.pulsecache.spring.TestServices.back;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.security.Security;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.logging.Level;
 import java.util.logging.Logger;
@@ -25,7 +26,14 @@ class SpringKnownIssuesTest {
   static class UntrackedController {
     private static final Logger logger = Logger.getLogger(UntrackedController.class.getName());
 
+    private static final List<SharedStateTest.Offer> OFFERS = List.of(new SharedStateTest.Offer(5));
+
     private volatile boolean isHealthy = true;
+
+    @PulseCacheable
+    SharedStateTest.Offer getFirstOffer() {
+      return OFFERS.getFirst();
+    }
 
     @PulseCacheable
     @GetMapping("/untracked/configuration")
@@ -108,9 +116,21 @@ class SpringKnownIssuesTest {
 
   @Test
   @ExpectedToFail(
-      value = "a run that saw System.arraycopy change an element and change it back is cached",
+      value = "a run that saw an array element change and change back is cached",
       withExceptions = AssertionError.class)
   void doesNotCacheRunThatSawUndoneArrayWrite() {
-    assertThat(SharedContentTest.readAfterReload("array-copy")).isEqualTo("10");
+    assertThat(SharedContentTest.readAfterReload("array")).isEqualTo("10");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a Java caller gets a copy of a constant that the method took from a collection",
+      withExceptions = AssertionError.class)
+  void returnsConstantOfCollectionItself() {
+    waitForHit(back, "/decimal");
+    for (int index = 0; index < 20; index++) {
+      assertThat(back.getBean(UntrackedController.class).getFirstOffer())
+          .isSameAs(UntrackedController.OFFERS.getFirst());
+    }
   }
 }
