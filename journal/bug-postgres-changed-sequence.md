@@ -5,15 +5,11 @@ counted as a copy until `detach` and `attach`. It was a regression of the [check
 
 **Cause.** Nothing told such a value from one that a copy of the store had set.
 
-**Fix.** An advance also writes a checksum of the value and the installation's id to a second sequence. A process that finds a value refused
-calls the advance function, which resets the generation if the checksum does not match. The database then looks like one that has lost
-commits, which was handled already.
+**Tried and undone.** `a86c0422` kept a checksum in a second sequence, and reset a value that did not match to the first one. The tester's script passed.
+But every store covers that value. A second model tester let an outdated copy take the database over, and then got a lasting stale hit. Remembering
+the refusal in each process stopped a running copy, but not a new process such as `exec`. A refusal is the lesser bug.
 
-Not built: a table with the true value. It would keep outdated copies refused, but it adds a row version a second, fails data-only
-restores, and halts the subscribers of a `FOR ALL TABLES` publication. A checksum within the token needs no new schema, but takes the tokens of
-the last release for changed ones.
+**Open.** The change erases what tells the copies apart, so a fix must keep the true value elsewhere. A table for it was not built, for lack of
+time. It would add a row version a second, fail data-only restores, and halt the subscribers of a `FOR ALL TABLES` publication.
 
-**Tests.** `StoreCopyTest.recoversFromChangeOfTheSequence`, `InstallationTest.usesSchemaVersion4AndUpgradesIt`.
-
-**Cost.** Schema version 5. The change drops the results once. After the reset, as after a restore, the first copy of the store to advance
-stays attached, even an outdated one.
+**Test.** `PostgresKnownIssuesTest.commitsAfterAllSequencesAreRaised`.

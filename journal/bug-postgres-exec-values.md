@@ -5,10 +5,11 @@ And it ignored the database's time zone and date order, so `'01/02/2030'` became
 
 **Cause.** The JVM decodes arguments by the locale. The JDBC driver sends its own `TimeZone` and `DateStyle`, which override every default.
 
-**Fix.** An argument with U+FFFD is refused. The command applies the defaults of the configuration file, the database and the role, in that order.
+**Fix.** An argument with U+FFFD is refused. The command applies the default of the role or else the database, unless the URL names `datestyle` or `PGTZ` is set.
 
-**Open.** A role that is no superuser still gets the client's time zone in place of the file's. The driver cannot omit the parameter, and
-it then replaces `reset_val` too, so that role cannot learn the value. `log_timezone` would be a guess.
+**Open.** The client's time zone still replaces that of the server's configuration, also after `RESET`. The driver cannot omit the parameter, and
+it then replaces `reset_val` too. The first fix read `pg_file_settings`. A second model tester showed that this is wrong for a server that was started
+with `-c timezone`, and for a file that is not reloaded, so it was undone. That fix also merged the `DateStyle` of role and database.
 
 **Tests.** `PostgresCommandTest.execRefusesUndecodableArgument` and `execParsesTimesWithTheDefaultsOfTheDatabase`; the open part in
 `PostgresExecKnownIssuesTest`.

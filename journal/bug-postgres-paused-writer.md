@@ -13,11 +13,16 @@ That needs a second rule: while they differ, a process advances the generation b
 reading. A short-lived writer such as `exec` could commit through a copy and exit before any advance, so an original that could not advance
 meanwhile kept its stale results for good.
 
-The wait remains after a restart of a majority of the replicas, if no earlier instance runs. That state is exactly that of a copy.
+A second model tester showed that the row must not outlast a return of the database to an earlier generation, which another copy may cover.
+An instance that finds the database behind the store now revokes it first.
+
+**Open.** The wait remains for the first instance of a database, and after a reshard or a restart of a majority of the replicas if no earlier instance
+runs (`PostgresKnownIssuesTest`). That state is exactly that of a copy.
 
 Not built: waiting only for the tables that such a transaction has locked, which leaves their other rows uncached.
 
-**Tests.** `StoreCopyTest.newInstanceCachesOtherRowsWhileWriterIsPaused` and `advancesBeforeFirstCommitThroughCopy`.
+**Tests.** `StoreCopyTest.newInstanceCachesOtherRowsWhileWriterIsPaused`, `newInstanceWaitsForEarlierCommitsAfterRestoreOfTheDatabase` and
+`advancesBeforeFirstCommitThroughCopy`.
 
 **Cost.** Two more store reads a second in each process that commits, and for each advance. After such a restart or a reshard, a process's
 first commit may need a second connection, which for HikariCP is outside the pool. With another pool that is exhausted, it is refused.

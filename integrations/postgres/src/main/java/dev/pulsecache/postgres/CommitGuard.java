@@ -36,26 +36,19 @@ final class CommitGuard {
    */
   void checkCommit(BlockWriter.Target target, @Nullable Generation recorded, long deadlineNs) {
     long sourceId = target.sourceId();
-    if (renewer.isRefusedAfterRepair(sourceId)) {
+    if (renewer.isRefused(sourceId)) {
       throw new ServiceException(ServiceException.Kind.UNAVAILABLE, GenerationGuard.COPY_MESSAGE);
     }
     if (recorded == null) {
       return;
     }
-    var sequence = new GenerationSequence(sourceId, target.clusterId());
-    boolean isCovered = guard.isCovered(sourceId, recorded, deadlineNs);
-    Generation current =
-        isCovered
-            ? recorded
-            : updateSequence(connection -> sequence.repairGeneration(connection, recorded));
-    if (!isCovered) {
-      guard.checkCovered(sourceId, current, deadlineNs);
-    }
+    guard.checkCovered(sourceId, recorded, deadlineNs);
     var check = new Check(sourceId, recorded);
     if (!check.equals(lastCheck)) {
       RecoveryEpoch epoch = RecoveryEpoch.fetch(store, sourceId, deadlineNs);
       if (epoch.mayBeCopy()) {
-        excludeCopies(sequence, current, epoch, store.getMonotonicNs(), deadlineNs);
+        var sequence = new GenerationSequence(sourceId, target.clusterId());
+        excludeCopies(sequence, recorded, epoch, store.getMonotonicNs(), deadlineNs);
       }
       lastCheck = check;
     }

@@ -398,12 +398,7 @@ final class DatabaseMonitor implements AutoCloseable {
     }
     if (generationRenewer.isRefused(sourceId.get()) && revokeConfirmation()) {
       logger.warn(
-          "Dropped the results derived from PostgreSQL, because another copy of this store or a user has changed pulse.generation");
-    }
-    try {
-      generationRenewer.repairGeneration();
-    } catch (SQLException | ServiceException e) {
-      logger.debug("Cannot repair the generation of the database", e);
+          "Dropped the results derived from PostgreSQL, because {}", GenerationGuard.COPY_MESSAGE);
     }
   }
 

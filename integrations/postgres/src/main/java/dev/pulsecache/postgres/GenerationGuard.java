@@ -95,7 +95,7 @@ final class GenerationGuard {
     }
   }
 
-  private @Nullable Generation fetchStored(long sourceId, StoreWriter writer) {
+  @Nullable Generation fetchStored(long sourceId, StoreWriter writer) {
     return store.runCall(() -> writer.getAsync(Generation.TABLE.getKey(sourceId))).orElse(null);
   }
 

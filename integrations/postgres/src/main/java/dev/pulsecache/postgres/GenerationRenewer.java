@@ -31,16 +31,12 @@ final class GenerationRenewer {
   private final StoreAccess store;
   private final GenerationGuard guard;
   private final AtomicReference<@Nullable Observation> pendingObservation = new AtomicReference<>();
-  private final AtomicReference<@Nullable Observation> refusedObservation = new AtomicReference<>();
 
   /** The database whose generation this instance has advanced, or 0. */
   private volatile long advancedSourceId;
 
   /** The database whose generation the store does not cover, or 0. */
   private volatile long refusedSourceId;
-
-  /** The last generation that stayed refused after a repair, until the store covers one again. */
-  private volatile @Nullable Generation foreignGeneration;
 
   private volatile boolean hasCheckFailed;
   private volatile HighestNumber highestNumber = new HighestNumber(0, 0);
@@ -85,27 +81,6 @@ final class GenerationRenewer {
     return refusedSourceId == sourceId;
   }
 
-  boolean isRefusedAfterRepair(long sourceId) {
-    return isRefused(sourceId) && foreignGeneration != null;
-  }
-
-  /** Ends a refusal whose cause is a change of the sequence by hand or by a data-only restore. */
-  synchronized void repairGeneration() throws SQLException {
-    Observation observation = refusedObservation.getAndSet(null);
-    if (observation == null || observation.recorded.equals(foreignGeneration)) {
-      return;
-    }
-    Generation recorded =
-        Connections.useConnectionWithTimeout(
-            dataSource,
-            DatabaseMonitor.POLL_TIMEOUT,
-            connection ->
-                observation.getSequence().repairGeneration(connection, observation.recorded));
-    if (!checkRecorded(observation.sourceId, recorded)) {
-      foreignGeneration = recorded;
-    }
-  }
-
   /** Returns whether the store has not answered about the last observation. */
   boolean hasCheckFailed() {
     return hasCheckFailed;
@@ -114,11 +89,7 @@ final class GenerationRenewer {
   /** Checks the last observation against the store, and advances the generation if that is due. */
   synchronized void renewGeneration() throws SQLException {
     Observation observation = pendingObservation.getAndSet(null);
-    if (observation == null) {
-      return;
-    }
-    if (!checkRecorded(observation.sourceId, observation.recorded)) {
-      refusedObservation.set(observation);
+    if (observation == null || !checkRecorded(observation.sourceId, observation.recorded)) {
       return;
     }
     long nowNs = store.getMonotonicNs();
@@ -135,6 +106,9 @@ final class GenerationRenewer {
     }
     RecoveryEpoch epoch = RecoveryEpoch.fetch(store, sourceId, getDeadlineNs());
     if (advancedSourceId != sourceId) {
+      if (epoch.isConfirmed() && hasDatabaseLostGenerations(sourceId)) {
+        epoch = epoch.revokeConfirmation(store, getDeadlineNs()); // A copy may match it again.
+      }
       // A copy that was made during an advance also has the next generation.
       for (int count = 0; count < 2; count++) {
         if (!advanceGeneration(observation, /* replacesToken= */ true)) {
@@ -190,6 +164,14 @@ final class GenerationRenewer {
     return true;
   }
 
+  private boolean hasDatabaseLostGenerations(long sourceId) throws SQLException {
+    Generation stored = guard.fetchStored(sourceId, store.createStore(getDeadlineNs()));
+    Generation recorded =
+        Connections.useConnectionWithTimeout(
+            dataSource, DatabaseMonitor.POLL_TIMEOUT, Generation::fetch);
+    return stored != null && recorded.number() < stored.number() - 1;
+  }
+
   /** Returns the 32-bit ids of the committing transactions that no block of this store names. */
   private List<Long> listTransactionsWithoutBlock(long sourceId) throws SQLException {
     List<String> ids =
@@ -214,9 +196,6 @@ final class GenerationRenewer {
       boolean isCovered = guard.isCovered(sourceId, recorded, getDeadlineNs());
       hasAnswer = true;
       refusedSourceId = isCovered ? 0 : sourceId;
-      if (isCovered) {
-        foreignGeneration = null;
-      }
       return isCovered;
     } finally {
       hasCheckFailed = !hasAnswer;

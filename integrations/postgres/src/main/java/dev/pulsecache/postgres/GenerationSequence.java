@@ -24,9 +24,4 @@ record GenerationSequence(long sourceId, long clusterId) {
       return row.next() ? Generation.decode(row.getLong(1)) : expected;
     }
   }
-
-  /** Like {@link #advanceGeneration}, but only resets a value that no cluster has set. */
-  Generation repairGeneration(Connection connection, Generation recorded) throws SQLException {
-    return advanceGeneration(connection, recorded, recorded);
-  }
 }

@@ -1,5 +1,7 @@
 package dev.pulsecache.postgres;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.pulsecache.api.Batch;
 import dev.pulsecache.api.StoreWriter;
 import dev.pulsecache.api.Table;
@@ -42,9 +44,18 @@ record RecoveryEpoch(long sourceId, @Nullable Long current, @Nullable Long confi
   }
 
   void confirmEpoch(StoreAccess store, long deadlineNs) {
-    if (current != null) {
-      Batch batch = new Batch().put(TABLE.getKey(sourceId), current);
-      store.runCall(() -> store.createStore(deadlineNs).commitAsync(batch));
-    }
+    storeConfirmed(store, requireNonNull(current), deadlineNs);
+  }
+
+  /** Makes the store count as a possible copy again. */
+  RecoveryEpoch revokeConfirmation(StoreAccess store, long deadlineNs) {
+    long otherEpoch = ~requireNonNull(current);
+    storeConfirmed(store, otherEpoch, deadlineNs);
+    return new RecoveryEpoch(sourceId, current, otherEpoch);
+  }
+
+  private void storeConfirmed(StoreAccess store, long epoch, long deadlineNs) {
+    Batch batch = new Batch().put(TABLE.getKey(sourceId), epoch);
+    store.runCall(() -> store.createStore(deadlineNs).commitAsync(batch));
   }
 }

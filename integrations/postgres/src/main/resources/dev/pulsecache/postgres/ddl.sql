@@ -184,7 +184,7 @@ SELECT pulse.refresh_columns(relation, pulse.list_indexed_columns(relation)) FRO
 UPDATE pulse.installation SET schema_version = pg_current_xact_id();
 
 GRANT USAGE ON SCHEMA pulse TO PUBLIC;
-GRANT SELECT ON pulse.installation, pulse.binding, pulse.generation, pulse.generation_checksum, pulse.tracked_tables TO PUBLIC;
+GRANT SELECT ON pulse.installation, pulse.binding, pulse.generation, pulse.tracked_tables TO PUBLIC;
 GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA pulse TO PUBLIC;
 
 SET LOCAL pulse.is_installing = '';

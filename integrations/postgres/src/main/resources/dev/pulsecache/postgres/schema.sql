@@ -83,30 +83,17 @@ END $$;
 -- Unlike a row, a sequence shows its latest value to every snapshot.
 CREATE SEQUENCE IF NOT EXISTS pulse.generation START 2147483649;
 
--- Shows a value of pulse.generation that no cluster has set. It is 0 until the first advance.
-CREATE SEQUENCE IF NOT EXISTS pulse.generation_checksum MINVALUE 0;
-
-CREATE OR REPLACE FUNCTION pulse.hash_generation(generation bigint) RETURNS bigint LANGUAGE plpgsql AS $$
-BEGIN
-  RETURN (SELECT (hashint8extended(generation, source_id) & 1099511627775) + 1 FROM pulse.installation);
-END $$;
-
 CREATE OR REPLACE FUNCTION pulse.get_generation() RETURNS bigint LANGUAGE plpgsql AS $$
 BEGIN
   RETURN (SELECT last_value FROM pulse.generation);
 END $$;
 
--- A compare-and-set. It also resets a value that no cluster has set to the first one.
 CREATE OR REPLACE FUNCTION pulse.advance_generation(expected bigint, new_generation bigint) RETURNS bigint
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   PERFORM pg_advisory_xact_lock(hashtextextended('pulse.generation', 0));
-  IF pulse.get_generation() <> expected OR new_generation <= expected THEN
-    new_generation := (SELECT 2147483649 FROM pulse.generation_checksum
-      WHERE last_value NOT IN (0, pulse.hash_generation(pulse.get_generation())));
-  END IF;
-  PERFORM setval('pulse.generation', new_generation), setval('pulse.generation_checksum', checksum)
-    FROM pulse.hash_generation(new_generation) AS checksum WHERE new_generation IS NOT NULL;
+  PERFORM setval('pulse.generation', new_generation)
+    WHERE pulse.get_generation() = expected AND new_generation > expected;
   RETURN pulse.get_generation();
 END $$;
 

@@ -10,12 +10,14 @@ import com.zaxxer.hikari.HikariDataSource;
 import dev.pulsecache.runtime.ServiceNode;
 import dev.pulsecache.store.StoreCluster;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
+import javax.sql.DataSource;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -168,6 +170,49 @@ final class PostgresKnownIssuesTest extends TrackerTestBase {
     assertThat(List.of("BEGIN; DELETE FROM prices; COMMIT", "VACUUM prices; DELETE FROM prices"))
         .allSatisfy(
             sql -> assertThatCode(() -> executeSql(writer, sql)).doesNotThrowAnyException());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "Until the store's epoch is confirmed, a paused writer stops a new instance from caching",
+      withExceptions = AssertionError.class)
+  void firstInstanceCachesOtherRowsWhileWriterIsPaused() throws SQLException {
+    DataSource dataSource = createUnusedDatabase("paused");
+    try (Connection session = dataSource.getConnection();
+        var reader = new PostgresTracker(dataSource)) {
+      executeSql(session, "BEGIN; INSERT INTO prices VALUES (2, 200); SELECT pulse.get_changes()");
+      int script = addQueryScript(reader, createPriceQuery(1).sql());
+
+      waitUntil(
+          () ->
+              cluster.call(READER, SCRIPT, script).equals("100")
+                  && Generation.fetch(session).number() > 5);
+
+      assertThat(cluster.isCached(READER, SCRIPT, script)).isTrue();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "After a change of pulse.generation, the only cluster counts as a copy",
+      withExceptions = AssertionError.class)
+  void commitsAfterAllSequencesAreRaised() throws SQLException {
+    cacheQuery(createPriceQuery(1));
+    executeSql(
+        connection,
+        "BEGIN; SELECT pulse.advance_generation(0, 0); SELECT setval('pulse.generation', pulse.get_generation() + 1000); COMMIT");
+
+    assertThatCode(() -> commitSql("DELETE FROM prices")).doesNotThrowAnyException();
+  }
+
+  /** Returns an attached database that no tracker polls. */
+  private DataSource createUnusedDatabase(String name) throws SQLException {
+    DataSource dataSource = StoreCopyTest.createDatabase(connection, name);
+    try (Connection session = dataSource.getConnection()) {
+      Attachment.attachDatabase(session, cluster.getInstance(WRITER));
+    }
+    return dataSource;
   }
 
   private void setByteaOutput(String format) throws SQLException {

@@ -33,7 +33,6 @@ import org.postgresql.ds.PGSimpleDataSource;
 final class StoreCopyTest extends TrackerTestBase {
   private static final String UPDATE = "UPDATE prices SET cents = 5 WHERE id = 1";
   private static final String COPY_REFUSAL = "another copy of this store has used";
-  private static final String LOCK_GENERATION = "SELECT pulse.advance_generation(0, 0);";
 
   @AutoClose private StoreCluster copy;
   private long sourceId;
@@ -60,11 +59,7 @@ final class StoreCopyTest extends TrackerTestBase {
   }
 
   static void restoreGeneration(Connection connection, Generation generation) throws SQLException {
-    executeSql(
-        connection,
-        LOCK_GENERATION
-            + "SELECT setval('pulse.generation_checksum', pulse.hash_generation(setval('pulse.generation', %d)))"
-                .formatted(generation.encode()));
+    executeSql(connection, "SELECT setval('pulse.generation', " + generation.encode() + ")");
   }
 
   /** Advances only the store, as a new instance that uses a copy of the database does. */
@@ -75,6 +70,18 @@ final class StoreCopyTest extends TrackerTestBase {
             sourceId,
             new Generation(number, 1),
             store.getMonotonicNs() + StoreCluster.TIMEOUT.toNanos());
+  }
+
+  /** Returns a new database with a tracked table {@code prices}. */
+  static PGSimpleDataSource createDatabase(Connection connection, String name) throws SQLException {
+    executeSql(connection, "CREATE DATABASE " + name);
+    PGSimpleDataSource dataSource = createDataSource(server.getUrl());
+    dataSource.setDatabaseName(name);
+    try (Connection session = dataSource.getConnection()) {
+      executeSql(session, "CREATE TABLE prices AS SELECT 1 AS id, 100 AS cents");
+      PostgresSchema.trackTable(session, "prices", List.of("id"));
+    }
+    return dataSource;
   }
 
   private void copyRunningStore() {
@@ -127,29 +134,30 @@ final class StoreCopyTest extends TrackerTestBase {
     waitUntil(() -> Generation.fetch(connection).number() > later.number());
   }
 
-  /** The second statement has the effect of a data-only restore of another installation. */
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "SELECT setval('pulse.' || sequencename, last_value + 1000) FROM pg_sequences WHERE schemaname = 'pulse'",
-        "SELECT setval('pulse.generation_checksum', (hashint8extended(setval('pulse.generation', 1e15::bigint), 7) & 1099511627775) + 1)",
-        "SELECT setval('pulse.generation', 1, false)"
-      })
-  void recoversFromChangeOfTheSequence(String sql) throws SQLException {
-    cacheQuery(createPriceQuery(1));
-    executeSql(connection, LOCK_GENERATION + sql);
-    commitSql(UPDATE);
-    assertThat(cacheQuery(createPriceQuery(1))).isEqualTo("5");
+  @Test
+  void newInstanceWaitsForEarlierCommitsAfterRestoreOfTheDatabase() throws SQLException {
+    PGSimpleDataSource dataSource = createDatabase(connection, "restored");
+    try (Connection session = dataSource.getConnection();
+        var reader = new PostgresTracker(dataSource)) {
+      long restoredId = Connections.queryLong(session, "SELECT source_id FROM pulse.installation");
+      try (var earlier = new PostgresTracker(dataSource)) {
+        cluster.callUntilCached(READER, SCRIPT, addQueryScript(earlier, "TABLE prices"));
+        waitUntil(() -> fetchEpoch(cluster, restoredId).isConfirmed());
+      }
+      long number = Generation.fetch(session).number();
+      restoreGeneration(session, Generation.INITIAL);
+      executeSql(session, "BEGIN; " + UPDATE + "; SELECT pulse.get_changes()");
+      int script = addQueryScript(reader, "SELECT cents FROM prices");
 
-    // Without a commit, the poll repairs it.
-    executeSql(connection, "BEGIN;" + LOCK_GENERATION + sql);
-    Generation changed = Generation.fetch(connection);
-    executeSql(connection, "COMMIT");
-    waitUntil(() -> !List.of(changed, Generation.INITIAL).contains(Generation.fetch(connection)));
+      waitUntil(
+          () ->
+              cluster.call(READER, SCRIPT, script).equals("100")
+                  && Generation.fetch(session).number() > number + 3);
 
-    copyRunningStore();
-    assertThatThrownBy(() -> copy.call(READER, EXECUTE, "DELETE FROM prices"))
-        .hasMessageContaining(COPY_REFUSAL);
+      assertThat(cluster.isCached(READER, SCRIPT, script)).isFalse();
+      executeSql(session, "ROLLBACK");
+      assertThat(cluster.callUntilCached(READER, SCRIPT, script)).isEqualTo("100");
+    }
   }
 
   /** A reload of the cluster file can replace the store between a check and an advance. */
@@ -347,12 +355,8 @@ final class StoreCopyTest extends TrackerTestBase {
   @Test
   void advancesBeforeFirstCommitThroughCopy() throws SQLException {
     // No other tracker polls this database, so the original cannot advance.
-    executeSql(connection, "CREATE DATABASE outlet");
-    PGSimpleDataSource dataSource = createDataSource(server.getUrl());
-    dataSource.setDatabaseName("outlet");
+    PGSimpleDataSource dataSource = createDatabase(connection, "outlet");
     try (Connection session = dataSource.getConnection()) {
-      executeSql(session, "CREATE TABLE prices AS SELECT 1 AS id, 100 AS cents");
-      PostgresSchema.trackTable(session, "prices", List.of("id"));
       long outletId = Connections.queryLong(session, "SELECT source_id FROM pulse.installation");
       try (var reader = new PostgresTracker(dataSource)) {
         cluster.callUntilCached(READER, SCRIPT, addQueryScript(reader, "TABLE prices"));

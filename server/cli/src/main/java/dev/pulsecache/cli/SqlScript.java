@@ -7,6 +7,7 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.Locale;
 import java.util.StringJoiner;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -16,27 +17,6 @@ import org.postgresql.PGConnection;
 final class SqlScript {
   private static final Pattern COPY_FROM_STDIN =
       Pattern.compile("(?im)(?:^|;)[ \\t]*COPY\\s[^;]*\\sFROM\\s+STDIN\\b[^;]*;?\\s*");
-
-  /** Restores the two defaults that the JDBC driver overrides. It needs dates in the ISO format. */
-  private static final String RESTORE_DEFAULTS_SQL =
-      """
-      DO $$
-      DECLARE
-        entry text[];
-      BEGIN
-        IF has_function_privilege('pg_show_all_file_settings()', 'EXECUTE') THEN
-          PERFORM set_config(name, setting, false) FROM pg_show_all_file_settings() WHERE name ~* '^timezone$' AND applied;
-        END IF;
-        FOR entry IN SELECT regexp_matches(assignment, '^(timezone|datestyle)=(.*)', 'i')
-            FROM pg_db_role_setting, unnest(setconfig) AS assignment
-            WHERE setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
-              AND (setrole = 0 OR pg_get_userbyid(setrole) = session_user)
-            ORDER BY setrole, setdatabase LOOP
-          PERFORM set_config(entry[1], entry[2], false);
-        END LOOP;
-        SET datestyle = ISO;
-      END $$
-      """;
 
   private final String sql;
   private final boolean readsStandardInput;
@@ -58,9 +38,7 @@ final class SqlScript {
 
   /** Runs it on a tracked auto-commit connection, and returns the number of changed rows. */
   long commitChanges(Connection connection) throws SQLException, IOException {
-    try (Statement statement = connection.createStatement()) {
-      statement.execute(RESTORE_DEFAULTS_SQL);
-    }
+    restoreDefaults(connection);
     connection.setAutoCommit(!readsStandardInput);
     long rowCount =
         readsStandardInput
@@ -70,6 +48,29 @@ final class SqlScript {
     connection.setAutoCommit(false);
     connection.commit();
     return rowCount;
+  }
+
+  /** Restores the two defaults that the JDBC driver overrides. It needs dates in the ISO format. */
+  private static void restoreDefaults(Connection connection) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      // As in psql, a value that the user gave to the client takes precedence.
+      String url = connection.getMetaData().getURL().toLowerCase(Locale.ROOT);
+      statement.execute(
+          """
+      DO $$ BEGIN
+        PERFORM set_config(entry[1], entry[2], false) FROM (
+          SELECT DISTINCT ON (entry[1]) entry
+          FROM pg_db_role_setting, unnest(setconfig) AS assignment, regexp_matches(assignment, '^(%s|%s)=(.*)', 'i') AS entry
+          WHERE setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
+            AND (setrole = 0 OR pg_get_userbyid(setrole) = session_user)
+          ORDER BY entry[1], setrole DESC, setdatabase DESC) AS entries;
+        SET datestyle = ISO;
+      END $$
+      """
+              .formatted(
+                  System.getenv("PGTZ") == null ? "timezone" : "",
+                  url.contains("datestyle") ? "" : "datestyle"));
+    }
   }
 
   /** Prints the rows of each query, and returns the sum of the update counts. */

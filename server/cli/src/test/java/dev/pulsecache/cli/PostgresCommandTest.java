@@ -33,14 +33,17 @@ final class PostgresCommandTest {
         var statement = connection.createStatement()) {
       statement.execute(
           "CREATE ROLE app LOGIN; CREATE TABLE offers (starts_at timestamptz); GRANT ALL ON offers TO app");
-      statement.execute("ALTER SYSTEM SET timezone = 'Asia/Kolkata'");
-      assertThat(insertMidnight(server, "postgres")).isEqualTo("2030-01-01T18:30:00Z");
+      Instant expected = insertMidnight(server, "postgres");
+      statement.execute("ALTER SYSTEM SET timezone = 'Pacific/Marquesas'"); // It is not reloaded.
+      assertThat(insertMidnight(server, "postgres")).isEqualTo(expected);
 
       statement.execute(
           "ALTER DATABASE postgres SET timezone = 'Europe/Berlin'; ALTER DATABASE postgres SET datestyle = 'SQL, DMY'");
       statement.execute("ALTER ROLE app SET timezone = 'Asia/Tokyo'");
       assertThat(insertMidnight(server, "postgres")).isEqualTo("2030-01-31T23:00:00Z");
       assertThat(insertMidnight(server, "app")).isEqualTo("2030-01-31T15:00:00Z");
+      statement.execute("ALTER ROLE app SET datestyle = ISO");
+      assertThat(insertMidnight(server, "app")).isEqualTo("2030-01-01T15:00:00Z");
     }
   }
 

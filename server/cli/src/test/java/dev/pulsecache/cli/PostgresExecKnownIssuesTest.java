@@ -18,15 +18,15 @@ final class PostgresExecKnownIssuesTest {
 
   @Test
   @ExpectedToFail(
-      value =
-          "A role that is no superuser gets the client's time zone, not that of the server's file",
+      value = "The command uses the client's time zone, not that of the server's file",
       withExceptions = AssertionError.class)
-  void execUsesTheTimeZoneOfTheServerForEveryRole() throws Exception {
+  void execUsesTheTimeZoneOfTheServer() throws Exception {
     try (var connection = server.openConnection();
         var statement = connection.createStatement()) {
       statement.execute(
           "CREATE ROLE app LOGIN; CREATE TABLE offers (starts_at timestamptz); GRANT ALL ON offers TO app");
       statement.execute("ALTER SYSTEM SET timezone = 'Pacific/Marquesas'");
+      statement.execute("SELECT pg_reload_conf()");
     }
 
     assertThat(PostgresCommandTest.insertMidnight(server, "app")).isEqualTo("2030-01-02T09:30:00Z");
