@@ -5,8 +5,12 @@ import static dev.pulsecache.spring.Requests.isHit;
 import static dev.pulsecache.spring.Requests.sendGet;
 import static dev.pulsecache.spring.Requests.waitForHit;
 import static dev.pulsecache.spring.TestServices.back;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.Security;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -15,6 +19,7 @@ import java.util.logging.Logger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.springframework.core.io.ClassPathResource;
 import org.springframework.http.ResponseEntity;
 import org.springframework.web.bind.annotation.GetMapping;
 import org.springframework.web.bind.annotation.RestController;
@@ -51,6 +56,12 @@ class SpringKnownIssuesTest {
     @GetMapping("/untracked/library-clock")
     long readLibraryClock() {
       return Schedulers.immediate().now(TimeUnit.NANOSECONDS);
+    }
+
+    @PulseCacheable
+    @GetMapping("/untracked/resource")
+    String readResource() throws IOException {
+      return new ClassPathResource("known-issue.txt").getContentAsString(UTF_8);
     }
 
     @PulseCacheable
@@ -132,5 +143,21 @@ class SpringKnownIssuesTest {
       assertThat(back.getBean(UntrackedController.class).getFirstOffer())
           .isSameAs(UntrackedController.OFFERS.getFirst());
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a result survives a change of a class path resource",
+      withExceptions = AssertionError.class)
+  void noticesChangedClassPathResource() throws Exception {
+    Path file =
+        Path.of(getClass().getProtectionDomain().getCodeSource().getLocation().toURI())
+            .resolve("known-issue.txt");
+    Files.writeString(file, "old");
+    readRepeatedly("/untracked/resource");
+
+    Files.writeString(file, "new");
+
+    assertThat(getBody(back, "/untracked/resource")).isEqualTo("new");
   }
 }
