@@ -7,3 +7,4 @@
 - **`ScaleCommandTest`** allowed 60 links in place of 36, since small services have even shares of the ring. The run is deterministic and has 57, exactly the pairs of an instance and a shard that own a common key. The test now computes those pairs and requires equality, so no link is surplus. The old limit was right for the old ring: 36 needs that ring, which `KeyRingTest.sharesOfASmallServiceAreAlmostEqual` rules out, and changing the ring again would move keys in an upgrade.
 - **The default lease** has 1,500 and 400 seeds in the build again.
 - **The promise check** passed when a request got no response during a fault. It now reports `no_response`, unless the request's own gateway was killed.
+- **The seven recovery simulations** ran at full size with unchecked replies, and were not repeated at that size. At the small size of `docs/scale-simulation.md`, all 4.5 million replies were checked at ef387e9, with no violation.
