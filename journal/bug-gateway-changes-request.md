@@ -7,4 +7,4 @@
 - **Test:** `RequestFieldsTest`
 - **Cost:** Such a read is cached apart from the same call of a Java caller. A handler that relied on an empty `Optional` for an omitted field must initialize that field.
 - **Second fix:** A model tester showed that forwarding the request still turned the omitted field into a clear. Calls of writes now use `JsonCodec.encodePatch`.
-- **Still open:** A call omits a field that is ignored only on output. That annotation may exist to keep a secret from other services, so sending it or refusing the call would break such programs. See `CodecKnownIssuesTest`.
+- **Third fix:** A call still dropped a field that is ignored only on output. It now throws, as it does for `WRITE_ONLY` access (`WriteOnlyFieldsTest`). Sending the field was rejected, because the annotation may exist to keep a secret from other services. A program that relied on that must clear the field. A back reference to an object of the same request is exempt, since `allowSetters` is also the usual way to end a cycle.

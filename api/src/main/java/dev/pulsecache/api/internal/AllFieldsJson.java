@@ -1,6 +1,7 @@
 package dev.pulsecache.api.internal;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import tools.jackson.core.json.JsonFactory;
@@ -19,6 +20,8 @@ final class AllFieldsJson {
   /** Omits only the null {@code Optional} fields. */
   static final JsonMapper OPTIONAL_MAPPER =
       createMapper(member -> member.getRawType() == Optional.class);
+
+  static final List<JsonMapper> MAPPERS = List.of(OPTIONAL_MAPPER, NON_NULL_MAPPER, MAPPER);
 
   private AllFieldsJson() {}
 

@@ -24,8 +24,10 @@ import tools.jackson.databind.introspect.BeanPropertyDefinition;
  * those that only share their name with an ignored helper method.
  *
  * @param ignoredNames the JSON names that the field's annotation omits from its value
+ * @param allowsSetters whether that annotation accepts those names on input
  */
-record ComparedField(Field field, String jsonName, JavaType type, Set<String> ignoredNames) {
+record ComparedField(
+    Field field, String jsonName, JavaType type, Set<String> ignoredNames, boolean allowsSetters) {
   private static final ClassValue<List<ComparedField>> FIELDS =
       new ClassValue<>() {
         @Override
@@ -107,13 +109,15 @@ record ComparedField(Field field, String jsonName, JavaType type, Set<String> ig
         continue;
       }
       AnnotatedMember accessor = property == null ? null : property.getAccessor();
+      JsonIgnoreProperties ignorals =
+          accessor == null ? null : accessor.getAnnotation(JsonIgnoreProperties.class);
       fields.add(
           new ComparedField(
               field,
               jsonName,
               resolveType(field, javaType),
-              getIgnoredNames(
-                  accessor == null ? null : accessor.getAnnotation(JsonIgnoreProperties.class))));
+              getIgnoredNames(ignorals),
+              ignorals != null && ignorals.allowSetters()));
     }
     return List.copyOf(fields);
   }

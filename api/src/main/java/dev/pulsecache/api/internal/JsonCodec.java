@@ -126,28 +126,80 @@ public final class JsonCodec<T> implements Codec<T> {
    * Encodes the argument of a write, in which an omitted field may keep a value and a null clear
    * it. Overrides {@code @JsonInclude} where that would turn one into the other.
    *
-   * @throws IllegalArgumentException if no inclusion rule suits all fields
+   * @throws IllegalArgumentException if no inclusion rule suits all fields, or as {@link
+   *     #encodeRequest}
    */
   public static <A> byte[] encodePatch(Codec<A> codec, A value) {
     if (!(codec instanceof JsonCodec<A> json)) {
       return codec.encode(value);
     }
-    Encoding encoding = json.encodeWith(json.writer, value);
-    return encoding.changedFields().isEmpty()
-        ? encoding.bytes()
-        : json.selectInclusion(value, encoding.bytes(), encoding.changedFields());
+    byte[] bytes;
+    try {
+      Encoding encoding = json.encodeWith(json.writer, value);
+      if (encoding.isExact()) {
+        return encoding.bytes();
+      }
+      bytes = json.selectInclusion(value, encoding, AllFieldsJson.MAPPERS);
+    } catch (IllegalArgumentException e) {
+      return json.encodeGivenFields(value, PresenceWriter.EXACT_MAPPERS)
+          .filter(given -> json.readsBackExactly(value, given))
+          .orElseThrow(() -> e);
+    }
+    return json.compareRequest(value, bytes).hasEqualPresenceFlags()
+        ? bytes
+        : json.encodeGivenFields(value, PresenceWriter.EXACT_MAPPERS)
+            .or(() -> json.encodeGivenFields(value, PresenceWriter.NULL_ONLY_MAPPERS))
+            .orElse(bytes);
+  }
+
+  /**
+   * Encodes the argument of a read.
+   *
+   * @throws IllegalArgumentException if a field that is ignored only on output has a value
+   */
+  public static <A> byte[] encodeRequest(Codec<A> codec, A value) {
+    Encoding encoding = encodeValue(codec, value);
+    if (!encoding.isExact() && codec instanceof JsonCodec<A> json) {
+      var _ = json.compareRequest(value, encoding.bytes());
+    }
+    return encoding.bytes();
+  }
+
+  private ValueComparator compareRequest(T value, byte[] json) {
+    var comparator = new ValueComparator(classListener);
+    comparator.checkWriteOnlyFields(value, reader.readValue(json), reader.getValueType());
+    return comparator;
+  }
+
+  private boolean readsBackExactly(T value, byte[] json) {
+    ValueComparator comparator = compareRequest(value, json);
+    return comparator.hasEqualPresenceFlags() && comparator.getChangedFields().isEmpty();
+  }
+
+  private Optional<byte[]> encodeGivenFields(T value, List<JsonMapper> mappers) {
+    for (JsonMapper mapper : mappers) {
+      try {
+        Encoding encoding = encodeWith(mapper.writerFor(reader.getValueType()), value);
+        return Optional.of(selectInclusion(value, encoding, mappers));
+      } catch (IllegalArgumentException | JacksonException e) {
+        // The value does not read back under this rule.
+      }
+    }
+    return Optional.empty();
   }
 
   /**
    * A field that changes under every inclusion rule does not depend on it, as a transient cache.
    */
-  private byte[] selectInclusion(T value, byte[] declaredJson, Set<ChangedField> changedFields) {
+  private byte[] selectInclusion(T value, Encoding preferred, List<JsonMapper> mappers) {
+    Set<ChangedField> changedFields = preferred.changedFields();
+    if (changedFields.isEmpty()) {
+      return preferred.bytes();
+    }
     Map<Set<ChangedField>, byte[]> jsonByChangedFields =
-        new HashMap<>(Map.of(changedFields, declaredJson));
+        new HashMap<>(Map.of(changedFields, preferred.bytes()));
     Set<ChangedField> alwaysChangedFields = new HashSet<>(changedFields);
-    for (JsonMapper mapper :
-        List.of(
-            AllFieldsJson.OPTIONAL_MAPPER, AllFieldsJson.NON_NULL_MAPPER, AllFieldsJson.MAPPER)) {
+    for (JsonMapper mapper : mappers) {
       var comparator = new ValueComparator(classListener);
       try {
         byte[] json = encodeWith(mapper.writerFor(reader.getValueType()), value, comparator);

@@ -50,12 +50,13 @@ import tools.jackson.databind.type.TypeFactory;
  */
 final class ValueComparator {
   /** A declared type, and the JSON names that an annotation omits from the objects in it. */
-  private record Declaration(JavaType type, Set<String> ignoredNames) {
-    static final Declaration UNKNOWN = new Declaration(TypeFactory.unknownType(), Set.of());
+  private record Declaration(JavaType type, Set<String> ignoredNames, boolean allowsSetters) {
+    static final Declaration UNKNOWN = new Declaration(TypeFactory.unknownType(), Set.of(), false);
 
     Declaration getContent() {
       JavaType content = TypeInspector.findContentType(type);
-      return new Declaration(requireNonNullElse(content, UNKNOWN.type), ignoredNames);
+      return new Declaration(
+          requireNonNullElse(content, UNKNOWN.type), ignoredNames, allowsSetters);
     }
   }
 
@@ -81,6 +82,9 @@ final class ValueComparator {
   private boolean checksOrder;
   private boolean isExact = true;
   private final Set<ChangedField> changedFields = new HashSet<>();
+
+  /** Null except in {@link #checkWriteOnlyFields}. */
+  private @Nullable WriteOnlyFields writeOnlyFields;
 
   /** {@code classListener} receives the class of each object that is compared by its fields. */
   ValueComparator(Consumer<Class<?>> classListener) {
@@ -108,6 +112,22 @@ final class ValueComparator {
     return changedFields;
   }
 
+  /** Returns whether the objects compared so far have equal {@link PresenceFlags}. */
+  boolean hasEqualPresenceFlags() {
+    return visitedPairs.stream()
+        .allMatch(pair -> PresenceFlags.haveEqualFlags(pair.written, pair.read));
+  }
+
+  /** Compares the values, and throws {@link IllegalArgumentException} for a lost write-only one. */
+  void checkWriteOnlyFields(@Nullable Object written, @Nullable Object read, JavaType type) {
+    var fields = new WriteOnlyFields();
+    writeOnlyFields = fields;
+    var _ = findDifference(written, read, type);
+    Set<Object> encodedObjects = Collections.newSetFromMap(new IdentityHashMap<>());
+    visitedPairs.forEach(pair -> encodedObjects.add(pair.written));
+    fields.checkNoValueLost(encodedObjects);
+  }
+
   /** Makes later comparisons test the order of {@link #getSequencedCollections}. */
   void enableOrderChecks() {
     checksOrder = true;
@@ -115,7 +135,7 @@ final class ValueComparator {
 
   /** Returns the path of a difference, such as {@code .lines[].price}, or null if there is none. */
   @Nullable String findDifference(@Nullable Object written, @Nullable Object read, JavaType type) {
-    return compareValues(written, read, new Declaration(type, Set.of()));
+    return compareValues(written, read, new Declaration(type, Set.of(), false));
   }
 
   private @Nullable String compareValues(
@@ -223,6 +243,9 @@ final class ValueComparator {
     isExact &= declaration.ignoredNames.isEmpty();
     for (Field field : ComparedField.listIgnoredFields(written.getClass())) {
       isExact = false;
+      if (writeOnlyFields != null && WriteOnlyFields.isWriteOnly(field, written.getClass())) {
+        writeOnlyFields.addField(field, written, read);
+      }
       if (!Objects.equals(summarizeField(field, written), summarizeField(field, read))) {
         changedFields.add(new ChangedField(field, System.identityHashCode(written)));
       }
@@ -237,7 +260,7 @@ final class ValueComparator {
             compareValues(
                 field.getValue(written),
                 field.getValue(read),
-                new Declaration(type, field.ignoredNames()));
+                new Declaration(type, field.ignoredNames(), field.allowsSetters()));
         if (!isExact && (field.getValue(written) == null) != (field.getValue(read) == null)) {
           changedFields.add(new ChangedField(field.field(), System.identityHashCode(written)));
         }
@@ -245,6 +268,8 @@ final class ValueComparator {
           visitedPairs.remove(new IdentityPair(written, read));
           return "." + field.field().getName() + path;
         }
+      } else if (writeOnlyFields != null && declaration.allowsSetters) {
+        writeOnlyFields.addField(field.field(), written, read);
       }
     }
     return null;

@@ -90,34 +90,6 @@ class CodecKnownIssuesTest {
     assertThatThrownBy(() -> replaceBasket(basket)).hasMessageContaining("/lines/note");
   }
 
-  @JsonIgnoreProperties(value = "pin", allowSetters = true)
-  record Login(String user, String pin) {}
-
-  @Test
-  @ExpectedToFail(
-      value = "A call to another service omits a request field that is ignored only on output",
-      withExceptions = AssertionError.class)
-  void forwardsWriteOnlyField() {
-    Codec<Login> codec = Codec.json(Login.class);
-    var login = new Login("ann", "1234");
-
-    assertThat(codec.decode(JsonCodec.encodePatch(codec, login))).isEqualTo(login);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "One ignored field that records all given fields of a patch looks like a cache",
-      withExceptions = AssertionError.class)
-  void tellsClearedFieldFromOmittedOneByRecordedNames() {
-    var patch = new PatchEncodingTest.NamesPatch();
-    patch.setPhone(null);
-
-    assertThat(
-            PatchEncodingTest.transferArgument(PatchEncodingTest.NamesPatch.class, patch)
-                .givenNames)
-        .containsExactly("phone");
-  }
-
   sealed interface Charge {}
 
   @JsonIgnoreProperties("tax")

@@ -3,11 +3,15 @@ package dev.pulsecache.api.internal;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.pulsecache.api.Codec;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
@@ -70,13 +74,11 @@ class PatchEncodingTest {
   }
 
   @Test
-  void refusesRecordedNullBesideOmittedOne() {
+  void sendsRecordedNullBesideOmittedOne() {
     var patch = new FlagPatch();
     patch.setPhone(null);
 
-    assertThatIllegalArgumentException()
-        .isThrownBy(() -> transferArgument(FlagPatch.class, patch))
-        .withMessageContaining("hasPhone");
+    assertTransferredExactly(FlagPatch.class, patch);
   }
 
   @JsonInclude(JsonInclude.Include.NON_NULL)
@@ -110,15 +112,13 @@ class PatchEncodingTest {
   record Patches(List<FlagPatch> patches) {}
 
   @Test
-  void refusesElementsThatNeedDifferentRules() {
+  void sendsElementsThatNeedDifferentRules() {
     var clearing = new FlagPatch();
     clearing.setEmail("new");
     clearing.setPhone(null);
     var patches = new Patches(List.of(clearing, new FlagPatch()));
 
-    assertThatIllegalArgumentException()
-        .isThrownBy(() -> transferArgument(Patches.class, patches))
-        .withMessageContaining("hasPhone");
+    assertTransferredExactly(Patches.class, patches);
   }
 
   @SuppressWarnings("NullableOptional") // Null keeps a value.
@@ -158,5 +158,157 @@ class PatchEncodingTest {
     patch.setEmail("new");
 
     assertThat(transferArgument(NamesPatch.class, patch).givenNames).containsExactly("email");
+  }
+
+  private static <A> void assertTransferredExactly(Class<A> type, A patch) {
+    Codec<A> codec = Codec.json(type);
+    for (A received :
+        List.of(transferArgument(type, patch), codec.decode(JsonCodec.encodePatch(codec, patch)))) {
+      assertThat(received)
+          .usingRecursiveComparison()
+          .ignoringFieldsMatchingRegexes(".*creationTick")
+          .isEqualTo(patch);
+    }
+  }
+
+  @Test
+  void tellsClearedFieldFromOmittedOneByRecordedNames() {
+    var patch = new NamesPatch();
+    patch.setPhone(null);
+
+    assertTransferredExactly(NamesPatch.class, patch);
+  }
+
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  static final class MaskPatch {
+    public final String id;
+    public @Nullable String email;
+    public @Nullable String source = "web";
+    public int age;
+    @JsonIgnore long presenceMask;
+    @JsonIgnore long creationTick = StampedPatch.instanceCount.incrementAndGet();
+
+    @JsonCreator
+    MaskPatch(@JsonProperty("id") String id) {
+      this.id = Objects.requireNonNull(id);
+    }
+
+    public void setEmail(@Nullable String value) {
+      email = value;
+      presenceMask |= 1;
+    }
+
+    public void setSource(@Nullable String value) {
+      source = value;
+      presenceMask |= 2;
+    }
+
+    public void setAge(int value) {
+      age = value;
+      presenceMask |= 4;
+    }
+  }
+
+  static final class Envelope {
+    @JsonUnwrapped(prefix = "new_")
+    public @Nullable NamesPatch patch;
+  }
+
+  @Test
+  void preservesRecordedNamesOfUnwrappedPatch() {
+    var envelope = new Envelope();
+    envelope.patch = new NamesPatch();
+    envelope.patch.setPhone(null);
+
+    assertTransferredExactly(Envelope.class, envelope);
+  }
+
+  @Test
+  void preservesEveryPresenceMask() {
+    for (int mask = 0; mask < 8; mask++) {
+      var patch = new MaskPatch("a");
+      if ((mask & 1) != 0) {
+        patch.setEmail(null);
+      }
+      if ((mask & 2) != 0) {
+        patch.setSource(null);
+      }
+      if ((mask & 4) != 0) {
+        patch.setAge(0);
+      }
+
+      assertTransferredExactly(MaskPatch.class, patch);
+    }
+  }
+
+  @Test
+  void sendsValueWhoseFlagWasReset() {
+    var patch = new NamesPatch();
+    patch.setEmail("new");
+    patch.givenNames.clear();
+
+    NamesPatch received = transferArgument(NamesPatch.class, patch);
+
+    assertThat(received.email).isEqualTo("new");
+    assertThat(received.givenNames).containsExactly("email");
+  }
+
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  static final class MarkerPatch {
+    public @Nullable String email;
+    public @Nullable String phone;
+    @JsonIgnore @Nullable Object emailMarker;
+    @JsonIgnore @Nullable Object phoneMarker;
+
+    public void setEmail(@Nullable String value) {
+      email = value;
+      emailMarker = new Object();
+    }
+
+    public void setPhone(@Nullable String value) {
+      phone = value;
+      phoneMarker = new Object();
+    }
+  }
+
+  @Test
+  void refusesNullThatAnObjectRecordsBesideOmittedOne() {
+    var patch = new MarkerPatch();
+    patch.setPhone(null);
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> transferArgument(MarkerPatch.class, patch))
+        .withMessageContaining("phoneMarker");
+  }
+
+  @Test
+  void refusesElementsThatNeedDifferentRules() {
+    var clearing = new MarkerPatch();
+    clearing.setEmail("new");
+    clearing.setPhone(null);
+    MarkerPatch[] patches = {clearing, new MarkerPatch()};
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> transferArgument(MarkerPatch[].class, patches))
+        .withMessageContaining("phoneMarker");
+  }
+
+  static final class Presence {
+    int mask;
+  }
+
+  static final class HolderPatch {
+    public @Nullable String phone;
+    private final transient Presence presence = new Presence();
+
+    public void setPhone(@Nullable String value) {
+      phone = value;
+      presence.mask |= 1;
+    }
+  }
+
+  @Test
+  void preservesMaskInObjectOfTheApplication() {
+    assertThat(transferArgument(HolderPatch.class, new HolderPatch()).presence.mask).isZero();
   }
 }

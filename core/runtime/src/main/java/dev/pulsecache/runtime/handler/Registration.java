@@ -27,7 +27,7 @@ public record Registration<Q, R>(
     Codec<Q> codec = endpoint.getRequestCodec();
     return endpoint instanceof WriteEndpoint
         ? JsonCodec.encodePatch(codec, request)
-        : codec.encode(request);
+        : JsonCodec.encodeRequest(codec, request);
   }
 
   byte[] encodeParameters(Map<String, List<String>> parameters) {
