@@ -131,11 +131,32 @@ public final class CustomFields {
                       member
                           .owner()
                           .compute(
-                              member.getName(),
-                              (_, value) -> mutateValue(requireNonNull(value)))))) {
+                              member.getName(), (_, value) -> mutateValue(requireNonNull(value)))))
+          && !isDroppedOnPurpose(codec, tree, members)) {
         throw createLossError(description, members.getFirst().path());
       }
     }
+  }
+
+  /**
+   * Returns whether the class of each owner lists the common name of {@code members} as removed.
+   */
+  private static boolean isDroppedOnPurpose(Codec<?> codec, Object tree, List<Member> members) {
+    if (!(codec instanceof JsonCodec<?> json)) {
+      return false;
+    }
+    Set<String> probeNames = new HashSet<>();
+    byte[] renamed =
+        formatChanged(
+            tree,
+            members,
+            member -> {
+              String probeName = "\0probe" + probeNames.size();
+              probeNames.add(probeName);
+              member.owner().put(probeName, member.owner().remove(member.getName()));
+            });
+    return DroppedFields.isDroppedByOwners(
+        members.getFirst().getName(), probeNames, renamed, json.getType());
   }
 
   /** Returns whether the codec preserves a new name beside {@code member}, for some type of key. */
@@ -158,9 +179,13 @@ public final class CustomFields {
                 });
   }
 
-  /** Applies {@code change} to each of the {@code members} of {@code tree}, and undoes it again. */
   private static byte @Nullable [] tryReencodeChanged(
       Codec<?> codec, Object tree, List<Member> members, Consumer<Member> change) {
+    return tryReencode(codec, formatChanged(tree, members, change));
+  }
+
+  /** Applies {@code change} to each of the {@code members} of {@code tree}, and undoes it again. */
+  private static byte[] formatChanged(Object tree, List<Member> members, Consumer<Member> change) {
     List<Map<String, Object>> originals =
         members.stream()
             .<Map<String, Object>>map(member -> new LinkedHashMap<>(member.owner()))
@@ -171,7 +196,7 @@ public final class CustomFields {
       members.get(index).owner().clear();
       members.get(index).owner().putAll(originals.get(index));
     }
-    return tryReencode(codec, changed);
+    return changed;
   }
 
   private static UnknownFieldException createLossError(String description, FieldPath path) {

@@ -320,6 +320,10 @@ public final class JsonCodec<T> implements Codec<T> {
     }
   }
 
+  JavaType getType() {
+    return reader.getValueType();
+  }
+
   private String getTypeName() {
     return reader.getValueType().getRawClass().getName();
   }

@@ -45,7 +45,7 @@ final class RowMerger {
 
   /** Throws {@link UnknownFieldException} if a field may be lost or misplaced. */
   Object mergeRow(int rootIndex, Object stored, Object replacement) {
-    Object merged = mergeValues(rootIndex, stored, replacement);
+    Object merged = mergeValues(rootIndex, resolveAliases(rootIndex, stored), replacement);
     addedNodeIndexes.forEach(index -> refuseIfPresent(removedFieldsByNodeIndex.get(index)));
     oldValues.stream()
         .filter(newValues::contains)
@@ -61,7 +61,9 @@ final class RowMerger {
     if (node != null
         && schema.resolveIndex(index, stored) == schema.resolveIndex(index, replacement)) {
       if (stored instanceof Map<?, ?> storedFields && replacement instanceof Map<?, ?> newFields) {
-        if (node instanceof Node.Bean && !removeUnknownFields(index, stored).equals(replacement)) {
+        if (node instanceof Node.Bean
+            && !removeUnknownFields(index, stored)
+                .equals(normalizeValue(index, replacement, /* keepsUnknown= */ true))) {
           String field = findOwnUnknownField(index, stored);
           recordValue(oldValues, index, stored, field);
           recordValue(newValues, index, replacement, field);
@@ -117,13 +119,14 @@ final class RowMerger {
     List<Object> merged = new ArrayList<>(replacement.size());
     Map<Object, Set<Object>> matches = new HashMap<>();
     for (Object element : replacement) {
-      Queue<Object> candidates = unmatched.get(element);
+      Object declared = normalizeValue(content, element, /* keepsUnknown= */ true);
+      Queue<Object> candidates = unmatched.get(declared);
       Object match = candidates == null ? null : candidates.poll();
       if (match == null) {
         recordAddition(content, element);
         addedNodeIndexes.add(content);
       } else {
-        matches.computeIfAbsent(element, _ -> new HashSet<>()).add(match);
+        matches.computeIfAbsent(declared, _ -> new HashSet<>()).add(match);
       }
       merged.add(match != null ? match : element);
     }
@@ -215,7 +218,35 @@ final class RowMerger {
         : null;
   }
 
+  /** Gives each field that is stored under an alias its current name. */
+  private Object resolveAliases(int index, Object value) {
+    Node node = schema.resolveNode(index, value);
+    if (node != null && value instanceof Map<?, ?> fields) {
+      Map<Object, Object> resolved = new LinkedHashMap<>();
+      fields.forEach(
+          (name, field) -> {
+            String current =
+                node instanceof Node.Bean bean ? bean.namesByAlias().get(name.toString()) : null;
+            Integer child = RowSchema.findChildIndex(node, name);
+            resolved.put(
+                current == null || fields.containsKey(current) ? name : current,
+                child == null ? field : resolveAliases(child, field));
+          });
+      return resolved;
+    }
+    return node != null && value instanceof List<?> elements
+        ? elements.stream()
+            .map(element -> resolveAliases(RowSchema.getElementIndex(node, elements), element))
+            .toList()
+        : value;
+  }
+
   private Object removeUnknownFields(int index, Object value) {
+    return normalizeValue(index, value, /* keepsUnknown= */ false);
+  }
+
+  /** Returns the form in which values are compared, where a sorted set has no order. */
+  private Object normalizeValue(int index, Object value, boolean keepsUnknown) {
     Node node = schema.resolveNode(index, value);
     if (node != null && value instanceof Map<?, ?> fields) {
       Map<Object, Object> known = new HashMap<>();
@@ -223,16 +254,26 @@ final class RowMerger {
           (name, field) -> {
             Integer child = RowSchema.findChildIndex(node, name);
             if (child != null) {
-              known.put(name, removeUnknownFields(child, field));
+              known.put(name, normalizeValue(child, field, keepsUnknown));
+            } else if (keepsUnknown) {
+              known.put(name, field);
             }
           });
       return known;
     }
-    return node != null && value instanceof List<?> elements
-        ? elements.stream()
-            .map(element -> removeUnknownFields(RowSchema.getElementIndex(node, elements), element))
-            .toList()
-        : value;
+    if (node != null && value instanceof List<?> elements) {
+      List<Object> known =
+          elements.stream()
+              .map(
+                  element ->
+                      normalizeValue(
+                          RowSchema.getElementIndex(node, elements), element, keepsUnknown))
+              .toList();
+      return node instanceof Node.Container container && container.sortedSet()
+          ? new HashSet<>(known)
+          : known;
+    }
+    return value;
   }
 
   private static void refuseIfPresent(@Nullable String unknownField) {

@@ -33,7 +33,15 @@ public final class RowSchema {
   /** One type. Nodes refer to each other by index, because types may be recursive. */
   @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
   sealed interface Node {
-    record Bean(Map<String, Integer> fields) implements Node {}
+    /** {@code namesByAlias} has the current names of those {@code fields} that are aliases. */
+    record Bean(
+        Map<String, Integer> fields,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> namesByAlias)
+        implements Node {
+      public Bean {
+        namesByAlias = Objects.requireNonNullElse(namesByAlias, Map.of());
+      }
+    }
 
     /** A bean that decodes and encodes its undeclared fields itself. */
     record OpenBean(Map<String, Integer> fields) implements Node {}
@@ -47,8 +55,9 @@ public final class RowSchema {
     /** A bean in the form of an array, whose elements are the fields {@code names}. */
     record Tuple(int bean, List<String> names) implements Node {}
 
-    /** An array or a map. */
-    record Container(int content) implements Node {}
+    /** An array or a map. The order of a sorted set's array has no meaning. */
+    record Container(int content, @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean sortedSet)
+        implements Node {}
 
     record Union(String typeProperty, Map<String, Integer> subtypes) implements Node {}
   }

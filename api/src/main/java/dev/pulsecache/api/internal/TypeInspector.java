@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SortedSet;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -135,9 +136,10 @@ final class TypeInspector {
       checkMapKey(type.getKeyType());
     }
     int contentIndex = visitType(content, member, (TypeDeserializer) content.getTypeHandler());
-    return contentIndex == RowSchema.OPAQUE || type.isReferenceType()
+    boolean isSortedSet = type.isTypeOrSubTypeOf(SortedSet.class);
+    return (contentIndex == RowSchema.OPAQUE && !isSortedSet) || type.isReferenceType()
         ? contentIndex
-        : addNode(new Node.Container(contentIndex));
+        : addNode(new Node.Container(contentIndex, isSortedSet));
   }
 
   private boolean hasArrayShape(JavaType type, @Nullable AnnotatedMember member) {
@@ -239,7 +241,7 @@ final class TypeInspector {
         }
       }
     }
-    return new Node.Bean(Map.of());
+    return new Node.Bean(Map.of(), Map.of());
   }
 
   private int visitBean(BeanKey key, BeanDeserializerBase bean) {
@@ -291,14 +293,28 @@ final class TypeInspector {
     }
     hasCustomMapping |= hasAnyGetter;
     Map<String, Integer> fields = new TreeMap<>();
-    int index = addNode(hasAnyGetter ? new Node.OpenBean(fields) : new Node.Bean(fields));
+    Map<String, String> namesByAlias = new TreeMap<>();
+    int index =
+        addNode(hasAnyGetter ? new Node.OpenBean(fields) : new Node.Bean(fields, namesByAlias));
     beanIndexes.put(key, index);
-    listEncodedNames(key.type()).forEach(name -> fields.put(name, RowSchema.OPAQUE));
+    List<String> encodedNames = listEncodedNames(key.type());
+    encodedNames.forEach(name -> fields.put(name, RowSchema.OPAQUE));
     listDroppedNames(key.type()).forEach(name -> fields.put(name, RowSchema.OPAQUE));
     if (key.typeProperty() != null) {
       fields.put(key.typeProperty(), RowSchema.OPAQUE);
     }
     bean.properties().forEachRemaining(property -> visitProperty(property, fields));
+    bean.properties()
+        .forEachRemaining(
+            property -> {
+              for (var alias : property.findAliases(decoding.getConfig())) {
+                String name = alias.getSimpleName();
+                if (!encodedNames.contains(name)) {
+                  fields.put(name, fields.get(property.getName()));
+                  namesByAlias.put(name, property.getName());
+                }
+              }
+            });
     for (var property : description.findProperties()) {
       AnnotatedMember accessor = property.getAccessor();
       if (accessor != null) {
@@ -309,7 +325,7 @@ final class TypeInspector {
       if (unwrapped != null && unwrapped.enabled()) {
         int innerIndex = visitType(property.getPrimaryType(), accessor, null);
         Node inner = innerIndex == RowSchema.OPAQUE ? null : nodes.get(innerIndex);
-        if (inner instanceof Node.Bean(Map<String, Integer> innerFields)) {
+        if (inner instanceof Node.Bean(Map<String, Integer> innerFields, var _)) {
           Map.copyOf(innerFields)
               .forEach(
                   (name, child) ->
@@ -365,9 +381,6 @@ final class TypeInspector {
             ? RowSchema.OPAQUE
             : visitType(property.getType(), member, property.getValueTypeDeserializer()));
     location = outerLocation;
-    property
-        .findAliases(config)
-        .forEach(alias -> fields.put(alias.getSimpleName(), RowSchema.OPAQUE));
   }
 
   /** Returns the type of the elements or values, which Jackson omits for these two interfaces. */
@@ -381,7 +394,7 @@ final class TypeInspector {
   }
 
   /** Returns the names that the type ignores on purpose, which a write removes from a row. */
-  private static List<String> listDroppedNames(JavaType type) {
+  static List<String> listDroppedNames(JavaType type) {
     DeserializationContext decoding = CanonicalJson.MAPPER._deserializationContext();
     BeanDescription description = decoding.introspectBeanDescription(type);
     var _ = description.findProperties(); // Collects the ignored names.

@@ -4,12 +4,8 @@ import static dev.pulsecache.api.internal.UpdateVersionsTest.applyUpdate;
 import static dev.pulsecache.api.internal.UpdateVersionsTest.replaceBasket;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
-import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
-import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.pulsecache.api.Codec;
 import dev.pulsecache.api.internal.UpdateVersionsTest.Basket;
 import dev.pulsecache.api.internal.UpdateVersionsTest.Food;
@@ -17,7 +13,6 @@ import dev.pulsecache.api.internal.UpdateVersionsTest.Gift;
 import dev.pulsecache.api.internal.UpdateVersionsTest.SparseProduct;
 import dev.pulsecache.api.internal.UpdateVersionsTest.WrappedCodec;
 import java.util.List;
-import java.util.SortedSet;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -88,59 +83,5 @@ class CodecKnownIssuesTest {
     var basket = new Basket(List.of(new Gift("a"), new Gift("c")), List.of(new Food()));
 
     assertThatThrownBy(() -> replaceBasket(basket)).hasMessageContaining("/lines/note");
-  }
-
-  sealed interface Charge {}
-
-  @JsonIgnoreProperties("tax")
-  record Fee(int cents) implements Charge {}
-
-  record Invoice(
-      @JsonTypeInfo(
-              use = JsonTypeInfo.Id.SIMPLE_NAME,
-              include = JsonTypeInfo.As.EXTERNAL_PROPERTY,
-              property = "t")
-          Charge charge) {}
-
-  @Test
-  @ExpectedToFail(
-      value = "A subtype with an external or custom type id cannot list a field as removed",
-      withExceptions = AssertionError.class)
-  void dropsRemovedFieldOfSubtypeWithExternalTypeId() {
-    String stored = "{\"charge\":{\"cents\":1,\"tax\":3},\"t\":\"Fee\"}";
-
-    Throwable failure =
-        catchThrowable(
-            () ->
-                UpdateVersionsTest.applyUpdate(
-                    Codec.json(Invoice.class),
-                    stored,
-                    Codec.json(Integer.class),
-                    "0",
-                    (row, _) -> row));
-
-    assertThat(String.valueOf(failure)).doesNotContain("/charge/tax");
-  }
-
-  record Shoe(SortedSet<Integer> sizes) {}
-
-  record Rack(List<Shoe> shoes) {}
-
-  @Test
-  @ExpectedToFail(
-      value = "A sorted set in an earlier release's order makes its list element seem changed",
-      withExceptions = AssertionError.class)
-  void keepsElementWhoseSortedSetHasTheEarlierOrder() {
-    String stored = "{\"shoes\":[{\"sizes\":[10,9],\"color\":\"red\"}]}";
-
-    assertThatCode(
-            () ->
-                applyUpdate(
-                    Codec.json(Rack.class),
-                    stored,
-                    Codec.json(Integer.class),
-                    "0",
-                    (row, _) -> row))
-        .doesNotThrowAnyException();
   }
 }
