@@ -26,16 +26,22 @@ final class PagedMemoryTest {
   @ValueSource(booleans = {true, false})
   void handlerReadsPagesThatTogetherTakeMostOfItsLimit(boolean isPaged, @TempDir Path directory)
       throws Exception {
+    assertThat(runInSmallHeap(PagedMemoryTest.class, directory, isPaged))
+        .contains("read " + PAGE_COUNT * ROW_BYTES + " bytes");
+  }
+
+  /**
+   * Returns the output of {@code mainClass}, whose arguments are {@code directory} and {@code
+   * option}.
+   */
+  static String runInSmallHeap(Class<?> mainClass, Path directory, Object option) throws Exception {
     List<String> command = new ArrayList<>();
     command.add(ProcessHandle.current().info().command().orElseThrow());
     command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
     command.addAll(List.of("-Xmx256m", "-cp", System.getProperty("java.class.path")));
-    command.addAll(
-        List.of(PagedMemoryTest.class.getName(), directory.toString(), String.valueOf(isPaged)));
+    command.addAll(List.of(mainClass.getName(), directory.toString(), option.toString()));
     Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
-
-    assertThat(new String(process.getInputStream().readAllBytes(), UTF_8))
-        .contains("read " + PAGE_COUNT * ROW_BYTES + " bytes");
+    return new String(process.getInputStream().readAllBytes(), UTF_8);
   }
 
   public static void main(String[] arguments) {

@@ -28,6 +28,9 @@ final class Call<R> implements CallFuture<R>, Runnable, DeadlineList.Operation {
   /** Whether the handler has received the outcome. */
   volatile boolean isJoined;
 
+  /** See {@link CallScope#discardCall}. Guarded by the scope's lock. */
+  boolean isDiscarded;
+
   /** Null unless another thread than the handler's waits. Set under the scope's lock. */
   volatile @Nullable CountDownLatch completionLatch;
 

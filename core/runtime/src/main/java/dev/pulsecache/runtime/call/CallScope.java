@@ -72,6 +72,10 @@ public final class CallScope {
   @GuardedBy("this")
   private long pageBytes;
 
+  /** What the discarded elements of {@link #calls} hold. */
+  @GuardedBy("this")
+  private long discardedBytes;
+
   private final @Nullable HandlerThread handlerThread;
   private final long startNs;
   private volatile boolean isClosed;
@@ -370,6 +374,32 @@ public final class CallScope {
   /** Returns whether {@code future}, which is a single call, has no outcome yet. */
   public boolean isPending(CallFuture<?> future) {
     return future instanceof Call<?> call && waiter.isPending(call);
+  }
+
+  /**
+   * Frees the request and response of a write handler's joined call, to which the caller keeps no
+   * reference. A write that may have had an effect is kept, because it decides the run's status.
+   */
+  public synchronized void discardCall(CallFuture<?> future) {
+    if (account == null || isClosed || !allowsWrites()) {
+      return;
+    }
+    if (future instanceof EncodedHit<?> encoded) {
+      account.addBytes(-encoded.hit.body().length);
+    } else if (future instanceof Call<?> call) {
+      Outcome outcome = requireNonNull(call.outcome);
+      if (call.kind == RequestKind.WRITE && Failures.mayHaveEffect(outcome.status())) {
+        return;
+      }
+      call.isDiscarded = true;
+      discardedBytes += (long) call.key.getArgument().length + outcome.body().length;
+      // Amortizes the pass over all calls.
+      if (discardedBytes >= (long) calls.size() * ResponseBudget.CALL_OVERHEAD_BYTES) {
+        calls.removeIf(other -> other.isDiscarded);
+        account.addBytes(-discardedBytes);
+        discardedBytes = 0;
+      }
+    }
   }
 
   synchronized void recordJoin(Call<?> call) {

@@ -92,9 +92,14 @@ final class RetriedCommit {
     }
   }
 
+  /** Returns whether the store refused the last attempt, so that {@link #prepareRetry} is true. */
+  boolean wasRefused() {
+    return consecutiveRefusalCount > 0;
+  }
+
   /** Returns whether to send another attempt. The request's deadline bounds their number. */
   boolean prepareRetry(Map<Key<?>, byte[]> rows) {
-    if (consecutiveRefusalCount == 0) {
+    if (!wasRefused()) {
       schemas = Map.of();
       return rewriteExpectations(rows);
     }

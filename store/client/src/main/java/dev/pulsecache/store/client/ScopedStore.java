@@ -202,7 +202,7 @@ final class ScopedStore implements StoreWriter {
   }
 
   CallFuture<Optional<byte[]>> startEncodedGet(Key<?> key) {
-    return startGet(key, new ValueDecoder<>(Codec.bytes()));
+    return startGet(key, new StoredRowDecoder());
   }
 
   private <R> CallFuture<R> startWrite(
@@ -279,6 +279,24 @@ final class ScopedStore implements StoreWriter {
     @Override
     public boolean isShareable(Optional<V> value) {
       return value.map(codec::isShareable).orElse(true);
+    }
+  }
+
+  /** For {@link RetriedCommit}, which keeps a row only as an expectation of its next attempt. */
+  private record StoredRowDecoder() implements ResponseDecoder<Optional<byte[]>> {
+    @Override
+    public Optional<byte[]> decode(byte[] body) {
+      return Optional.of(body.clone());
+    }
+
+    @Override
+    public Optional<byte[]> decodeNotFound(byte[] body) {
+      return Optional.empty();
+    }
+
+    @Override
+    public boolean isIntermediate() {
+      return true;
     }
   }
 

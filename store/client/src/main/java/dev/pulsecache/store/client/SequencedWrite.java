@@ -93,6 +93,13 @@ final class SequencedWrite<R> {
         isPrepared = false;
         startReads(commit.handleReply(attempt));
         outcome = isReading() ? null : attempt;
+        if (isReading() && commit.wasRefused()) {
+          scope.discardCall(attempt);
+          attempt =
+              () -> {
+                throw new IllegalStateException("the refused attempt was discarded");
+              };
+        }
       } else if (commit.prepareRetry(takeRows())) {
         sendAttempt();
       } else {
@@ -137,6 +144,7 @@ final class SequencedWrite<R> {
   private Map<Key<?>, byte[]> takeRows() {
     Map<Key<?>, byte[]> rows = new HashMap<>();
     reads.forEach((key, read) -> read.join().ifPresent(value -> rows.put(key, value)));
+    reads.values().forEach(scope::discardCall);
     reads.clear();
     return rows;
   }
