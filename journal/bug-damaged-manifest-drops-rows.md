@@ -3,6 +3,7 @@
 - **Found by:** a model tester.
 - **Symptom:** With one bit of `initial_shards` flipped, `restore --replace` reported 3,000 rows and left 1,693.
 - **Cause:** The manifest has no checksum. The reader skips rows that their shard does not own, and the wrong count changed every row's partition.
-- **Fix:** Before it writes, a restore compares the number of visible rows with the manifest's. A backup of version 2 may hold stale copies, so it is refused only if another initial shard count makes all of its rows visible. A checksum in a new format would not protect existing backups.
-- **Test:** `RestoreTest.refusesAManifestWithAnotherInitialShardCount`.
-- **Cost:** One more pass over the files, and one per shard for version 2 with stale copies. In such a backup, a wrong count is still not noticed.
+- **Fix:** Before it writes, a restore compares the number of visible rows with the manifest's. A checksum in a new format would not protect existing backups.
+- **Second fix:** Format 2 also counts stale copies, and was refused only if another count made all of its rows visible. With 16 stale copies that the earlier release had left, a wrong count restored 11,108 of 20,000 rows. Hidden rows are now accepted only if the logged moves, which have a checksum, prove the count. The highest moved partition gives its lower bound. A higher count needs a next shard that never gave away a partition, and the plan never makes such a shard a destination. Choosing the count that shows the most rows was rejected, because stale copies of deleted rows can outnumber the others.
+- **Test:** `RestoreTest.refusesAManifestWithAnotherInitialShardCount`, `BackupReaderTest`.
+- **Cost:** One more pass over the files. An intact format 2 backup with stale copies can be refused if the store's only reshard had just begun, or if it shrank again and still lists a drained shard. The message says how to confirm the count.

@@ -2,6 +2,8 @@ package dev.pulsecache.store;
 
 import dev.pulsecache.config.InvalidInputException;
 import dev.pulsecache.store.client.KeyValue;
+import dev.pulsecache.store.client.PartitionMap;
+import dev.pulsecache.store.client.PartitionRange;
 import dev.pulsecache.store.client.Shard;
 import java.io.IOException;
 import java.io.InputStream;
@@ -41,32 +43,46 @@ final class BackupReader {
 
   /** The manifest has no checksum, and a wrong initial shard count would hide rows. */
   private void verifyRowCount() throws IOException {
-    long rowCount = countRows(layouts);
-    if (rowCount == manifest.getRowCount()) {
+    var rowCount = new LongAdder();
+    readRows((_, _) -> rowCount.increment());
+    long hiddenCount = manifest.getRowCount() - rowCount.sum();
+    boolean mayHaveStaleCopies = manifest.formatVersion() == 2 && hiddenCount > 0;
+    if (hiddenCount == 0 || (mayHaveStaleCopies && isInitialShardCountProven())) {
       return;
     }
-    // Version 2 also counts stale copies, but no initial shard count makes all of its rows visible
-    // then.
-    boolean isDamaged = manifest.formatVersion() != 2;
-    int maxShardCount = Math.max(layouts.size(), manifest.initialShardCount());
-    for (int shardCount = 1; !isDamaged && shardCount <= maxShardCount; shardCount++) {
-      isDamaged = countRows(readLayouts(shardCount)) == manifest.getRowCount();
+    String message =
+        "%s is damaged: it lists %d rows, but with initial_shards %d the shards hold %d"
+            .formatted(
+                directory.resolve(BackupManifest.FILE_NAME),
+                manifest.getRowCount(),
+                manifest.initialShardCount(),
+                rowCount.sum());
+    if (mayHaveStaleCopies) {
+      message +=
+          ". Correct initial_shards to the store's first shard count. Only if it is correct, the other %d rows are a reshard's stale copies: subtract them from the fields 'rows'"
+              .formatted(hiddenCount);
     }
-    if (isDamaged) {
-      throw new InvalidInputException(
-          "%s is damaged: it lists %d rows, but with initial_shards %d the shards hold %d"
-              .formatted(
-                  directory.resolve(BackupManifest.FILE_NAME),
-                  manifest.getRowCount(),
-                  manifest.initialShardCount(),
-                  rowCount));
-    }
+    throw new InvalidInputException(message);
   }
 
-  private long countRows(List<ShardLayout> assumedLayouts) throws IOException {
-    var rowCount = new LongAdder();
-    readRows(assumedLayouts, (_, _) -> rowCount.increment());
-    return rowCount.sum();
+  /**
+   * Returns whether the logged moves allow no other count than the manifest's. A move of the last
+   * initial shard's partitions rules out a lower count. With a higher one, the next shard would
+   * still own all of its initial partitions, and {@link Reshard#planMove} moves none to such a
+   * shard.
+   */
+  private boolean isInitialShardCountProven() {
+    int shardCount = manifest.initialShardCount();
+    List<PartitionRange> moves =
+        layouts.stream().flatMap(layout -> layout.listLoggedRanges().stream()).toList();
+    int lastSourceIndex =
+        moves.stream()
+            .mapToInt(move -> PartitionMap.getInitialShardIndex(move.start()))
+            .max()
+            .orElse(-1);
+    return lastSourceIndex == shardCount - 1
+        && (layouts.size() <= shardCount
+            || moves.stream().anyMatch(move -> move.shardIndex() == shardCount));
   }
 
   private List<ShardLayout> readLayouts(int initialShardCount) throws IOException {
@@ -88,11 +104,6 @@ final class BackupReader {
 
   /** Passes each row of the application, in key order, with the shard from which it came. */
   void readRows(ObjIntConsumer<KeyValue> consumer) throws IOException {
-    readRows(layouts, consumer);
-  }
-
-  private void readRows(List<ShardLayout> assumedLayouts, ObjIntConsumer<KeyValue> consumer)
-      throws IOException {
     Queue<NextRow> nextRows =
         new PriorityQueue<>(
             Comparator.comparing((NextRow next) -> next.row.key(), Arrays::compareUnsigned));
@@ -104,7 +115,7 @@ final class BackupReader {
       }
       for (NextRow next; (next = nextRows.poll()) != null; ) {
         if (!ShardLayout.isLayoutKey(next.row.key())
-            && !assumedLayouts.get(next.shardIndex).isHidden(next.row.key())) {
+            && !layouts.get(next.shardIndex).isHidden(next.row.key())) {
           consumer.accept(next.row, next.shardIndex);
         }
         readNextRow(next.reader, next.shardIndex, nextRows);

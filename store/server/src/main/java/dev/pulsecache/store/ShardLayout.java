@@ -283,6 +283,12 @@ final class ShardLayout {
     return map;
   }
 
+  /** Returns the moved ranges as logged, which do not depend on the initial shard count. */
+  List<PartitionRange> listLoggedRanges() {
+    byte[] value = mapRow.value();
+    return value == null ? List.of() : PartitionRange.decodeList(value);
+  }
+
   /** Returns the range that is leaving this shard, with its next shard and version. */
   @Nullable PartitionRange getMove() {
     return move;

@@ -10,12 +10,9 @@ import static dev.pulsecache.store.TestApplication.READER;
 import static dev.pulsecache.store.TestApplication.WRITER;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pulsecache.api.Update;
 import dev.pulsecache.api.UpdateFunction;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -44,29 +41,6 @@ final class StoreKnownIssuesTest extends StoreScenario {
   @AfterEach
   void releaseFunctions() {
     isReleased = true;
-  }
-
-  @Test
-  @ExpectedToFail(
-      value =
-          "A wrong initial_shards goes unnoticed in a version 2 backup that counts stale copies",
-      withExceptions = AssertionError.class)
-  void refusesDamagedManifestOfVersion2WithStaleCopies() throws Exception {
-    startCluster(1);
-    putRows(createKeys(COUNTERS, 100), 7);
-    growStore(2);
-    Path backup = writeBackup("backup");
-    Path manifest = backup.resolve(BackupManifest.FILE_NAME);
-    // Stale copies make the listed row counts exceed those of the visible rows.
-    Files.writeString(
-        manifest,
-        Files.readString(manifest)
-            .replace("format: 3", "format: 2")
-            .replace("rows: ", "rows: 1")
-            .replace("initial_shards: 1", "initial_shards: 2"));
-
-    assertThatThrownBy(() -> restoreBackup(WRITER, backup, Map.of()))
-        .hasMessageContaining("is damaged");
   }
 
   @Test

@@ -57,6 +57,11 @@ public final class PartitionMap {
             .toList());
   }
 
+  /** Returns the shard that owned {@code partition} before any reshard. */
+  public static int getInitialShardIndex(int partition) {
+    return partition >> PARTITION_BITS;
+  }
+
   /** Returns the partition of an encoded key, given its table's partition part count. */
   public int computePartition(byte[] key, int partCount) {
     long hash = Key.computePartitionHash(key, partCount);

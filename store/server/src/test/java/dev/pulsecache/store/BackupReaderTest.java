@@ -1,0 +1,124 @@
+package dev.pulsecache.store;
+
+import static dev.pulsecache.store.TestApplication.COUNTERS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.pulsecache.api.Key;
+import dev.pulsecache.store.BackupManifest.ShardFile;
+import dev.pulsecache.store.client.KeyValue;
+import dev.pulsecache.store.client.PartitionMap;
+import dev.pulsecache.store.client.PartitionRange;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedOutputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Backups of format 2, whose row counts include the stale copies that a reshard has left. */
+final class BackupReaderTest {
+  private static final int MAX_SHARD_COUNT = 5;
+  private static final int STALE_KEY_COUNT = 3;
+  private static final List<byte[]> KEYS =
+      StoreScenario.createKeys(COUNTERS, 50).stream()
+          .map(Key::toBytes)
+          .sorted(Arrays::compareUnsigned)
+          .toList();
+
+  @TempDir Path directory;
+
+  @Test
+  void readsEveryRowOnceAfterAReshard() throws IOException {
+    for (int initialCount = 1; initialCount <= MAX_SHARD_COUNT; initialCount++) {
+      for (int shardCount = 2; shardCount <= MAX_SHARD_COUNT; shardCount++) {
+        if (shardCount != initialCount) {
+          var map = applyMoves(PartitionMap.createInitial(initialCount), shardCount, 1000);
+
+          assertThat(readKeys(initialCount, writeShards(map, shardCount)))
+              .containsExactlyElementsOf(KEYS);
+        }
+      }
+    }
+  }
+
+  @Test
+  void refusesEveryWrongInitialShardCountAfterInterruptedReshards() throws IOException {
+    var random = new Random(1);
+    for (int round = 0; round < 200; round++) {
+      int initialCount = random.nextInt(1, MAX_SHARD_COUNT + 1);
+      PartitionMap map = PartitionMap.createInitial(initialCount);
+      do {
+        map = applyMoves(map, random.nextInt(1, MAX_SHARD_COUNT + 1), 1 << random.nextInt(6));
+      } while (random.nextBoolean());
+      List<ShardFile> files = writeShards(map, Math.max(2, map.listOwners().getLast() + 1));
+
+      for (int count = 1; count <= MAX_SHARD_COUNT + 1; count++) {
+        int wrongCount = count;
+        if (wrongCount != initialCount) {
+          assertThatThrownBy(() -> readKeys(wrongCount, files), "round %d, count %d", round, count)
+              .hasMessageContainingAll("is damaged", "initial_shards");
+        }
+      }
+    }
+  }
+
+  @Test
+  void needsCorrectedRowCountsIfTheMovesAllowTwoInitialShardCounts() throws IOException {
+    List<ShardFile> files = writeShards(applyMoves(PartitionMap.createInitial(1), 3, 1), 3);
+    int staleCount = 2 * STALE_KEY_COUNT;
+    assertThatThrownBy(() -> readKeys(1, files))
+        .hasMessageContaining(staleCount + " rows are a reshard's stale copies");
+
+    ShardFile first = files.getFirst();
+    files.set(0, new ShardFile(first.rowCount() - staleCount, first.checksum()));
+
+    assertThat(readKeys(1, files)).containsExactlyElementsOf(KEYS);
+  }
+
+  private static PartitionMap applyMoves(PartitionMap map, int shardCount, int maxMoveCount) {
+    PartitionRange move = Reshard.planMove(map, shardCount);
+    return move == null || maxMoveCount == 0
+        ? map
+        : applyMoves(map.mergeRanges(List.of(move)), shardCount, maxMoveCount - 1);
+  }
+
+  /** Every shard gets a copy of the first {@link #STALE_KEY_COUNT} rows. */
+  private List<ShardFile> writeShards(PartitionMap map, int shardCount) throws IOException {
+    for (int index = shardCount; index < MAX_SHARD_COUNT; index++) {
+      Files.deleteIfExists(BackupManifest.getShardPath(directory, index));
+    }
+    List<ShardFile> files = new ArrayList<>();
+    for (int shardIndex = 0; shardIndex < shardCount; shardIndex++) {
+      Path file = BackupManifest.getShardPath(directory, shardIndex);
+      try (var output = new CheckedOutputStream(Files.newOutputStream(file), new CRC32C())) {
+        var writer = new SnapshotFormat.Writer(output);
+        writer.writeCommand(new Command.SetRow(ShardLayout.createMapRow(map)));
+        writer.writeCommand(new Command.SetRow(ShardLayout.createTableRow(COUNTERS.getName(), 1)));
+        int rowCount = 0;
+        for (int index = 0; index < KEYS.size(); index++) {
+          if (index < STALE_KEY_COUNT || map.findShardIndex(KEYS.get(index), 1) == shardIndex) {
+            writer.writeCommand(new Command.SetRow(new KeyValue(KEYS.get(index), new byte[1])));
+            rowCount++;
+          }
+        }
+        writer.writeEnd();
+        files.add(new ShardFile(rowCount, output.getChecksum().getValue()));
+      }
+    }
+    return files;
+  }
+
+  private List<byte[]> readKeys(int initialShardCount, List<ShardFile> files) throws IOException {
+    new BackupManifest(2, "test", "2030-01-01T00:00:00Z", initialShardCount, files)
+        .writeTo(directory);
+    List<byte[]> keys = new ArrayList<>();
+    new BackupReader(directory).readRows((row, _) -> keys.add(row.key()));
+    return keys;
+  }
+}
