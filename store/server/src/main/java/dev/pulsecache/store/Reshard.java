@@ -53,6 +53,7 @@ public final class Reshard {
     try {
       recordPartCounts(declaredCounts);
       PartitionRange startedMove = null;
+      PartitionMap plannedMap = null;
       while (true) {
         List<ShardLayout> layouts = fetchLayouts();
         ShardLayout moving =
@@ -72,17 +73,38 @@ public final class Reshard {
           if (tryWriteMap(layouts, map)) {
             return;
           }
+        } else if (plannedMap != null && !isReachedByPlan(plannedMap, map, shardCount)) {
+          // After a pause, this command would undo one that has since reported success.
+          throw new IOException(
+              "Another reshard has moved partitions meanwhile, so first check that --shards %d is still intended."
+                  .formatted(shardCount));
         } else if (!layouts.getFirst().mayHaveMovedRows()) {
           var _ =
               shards.getFirst().commitAsync(layouts.getFirst().createMapUpdate(List.of())).join();
         } else if (tryStartMove(move, layouts.get(map.findRange(move.start()).shardIndex()), map)) {
           startedMove = move;
+          plannedMap = map.mergeRanges(List.of(move));
         }
       }
     } catch (IOException | ServiceException e) {
       throw new IOException(
           "Resharding is incomplete; run the command again. " + e.getMessage(), e);
     }
+  }
+
+  /**
+   * Returns whether the moves towards {@code shardCount} lead from {@code start} to {@code map}.
+   */
+  private static boolean isReachedByPlan(PartitionMap start, PartitionMap map, int shardCount) {
+    PartitionMap planned = start;
+    while (!planned.equals(map)) {
+      PartitionRange move = planMove(planned, shardCount);
+      if (move == null) {
+        return false;
+      }
+      planned = planned.mergeRanges(List.of(move));
+    }
+    return true;
   }
 
   /**

@@ -6,14 +6,20 @@ import static dev.pulsecache.store.TestApplication.INCREMENT;
 import static dev.pulsecache.store.TestApplication.READER;
 import static dev.pulsecache.store.TestApplication.WRITER;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pulsecache.store.client.PartitionMap;
 import dev.pulsecache.store.client.ShardClient;
 import dev.pulsecache.store.client.WriteOperation;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 final class InterruptedReshardTest extends StoreScenario {
@@ -49,5 +55,61 @@ final class InterruptedReshardTest extends StoreScenario {
     ShardLayout layout = ShardLayout.fetchLayout(source);
     assertThat(layout.getMove()).isNull();
     assertThat(layout.getMap().listOwners()).containsExactly(0);
+  }
+
+  @Test
+  void pausedCommandDoesNotUndoALaterOne() throws Exception {
+    assertThatThrownBy(() -> growWithPause(() -> runReshard(1, _ -> {})))
+        .hasMessageContaining("Another reshard");
+
+    List<ShardLayout> layouts = ShardLayout.fetchLayouts(cluster.listShardClients(WRITER));
+    assertThat(layouts).allMatch(layout -> layout.getMove() == null);
+    assertThat(ShardLayout.mergeMaps(layouts).listOwners()).containsExactly(0);
+  }
+
+  @Test
+  void pausedCommandSucceedsAfterALaterOneWithTheSameCount() {
+    assertThatCode(() -> growWithPause(() -> runReshard(2, _ -> {}))).doesNotThrowAnyException();
+  }
+
+  @Test
+  void pausedCommandFinishesAnInterruptedOneWithTheSameCount() throws Exception {
+    Consumer<String> interrupter =
+        message -> {
+          if (message.startsWith("Moving")) {
+            throw new CancellationException();
+          }
+        };
+
+    growWithPause(
+        () ->
+            assertThatThrownBy(() -> runReshard(2, interrupter))
+                .isInstanceOf(CancellationException.class));
+
+    List<ShardLayout> layouts = ShardLayout.fetchLayouts(cluster.listShardClients(WRITER));
+    assertThat(Reshard.planMove(ShardLayout.mergeMaps(layouts), 2)).isNull();
+  }
+
+  /** Grows a store from one shard to two, and runs {@code task} after the first move starts. */
+  private void growWithPause(Runnable task) {
+    startCluster(1);
+    cluster.resizeStore(2);
+    var hasPaused = new AtomicBoolean();
+    runReshard(
+        2,
+        _ -> {
+          if (!hasPaused.getAndSet(true)) {
+            task.run();
+          }
+        });
+  }
+
+  private void runReshard(int shardCount, Consumer<String> progressListener) {
+    try {
+      new Reshard(cluster.listShardClients(WRITER), progressListener)
+          .spreadPartitions(shardCount, cluster.listUsages(), Map.of());
+    } catch (IOException | InterruptedException e) {
+      throw new CompletionException(e);
+    }
   }
 }
