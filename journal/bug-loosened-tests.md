@@ -8,3 +8,4 @@
 - **The default lease** has 1,500 and 400 seeds in the build again.
 - **The promise check** passed when a request got no response during a fault. It now reports `no_response`, unless the request's own gateway was killed.
 - **The seven recovery simulations** ran at full size with unchecked replies, and were not repeated at that size. At the small size of `docs/scale-simulation.md`, all 4.5 million replies were checked at ef387e9, with no violation.
+- **`BackupTest.freesMemoryBeforeItAddsRows`** had added the restore marker's bytes to its bound, also for samples without a marker. The bound is the initial size again, and each sample omits only the marker that is stored at that moment. The marker must precede the first deletion, and the row limit exempts it. The test fails without the restore's shrinking pass.

@@ -216,8 +216,6 @@ final class BackupTest {
     String leaderId = cluster.awaitLeaderId(0);
     StoreNode leader = cluster.getReplica(leaderId);
     long initialBytes = leader.getUsage().rowBytes();
-    var marker = new RowTable();
-    marker.setRow(ShardLayout.createRestoreRow(0L));
     var peakBytes = new AtomicLong();
     cluster
         .getLoop(leaderId)
@@ -225,11 +223,20 @@ final class BackupTest {
             () ->
                 requireNonNull(leader.getLeaderTerm())
                     .setRowListener(
-                        _ -> peakBytes.accumulateAndGet(leader.getUsage().rowBytes(), Math::max)));
+                        _ -> peakBytes.accumulateAndGet(getBytesWithoutMarker(leader), Math::max)));
 
     restoreBackup(backup, true);
 
-    assertThat(peakBytes.get()).isBetween(1_200_000L, initialBytes + marker.getHeapBytes());
+    assertThat(peakBytes.get()).isBetween(1_200_000L, initialBytes);
+  }
+
+  /** A restore must log its marker before it may delete a row, so the row limit exempts it. */
+  private static long getBytesWithoutMarker(StoreNode leader) {
+    byte[] key = ShardLayout.createRestoreRow(null).key();
+    var marker = new RowTable();
+    marker.setRow(
+        new KeyValue(key, requireNonNull(leader.getLeaderTerm()).getRows().getValue(key)));
+    return leader.getUsage().rowBytes() - marker.getHeapBytes();
   }
 
   @Test
