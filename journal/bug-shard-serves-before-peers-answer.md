@@ -23,3 +23,8 @@ with copies from before its last move read the same bytes and hear the same sile
 for the shards that its own map names fails, because the lost move may be the first to a new shard. A third replica that kept running
 is no witness, because it may have been cut off during the move. Serving would acknowledge writes to partitions of another shard, so the wait stays.
 `StoreKnownIssuesTest.restartedShardOfAReshardedStoreServesWhileAnotherIsDown` shows it.
+
+Sync records are no witness either. On separate processes, shard 0 started from data and sync records that were both copied before a reshard, as in a
+snapshot of whole hosts, while shard 1 was down. The records raised no alarm, and only this wait kept the shard from serving. With the
+same steps, b98583b answered 20 of 20 reads with overwritten values and acknowledged 20 writes. Waiting for shard 0 alone fails
+for a move that the destination has accepted and shard 0 has not yet logged, and would not help shard 0 itself.
