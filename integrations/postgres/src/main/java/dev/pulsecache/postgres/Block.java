@@ -6,6 +6,7 @@ import dev.pulsecache.api.Key;
 import dev.pulsecache.api.Table;
 import dev.pulsecache.store.client.BlockValue;
 import dev.pulsecache.store.client.ExternalKeys;
+import dev.pulsecache.store.client.ReservedTables;
 import java.util.Collection;
 import java.util.List;
 import java.util.UUID;
@@ -29,14 +30,16 @@ record Block(long sourceId, String blockId, long systemId, long transactionId) {
 
   /** Lists the blocks without their keys, which keeps a scan small. */
   static final Table<Block> INDEX =
-      Table.of("pulse.postgres_transactions", Block.class).withPartitionParts(1);
+      ReservedTables.declareTable(
+          Table.of("pulse.postgres_transactions", Block.class).withPartitionParts(1));
 
   /**
    * By source and {@code systemId}, the last block that was deleted without an answer from its
    * server. If that server still runs, its transactions may still commit.
    */
   static final Table<Block> UNRESOLVED =
-      Table.of("pulse.postgres_unresolved", Block.class).withPartitionParts(1);
+      ReservedTables.declareTable(
+          Table.of("pulse.postgres_unresolved", Block.class).withPartitionParts(1));
 
   private static final byte[] OPEN_GROUP = BlockValue.OPEN_GROUP.encode();
 

@@ -2,6 +2,7 @@ package dev.pulsecache.postgres;
 
 import dev.pulsecache.api.Key;
 import dev.pulsecache.api.Table;
+import dev.pulsecache.store.client.ReservedTables;
 import java.sql.Connection;
 import java.sql.SQLException;
 import org.jspecify.annotations.Nullable;
@@ -16,10 +17,12 @@ record Generation(long number, int token) {
   static final Generation INITIAL = new Generation(1, 1);
 
   static final Table<Generation> TABLE =
-      Table.of("pulse.postgres_generations", Generation.class).withPartitionParts(1);
+      ReservedTables.declareTable(
+          Table.of("pulse.postgres_generations", Generation.class).withPartitionParts(1));
 
   private static final Table<Generation> HISTORY =
-      Table.of("pulse.postgres_generation_history", Generation.class).withPartitionParts(1);
+      ReservedTables.declareTable(
+          Table.of("pulse.postgres_generation_history", Generation.class).withPartitionParts(1));
 
   private static final int MAX_HISTORY_ROW_COUNT = 65_536;
   private static final int TOKEN_BIT_COUNT = 31;

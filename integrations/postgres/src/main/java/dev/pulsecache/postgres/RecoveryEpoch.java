@@ -6,6 +6,7 @@ import dev.pulsecache.api.Batch;
 import dev.pulsecache.api.StoreWriter;
 import dev.pulsecache.api.Table;
 import dev.pulsecache.store.client.ExternalKeys;
+import dev.pulsecache.store.client.ReservedTables;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  */
 record RecoveryEpoch(long sourceId, @Nullable Long current, @Nullable Long confirmed) {
   static final Table<Long> TABLE =
-      Table.of("pulse.postgres_confirmed_epochs", Long.class).withPartitionParts(1);
+      ReservedTables.declareTable(
+          Table.of("pulse.postgres_confirmed_epochs", Long.class).withPartitionParts(1));
 
   static RecoveryEpoch fetch(StoreAccess store, long sourceId, long deadlineNs) {
     StoreWriter reader = store.createStore(deadlineNs);

@@ -1,6 +1,7 @@
 package dev.pulsecache.postgres;
 
 import dev.pulsecache.api.Table;
+import dev.pulsecache.store.client.ReservedTables;
 
 /**
  * The store's record of a database. Every result derived from the database depends on it.
@@ -10,7 +11,8 @@ import dev.pulsecache.api.Table;
  */
 record SourceRecord(long clusterId, long serverId) {
   static final Table<SourceRecord> TABLE =
-      Table.of("pulse.postgres_sources", SourceRecord.class).withPartitionParts(1);
+      ReservedTables.declareTable(
+          Table.of("pulse.postgres_sources", SourceRecord.class).withPartitionParts(1));
 
   static String describeOtherCluster() {
     return "the database is attached to another cluster; use that one, or move it with"

@@ -12,6 +12,7 @@ import dev.pulsecache.runtime.ServiceNode;
 import dev.pulsecache.runtime.integration.ApplicationDownException;
 import dev.pulsecache.runtime.integration.IntegrationContext;
 import dev.pulsecache.sidecar.api.HttpMessage;
+import dev.pulsecache.store.client.ReservedTables;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -31,7 +32,8 @@ final class ConstantTargets {
 
   /** By service, bucket, the epoch millisecond until which a write may be running, and its id. */
   private static final Table<Long> WRITES =
-      Table.of("pulse.constant_writes", Long.class).withPartitionParts(2);
+      ReservedTables.declareTable(
+          Table.of("pulse.constant_writes", Long.class).withPartitionParts(2));
 
   /** A bucket's last row has a random value, so that its rows never return to earlier bytes. */
   private static final long VERSION_PART = Long.MAX_VALUE;

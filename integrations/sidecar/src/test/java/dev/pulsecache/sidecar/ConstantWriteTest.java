@@ -10,6 +10,7 @@ import dev.pulsecache.api.ReadEndpoint;
 import dev.pulsecache.api.Table;
 import dev.pulsecache.sidecar.api.HttpService;
 import dev.pulsecache.store.StoreCluster;
+import dev.pulsecache.store.client.ReservedTables;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -85,7 +86,9 @@ class ConstantWriteTest {
         var shop = new TestSidecar(store, Map.of())) {
       shop.addRoute("/", exchange -> sendResponse(exchange, 200, banner.get()));
       shop.fetchUntilHit("/constant/banner");
-      var table = Table.of("pulse.constant_writes", Long.class).withPartitionParts(2);
+      var table =
+          ReservedTables.declareTable(
+              Table.of("pulse.constant_writes", Long.class).withPartitionParts(2));
       int bucket = Math.floorMod(PathPatterns.normalizePath("/constant/banner").hashCode(), 4096);
       for (int endMs = 0; endMs < 2; endMs++) {
         var batch = new Batch();

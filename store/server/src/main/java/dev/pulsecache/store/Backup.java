@@ -9,6 +9,7 @@ import dev.pulsecache.config.InvalidInputException;
 import dev.pulsecache.store.BackupManifest.ShardFile;
 import dev.pulsecache.store.client.KeyValue;
 import dev.pulsecache.store.client.PartitionMap;
+import dev.pulsecache.store.client.ReservedTables;
 import dev.pulsecache.store.client.Shard;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -183,7 +184,8 @@ public final class Backup {
         var nextRows = view.source.readRows(view.id, rows.getLast().key());
         for (KeyValue row : rows) {
           layout.applyRow(row);
-          if (!Restore.isReserved(Key.decodeTableName(row.key())) && !layout.isHidden(row.key())) {
+          if (!ReservedTables.isReserved(Key.decodeTableName(row.key()))
+              && !layout.isHidden(row.key())) {
             writer.writeCommand(new Command.SetRow(row));
             rowCount += ShardLayout.isLayoutKey(row.key()) ? 0 : 1;
           }

@@ -13,6 +13,7 @@ import dev.pulsecache.store.client.CallExtent.WholeShard;
 import dev.pulsecache.store.client.KeyValue;
 import dev.pulsecache.store.client.MapUpdate;
 import dev.pulsecache.store.client.PartitionRange;
+import dev.pulsecache.store.client.ReservedTables;
 import dev.pulsecache.store.client.RoutedArgument;
 import dev.pulsecache.store.client.Shard;
 import dev.pulsecache.store.client.WriteOperation;
@@ -234,7 +235,7 @@ final class OwnershipCheck {
   }
 
   private static boolean isApplicationCall(CallExtent extent, byte[] key) {
-    return !(extent instanceof Unchecked) && !Restore.isReserved(new String(key, US_ASCII));
+    return !(extent instanceof Unchecked) && !ReservedTables.isReserved(new String(key, US_ASCII));
   }
 
   /**
@@ -243,7 +244,7 @@ final class OwnershipCheck {
    */
   private boolean needsStoreWideCount(String table) {
     return (layout.getStoreId() != 0 || !hasEarlierReleasePeer)
-        && !Restore.isReserved(table)
+        && !ReservedTables.isReserved(table)
         && !layout.getMap().isOwnedByFirstShard();
   }
 

@@ -4,6 +4,7 @@ import dev.pulsecache.api.Codec;
 import dev.pulsecache.api.Key;
 import dev.pulsecache.api.Table;
 import dev.pulsecache.store.client.PartitionMap;
+import dev.pulsecache.store.client.ReservedTables;
 import dev.pulsecache.transport.FieldCodec;
 import java.util.BitSet;
 import java.util.List;
@@ -32,7 +33,7 @@ final class PartCountEvidence {
         .forEach(
             key -> {
               String table = Key.decodeTableName(key);
-              if (!layout.getPartCounts().containsKey(table) && !Restore.isReserved(table)) {
+              if (!layout.getPartCounts().containsKey(table) && !ReservedTables.isReserved(table)) {
                 evidenceByTable
                     .computeIfAbsent(table, _ -> new PartCountEvidence())
                     .addRow(key, layout.getMap(), layout.shardIndex);

@@ -5,6 +5,7 @@ import dev.pulsecache.api.Table;
 import dev.pulsecache.config.InvalidInputException;
 import dev.pulsecache.store.client.ExternalKeys;
 import dev.pulsecache.store.client.PartitionMap;
+import dev.pulsecache.store.client.ReservedTables;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -101,7 +102,7 @@ final class PartCountResolver {
           Integer declared = declaredCounts.get(table);
           if (declared != null) {
             claimed.add(declared);
-          } else if (claimed.isEmpty() && Restore.isReserved(table)) {
+          } else if (claimed.isEmpty() && ReservedTables.isReserved(table)) {
             claimed.add(ExternalKeys.BLOCKS.getPartitionPartCount());
           }
           List<Integer> possible = evidence.listPossibleCounts();

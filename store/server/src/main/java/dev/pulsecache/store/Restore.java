@@ -8,6 +8,7 @@ import dev.pulsecache.api.ServiceException;
 import dev.pulsecache.config.InvalidInputException;
 import dev.pulsecache.store.client.KeyValue;
 import dev.pulsecache.store.client.PartitionMap;
+import dev.pulsecache.store.client.ReservedTables;
 import dev.pulsecache.store.client.ShardClient;
 import dev.pulsecache.store.client.WriteOperation;
 import java.io.IOException;
@@ -125,11 +126,6 @@ public final class Restore {
     return restore.backup.manifest;
   }
 
-  /** Such a table describes transactions and settings of one running cluster. */
-  static boolean isReserved(String table) {
-    return table.startsWith("pulse.");
-  }
-
   private static boolean isIdle(ShardLayout layout) {
     return layout.getMove() == null
         && layout.getRestoreRow().value() == null
@@ -142,7 +138,7 @@ public final class Restore {
   }
 
   private static RowScan scanRows(ShardClient shard) {
-    return new RowScan(shard, Restore::isReserved);
+    return new RowScan(shard, ReservedTables::isReserved);
   }
 
   /** A table lacks a count only if the backup has the store's map. */

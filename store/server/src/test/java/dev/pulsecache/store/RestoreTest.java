@@ -18,6 +18,7 @@ import dev.pulsecache.protocol.Frame;
 import dev.pulsecache.protocol.KeyRange;
 import dev.pulsecache.protocol.RequestKind;
 import dev.pulsecache.protocol.Status;
+import dev.pulsecache.store.client.ExternalKeys;
 import dev.pulsecache.store.client.KeyValue;
 import dev.pulsecache.store.client.ScanRequest;
 import dev.pulsecache.store.client.Shard;
@@ -100,11 +101,15 @@ final class RestoreTest extends StoreScenario {
   @Test
   void refusesAPutToAReservedTableThatNoBackupWouldHold() {
     startCluster(1);
-    List<Key<Long>> keys = List.of(Table.of("pulse.orders", Long.class).getKey(1));
+    for (String name :
+        List.of(
+            "pulse.orders", "pulse.keys", "pulse.postgres_orders", ExternalKeys.BLOCKS.getName())) {
+      List<Key<Long>> keys = List.of(Table.of(name, Long.class).withPartitionParts(1).getKey(1));
 
-    assertThatThrownBy(() -> putRows(keys, 7)).hasMessageContaining("pulse.orders is reserved");
+      assertThatThrownBy(() -> putRows(keys, 7)).hasMessageContaining(name + " is reserved");
 
-    assertThat(getRows(READER, keys)).containsExactly(Optional.empty());
+      assertThat(getRows(READER, keys)).containsExactly(Optional.empty());
+    }
   }
 
   @Test

@@ -17,7 +17,7 @@ public final class ExternalKeys {
    * barrier, and every leader blocks them until the row is deleted.
    */
   public static final Table<byte[]> BLOCKS =
-      Table.of("pulse.blocks", Codec.bytes()).withPartitionParts(1);
+      ReservedTables.declareTable(Table.of("pulse.blocks", Codec.bytes()).withPartitionParts(1));
 
   /**
    * Never stored. A batch that expects an open group in {@link #BLOCKS}, and then writes or deletes
@@ -25,7 +25,8 @@ public final class ExternalKeys {
    * (R22). The expectation fails at any leader but the one that opened the group.
    */
   public static final Table<byte[]> MEMBERS =
-      Table.of("pulse.block_members", Codec.bytes()).withPartitionParts(1);
+      ReservedTables.declareTable(
+          Table.of("pulse.block_members", Codec.bytes()).withPartitionParts(1));
 
   /**
    * Never stored, and only for uncached reads. Each key has a random number that changes when a

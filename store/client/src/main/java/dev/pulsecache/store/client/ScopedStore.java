@@ -28,15 +28,10 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Translates one handler run's store operations into calls of its scope. Thread-safe. */
 final class ScopedStore implements StoreWriter {
-  /** The reserved table names, except those that Pulse Cache itself uses. */
-  private static final Pattern UNUSED_RESERVED_NAME =
-      Pattern.compile("pulse\\.(?!(keys|blocks|block_members|constant_writes|postgres_\\w+)$).*");
-
   final StoreClient client;
 
   /** The encoded keys of the rows of map types that this write handler has read. */
@@ -255,13 +250,11 @@ final class ScopedStore implements StoreWriter {
 
   /** Backups omit reserved tables. Rows of earlier releases can still be read and deleted. */
   private static void checkTableName(Batch.Operation operation) {
-    String name = operation.key().getTable().getName();
     boolean storesValue =
         operation instanceof Batch.Apply
             || (operation instanceof Batch.Put put && put.value() != null);
-    if (storesValue && name.startsWith("pulse.") && UNUSED_RESERVED_NAME.matcher(name).matches()) {
-      throw new IllegalArgumentException(
-          "the table name %s is reserved, because it starts with 'pulse.'".formatted(name));
+    if (storesValue) {
+      ReservedTables.checkWritable(operation.key().getTable());
     }
   }
 
