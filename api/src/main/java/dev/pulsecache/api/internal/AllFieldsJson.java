@@ -3,6 +3,10 @@ package dev.pulsecache.api.internal;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalDouble;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Predicate;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.cfg.MapperConfig;
@@ -12,6 +16,9 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** Encodes as {@link CanonicalJson} does, but lets {@link JsonInclude} omit no field. */
 final class AllFieldsJson {
+  private static final Set<Class<?>> OPTIONAL_TYPES =
+      Set.of(Optional.class, OptionalInt.class, OptionalLong.class, OptionalDouble.class);
+
   static final JsonMapper MAPPER = createMapper(_ -> false);
 
   /** Omits exactly the null fields, so that an empty {@code Optional} differs from them. */
@@ -19,7 +26,7 @@ final class AllFieldsJson {
 
   /** Omits only the null {@code Optional} fields. */
   static final JsonMapper OPTIONAL_MAPPER =
-      createMapper(member -> member.getRawType() == Optional.class);
+      createMapper(member -> OPTIONAL_TYPES.contains(member.getRawType()));
 
   static final List<JsonMapper> MAPPERS = List.of(OPTIONAL_MAPPER, NON_NULL_MAPPER, MAPPER);
 

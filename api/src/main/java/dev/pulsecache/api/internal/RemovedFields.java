@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.pulsecache.api.internal.RowSchema.Node;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -22,12 +23,19 @@ final class RemovedFields {
     }
   }
 
+  private static final long SEVERAL_PATHS = -1;
+
   private final RowSchema schema;
   private final int maxMemberCount;
   private final List<Member> members = new ArrayList<>();
 
-  /** Those of the stored row if the replacement adds an object, which it may have moved. */
+  /** Those of the stored row if the replacement may have moved an object. */
   private @Nullable FieldCounts countsBeforeMove;
+
+  /**
+   * For each bean type, the hash of the path at which both rows have it, or {@link #SEVERAL_PATHS}.
+   */
+  private final IdentityHashMap<Node, Long> keptPathsByBean = new IdentityHashMap<>();
 
   private RemovedFields(RowSchema schema, int maxMemberCount) {
     this.schema = schema;
@@ -69,12 +77,27 @@ final class RemovedFields {
     FieldCounts storedCounts = FieldCounts.tryParse(stored);
     if (storedCounts != null && counts.hasMoreObjectsThan(storedCounts)) {
       countsBeforeMove = storedCounts;
+      return readRow(stored, tree, counts, /* mayHaveMoved= */ true);
     }
+    List<Member> removed = readRow(stored, tree, counts, /* mayHaveMoved= */ false);
+    if (storedCounts == null
+        || keptPathsByBean.isEmpty()
+        || !storedCounts.hasMoreObjectsThan(counts)) {
+      return removed;
+    }
+    // A bean that has left its path may have replaced one of its type, which the first pass found.
+    countsBeforeMove = storedCounts;
+    members.clear();
+    return readRow(stored, tree, counts, /* mayHaveMoved= */ false);
+  }
+
+  private List<Member> readRow(
+      byte[] stored, @Nullable Object tree, FieldCounts counts, boolean mayHaveMoved) {
     List<Member> removed =
         JsonTrees.tryReadStructure(
             stored,
             parser -> {
-              readValue(parser, schema.getRootIndex(), tree, FieldPath.ROOT, counts);
+              readValue(parser, schema.getRootIndex(), tree, FieldPath.ROOT, counts, mayHaveMoved);
               return members;
             });
     return requireNonNullElse(removed, List.of());
@@ -82,14 +105,27 @@ final class RemovedFields {
 
   /** A subtype is known only once its object is read, so its fields all count as custom ones. */
   private void readValue(
-      JsonParser parser, int index, @Nullable Object tree, FieldPath path, FieldCounts counts) {
+      JsonParser parser,
+      int index,
+      @Nullable Object tree,
+      FieldPath path,
+      FieldCounts counts,
+      boolean mayHaveMoved) {
     Node node = schema.resolveNode(index, JsonTrees.NULL);
     if (parser.isExpectedStartObjectToken()) {
-      readObject(parser, node, getFields(tree), path, counts);
+      if (node instanceof Node.Bean && counts.countObjects(path) > 0) {
+        keptPathsByBean.merge(
+            node, path.hash, (first, next) -> first.equals(next) ? first : SEVERAL_PATHS);
+      }
+      boolean hasOtherPath =
+          countsBeforeMove != null
+              && node != null
+              && keptPathsByBean.getOrDefault(node, path.hash) != path.hash;
+      readObject(parser, node, getFields(tree), path, counts, mayHaveMoved || hasOtherPath);
     } else if (parser.isExpectedStartArrayToken()) {
       int content = node == null ? RowSchema.OPAQUE : RowSchema.getElementIndex(node, List.of());
       for (int position = 0; parser.nextToken() != JsonToken.END_ARRAY; position++) {
-        readValue(parser, content, findElement(tree, position), path, counts);
+        readValue(parser, content, findElement(tree, position), path, counts, mayHaveMoved);
       }
     }
   }
@@ -99,9 +135,10 @@ final class RemovedFields {
       @Nullable Node node,
       Map<String, Object> object,
       FieldPath path,
-      FieldCounts counts) {
+      FieldCounts counts,
+      boolean mayHaveMoved) {
     int objectCount = Math.max(1, counts.countObjects(path));
-    if (countsBeforeMove != null) {
+    if (mayHaveMoved && countsBeforeMove != null) {
       objectCount = Math.max(objectCount, countsBeforeMove.countObjects(path));
     }
     while (parser.nextName() != null) {
@@ -117,11 +154,10 @@ final class RemovedFields {
       }
       Integer child = findChildIndex(node, memberPath.name);
       // A bean that has moved takes the custom values in its fields along.
-      boolean mayHaveMoved = countsBeforeMove != null && node instanceof Node.Bean;
-      if (child == null || (memberCount == 0 && !mayHaveMoved)) {
+      if (child == null || (memberCount == 0 && !(mayHaveMoved && node instanceof Node.Bean))) {
         parser.skipChildren();
       } else {
-        readValue(parser, child, object.get(memberPath.name), memberPath, counts);
+        readValue(parser, child, object.get(memberPath.name), memberPath, counts, mayHaveMoved);
       }
     }
   }

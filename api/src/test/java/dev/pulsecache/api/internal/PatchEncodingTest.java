@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -97,6 +98,7 @@ class PatchEncodingTest {
 
   @SuppressWarnings("NullableOptional") // Null keeps a value.
   static final class SourcedPatch {
+    public @Nullable OptionalInt credit;
     public @Nullable Optional<String> phone;
     public @Nullable String source = "web";
   }

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.pulsecache.api.Codec;
+import dev.pulsecache.api.internal.UpdateVersionsTest.Offer;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -120,5 +121,26 @@ class RowMigrationTest {
             "0",
             (row, _) -> change.apply(row))
         .replace('"', '\'');
+  }
+
+  record Promotion(List<Offer> current, List<Offer> pending) {}
+
+  private static final String PROMOTION =
+      "{'current':[{'price':{'cents':1}}],'pending':[{'price':{'cents':2,'x':7}}]}";
+
+  @Test
+  void refusesToMoveRecordWithUnknownCustomFieldOverAnotherOne() {
+    UnaryOperator<Promotion> move = row -> new Promotion(row.pending, List.of());
+
+    assertThatThrownBy(() -> changeRow(Promotion.class, PROMOTION, move))
+        .hasMessageContaining("/pending/price/x");
+    assertThat(changeRow(Promotion.class, PROMOTION.replace(",'x':7", ""), move))
+        .isEqualTo("{'current':[{'price':{'cents':2}}],'pending':[]}");
+  }
+
+  @Test
+  void removesRecordWithUnknownCustomFieldIfNoneOfItsTypeRemains() {
+    assertThat(changeRow(Promotion.class, PROMOTION, _ -> new Promotion(List.of(), List.of())))
+        .isEqualTo("{'current':[],'pending':[]}");
   }
 }

@@ -4,6 +4,7 @@ import static dev.pulsecache.http.server.RawHttpClient.formatRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.pulsecache.api.Identity;
 import dev.pulsecache.api.ReadEndpoint;
 import dev.pulsecache.api.Registry;
@@ -32,6 +33,11 @@ class RequestFieldsTest {
     public @Nullable Optional<String> phone;
   }
 
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  static final class Visit {
+    public @Nullable String source = "web";
+  }
+
   @AutoClose
   private final GatewayProcess shop =
       new GatewayProcess("request_timeout: 60s", RequestFieldsTest::addEndpoints);
@@ -40,6 +46,9 @@ class RequestFieldsTest {
 
   private static void addEndpoints(Registry registry) {
     registry.setAuthenticator("Authorization", (_, header) -> Identity.of(header));
+    registry.addWrite(
+        WriteEndpoint.of("shop.has_source", Visit.class, Boolean.class),
+        (_, visit) -> visit.source != null);
     registry.addWrite(
         WriteEndpoint.of("shop.set_pin", Login.class, String.class).withIdentity(),
         (context, login) -> context.getIdentity().subject() + login.pin());
@@ -91,5 +100,11 @@ class RequestFieldsTest {
     currentDay.set(2);
 
     assertThat(sendRequest("GET /shop/check_pin?pin=a", "").body()).isEqualTo("\"a2\"");
+  }
+
+  @Test
+  void handlerGetsNullThatTheEncodingWouldOmit() throws IOException {
+    assertThat(sendRequest("POST /shop/has_source", "{}").body()).isEqualTo("true");
+    assertThat(sendRequest("POST /shop/has_source", "{\"source\":null}").body()).isEqualTo("false");
   }
 }

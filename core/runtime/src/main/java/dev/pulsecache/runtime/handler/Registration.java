@@ -5,6 +5,7 @@ import dev.pulsecache.api.Endpoint;
 import dev.pulsecache.api.Handler;
 import dev.pulsecache.api.WriteEndpoint;
 import dev.pulsecache.api.internal.JsonCodec;
+import dev.pulsecache.api.internal.RoundTripException;
 import dev.pulsecache.runtime.integration.ProxiedRequest;
 import java.util.List;
 import java.util.Map;
@@ -41,9 +42,15 @@ public record Registration<Q, R>(
   /** A request whose encoding may omit some of the input reaches the handler as it was sent. */
   byte[] canonicalizeRequest(byte[] request) {
     Codec<Q> codec = endpoint.getRequestCodec();
-    JsonCodec.Encoding encoding = JsonCodec.encodeValue(codec, codec.decodeRequestBody(request));
-    return encoding.isExact()
-        ? ProxiedRequest.requireUnreserved(encoding.bytes())
-        : ProxiedRequest.CODEC.encode(ProxiedRequest.ofBody(request));
+    Q value = codec.decodeRequestBody(request);
+    try {
+      JsonCodec.Encoding encoding = JsonCodec.encodeValue(codec, value);
+      if (encoding.isExact()) {
+        return ProxiedRequest.requireUnreserved(encoding.bytes());
+      }
+    } catch (RoundTripException e) {
+      // The body is valid, and the handler does not need its encoding.
+    }
+    return ProxiedRequest.CODEC.encode(ProxiedRequest.ofBody(request));
   }
 }
