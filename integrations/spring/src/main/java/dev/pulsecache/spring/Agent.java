@@ -138,7 +138,7 @@ final class Agent implements ClassFileTransformer {
     }
   }
 
-  private static void recordFailure(Throwable exception) {
+  static void recordFailure(Throwable exception) {
     failure = exception.toString();
     logger.error(
         "No @PulseCacheable method is cached, because the JVM could not be instrumented. If it"
@@ -158,6 +158,8 @@ final class Agent implements ClassFileTransformer {
             starterModule,
             "java.util",
             starterModule,
+            "java.util.concurrent",
+            starterModule,
             "java.util.function",
             starterModule),
         Set.of(),
@@ -173,6 +175,7 @@ final class Agent implements ClassFileTransformer {
                   HookInserter.addTimeMethod(
                       LISTENERS, builder, MONOTONIC_TIME_METHOD, Hook.MONOTONIC_TIME_READ);
                   ApplicationHookInserter.addHookMethods(LISTENERS, builder);
+                  WriterReferences.addBootstrapMethod(LISTENERS, builder);
                   for (Hook hook : Hook.values()) {
                     builder.withField(
                         hook.name(),

@@ -1,5 +1,9 @@
 package dev.pulsecache.spring;
 
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassModel;
 import java.security.ProtectionDomain;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArraySet;
@@ -41,6 +45,16 @@ final class ApplicationClasses {
 
   static boolean contains(String className, @Nullable ProtectionDomain domain) {
     return hasPrefix(className) && !VolatileInputs.isFrameworkClass(className, domain);
+  }
+
+  /** Parses a class without loading it. Returns null if {@code loader} has no file for it. */
+  static @Nullable ClassModel readClassFile(String internalName, @Nullable ClassLoader loader) {
+    try (InputStream file =
+        loader == null ? null : loader.getResourceAsStream(internalName + ".class")) {
+      return file == null ? null : ClassFile.of().parse(file.readAllBytes());
+    } catch (IOException _) {
+      return null; // The class cannot be loaded either.
+    }
   }
 
   /** Matches the fields that compilers, proxy generators and coverage tools add. */

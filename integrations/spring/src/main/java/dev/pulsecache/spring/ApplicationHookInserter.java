@@ -36,12 +36,13 @@ final class ApplicationHookInserter implements CodeTransform {
           Hook.FIELD_READ,
           Hook.FIELD_WRITE,
           Hook.CONTENT_WRITE,
+          Hook.WRITER_LINKAGE,
           Hook.MONOTONIC_TIME_READ,
           Hook.NATIVE_CALL,
           Hook.FRAMEWORK_STATE_READ,
           Hook.UNOBSERVED_METHOD);
 
-  private static final MethodTypeDesc HOOK_TYPE = MethodTypeDesc.of(CD_void, CD_Object, CD_Object);
+  static final MethodTypeDesc HOOK_TYPE = MethodTypeDesc.of(CD_void, CD_Object, CD_Object);
   private static final MethodTypeDesc REPLACEMENT_HOOK_TYPE =
       HOOK_TYPE.insertParameterTypes(0, CD_Object);
 
@@ -72,7 +73,7 @@ final class ApplicationHookInserter implements CodeTransform {
     this.loader = loader;
     this.domain = domain;
     CodeAttribute code = method.findAttribute(Attributes.code()).orElseThrow();
-
+    contentWrites = new ContentWriteInserter(code.maxLocals(), loader, this::callHook);
     instructions =
         code.elementStream()
             .filter(Instruction.class::isInstance)
@@ -84,14 +85,13 @@ final class ApplicationHookInserter implements CodeTransform {
             .count();
     long addedLength =
         hookCount * MAX_HOOK_LENGTH
-            + instructions.stream().filter(ContentWriteInserter::isContentWrite).count()
+            + instructions.stream().filter(contentWrites::isContentWrite).count()
                 * ContentWriteInserter.MAX_HOOK_LENGTH;
     boolean lacksClassConstants =
         method.parent().orElseThrow().majorVersion() < ClassFile.JAVA_5_VERSION;
     isUnobserved =
         addedLength > 0
             && (lacksClassConstants || code.codeLength() + addedLength > MAX_CODE_LENGTH);
-    contentWrites = new ContentWriteInserter(code.maxLocals(), this::callHook);
   }
 
   static boolean supportsMethod(MethodModel method) {
@@ -143,8 +143,10 @@ final class ApplicationHookInserter implements CodeTransform {
         && isReported(access)
         && !isOnlyCounted()) {
       reportAccess(code, access);
-    } else if (ContentWriteInserter.isContentWrite(element)) {
+    } else if (contentWrites.isContentWrite(element)) {
       contentWrites.reportWrite(code, (InvokeInstruction) element);
+    } else if (contentWrites.isWriterReference(element)) {
+      WriterReferences.redirectReference(code, (InvokeDynamicInstruction) element, listeners);
     } else if (VolatileInputs.isTimeReference(element, VolatileInputs.MONOTONIC_TIME_METHOD)) {
       HookInserter.redirectTimeReference(
           code, element, listeners, VolatileInputs.MONOTONIC_TIME_METHOD);

@@ -10,19 +10,22 @@ import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.TypeKind;
+import java.lang.classfile.constantpool.MemberRefEntry;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes the writes of one method to collections, atomics and arrays report to {@link
  * ContentVersions}. No branch target lies between the uses of the new local variables, which start
  * at {@code firstFreeSlot}, so no frame lists them.
  */
-record ContentWriteInserter(int firstFreeSlot, BiConsumer<CodeBuilder, Hook> hookCaller) {
+record ContentWriteInserter(
+    int firstFreeSlot, @Nullable ClassLoader loader, BiConsumer<CodeBuilder, Hook> hookCaller) {
   static final int MAX_HOOK_LENGTH = 48;
 
   private static final Pattern CONTAINER_PACKAGE =
@@ -46,16 +49,24 @@ record ContentWriteInserter(int firstFreeSlot, BiConsumer<CodeBuilder, Hook> hoo
   private static final Pattern ATOMIC_CLASS =
       Pattern.compile("java/util/concurrent/atomic/Atomic(Boolean|Integer|Long|Reference)");
 
-  static boolean isContentWrite(CodeElement element) {
+  boolean isContentWrite(CodeElement element) {
     return element instanceof InvokeInstruction call
-        && (isContainerWrite(call) || isArrayFill(call));
+        && (call.opcode() == Opcode.INVOKESTATIC
+            ? isArrayFill(call)
+            : isContentWriter(call.method()));
   }
 
-  private static boolean isContainerWrite(InvokeInstruction call) {
-    return call.opcode() != Opcode.INVOKESTATIC
-        && call.typeSymbol().parameterCount() <= 4 // Bounds the length of the hook.
-        && CONTAINER_PACKAGE.matcher(call.owner().asInternalName()).lookingAt()
-        && CONTENT_WRITER.matcher(call.name().stringValue()).matches();
+  boolean isWriterReference(CodeElement element) {
+    MemberRefEntry target = WriterReferences.findTarget(element);
+    return target != null && isContentWriter(target);
+  }
+
+  private boolean isContentWriter(MemberRefEntry method) {
+    return CONTENT_WRITER.matcher(method.name().stringValue()).matches()
+        // Bounds the length of the hook.
+        && MethodTypeDesc.ofDescriptor(method.type().stringValue()).parameterCount() <= 4
+        && InheritedMethods.listLibraryOwners(method.owner(), method, loader)
+            .anyMatch(owner -> CONTAINER_PACKAGE.matcher(owner).lookingAt());
   }
 
   private static boolean isArrayFill(InvokeInstruction call) {
@@ -90,7 +101,8 @@ record ContentWriteInserter(int firstFreeSlot, BiConsumer<CodeBuilder, Hook> hoo
       CodeBuilder code, InvokeInstruction call, List<TypeKind> kinds) {
     String name = call.name().stringValue();
     ClassDesc resultType = call.typeSymbol().returnType();
-    if (ATOMIC_CLASS.matcher(call.owner().asInternalName()).matches()
+    if (InheritedMethods.listLibraryOwners(call.owner(), call.method(), loader)
+            .anyMatch(ATOMIC_CLASS.asMatchPredicate())
         && REPLACING_METHOD.matcher(name).matches()) {
       ClassDesc type = call.typeSymbol().parameterType(0);
       TypeKind kind = kinds.getFirst();

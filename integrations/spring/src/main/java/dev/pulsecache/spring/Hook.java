@@ -151,6 +151,7 @@ enum Hook {
       "java/util/Calendar getInstance",
       "+io/micrometer/core/instrument/Clock wallTime monotonicTime",
       "org/apache/commons/lang3/time/StopWatch getStartInstant getStartTime getStopInstant getStopTime",
+      "reactor/core/scheduler/Scheduler now",
       "java/util/Random next nextGaussian",
       "java/util/SplittableRandom nextSeed",
       "*MixRandom nextInt nextLong",
@@ -193,6 +194,12 @@ enum Hook {
    * change.
    */
   CONTENT_REPLACEMENT,
+
+  /**
+   * Links a method reference to such a call. The arguments are the caller's lookup, and an array of
+   * the call site's type and the target.
+   */
+  WRITER_LINKAGE,
 
   /** Has the bean as its argument. */
   BEAN_LOOKUP(

@@ -27,6 +27,7 @@ final class HookListeners {
       case FIELD_WRITE -> SharedFields::handleWrite;
       case CONTENT_WRITE -> (object, _) -> ContentVersions.handleWrite(object);
       case CONTENT_REPLACEMENT -> ContentVersions::handleReplacement;
+      case WRITER_LINKAGE -> WriterReferences::replaceTarget;
       case TASK_SUBMISSION -> ScopedTask::handleSubmission;
       case TASK_START -> ScopedTask::handleStart;
       case TASK_END -> ScopedTask::handleEnd;

@@ -1,8 +1,5 @@
 package dev.pulsecache.spring;
 
-import java.io.IOException;
-import java.io.InputStream;
-import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.reflect.AccessFlag;
@@ -30,11 +27,8 @@ final class NativeMethods {
   }
 
   private static List<String> readNames(String owner, @Nullable ClassLoader loader) {
-    try (InputStream file = loader == null ? null : loader.getResourceAsStream(owner + ".class")) {
-      return file == null ? List.of() : listNames(ClassFile.of().parse(file.readAllBytes()));
-    } catch (IOException _) {
-      return List.of(); // The class cannot be loaded either.
-    }
+    ClassModel model = ApplicationClasses.readClassFile(owner, loader);
+    return model == null ? List.of() : listNames(model);
   }
 
   private static List<String> listNames(ClassModel model) {

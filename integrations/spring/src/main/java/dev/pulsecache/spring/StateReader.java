@@ -68,6 +68,10 @@ final class StateReader {
           "java\\.util\\.(ImmutableCollections|Collections\\$(Empty|Singleton))"
               + "|com\\.google\\.common\\.collect\\.\\w*Immutable");
 
+  /** These create their entries in each iteration. */
+  private static final Pattern COPYING_ENTRY_SET_CLASS =
+      Pattern.compile("java\\.util\\.(concurrent\\.\\w+|Enum|IdentityHash)Map\\$EntrySet(View)?");
+
   /** Any other entry may be a part of its map. */
   private static final List<Class<?>> IMMUTABLE_ENTRY_CLASSES =
       List.of(Map.entry(0, 0).getClass(), AbstractMap.SimpleImmutableEntry.class);
@@ -120,6 +124,10 @@ final class StateReader {
       return createConstant(Proxy.getInvocationHandler(object));
     } else if (object instanceof Optional<?> optional) {
       return createConstant(optional.orElse(null));
+    }
+    Object computedMap = CollectionViews.findComputedMap(object);
+    if (computedMap != null) {
+      return createConstant(computedMap);
     }
     List<@Nullable Object> values = new ArrayList<>();
     Collection<?> cells = findCells(object);
@@ -221,6 +229,7 @@ final class StateReader {
     boolean isImmutable = isImmutableContainer(type);
     if ((Collection.class.isAssignableFrom(type) || Map.class.isAssignableFrom(type))
         && !Modifier.isAbstract(type.getModifiers())
+        && !CollectionViews.isComputedView(type)
         && LOCAL_COLLECTION_CLASS.matcher(type.getName()).lookingAt()) {
       return new Layout(List.of(), true, !isImmutable, false);
     }
@@ -238,7 +247,7 @@ final class StateReader {
             // The other fields of an immutable multimap or table hold its views and indexes.
             .filter(field -> !isImmutable || (isFinal(field) && !field.getType().isArray()))
             .toList();
-    if (!declaredFields.stream().allMatch(Field::trySetAccessible)) {
+    if (!declaredFields.stream().allMatch(StateReader::isReadable)) {
       return Layout.UNREADABLE;
     }
     Class<?> superclass = type.getSuperclass();
@@ -263,6 +272,12 @@ final class StateReader {
     return IMMUTABLE_COLLECTION_CLASS.matcher(type.getName()).lookingAt();
   }
 
+  /** The agent opens java.util.concurrent only for {@link CollectionViews}. */
+  private static boolean isReadable(Field field) {
+    return !field.getDeclaringClass().getPackageName().equals("java.util.concurrent")
+        && field.trySetAccessible();
+  }
+
   private static boolean isFinal(Field field) {
     return Modifier.isFinal(field.getModifiers());
   }
@@ -273,6 +288,8 @@ final class StateReader {
       return ReflectionUtils.findField(type, "elementData");
     } else if (type == WeakHashMap.class) {
       return ReflectionUtils.findField(type, "table"); // Its iterators remove stale entries.
+    } else if (COPYING_ENTRY_SET_CLASS.matcher(type.getName()).matches()) {
+      return CollectionViews.findSourceField(type);
     }
     return type.getName().startsWith("com.google.common.collect.Synchronized$")
         ? ReflectionUtils.findField(type, "delegate")
@@ -287,9 +304,10 @@ final class StateReader {
     return CONTAINER_CLASS.matcher(type.getName()).lookingAt();
   }
 
-  /** Matches a container's view of itself, which creates new elements in each iteration. */
+  /** Matches a container's lazily created view of itself. A final field may hold another's view. */
   private static boolean isView(Field field, @Nullable Object value) {
     return (value instanceof Collection || value instanceof Map)
+        && !isFinal(field)
         && isContainer(field.getDeclaringClass())
         && value.getClass().isMemberClass()
         && !Modifier.isStatic(value.getClass().getModifiers());

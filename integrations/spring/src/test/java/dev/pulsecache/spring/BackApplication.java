@@ -45,6 +45,7 @@ import org.springframework.data.jpa.repository.config.EnableJpaRepositories;
   LibraryObjectTest.ObjectController.class,
   SharedContentTest.ContentController.class,
   LibraryStateTest.LibraryController.class,
+  CollectionViewTest.ViewController.class,
   NativeInputTest.NativeController.class,
   SpringKnownIssuesTest.UntrackedController.class,
   VolatileInputTest.VolatileController.class

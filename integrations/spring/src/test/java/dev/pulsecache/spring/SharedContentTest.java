@@ -9,30 +9,44 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.HashBiMap;
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Multimap;
 import dev.pulsecache.store.StoreCluster;
 import java.lang.classfile.ClassFile;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.lang.invoke.MethodHandles;
 import java.lang.ref.Reference;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Hashtable;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.Vector;
 import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiConsumer;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.antlr.v4.runtime.misc.OrderedHashSet;
@@ -45,10 +59,19 @@ import org.springframework.core.env.StandardEnvironment;
 import org.springframework.web.bind.annotation.GetMapping;
 import org.springframework.web.bind.annotation.PathVariable;
 import org.springframework.web.bind.annotation.RestController;
+import org.yaml.snakeyaml.DumperOptions;
 
 /** The content of a shared field may be locked, or may change and change back, during a run. */
 @ExtendWith(TestServices.Extension.class)
 class SharedContentTest {
+  @SuppressWarnings("serial") // It is never serialized.
+  static class Discounts extends ConcurrentHashMap<Integer, Integer> {
+    /** Has the name of a method that changes a collection. */
+    int removeTax(int cents) {
+      return cents - size();
+    }
+  }
+
   @RestController
   static class ContentController {
     private final Supplier<AtomicBoolean> reloadsInNextRun =
@@ -60,6 +83,11 @@ class SharedContentTest {
     private final SharedStateTest.Holder holder = new SharedStateTest.Holder();
     private final Map<Integer, Integer> nullableValues = new HashMap<>();
     private final long[] array = {10};
+    private final Discounts discounts = new Discounts();
+    private final Set<Integer> blockedIds = ConcurrentHashMap.newKeySet();
+    private final Multimap<Integer, Integer> multimap = HashMultimap.create();
+    private final Map<Integer, Integer> sortedMap = new TreeMap<>(Map.of(1, 10));
+    private final DumperOptions options = new DumperOptions();
     private final Map<Integer, Boolean> flags = new ConcurrentHashMap<>(Map.of(1, false));
     private final AtomicBoolean isHealthy = new AtomicBoolean(true);
     private final AtomicReference<String> lastError = new AtomicReference<>();
@@ -141,6 +169,53 @@ class SharedContentTest {
           discount = array[0];
           Arrays.fill(array, 0, 1, 10);
         }
+        case "view" -> {
+          flags.keySet().removeIf(id -> id == 1);
+          discount = flags.isEmpty() ? 0 : 10;
+          flags.putIfAbsent(1, false);
+        }
+        case "multimap-view" -> {
+          multimap.get(1).add(1);
+          discount = multimap.isEmpty() ? 10 : 0;
+          multimap.get(1).clear();
+        }
+        case "subclass" -> {
+          discounts.put(1, 0);
+          discount = discounts.remove(1);
+        }
+        case "bound-reference" -> {
+          blockedIds.add(1);
+          discount = blockedIds.isEmpty() ? 10 : 0;
+          List.of(1).forEach(blockedIds::remove);
+        }
+        case "unbound-reference" -> {
+          BiConsumer<Discounts, Integer> remover = Discounts::remove;
+          discounts.putIfAbsent(1, 0);
+          discount = discounts.get(1);
+          remover.accept(discounts, 1);
+        }
+        case "atomic-reference" -> {
+          LongConsumer setter = atomic::set;
+          setter.accept(0);
+          discount = atomic.get();
+          setter.accept(10);
+        }
+        case "entry" -> {
+          Map.Entry<Integer, Integer> entry = sortedMap.entrySet().iterator().next();
+          entry.setValue(0);
+          discount = sortedMap.get(1);
+          entry.setValue(10);
+        }
+        case "library-object" -> {
+          options.setCanonical(true);
+          discount = options.isCanonical() ? 0 : 10;
+          options.setCanonical(false);
+        }
+        case "library-method" -> {
+          Collections.replaceAll(list, 10, 0);
+          discount = list.getFirst();
+          Collections.replaceAll(list, 0, 10);
+        }
         default -> {
           array[0] = 0;
           discount = array[0];
@@ -164,6 +239,9 @@ class SharedContentTest {
           map.remove(-1);
           list.removeIf(value -> value < 0);
         }
+        case "view" -> map.values().removeIf(value -> value < 0);
+        case "subclass" -> discounts.remove(discounts.removeTax(1));
+        case "reference" -> Map.of(1, 10).forEach(map::put);
         case "large-constant" -> {
           return largeTable.get().get(10);
         }
@@ -206,16 +284,58 @@ class SharedContentTest {
         "remove",
         "null-value",
         "exchange",
-        "fill"
+        "fill",
+        "view",
+        "multimap-view",
+        "subclass",
+        "bound-reference",
+        "unbound-reference",
+        "atomic-reference"
       })
   void doesNotCacheRunThatSawUndoneChange(String kind) {
     assertThat(readAfterReload(kind)).isEqualTo("10");
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"set", "put", "remove", "large-constant", "entries", "placeholders"})
+  @ValueSource(
+      strings = {
+        "set",
+        "put",
+        "remove",
+        "view",
+        "subclass",
+        "reference",
+        "large-constant",
+        "entries",
+        "placeholders"
+      })
   void cachesRunThatChangesNothing(String kind) {
     assertThat(waitForHit(back, "/content/safe/" + kind)).isEqualTo("10");
+  }
+
+  @Test
+  void noticesAdditionThatIteratorHasUndone() {
+    for (Collection<Integer> collection :
+        List.<Collection<Integer>>of(
+            new ArrayList<>(),
+            new ArrayList<Integer>().subList(0, 0),
+            new ArrayDeque<>(),
+            new LinkedHashSet<>(),
+            new TreeSet<>(),
+            Collections.synchronizedSet(new HashSet<>()),
+            Collections.newSetFromMap(new ConcurrentHashMap<>()),
+            ConcurrentHashMap.newKeySet(),
+            new ConcurrentSkipListSet<>(),
+            new ConcurrentLinkedQueue<>())) {
+      var snapshot = new StateSnapshot(collection, StateReader.APPLICATION);
+
+      collection.add(1);
+      Iterator<Integer> iterator = collection.iterator();
+      iterator.next();
+      iterator.remove();
+
+      assertThat(snapshot.matches(collection)).as("%s", collection.getClass()).isFalse();
+    }
   }
 
   @Test

@@ -13,8 +13,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.Security;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.logging.Level;
+import java.util.logging.LogRecord;
 import java.util.logging.Logger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -23,7 +23,6 @@ import org.springframework.core.io.ClassPathResource;
 import org.springframework.http.ResponseEntity;
 import org.springframework.web.bind.annotation.GetMapping;
 import org.springframework.web.bind.annotation.RestController;
-import reactor.core.scheduler.Schedulers;
 
 @ExtendWith(TestServices.Extension.class)
 class SpringKnownIssuesTest {
@@ -54,8 +53,8 @@ class SpringKnownIssuesTest {
 
     @PulseCacheable
     @GetMapping("/untracked/library-clock")
-    long readLibraryClock() {
-      return Schedulers.immediate().now(TimeUnit.NANOSECONDS);
+    String readLibraryClock() {
+      return new LogRecord(Level.INFO, "").getInstant().toString();
     }
 
     @PulseCacheable
@@ -131,6 +130,30 @@ class SpringKnownIssuesTest {
       withExceptions = AssertionError.class)
   void doesNotCacheRunThatSawUndoneArrayWrite() {
     assertThat(SharedContentTest.readAfterReload("array")).isEqualTo("10");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a run that saw Map.Entry.setValue change a map and change it back is cached",
+      withExceptions = AssertionError.class)
+  void doesNotCacheRunThatSawUndoneEntryWrite() {
+    assertThat(SharedContentTest.readAfterReload("entry")).isEqualTo("10");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a run that saw a library's object change and change back is cached",
+      withExceptions = AssertionError.class)
+  void doesNotCacheRunThatSawUndoneChangeOfLibraryObject() {
+    assertThat(SharedContentTest.readAfterReload("library-object")).isEqualTo("10");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a run that saw a library change a collection and change it back is cached",
+      withExceptions = AssertionError.class)
+  void doesNotCacheRunThatSawUndoneWriteByLibrary() {
+    assertThat(SharedContentTest.readAfterReload("library-method")).isEqualTo("10");
   }
 
   @Test

@@ -21,6 +21,7 @@ import java.util.GregorianCalendar;
 import java.util.Locale;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import javax.crypto.KeyGenerator;
@@ -45,6 +46,7 @@ import org.springframework.security.oauth2.jwt.NimbusJwtEncoder;
 import org.springframework.web.bind.annotation.GetMapping;
 import org.springframework.web.bind.annotation.PathVariable;
 import org.springframework.web.bind.annotation.RestController;
+import reactor.core.scheduler.Schedulers;
 
 /** A result that depends on the clock, a random number or a file is cached only with an expiry. */
 @ExtendWith(TestServices.Extension.class)
@@ -94,6 +96,7 @@ class VolatileInputTest {
             case "local-date" -> LocalDate.now(ZoneOffset.UTC);
             case "date" -> new Date();
             case "millis" -> System.currentTimeMillis();
+            case "scheduler" -> Schedulers.immediate().now(TimeUnit.MILLISECONDS);
             case "jwt" -> DECODER.decode(TOKEN).getSubject();
             case "calendar" -> new GregorianCalendar(Locale.UK).getTimeInMillis();
             case "gaussian" -> ThreadLocalRandom.current().nextGaussian();
@@ -137,6 +140,7 @@ class VolatileInputTest {
         "local-date",
         "date",
         "millis",
+        "scheduler",
         "jwt",
         "calendar",
         "gaussian",
