@@ -18,8 +18,10 @@ import java.lang.classfile.constantpool.MethodHandleEntry;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.LoadInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
+import java.lang.reflect.AccessFlag;
 import java.security.ProtectionDomain;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -39,6 +41,9 @@ final class ApplicationHookInserter implements CodeTransform {
           Hook.WRITER_LINKAGE,
           Hook.MONOTONIC_TIME_READ,
           Hook.NATIVE_CALL,
+          Hook.CURRENT_THREAD_READ,
+          Hook.THREAD_ID_READ,
+          Hook.BEAN_LOOKUP,
           Hook.FRAMEWORK_STATE_READ,
           Hook.UNOBSERVED_METHOD);
 
@@ -61,6 +66,7 @@ final class ApplicationHookInserter implements CodeTransform {
   private final List<Instruction> instructions;
   private final boolean isUnobserved;
   private final ContentWriteInserter contentWrites;
+  private final int captureSlotCount;
   private int nextIndex;
 
   ApplicationHookInserter(
@@ -74,6 +80,12 @@ final class ApplicationHookInserter implements CodeTransform {
     this.domain = domain;
     CodeAttribute code = method.findAttribute(Attributes.code()).orElseThrow();
     contentWrites = new ContentWriteInserter(code.maxLocals(), loader, this::callHook);
+    captureSlotCount =
+        isLambdaOfBeanMethod()
+            ? method.methodTypeSymbol().parameterList().stream()
+                .mapToInt(type -> TypeKind.from(type).slotSize())
+                .sum()
+            : 0;
     instructions =
         code.elementStream()
             .filter(Instruction.class::isInstance)
@@ -81,7 +93,11 @@ final class ApplicationHookInserter implements CodeTransform {
             .toList();
     long hookCount =
         instructions.stream()
-            .filter(instruction -> isReported(instruction) || findCallHook(instruction) != null)
+            .filter(
+                instruction ->
+                    isReported(instruction)
+                        || isCaptureRead(instruction)
+                        || findCallHook(instruction) != null)
             .count();
     long addedLength =
         hookCount * MAX_HOOK_LENGTH
@@ -132,6 +148,32 @@ final class ApplicationHookInserter implements CodeTransform {
     }
   }
 
+  private boolean isCaptureRead(CodeElement element) {
+    return element instanceof LoadInstruction load
+        && load.typeKind() == TypeKind.REFERENCE
+        && load.slot() >= getFirstParameterSlot()
+        && load.slot() < getFirstParameterSlot() + captureSlotCount;
+  }
+
+  private int getFirstParameterSlot() {
+    return method.flags().has(AccessFlag.STATIC) ? 0 : 1;
+  }
+
+  /** Such a lambda gets the beans that it has captured as parameters, without a field read. */
+  private boolean isLambdaOfBeanMethod() {
+    String name = method.methodName().stringValue();
+    return name.startsWith("lambda$")
+        && method.parent().orElseThrow().methods().stream()
+            .filter(other -> name.startsWith("lambda$" + other.methodName().stringValue() + "$"))
+            .flatMap(other -> other.findAttribute(Attributes.runtimeVisibleAnnotations()).stream())
+            .flatMap(attribute -> attribute.annotations().stream())
+            .anyMatch(
+                annotation ->
+                    annotation
+                        .className()
+                        .equalsString("Lorg/springframework/context/annotation/Bean;"));
+  }
+
   @Override
   public void accept(CodeBuilder code, CodeElement element) {
     if (element instanceof Instruction) {
@@ -143,6 +185,8 @@ final class ApplicationHookInserter implements CodeTransform {
         && isReported(access)
         && !isOnlyCounted()) {
       reportAccess(code, access);
+    } else if (isCaptureRead(element) && !isOnlyCounted()) {
+      callHook(code.with(element).aconst_null().with(element), Hook.BEAN_LOOKUP);
     } else if (contentWrites.isContentWrite(element)) {
       contentWrites.reportWrite(code, (InvokeInstruction) element);
     } else if (contentWrites.isWriterReference(element)) {
@@ -165,6 +209,13 @@ final class ApplicationHookInserter implements CodeTransform {
       return Hook.MONOTONIC_TIME_READ;
     } else if (readsFrameworkState(element)) {
       return Hook.FRAMEWORK_STATE_READ;
+    } else if (element instanceof InvokeInstruction call
+        && call.owner().name().equalsString("java/lang/Thread")) {
+      return switch (call.name().stringValue()) {
+        case "currentThread" -> Hook.CURRENT_THREAD_READ;
+        case "threadId", "getId" -> Hook.THREAD_ID_READ;
+        default -> null;
+      };
     }
     return element instanceof InvokeInstruction call
             && isApplicationClass(call.owner().asInternalName())

@@ -113,11 +113,16 @@ final class CachedMethod {
     }
   }
 
+  static @Nullable Object invokeTarget(MethodInvocation invocation) throws Throwable {
+    SharedFields.recordInheritedState(invocation.getThis());
+    return invocation.proceed();
+  }
+
   /** Restricts the enclosing result as the caching headers of this method's result require. */
   static @Nullable Object runRestricting(MethodInvocation invocation, TrackingScope scope)
       throws Throwable {
     Instant startTime = Instant.now();
-    Object result = invocation.proceed();
+    Object result = invokeTarget(invocation);
     if (result instanceof ResponseEntity<?> entity) {
       CachePolicy policy = SpringHeaders.createPolicy(entity.getHeaders(), startTime);
       if (policy.getUnsavedReason() != null) {

@@ -21,6 +21,9 @@ final class FieldReads {
   final long id = nextId.incrementAndGet();
   private final Map<SharedField, StateSnapshot> snapshots = new ConcurrentHashMap<>();
 
+  /** Whether a run has called {@link Thread#currentThread}, which may be a key in a field. */
+  volatile boolean readsCurrentThread;
+
   /**
    * Returns the version that is kept, or null if the content of {@code field} cannot be compared.
    */
@@ -40,6 +43,9 @@ final class FieldReads {
   /** Keeps the earlier version of a field, with which older results were computed. */
   void addAll(FieldReads other) {
     other.snapshots.forEach(snapshots::putIfAbsent);
+    if (other.readsCurrentThread) {
+      readsCurrentThread = true;
+    }
   }
 
   /** Returns whether adding {@code other} would exceed {@link #MAX_SETTING_COUNT}. */
@@ -75,6 +81,18 @@ final class FieldReads {
 
   boolean containsAny(Set<Object> objects) {
     return snapshots.values().stream().anyMatch(snapshot -> snapshot.containsAny(objects));
+  }
+
+  boolean containsPart(Object object) {
+    return snapshots.values().stream().anyMatch(snapshot -> snapshot.containsPart(object));
+  }
+
+  /** Returns whether the method may find state of the current thread in one of these fields. */
+  boolean hasStateOfCurrentThread() {
+    Thread thread = Thread.currentThread();
+    return readsCurrentThread
+        && (containsPart(thread)
+            || (!thread.getName().isEmpty() && containsPart(thread.getName())));
   }
 
   boolean hasValue(Object object) {

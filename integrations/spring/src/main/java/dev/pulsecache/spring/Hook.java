@@ -1,6 +1,7 @@
 package dev.pulsecache.spring;
 
 import java.util.List;
+import java.util.stream.Stream;
 
 /** An event that the {@link Agent} reports, and the methods in which it does. */
 enum Hook {
@@ -58,6 +59,11 @@ enum Hook {
   FUTURE_CHAINING(
       "java/util/concurrent/CompletableFuture newIncompleteFuture toCompletableFuture allOf anyOf"),
 
+  /** Like a future, a hot publisher delivers what was computed for another subscriber. */
+  PUBLISHER_CREATION(listHotPublisherTargets("<init>")),
+
+  PUBLISHER_SUBSCRIPTION(listHotPublisherTargets("subscribe subscribeOrReturn block")),
+
   FUTURE_CREATION(
       "java/util/concurrent/CompletableFuture <init>",
       "java/util/concurrent/FutureTask <init>",
@@ -97,6 +103,12 @@ enum Hook {
   THREAD_LOCAL_READ("java/lang/ThreadLocal get"),
   THREAD_LOCAL_WRITE("java/lang/ThreadLocal set remove"),
   SCOPED_VALUE_READ("java/lang/ScopedValue get isBound orElse orElseThrow"),
+
+  /** Precedes the application's calls of {@code Thread.currentThread}. */
+  CURRENT_THREAD_READ,
+
+  /** Precedes the application's calls of {@code Thread.threadId} and {@code getId}. */
+  THREAD_ID_READ,
 
   /** Reads the entry that the argument names, or else all entries. */
   MDC_READ(
@@ -201,7 +213,7 @@ enum Hook {
    */
   WRITER_LINKAGE,
 
-  /** Has the bean as its argument. */
+  /** Has the bean as its argument. Lambdas of {@code @Bean} methods pass their parameters too. */
   BEAN_LOOKUP(
       "org/springframework/beans/factory/support/AbstractBeanFactory doGetBean",
       "*DefaultListableBeanFactory$DependencyObjectProvider getObject getIfAvailable getIfUnique"),
@@ -301,5 +313,21 @@ enum Hook {
 
   Hook(String... targets) {
     this.targets = List.of(targets);
+  }
+
+  private static String[] listHotPublisherTargets(String methodNames) {
+    return Stream.of(
+            "MonoCacheTime",
+            "MonoCacheInvalidateIf",
+            "MonoCacheInvalidateWhen",
+            "NextProcessor",
+            "FluxReplay",
+            "FluxPublish",
+            "SinkManyReplayProcessor",
+            "SinkManyEmitterProcessor",
+            "SinkManyUnicast",
+            "SinkOneMulticast")
+        .map(name -> "reactor/core/publisher/" + name + " " + methodNames)
+        .toArray(String[]::new);
   }
 }

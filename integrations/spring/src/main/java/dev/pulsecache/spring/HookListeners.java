@@ -209,7 +209,8 @@ final class HookListeners {
         checkOwnership(scope, receiver);
         scope.recordResultWait();
       }
-      case FUTURE_CREATION -> scope.addFuture(requireNonNull(receiver));
+      case PUBLISHER_SUBSCRIPTION -> checkOwnership(scope, receiver);
+      case FUTURE_CREATION, PUBLISHER_CREATION -> scope.addFuture(requireNonNull(receiver));
       case FUTURE_CHAINING -> {
         for (Object source :
             argument instanceof Object[] sources ? sources : new Object[] {receiver}) {
@@ -263,6 +264,12 @@ final class HookListeners {
       case MONOTONIC_TIME_READ -> {
         if (scope.isInMethod) {
           scope.hasReadMonotonicTime = true;
+        }
+      }
+      case CURRENT_THREAD_READ -> scope.fieldReads.readsCurrentThread = true;
+      case THREAD_ID_READ -> {
+        if (scope.isInMethod) {
+          scope.hasReadThreadId = true;
         }
       }
       case BEAN_LOOKUP -> SharedFields.recordBeanLookup(scope, argument);

@@ -118,7 +118,7 @@ final class MethodCall {
     } else if (handler != null) {
       applyPresetExpiry(run.scope);
     }
-    Object result = run.callRecorded(invocation::proceed);
+    Object result = run.callRecorded(() -> CachedMethod.invokeTarget(invocation));
     if (lookup.cause != null) {
       run.abort(lookup.cause);
     } else if (!MethodValidator.isRenderedAtOnce(result)) {
@@ -242,6 +242,9 @@ final class MethodCall {
       // The other run may have added inputs to the key.
       inputs = new RecordedInputs(method.inputList, source, arguments);
       output = endpoint.results.findResult(inputs.getInitialKey());
+    }
+    if (output != null && savedReads.hasStateOfCurrentThread()) {
+      return new Lookup(inputs, MissCause.THREAD_KEY, null);
     }
     // Reading an input can run the application's code, such as a locale resolver with a query.
     return new Lookup(

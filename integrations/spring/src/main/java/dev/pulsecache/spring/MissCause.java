@@ -28,6 +28,10 @@ record MissCause(String tag, String description, UnsavedReason reason) {
       create(
           "thread_state",
           "it read tracing or logging context, or sent baggage that its request did not carry");
+  static final MissCause THREAD_KEY =
+      create(
+          "thread_state",
+          "it may have used its thread as a key of shared state; use a ThreadLocal");
   static final MissCause UNTRACKED_DATA_SOURCE =
       create("untracked_data_source", "it used a data source other than pulse.data-source");
   static final MissCause EARLY_QUERY =

@@ -3,11 +3,14 @@ package dev.pulsecache.spring;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.springframework.beans.factory.FactoryBean;
 import org.springframework.beans.factory.config.ConfigurableListableBeanFactory;
 import org.springframework.beans.factory.config.DestructionAwareBeanPostProcessor;
 import org.springframework.core.PriorityOrdered;
+import org.springframework.core.annotation.AnnotatedElementUtils;
+import org.springframework.util.ReflectionUtils;
 
 /** Makes each bean that all requests share an owner of {@link SharedFields}. */
 final class SharedBeanPostProcessor implements DestructionAwareBeanPostProcessor, PriorityOrdered {
@@ -36,10 +39,21 @@ final class SharedBeanPostProcessor implements DestructionAwareBeanPostProcessor
 
   @Override
   public Object postProcessBeforeInitialization(Object bean, String beanName) {
-    if (requiresDestruction(bean) && findUnsharedScope(beanFactory, beanName) == null) {
+    if (requiresDestruction(bean)
+        && (findUnsharedScope(beanFactory, beanName) == null
+            || (!beanFactory.containsBeanDefinition(beanName) && isEntityListener(bean)))) {
       SharedFields.addBean(bean);
     }
     return bean;
+  }
+
+  /** Hibernate has Spring create such a listener once, without a bean definition. */
+  private static boolean isEntityListener(Object bean) {
+    return Stream.of(ReflectionUtils.getAllDeclaredMethods(bean.getClass()))
+        .anyMatch(
+            method ->
+                method.getParameterCount() == 1
+                    && AnnotatedElementUtils.isAnnotated(method, "jakarta.persistence.PostLoad"));
   }
 
   /** The only callback for the product of a {@link FactoryBean}. */

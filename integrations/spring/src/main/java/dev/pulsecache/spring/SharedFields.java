@@ -7,14 +7,18 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import org.aopalliance.aop.Advice;
 import org.jspecify.annotations.Nullable;
+import org.springframework.http.client.ClientHttpRequestInterceptor;
 import org.springframework.web.method.support.HandlerMethodArgumentResolver;
 import org.springframework.web.servlet.HandlerInterceptor;
+import tools.jackson.databind.ValueDeserializer;
+import tools.jackson.databind.ValueSerializer;
 
 /**
  * Maps the application's field accesses to {@link SharedField}s. The owner of such a field is a
- * class, an enum constant, a bean that all requests share, a filter, an interceptor or an argument
- * resolver. Any other object that outlives a run is a part of some field's {@link StateSnapshot}.
+ * class, an enum constant, a bean that all requests share, or a callback that a framework holds,
+ * such as a filter. Any other object counts only as a part of some field's {@link StateSnapshot}.
  * Thread-safe.
  */
 final class SharedFields {
@@ -26,6 +30,17 @@ final class SharedFields {
         @Override
         protected Map<Identity, Map<String, List<SharedField>>> computeValue(Class<?> type) {
           return new ConcurrentHashMap<>();
+        }
+      };
+
+  private static final ClassValue<Boolean> INHERITS_LIBRARY_FIELD =
+      new ClassValue<>() {
+        @Override
+        protected Boolean computeValue(Class<?> type) {
+          return KeyEncoder.FIELDS.get(type).stream()
+              .map(Field::getDeclaringClass)
+              .anyMatch(
+                  owner -> !ApplicationClasses.contains(owner) && !VerifiedClasses.contains(owner));
         }
       };
 
@@ -66,7 +81,13 @@ final class SharedFields {
     return switch (owner) {
       case Class<?> _, Enum<?> _ -> true;
       // These are often no beans. The limit bounds the memory if each request creates its own.
-      case Filter _, HandlerInterceptor _, HandlerMethodArgumentResolver _ ->
+      case Filter _,
+          HandlerInterceptor _,
+          HandlerMethodArgumentResolver _,
+          ValueSerializer<?> _,
+          ValueDeserializer<?> _,
+          ClientHttpRequestInterceptor _,
+          Advice _ ->
           ownerCount < MAX_COMPONENT_COUNT;
       default -> false;
     };
@@ -97,6 +118,20 @@ final class SharedFields {
     SharedField field = fieldsByBean.get(new Identity(bean));
     if (field != null) {
       scope.recordFieldRead(field);
+    }
+  }
+
+  /** Records the fields that {@code bean} inherits from a library, whose reads have no hook. */
+  static void recordInheritedState(@Nullable Object bean) {
+    ThreadState thread = ThreadState.find();
+    if (bean != null && thread != null && thread.scope.findContext() != null) {
+      thread.callUnobserved(
+          () -> {
+            if (INHERITS_LIBRARY_FIELD.get(bean.getClass())) {
+              recordBeanLookup(thread.scope, bean);
+            }
+            return true;
+          });
     }
   }
 

@@ -83,6 +83,8 @@ final class StateReader {
               + "|collect\\.|util\\.concurrent\\.Atomic)"
               + "|gson\\.Json(Array|Object))"
               + "|(com\\.fasterxml|tools)\\.jackson\\.databind\\.node\\."
+              + "|org\\.hibernate\\.collection\\.spi\\.Persistent\\w+$"
+              + "|org\\.springframework\\.data\\.domain\\.(Chunk|PageImpl|SliceImpl)$"
               + "|io\\.micrometer\\.core\\.instrument\\.Timer\\$Sample"
               + "|org\\.apache\\.commons\\.lang3\\.(mutable\\.|time\\.StopWatch|tuple\\.)");
 
@@ -118,6 +120,10 @@ final class StateReader {
    * collection meanwhile.
    */
   Content readContent(Object object) {
+    return readContent(object, /* usesSummary= */ true);
+  }
+
+  Content readContent(Object object, boolean usesSummary) {
     if (object instanceof SpringProxy) {
       return readProxyTarget(object);
     } else if (Proxy.isProxyClass(object.getClass())) {
@@ -142,7 +148,7 @@ final class StateReader {
       return readUnobservedFields(object, layout);
     }
     Content summary =
-        layout.isCollection && !layout.isMutable
+        usesSummary && layout.isCollection && !layout.isMutable
             ? summariesByCollection.getIfPresent(object)
             : null;
     if (summary != null) {
@@ -169,6 +175,11 @@ final class StateReader {
         new Content(Arrays.asList(snapshot.hasLong() ? 0L : null), false, snapshot.isPartial());
     summariesByCollection.put(collection, summary);
     return summary;
+  }
+
+  boolean hasSummary(Object object) {
+    return (object instanceof Collection || object instanceof Map)
+        && summariesByCollection.getIfPresent(object) != null;
   }
 
   /** Other target sources, such as those of scoped beans, look their bean up in each call. */

@@ -32,6 +32,9 @@ final class StateSnapshot {
   private boolean hasLong;
   private boolean isComplete = true;
 
+  /** Created on demand, since few methods need it. */
+  private volatile @Nullable PartIndex partIndex;
+
   /** Throws if another thread modifies a collection meanwhile. */
   StateSnapshot(@Nullable Object root, StateReader reader) {
     this(root, reader, MAX_MUTABLE_PART_COUNT);
@@ -97,6 +100,26 @@ final class StateSnapshot {
     return objects.contains(root)
         || objects.stream().anyMatch(partsByMutableObject::containsKey)
         || partsByMutableObject.values().stream().flatMap(List::stream).anyMatch(objects::contains);
+  }
+
+  /** Returns whether the value leads to {@code object}, through immutable objects too. */
+  boolean containsPart(Object object) {
+    PartIndex index = partIndex;
+    if (index == null) {
+      index = new PartIndex(root, this::listParts, reader::hasSummary);
+      partIndex = index;
+    }
+    return index.contains(object);
+  }
+
+  private List<@Nullable Object> listParts(Object object) {
+    List<@Nullable Object> parts = partsByMutableObject.get(object);
+    try {
+      return parts != null ? parts : reader.readContent(object, /* usesSummary= */ false).values();
+    } catch (RuntimeException _) {
+      return List
+          .of(); // The fields of a bean that was destroyed since may lead to mutable content.
+    }
   }
 
   boolean hasValue(@Nullable Object value) {

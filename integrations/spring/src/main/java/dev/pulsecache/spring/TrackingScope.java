@@ -69,6 +69,7 @@ final class TrackingScope {
 
   final FieldReads fieldReads = new FieldReads();
   volatile boolean hasReadMonotonicTime;
+  volatile boolean hasReadThreadId;
 
   /** Set by the method that makes a forwarded request cacheable. It gets the response. */
   volatile Consumer<HttpMessage> outputChecker = _ -> {};
@@ -228,7 +229,15 @@ final class TrackingScope {
     SharedField changedField = findContext() == null ? null : fieldReads.findChangedField();
     if (changedField != null) {
       markUncacheable(MissCause.createChangedState(changedField));
+    } else if (findContext() != null && mayDependOnThread()) {
+      markUncacheable(MissCause.THREAD_KEY);
     }
+  }
+
+  /** A key that is computed from an id cannot be recognized, so any changing state counts. */
+  private boolean mayDependOnThread() {
+    return fieldReads.hasStateOfCurrentThread()
+        || (hasReadThreadId && (fieldReads.findLocalField() != null || fieldReads.hasLong()));
   }
 
   void recordThreadExchange() {

@@ -46,6 +46,10 @@ import org.springframework.data.jpa.repository.config.EnableJpaRepositories;
   SharedContentTest.ContentController.class,
   LibraryStateTest.LibraryController.class,
   CollectionViewTest.ViewController.class,
+  ThreadKeyTest.ThreadKeyController.class,
+  FrameworkHolderTest.Rate.class,
+  FrameworkHolderTest.HolderController.class,
+  FrameworkHolderTest.InheritingController.class,
   NativeInputTest.NativeController.class,
   SpringKnownIssuesTest.UntrackedController.class,
   VolatileInputTest.VolatileController.class

@@ -45,7 +45,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -189,10 +188,9 @@ class SharedContentTest {
           List.of(1).forEach(blockedIds::remove);
         }
         case "unbound-reference" -> {
-          BiConsumer<Discounts, Integer> remover = Discounts::remove;
           discounts.putIfAbsent(1, 0);
           discount = discounts.get(1);
-          remover.accept(discounts, 1);
+          List.of(discounts).forEach(Discounts::clear);
         }
         case "atomic-reference" -> {
           LongConsumer setter = atomic::set;

@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.Security;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.logging.Level;
 import java.util.logging.LogRecord;
 import java.util.logging.Logger;
@@ -23,6 +24,7 @@ import org.springframework.core.io.ClassPathResource;
 import org.springframework.http.ResponseEntity;
 import org.springframework.web.bind.annotation.GetMapping;
 import org.springframework.web.bind.annotation.RestController;
+import reactor.core.publisher.Mono;
 
 @ExtendWith(TestServices.Extension.class)
 class SpringKnownIssuesTest {
@@ -32,7 +34,16 @@ class SpringKnownIssuesTest {
 
     private static final List<SharedStateTest.Offer> OFFERS = List.of(new SharedStateTest.Offer(5));
 
+    private static final AtomicInteger rate = new AtomicInteger();
+
+    private final Mono<Integer> currentRate = Mono.fromSupplier(rate::get);
     private volatile boolean isHealthy = true;
+
+    @PulseCacheable
+    @GetMapping("/untracked/callback")
+    int readByCallback() {
+      return currentRate.block();
+    }
 
     @PulseCacheable
     SharedStateTest.Offer getFirstOffer() {
@@ -154,6 +165,26 @@ class SpringKnownIssuesTest {
       withExceptions = AssertionError.class)
   void doesNotCacheRunThatSawUndoneWriteByLibrary() {
     assertThat(SharedContentTest.readAfterReload("library-method")).isEqualTo("10");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "threads share a result that a key computed from a thread's name has selected",
+      withExceptions = AssertionError.class)
+  void separatesThreadsWithDerivedKey() throws Exception {
+    ThreadKeyTest.assertSeparateThreads("derived-name");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a result survives a change of state that only an unknown callback refers to",
+      withExceptions = AssertionError.class)
+  void noticesChangedStateOfUnknownCallback() {
+    readRepeatedly("/untracked/callback");
+
+    UntrackedController.rate.set(1);
+
+    assertThat(getBody(back, "/untracked/callback")).isEqualTo("1");
   }
 
   @Test
