@@ -5,13 +5,15 @@ And it ignored the database's time zone and date order, so `'01/02/2030'` became
 
 **Cause.** The JVM decodes arguments by the locale. The JDBC driver sends its own `TimeZone` and `DateStyle`, which override every default.
 
-**Fix.** An argument with U+FFFD is refused. The command applies the default of the role or else the database, unless the URL names `datestyle` or `PGTZ` is set.
+**Fix.** An argument with U+FFFD is refused. The command applies the date order of the role or else the database, unless the URL names `datestyle`.
+For the time zone it sends what psql sends, `PGTZ` or nothing. The driver has no such option, so its `socketFactory` and `sslfactory` get sockets
+that edit the startup message. GSS encryption hides that message, so there the command refuses to run unless `TZ` and `PGTZ` agree.
 
-**Open.** The client's time zone still replaces that of the server's configuration, also after `RESET`. The driver cannot omit the parameter, and
-it then replaces `reset_val` too. The first fix read `pg_file_settings`. A second model tester showed that this is wrong for a server that was started
-with `-c timezone`, and for a file that is not reloaded, so it was undone. That fix also merged the `DateStyle` of role and database.
+**Tried first.** The driver's parameter also replaces `reset_val`, so the session cannot learn the server's zone. Reading `pg_file_settings` was wrong for a
+server that was started with `-c timezone`, and for a file that is not reloaded, as a second model tester showed. Reading only `pg_db_role_setting` missed the
+server's zone and `RESET`; a third model tester showed that it never applied `PGTZ`. Refusing every run without an explicit zone would break jobs that use no time.
 
-**Tests.** `PostgresCommandTest.execRefusesUndecodableArgument` and `execParsesTimesWithTheDefaultsOfTheDatabase`; the open part in
-`PostgresExecKnownIssuesTest`.
+**Tests.** `PostgresCommandTest`. On real processes, nine configurations store the same values as psql, where four had differed. The zone is also right over
+verified and direct TLS, with a client certificate, channel binding and other TLS factories, and through PgBouncer.
 
-**Cost.** SQL that means U+FFFD needs `--file`. A job that relied on the client's time zone needs `SET TIME ZONE`.
+**Cost.** SQL that means U+FFFD needs `--file`. A job that relied on the client's time zone needs `PGTZ` or `SET TIME ZONE`.

@@ -124,7 +124,9 @@ final class DatabaseMonitor implements AutoCloseable {
               task.run();
             }
           } catch (RuntimeException | Error e) { // Either would cancel every later run.
-            logger.warn("A background task of the PostgreSQL tracker failed", e);
+            if (!isClosed()) {
+              logger.warn("A background task of the PostgreSQL tracker failed", e);
+            }
           }
         };
     var _ =

@@ -2,12 +2,14 @@ package dev.pulsecache.postgres;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.pulsecache.config.TlsConfig;
 import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -93,6 +95,20 @@ public final class PostgresServer implements AutoCloseable {
   public void crashAndRestart() throws IOException {
     stopProcess();
     startProcess();
+  }
+
+  /** Restarts the server with a certificate. It still accepts plain connections. */
+  public void enableTls(TlsConfig files) throws IOException {
+    Path dataDirectory = directory.resolve("data");
+    for (Path file :
+        List.of(
+            Files.copy(files.certificateFile(), dataDirectory.resolve("server.crt")),
+            Files.copy(files.privateKeyFile(), dataDirectory.resolve("server.key")))) {
+      Files.setOwner(file, Files.getOwner(directory));
+    }
+    Files.writeString(
+        dataDirectory.resolve("postgresql.conf"), "ssl = on\n", StandardOpenOption.APPEND);
+    crashAndRestart();
   }
 
   void startProcess() throws IOException {

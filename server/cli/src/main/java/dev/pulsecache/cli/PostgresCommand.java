@@ -39,7 +39,7 @@ final class PostgresCommand {
                 + " password may be in ~/.pgpass.")
     String url = "";
 
-    DataSource createDataSource() {
+    PGSimpleDataSource createDataSource() {
       var dataSource = new PGSimpleDataSource();
       try {
         dataSource.setUrl(url);
@@ -212,7 +212,8 @@ final class PostgresCommand {
           @Nullable String sqlText)
       throws IOException {
     var script = new SqlScript(readSql(sqlFile, sqlText));
-    DataSource dataSource = database.createDataSource();
+    PGSimpleDataSource dataSource = database.createDataSource();
+    TimeZoneSocketFactory.configureDataSource(dataSource);
     cluster.useNode(
         node -> {
           try (var tracker = new PostgresTracker(dataSource);

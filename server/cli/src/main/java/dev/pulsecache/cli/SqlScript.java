@@ -38,7 +38,7 @@ final class SqlScript {
 
   /** Runs it on a tracked auto-commit connection, and returns the number of changed rows. */
   long commitChanges(Connection connection) throws SQLException, IOException {
-    restoreDefaults(connection);
+    restoreDateOrder(connection);
     connection.setAutoCommit(!readsStandardInput);
     long rowCount =
         readsStandardInput
@@ -50,26 +50,25 @@ final class SqlScript {
     return rowCount;
   }
 
-  /** Restores the two defaults that the JDBC driver overrides. It needs dates in the ISO format. */
-  private static void restoreDefaults(Connection connection) throws SQLException {
+  /** Restores the default that the JDBC driver overrides. It needs dates in the ISO format. */
+  private static void restoreDateOrder(Connection connection) throws SQLException {
+    // As in psql, a value that the user gave to the client takes precedence.
+    if (connection.getMetaData().getURL().toLowerCase(Locale.ROOT).contains("datestyle")) {
+      return;
+    }
     try (Statement statement = connection.createStatement()) {
-      // As in psql, a value that the user gave to the client takes precedence.
-      String url = connection.getMetaData().getURL().toLowerCase(Locale.ROOT);
       statement.execute(
           """
-      DO $$ BEGIN
-        PERFORM set_config(entry[1], entry[2], false) FROM (
-          SELECT DISTINCT ON (entry[1]) entry
-          FROM pg_db_role_setting, unnest(setconfig) AS assignment, regexp_matches(assignment, '^(%s|%s)=(.*)', 'i') AS entry
-          WHERE setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
-            AND (setrole = 0 OR pg_get_userbyid(setrole) = session_user)
-          ORDER BY entry[1], setrole DESC, setdatabase DESC) AS entries;
-        SET datestyle = ISO;
-      END $$
-      """
-              .formatted(
-                  System.getenv("PGTZ") == null ? "timezone" : "",
-                  url.contains("datestyle") ? "" : "datestyle"));
+          DO $$ BEGIN
+            PERFORM set_config('datestyle', entry[1], false) FROM (
+              SELECT entry
+              FROM pg_db_role_setting, unnest(setconfig) AS assignment, regexp_matches(assignment, '^datestyle=(.*)', 'i') AS entry
+              WHERE setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
+                AND (setrole = 0 OR pg_get_userbyid(setrole) = session_user)
+              ORDER BY setrole DESC, setdatabase DESC LIMIT 1) AS entries;
+            SET datestyle = ISO;
+          END $$
+          """);
     }
   }
 

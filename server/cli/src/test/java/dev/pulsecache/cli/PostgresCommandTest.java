@@ -3,11 +3,15 @@ package dev.pulsecache.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.pulsecache.config.TlsConfig;
 import dev.pulsecache.postgres.PostgresServer;
+import dev.pulsecache.transport.DevelopmentCertificates;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.OffsetDateTime;
+import java.util.List;
+import javax.net.ssl.SSLException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.postgresql.ds.PGSimpleDataSource;
@@ -47,10 +51,52 @@ final class PostgresCommandTest {
     }
   }
 
-  static Instant insertMidnight(PostgresServer server, String user) throws Exception {
+  @Test
+  void execUsesTheTimeZoneOfTheServer(@TempDir Path directory) throws Exception {
+    try (var server = PostgresServer.start()) {
+      try (var connection = server.openConnection();
+          var statement = connection.createStatement()) {
+        statement.execute(
+            "CREATE ROLE app LOGIN; CREATE TABLE offers (starts_at timestamptz); GRANT ALL ON offers TO app");
+        statement.execute("ALTER SYSTEM SET timezone = 'Pacific/Marquesas'");
+      }
+      server.crashAndRestart();
+      assertThat(insertMidnight(server, "app")).isEqualTo("2030-01-02T09:30:00Z");
+
+      TlsConfig files = DevelopmentCertificates.createFiles(directory, "shop", List.of("other"));
+      server.enableTls(files);
+      String url = server.getUrl() + "&sslrootcert=" + files.trustedCertificatesFile();
+      for (String mode : List.of("disable", "verify-ca")) {
+        assertThat(insertMidnight(url + "&sslmode=" + mode, "app"))
+            .isEqualTo("2030-01-02T09:30:00Z");
+      }
+      assertThatThrownBy(() -> insertMidnight(url + "&sslmode=verify-full", "app"))
+          .hasMessageContaining("hostname");
+      String factoryUrl =
+          url + "&sslmode=verify-ca&sslfactory=org.postgresql.ssl.DefaultJavaSSLFactory";
+      assertThatThrownBy(() -> insertMidnight(factoryUrl, "app"))
+          .hasCauseInstanceOf(SSLException.class);
+    }
+  }
+
+  @Test
+  void execRefusesConnectionThatHidesTheTimeZoneOfTheServer() {
     var dataSource = new PGSimpleDataSource();
-    dataSource.setUrl(server.getUrl());
+    dataSource.setGssEncMode("require");
+
+    assertThatThrownBy(() -> TimeZoneSocketFactory.configureDataSource(dataSource))
+        .hasMessageContaining("PGTZ");
+  }
+
+  private static Instant insertMidnight(PostgresServer server, String user) throws Exception {
+    return insertMidnight(server.getUrl(), user);
+  }
+
+  private static Instant insertMidnight(String url, String user) throws Exception {
+    var dataSource = new PGSimpleDataSource();
+    dataSource.setUrl(url);
     dataSource.setUser(user);
+    TimeZoneSocketFactory.configureDataSource(dataSource);
     try (var connection = dataSource.getConnection();
         var statement = connection.createStatement()) {
       var _ =
@@ -102,6 +148,15 @@ final class PostgresCommandTest {
           .hasMessageContaining("standard input");
       assertThatThrownBy(() -> new SqlScript("BEGIN; DELETE FROM prices; ROLLBACK;"))
           .hasMessageContaining("ROLLBACK");
+
+      statement.execute("ALTER DATABASE postgres SET timezone = 'Pacific/Marquesas'");
+      String[] arguments = {
+        "postgres", "exec", "--url", server.getUrl(), "RESET timezone; SHOW timezone"
+      };
+      assertThat(cli.getOutput(arguments)).startsWith("Pacific/Marquesas");
+      ProcessBuilder command = cli.createCommand(arguments).redirectErrorStream(true);
+      command.environment().put("PGTZ", "Asia/Tokyo");
+      assertThat(command.start().inputReader().readAllLines()).contains("Asia/Tokyo");
 
       var failure = cli.runCommand("postgres", "exec", "--url", server.getUrl(), "TABLE absent");
       assertThat(failure.exitStatus()).isOne();
