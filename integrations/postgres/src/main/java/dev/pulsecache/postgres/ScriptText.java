@@ -42,6 +42,7 @@ public final class ScriptText {
   public static String removeFinalCommit(String sql) {
     List<List<Token>> statements = listStatements(sql);
     return statements.size() > 1
+            && statements.getLast().stream().allMatch(token -> token.kind() == Kind.WORD)
             && PLAIN_COMMIT.matcher(formatWords(statements.getLast())).matches()
         ? sql.substring(0, statements.getLast().getFirst().start())
         : sql;

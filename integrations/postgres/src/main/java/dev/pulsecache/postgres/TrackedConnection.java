@@ -37,6 +37,9 @@ final class TrackedConnection extends JdbcProxy {
           "isReadOnly",
           "prepareStatement");
 
+  /** The driver's errors for a text that ran to its end, but has too few or too many results. */
+  private static final Set<String> UNEXPECTED_RESULT_STATES = Set.of("02000", "0100E");
+
   private final PostgresTracker tracker;
   private final Connection connection;
   private final SqlScope scope;
@@ -138,6 +141,29 @@ final class TrackedConnection extends JdbcProxy {
     return result;
   }
 
+  /** Runs a script without its final {@code COMMIT}, and then sends that separately. */
+  <T> T runAndCommit(SqlAction<T> script) throws SQLException {
+    T result;
+    try {
+      result = script.run();
+    } catch (SQLException e) {
+      if (UNEXPECTED_RESULT_STATES.contains(String.valueOf(e.getSQLState()))) {
+        commitIfOpen();
+      }
+      throw e;
+    }
+    commitIfOpen();
+    return result;
+  }
+
+  private void commitIfOpen() throws SQLException {
+    if (PostgresDriver.getTransactionState(connection) == TransactionState.OPEN) {
+      try (Statement statement = connection.createStatement()) {
+        var _ = runCommit(() -> statement.execute("COMMIT"));
+      }
+    }
+  }
+
   /** Observes a text that runs now or in the next batch, and is no query. */
   void recordCommand(String sql) throws SQLException {
     boolean changesRoles = mayHaveChangedRoles || RoleChanges.containsCommand(sql);
@@ -186,7 +212,7 @@ final class TrackedConnection extends JdbcProxy {
    * they invalidate every result afterwards, even if a later part of it fails.
    */
   <T> T runScript(SqlAction<T> script) throws SQLException {
-    if (!hasScriptedTransactionEnd && !(connection.getAutoCommit() && isIdle())) {
+    if (!hasScriptedTransactionEnd && !isIdleInAutoCommit()) {
       return script.run();
     }
     Session previous = isIdle() ? fetchSession().orElse(null) : null;
@@ -212,6 +238,10 @@ final class TrackedConnection extends JdbcProxy {
               + e.getMessage(),
           e);
     }
+  }
+
+  boolean isIdleInAutoCommit() throws SQLException {
+    return connection.getAutoCommit() && isIdle();
   }
 
   private boolean isIdle() throws SQLException {

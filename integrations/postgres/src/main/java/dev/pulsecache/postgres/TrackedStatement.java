@@ -35,6 +35,9 @@ final class TrackedStatement extends JdbcProxy {
           "clearWarnings",
           "cancel");
 
+  /** Has no effect, and the same update count as {@code COMMIT}. */
+  private static final String COMMIT_PLACEHOLDER = "UNLISTEN pulse_unused_channel";
+
   private final TrackedConnection connection;
   private final Object connectionProxy;
   private final Statement statement;
@@ -143,6 +146,13 @@ final class TrackedStatement extends JdbcProxy {
       case SCRIPT, PROCEDURE, OTHER -> {
         connection.recordCommand(sql);
         markUncacheable(UnsavedReason.UNTRACKED_STATEMENT, "a statement is not a single query");
+      }
+    }
+    if (kind == StatementKind.SCRIPT && preparedSql == null && connection.isIdleInAutoCommit()) {
+      String body = ScriptText.removeFinalCommit(sql);
+      if (!body.equals(sql)) {
+        arguments[0] = body + COMMIT_PLACEHOLDER;
+        return connection.runScript(() -> connection.runAndCommit(execution));
       }
     }
     if (!AutoCommits.needsTransaction(connection.getDelegate(), kind, sql)) {

@@ -32,6 +32,29 @@ final class AttachmentTest extends TrackerTestBase {
   private static final String UPDATE = "UPDATE prices SET cents = 5 WHERE id = 1";
 
   @Test
+  void cachesDatabaseBesideCloneWithItsOwnInstallation() throws SQLException {
+    var databases = StoreCopyTest.createClonedDatabase(connection, "market");
+    try (Connection session = databases.getLast().getConnection()) {
+      executeSql(session, "DROP SCHEMA pulse CASCADE");
+      executeSql(session, "UPDATE prices SET cents = 7");
+      PostgresSchema.trackTable(session, "prices", List.of("id"));
+    }
+
+    try (var original = new PostgresTracker(databases.getFirst());
+        var clone = new PostgresTracker(databases.getLast())) {
+      int originalScript = addQueryScript(original, createPriceQuery(1).sql());
+      int cloneScript = addQueryScript(clone, createPriceQuery(1).sql());
+      waitUntil(
+          () -> {
+            assertThat(cluster.call(READER, SCRIPT, originalScript)).isEqualTo("100");
+            assertThat(cluster.call(READER, SCRIPT, cloneScript)).isEqualTo("7");
+            return cluster.isCached(READER, SCRIPT, originalScript)
+                && cluster.isCached(READER, SCRIPT, cloneScript);
+          });
+    }
+  }
+
+  @Test
   void refusesSecondClusterUntilTheDatabaseIsMoved(@TempDir Path directory) throws Exception {
     try (var other =
         new StoreCluster(

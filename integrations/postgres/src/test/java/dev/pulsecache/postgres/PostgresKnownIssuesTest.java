@@ -12,7 +12,6 @@ import dev.pulsecache.store.StoreCluster;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -162,14 +161,26 @@ final class PostgresKnownIssuesTest extends TrackerTestBase {
 
   @Test
   @ExpectedToFail(
-      value = "A text that commits by itself cannot pass the barrier, so its write is refused",
+      value = "A prepared text with COMMIT cannot pass the barrier, so its write is refused",
       withExceptions = AssertionError.class)
-  void commitsWriteInTextThatCommitsByItself() {
+  void commitsWriteInPreparedTextThatCommitsByItself() throws SQLException {
     var writer = tracker.wrapConnection(connection, cluster.getInstance(WRITER), () -> null);
 
-    assertThat(List.of("BEGIN; DELETE FROM prices; COMMIT", "VACUUM prices; DELETE FROM prices"))
-        .allSatisfy(
-            sql -> assertThatCode(() -> executeSql(writer, sql)).doesNotThrowAnyException());
+    try (var statement = writer.prepareStatement("BEGIN; DELETE FROM prices; COMMIT")) {
+      assertThatCode(statement::execute).doesNotThrowAnyException();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "A text with VACUUM gets no transaction that passes the barrier, so its write is refused",
+      withExceptions = AssertionError.class)
+  void commitsWriteAfterVacuumInOneText() {
+    var writer = tracker.wrapConnection(connection, cluster.getInstance(WRITER), () -> null);
+
+    assertThatCode(() -> executeSql(writer, "VACUUM prices; DELETE FROM prices"))
+        .doesNotThrowAnyException();
   }
 
   @Test
@@ -204,6 +215,23 @@ final class PostgresKnownIssuesTest extends TrackerTestBase {
         "BEGIN; SELECT pulse.advance_generation(0, 0); SELECT setval('pulse.generation', pulse.get_generation() + 1000); COMMIT");
 
     assertThatCode(() -> commitSql("DELETE FROM prices")).doesNotThrowAnyException();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A clone counts as a restore of its database, so each drops the results of the other",
+      withExceptions = AssertionError.class)
+  void cachesDatabaseBesideItsClone() throws SQLException {
+    var databases = StoreCopyTest.createClonedDatabase(connection, "shop");
+    try (var original = new PostgresTracker(databases.getFirst());
+        var clone = new PostgresTracker(databases.getLast())) {
+      int script = addQueryScript(original, SUM_SQL);
+      cluster.callUntilCached(READER, SCRIPT, script);
+
+      cluster.callUntilCached(READER, SCRIPT, addQueryScript(clone, SUM_SQL));
+
+      assertThat(cluster.isCached(READER, SCRIPT, script)).isTrue();
+    }
   }
 
   /** Returns an attached database that no tracker polls. */

@@ -138,6 +138,61 @@ final class StatementTest extends TrackerTestBase {
   }
 
   @Test
+  void commitsTransactionInOneText() throws SQLException {
+    cacheQuery(new Query("TABLE orders"));
+
+    try (var statement = writer.createStatement()) {
+      statement.execute("BEGIN; " + INSERT + "; COMMIT; -- End.");
+
+      for (int expectedCount : List.of(0, 1, 0, -1)) {
+        assertThat(statement.getUpdateCount()).isEqualTo(expectedCount);
+        assertThat(statement.getMoreResults()).isFalse();
+      }
+    }
+    assertThat(runQuery(new Query("TABLE orders"))).isEqualTo("1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "BEGIN; %s; COMMIT",
+        "START TRANSACTION ISOLATION LEVEL SERIALIZABLE; %s RETURNING id; END WORK",
+        "BEGIN; SELECT 1; %s; SELECT 2; COMMIT",
+        "BEGIN; %s; SELECT 1 / 0; COMMIT",
+        "BEGIN; %s; DO 'BEGIN RAISE SQLSTATE ''02000''; END'; COMMIT",
+        "BEGIN; %s; ROLLBACK; COMMIT",
+        "BEGIN; %s; ROLLBACK; BEGIN; %1$s; COMMIT",
+        "BEGIN; %s; COMMIT 1",
+        "BEGIN READ ONLY; %s; COMMIT"
+      })
+  void transactionInOneTextEndsAsOnPlainConnection(String template) throws SQLException {
+    cacheQuery(createPriceQuery(1)); // A concurrent first attachment fails a serializable commit.
+
+    for (boolean isQuery : List.of(false, true)) {
+      assertThat(describeOutcome(writer, template, "orders", isQuery))
+          .isEqualTo(describeOutcome(connection, template, "log", isQuery));
+    }
+  }
+
+  /** Returns the result or SQLSTATE, the state of the transaction, and the committed rows. */
+  private static String describeOutcome(
+      Connection session, String template, String table, boolean isQuery) throws SQLException {
+    String sql = template.formatted("INSERT INTO " + table + " DEFAULT VALUES");
+    String outcome;
+    try (var statement = session.createStatement()) {
+      outcome =
+          isQuery
+              ? TestSql.formatRows(statement.executeQuery(sql))
+              : "count " + statement.executeUpdate(sql);
+    } catch (SQLException e) {
+      outcome = "error " + e.getSQLState();
+    }
+    outcome += " " + PostgresDriver.getTransactionState(session);
+    executeSql(session, "ROLLBACK");
+    return outcome + " " + TestSql.queryRows(session, "TABLE " + table, List.of());
+  }
+
+  @Test
   void refusalNamesTheAlternative() throws Exception {
     executeSql(connection, "CREATE VIEW new_order AS SELECT add_order()");
     var copier = writer.unwrap(PGConnection.class).getCopyAPI();

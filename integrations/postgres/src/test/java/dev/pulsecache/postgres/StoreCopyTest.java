@@ -84,6 +84,16 @@ final class StoreCopyTest extends TrackerTestBase {
     return dataSource;
   }
 
+  /** Returns a database like that of {@link #createDatabase}, and its clone. */
+  static List<PGSimpleDataSource> createClonedDatabase(Connection connection, String name)
+      throws SQLException {
+    PGSimpleDataSource original = createDatabase(connection, name);
+    executeSql(connection, "CREATE DATABASE %s_clone TEMPLATE %1$s".formatted(name));
+    PGSimpleDataSource clone = createDataSource(server.getUrl());
+    clone.setDatabaseName(name + "_clone");
+    return List.of(original, clone);
+  }
+
   private void copyRunningStore() {
     cacheQuery(createPriceQuery(1));
     long number = copyRows(copy, sourceId).number();
@@ -342,12 +352,17 @@ final class StoreCopyTest extends TrackerTestBase {
   @Test
   void newInstanceCachesOtherRowsWhileWriterIsPaused() throws SQLException {
     cacheQuery(createPriceQuery(1));
-    waitUntil(() -> fetchEpoch(cluster, sourceId).isConfirmed());
     executeSql(connection, "BEGIN; DELETE FROM prices WHERE id = 2; SELECT pulse.get_changes()");
+    long number = Generation.fetch(connection).number();
 
     try (var reader = new PostgresTracker(createDataSource(server.getUrl()))) {
       int script = addQueryScript(reader, createPriceQuery(1).sql());
-      assertThat(cluster.callUntilCached(READER, SCRIPT, script)).isEqualTo("100");
+      waitUntil(
+          () ->
+              cluster.call(READER, SCRIPT, script).equals("100")
+                  && (cluster.isCached(READER, SCRIPT, script)
+                      || Generation.fetch(connection).number() > number + 4));
+      assertThat(cluster.isCached(READER, SCRIPT, script)).isTrue();
     }
   }
 
