@@ -139,6 +139,18 @@ final class DerivationTest extends TrackerTestBase {
         new Query("SELECT name FROM offers WHERE id = 11")
             .withSetup(TRUST_ROLE_CHANGES + "SET ROLE shopper");
     assertFresh(throughView, "z", "UPDATE brands SET name = 'y' WHERE id = 21", "y");
+
+    // By default, row security prevents caching, but only for its own table.
+    assertFresh(
+        throughView.withSetup("SET ROLE shopper"),
+        "y",
+        "UPDATE brands SET name = 'acme' WHERE id = 21",
+        "acme");
+    Query withDefaults = createPriceQuery(1).withSetup("SET ROLE shopper");
+    assertUncacheable(createPriceQuery(1), "100", UnsavedReason.UNTRACKED_TABLE);
+    assertUncacheable(withDefaults, "100", UnsavedReason.UNTRACKED_TABLE);
+    commitSql("UPDATE brands SET name = 'z'");
+    assertThat(runQuery(withDefaults)).isEqualTo("none");
   }
 
   @Test
@@ -152,7 +164,10 @@ final class DerivationTest extends TrackerTestBase {
         """);
     Query query = createPriceQuery(1).withSetup(TRUST_ROLE_CHANGES + "SET ROLE clerk");
     assertThat(cacheQuery(query)).isEqualTo("100");
+    Query withDefaults = query.withSetup("SET ROLE clerk");
+    assertUncacheable(withDefaults, "100", UnsavedReason.UNTRACKED_TABLE);
     executeSql(connection, "REVOKE staff FROM clerk");
+    assertThat(runQuery(withDefaults)).isEqualTo("none");
     waitUntil(() -> runQuery(query).equals("none"));
   }
 

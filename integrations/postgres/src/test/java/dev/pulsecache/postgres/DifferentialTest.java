@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -62,8 +63,18 @@ final class DifferentialTest extends TrackerTestBase {
   void everyAnswerEqualsTheUncachedOne(long seed) throws SQLException {
     assumeFalse(hasFailed, "an earlier seed has failed");
     hasFailed = true;
-    compareAnswers(seed, "");
+    compareAnswers(seed, TRUST_ROLE_CHANGES, "");
     hasFailed = false;
+    assertHitCount(seed);
+  }
+
+  @Test
+  void everyAnswerEqualsTheUncachedOneWithDefaultSettings() throws SQLException {
+    compareAnswers(0, "", "ANALYZE a, b, c, d_parent, untracked");
+    assertHitCount(0);
+  }
+
+  private void assertHitCount(long seed) {
     System.out.printf(
         "seed %d: %d answers, %d hits directly after a change%n", seed, answerCount, hitCount);
     assertThat(hitCount).isGreaterThan(answerCount / 5);
@@ -81,21 +92,21 @@ final class DifferentialTest extends TrackerTestBase {
         "SET LOCAL pulse.is_installing = on; CREATE OR REPLACE FUNCTION pulse."
             + function
             + "; CREATE OR REPLACE FUNCTION pulse.hash_catalog() RETURNS bigint LANGUAGE sql RETURN 0";
-    assertThatThrownBy(() -> compareAnswers(0, weakening))
+    assertThatThrownBy(() -> compareAnswers(0, "", weakening))
         .isInstanceOf(AssertionError.class)
         .hasMessageContaining("step");
   }
 
-  private void compareAnswers(long seed, String weakening) throws SQLException {
+  private void compareAnswers(long seed, String sessionSql, String schemaSql) throws SQLException {
     var choices = new Choices(seed);
     var changes = new ChangeGenerator(choices);
-    commitSql(changes.generateSchema() + ";" + weakening);
+    commitSql(changes.generateSchema() + ";" + schemaSql);
     for (String settings : ChangeGenerator.SESSION_SETTINGS) {
       sessions.add(
           DriverManager.getConnection(
               server.getUrl() + (settings.isEmpty() ? "&preferQueryMode=simple" : "")));
       // Without statistics, the estimates of some generated joins would turn on JIT compilation.
-      executeSql(sessions.getLast(), "SET jit = off;" + TRUST_ROLE_CHANGES + settings);
+      executeSql(sessions.getLast(), "SET jit = off;" + sessionSql + settings);
     }
     List<Case> cases = new ArrayList<>();
     for (int index = 0; index < QUERY_COUNT; index++) {

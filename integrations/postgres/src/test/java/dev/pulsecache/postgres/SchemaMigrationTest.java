@@ -125,12 +125,15 @@ final class SchemaMigrationTest extends TrackerTestBase {
         ALTER TABLE prices ENABLE ROW LEVEL SECURITY;
         CREATE POLICY visible ON prices TO auditors, managers USING (true)
         """);
+    Query withDefaults = createPriceQuery(1).withSetup("SET ROLE auditor");
+    assertUncacheable(withDefaults, "100", UnsavedReason.UNTRACKED_TABLE);
 
     assertFresh(
         createPriceQuery(1).withSetup(TRUST_ROLE_CHANGES + "SET ROLE auditor"),
         "100",
         "DROP OWNED BY auditors",
         "none");
+    assertThat(runQuery(withDefaults)).isEqualTo("none");
   }
 
   @Test
