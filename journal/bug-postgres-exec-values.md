@@ -13,7 +13,7 @@ that edit the startup message. GSS encryption hides that message, so there the c
 server that was started with `-c timezone`, and for a file that is not reloaded, as a second model tester showed. Reading only `pg_db_role_setting` missed the
 server's zone and `RESET`; a third model tester showed that it never applied `PGTZ`. Refusing every run without an explicit zone would break jobs that use no time.
 
-**Tests.** `PostgresCommandTest`. On real processes, nine configurations store the same values as psql, where four had differed. The zone is also right over
+**Tests.** `PostgresCommandTest`. On real processes, nine configurations store the same values as psql, where three had differed. The zone is also right over
 verified and direct TLS, with a client certificate, channel binding and other TLS factories, and through PgBouncer.
 
 **Cost.** SQL that means U+FFFD needs `--file`. A job that relied on the client's time zone needs `PGTZ` or `SET TIME ZONE`.

@@ -6,4 +6,4 @@ A model found it while comparing `exec` with psql. Some successful runs logged "
 
 **Fix.** A closed monitor does not report failures.
 
-**Test.** None, since it is a race that affects only the log. The commands were repeated on real processes, without the warning.
+**Test.** `DatabaseMonitorTest`. The commands were repeated on real processes, without the warning.

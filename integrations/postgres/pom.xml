@@ -71,6 +71,15 @@
           </execution>
         </executions>
       </plugin>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <systemPropertyVariables>
+            <!-- DatabaseMonitorTest reads these warnings. -->
+            <org.slf4j.simpleLogger.log.dev.pulsecache.postgres.DatabaseMonitor>warn</org.slf4j.simpleLogger.log.dev.pulsecache.postgres.DatabaseMonitor>
+          </systemPropertyVariables>
+        </configuration>
+      </plugin>
     </plugins>
   </build>
 </project>
