@@ -21,6 +21,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,11 @@ final class ClientProcesses implements AutoCloseable {
   private static final long FIRST_LOOKUP_TIMEOUT_MS = 1000;
   private static final long LOOKUP_TIMEOUT_MS = 10;
   private static final long SURVIVAL_DELAY_MS = 500;
+  private static final Pattern INTERPRETER =
+      Pattern.compile(".*/(python|node|ruby|perl|java)[0-9.]*");
+
+  /** An interpreter's options that take no value, or the script as their value. */
+  private static final Pattern SCRIPT_OPTION = Pattern.compile("-[Bu]*[Bucem]|-jar");
 
   /** The unit of a start time in {@code /proc/PID/stat}, and the resolution of the uptime. */
   private static final double TICK_S = 0.01;
@@ -179,16 +185,28 @@ final class ClientProcesses implements AutoCloseable {
             sibling ->
                 executable.equals(
                     ApplicationProcesses.findExecutable(Long.toString(sibling.pid()))))
-        .filter(sibling -> findScript(sibling).equals(findScript(server)))
+        .filter(sibling -> !runsOtherScript(sibling, server, executable.get()))
         .forEach(watchedProcesses::add);
   }
 
-  /** Returns the first argument that is no option, such as a script, a module or a jar. */
+  /** Returns false if either script is unknown, since an argument may also be a port or a name. */
+  private static boolean runsOtherScript(
+      ProcessHandle sibling, ProcessHandle server, String executable) {
+    return INTERPRETER.matcher(executable).matches()
+        && Stream.of(sibling, server)
+                .flatMap(process -> findScript(process).stream())
+                .distinct()
+                .count()
+            > 1;
+  }
+
+  /** Returns an interpreter's script, module or jar, unless an unknown option precedes it. */
   private static Optional<String> findScript(ProcessHandle process) {
     return process.info().arguments().stream()
         .flatMap(Stream::of)
-        .filter(argument -> !argument.isEmpty() && !argument.startsWith("-"))
-        .findFirst();
+        .dropWhile(SCRIPT_OPTION.asMatchPredicate())
+        .findFirst()
+        .filter(argument -> !argument.isEmpty() && !argument.startsWith("-"));
   }
 
   /** {@link ProcessHandle.Info#startInstant} can be a second off. */

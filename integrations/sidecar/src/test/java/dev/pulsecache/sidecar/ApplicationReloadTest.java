@@ -166,6 +166,32 @@ class ApplicationReloadTest extends SidecarTestBase {
   }
 
   @Test
+  void dropsResultsWhenASiblingWithAnOptionValueExits() throws Exception {
+    String port = "" + TestSidecar.allocateAddress().port();
+    // Starts before the sidecar, and is never sampled.
+    Process sibling =
+        startScript(
+            new ProcessBuilder(
+                "node", "--conditions", port, PROXIED_SERVER, port, "0", "1", "none"));
+    sibling.inputReader().readLine();
+    List<Process> processes = new ArrayList<>(List.of(sibling));
+    try (var sidecar = new TestSidecar(store, Map.of())) {
+      processes.add(startProxiedWorker(sidecar, "/cached/version"));
+      sidecar.fetchUntilHit("/cached/version");
+
+      sibling.destroyForcibly().waitFor();
+
+      await()
+          .atMost(StoreCluster.TIMEOUT)
+          .until(
+              () -> TestSidecar.getCacheStatus(sidecar.sendInbound("GET /cached/version")),
+              status -> !status.equals("pulse; hit"));
+    } finally {
+      processes.forEach(Process::destroyForcibly);
+    }
+  }
+
+  @Test
   void keepsResultsWhenASiblingWithAnotherScriptExits() throws Exception {
     // Starts before the sidecar, because it holds the proxy's socket until its exec.
     Process job =
