@@ -8,10 +8,15 @@ import java.util.concurrent.atomic.AtomicLong;
 final class OffsetClock implements Clock {
   final AtomicLong monotonicOffsetNs = new AtomicLong();
   final AtomicLong epochOffsetMs = new AtomicLong();
+  private volatile long stopTimeNs = Long.MAX_VALUE;
+
+  void stopMonotonicTime() {
+    stopTimeNs = SystemClock.INSTANCE.getMonotonicNs();
+  }
 
   @Override
   public long getMonotonicNs() {
-    return SystemClock.INSTANCE.getMonotonicNs() + monotonicOffsetNs.get();
+    return Math.min(SystemClock.INSTANCE.getMonotonicNs(), stopTimeNs) + monotonicOffsetNs.get();
   }
 
   @Override
