@@ -7,7 +7,7 @@
 - **Test:** `UpdateVersionsTest.functionTellsOmittedFieldFromClearedOne`, `refusesPatchOfOlderTypeThatErasesField`
 - **Cost:** One more encoding and 32 bytes for such arguments. While the two types differ, such a patch cannot clear a value.
 - **Second fix:** A model tester showed that the ordinary encoding omits a clear under `NON_ABSENT`, or one that a setter's flag records. `JsonCodec.encodePatch` now tries four inclusion rules, takes the one that preserves the `Optional` fields and flags, and throws if they need different rules. Test: `PatchEncodingTest`.
-- **Third fix:** A collection of names or a bit mask differs under every rule, like a cache, so such patches still erased fields. Comparing numbers had failed 32 of 300 calls with an ignored timestamp. `PresenceFlags` now decodes one instance per class with and without each property, which shows the flag that the property sets. If the selected encoding changes such a flag, `PresenceWriter` writes exactly the properties whose flags are set. This also sends the patches with boolean flags that the second fix refused. Test: `PatchEncodingTest.preservesEveryPresenceMask`, `tellsClearedFieldFromOmittedOneByRecordedNames`.
+- **Third fix:** A collection of names or a bit mask differs under every rule, like a cache, so such patches still erased fields. Comparing numbers had failed 32 of 300 calls with an ignored timestamp. `PresenceFlags` now decodes one instance per class with and without each property, which shows the flag that the property sets. If the selected encoding changes such a flag, `PresenceWriter` writes exactly the properties whose flags are set. This also sends the patches with boolean flags that the second fix refused, and applies to the requests of reads, whose keys then end with a digest of the omitted defaults. Test: `PatchEncodingTest.preservesEveryPresenceMask`, `tellsClearedFieldFromOmittedOneByRecordedNames`.
 - **Rejected:** Refusing any value whose ignored fields depend on the rule would refuse entities with a modification count.
 - **Cost of the third fix:** A request with an ignored field is decoded once more, and its class once per property at first use. Speed was not measured. A non-default value whose flag is not set is sent, and so counts as given.
 - **Fourth fix:** A model tester showed that the rule for a null `Optional` missed `OptionalInt`, `OptionalLong` and `OptionalDouble` (`PatchEncodingTest.omitsNullOptionalBesideNullThatMustBeSent`). The third fix also repaired that tester's flag patches with initial values.

@@ -1,10 +1,12 @@
 package dev.pulsecache.api.internal;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.pulsecache.api.Codec;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
@@ -14,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -153,16 +156,38 @@ public final class JsonCodec<T> implements Codec<T> {
   }
 
   /**
-   * Encodes the argument of a read.
+   * Encodes the argument of a read, with its {@link PresenceFlags}.
    *
    * @throws IllegalArgumentException if a field that is ignored only on output has a value
    */
   public static <A> byte[] encodeRequest(Codec<A> codec, A value) {
     Encoding encoding = encodeValue(codec, value);
-    if (!encoding.isExact() && codec instanceof JsonCodec<A> json) {
-      var _ = json.compareRequest(value, encoding.bytes());
+    if (!encoding.isExact()
+        && codec instanceof JsonCodec<A> json
+        && !json.compareRequest(value, encoding.bytes()).hasEqualPresenceFlags()) {
+      // The rule that omits least comes first, so that a null Optional reads back as it usually
+      // does.
+      for (JsonMapper mapper : PresenceWriter.EXACT_MAPPERS.reversed()) {
+        byte[] given = json.encodeGivenFields(value, List.of(mapper)).orElse(null);
+        if (given != null
+            && encoding
+                .changedFields()
+                .containsAll(json.compareRequest(value, given).getChangedFields())) {
+          return appendDigest(given, encoding.bytes());
+        }
+      }
     }
     return encoding.bytes();
+  }
+
+  /** Keeps the omitted defaults, such as today's date, in the cache key, as trailing whitespace. */
+  private static byte[] appendDigest(byte[] json, byte[] completeJson) {
+    long digest = UUID.nameUUIDFromBytes(completeJson).getLeastSignificantBits();
+    String suffix = Long.toBinaryString(digest).replace('0', ' ').replace('1', '\t');
+    return ByteBuffer.allocate(json.length + suffix.length())
+        .put(json)
+        .put(suffix.getBytes(UTF_8))
+        .array();
   }
 
   private ValueComparator compareRequest(T value, byte[] json) {

@@ -313,4 +313,46 @@ class PatchEncodingTest {
   void preservesMaskInObjectOfTheApplication() {
     assertThat(transferArgument(HolderPatch.class, new HolderPatch()).presence.mask).isZero();
   }
+
+  @SuppressWarnings("NullableOptional") // A read's callee gets it as empty.
+  static final class Filter {
+    public NamesPatch contact = new NamesPatch();
+    public @Nullable Optional<String> city;
+  }
+
+  @Test
+  void readRequestKeepsItsFlagsAndGetsEmptyOptional() {
+    Codec<Filter> codec = Codec.json(Filter.class);
+    var filter = new Filter();
+    filter.contact.setPhone(null);
+
+    Filter received = codec.decode(JsonCodec.encodeRequest(codec, filter));
+
+    assertThat(received.contact.givenNames).containsExactly("phone");
+    assertThat(received.city).isEmpty();
+  }
+
+  static final class DayFilter {
+    private static final AtomicLong currentDay = new AtomicLong();
+
+    public long day = currentDay.get();
+    @JsonIgnore boolean hasDay;
+
+    public void setDay(long value) {
+      day = value;
+      hasDay = true;
+    }
+  }
+
+  @Test
+  void keyOfReadDependsOnOmittedDefault() {
+    Codec<DayFilter> codec = Codec.json(DayFilter.class);
+    byte[] key = JsonCodec.encodeRequest(codec, new DayFilter());
+    assertThat(codec.decode(key).hasDay).isFalse();
+    assertThat(JsonCodec.encodeRequest(codec, new DayFilter())).isEqualTo(key);
+
+    DayFilter.currentDay.incrementAndGet();
+
+    assertThat(JsonCodec.encodeRequest(codec, new DayFilter())).isNotEqualTo(key);
+  }
 }
