@@ -4,7 +4,7 @@
 - **`SurvivalCheck`** had gained 2 s per level after a reset, and sent no write during an intermittent partition. Both are undone. In 12,000 seeds each of `outages` and `default_lease_outages`, the write causes no failure, and three seeds miss the time limit.
 - **`checkGrantsAgree`** had lost its limit of 16 s. It has it again, besides requiring progress. One seed of 36,000 missed it (1596 of `outages`). After later changes of the protocol, none aimed at it, that seed passes, and none of 104,000 misses the limit; it is now a regression seed.
 - **Still open:** the seeds that miss the first limit have no stale read. After a reset, each level waits for R6 on its new link, which safety requires, and for a retry. A longest retry delay of 0.3 s in place of 1.3 s fixed one of two seeds and quadruples the retries in an outage, so it was not kept. Resetting the delay at each `lease_behind` answer fixed two of the three failures in 6,000 seeds, but not seed 121, whose 11 levels still took about 0.5 s each; and seed 1596 then missed the limit for releasing grants. It was not kept either. `SimulationKnownIssuesTest` has one of them.
-- **`ScaleCommandTest`** allowed 60 links in place of 36, since small services have even shares of the ring. The run is deterministic and has 57, exactly the pairs of an instance and a shard that own a common key. The test now computes those pairs and requires equality, so no link is surplus. The old limit was right for the old ring: 36 needs that ring, which `KeyRingTest.sharesOfASmallServiceAreAlmostEqual` rules out, and changing the ring again would move keys in an upgrade.
+- **`ScaleCommandTest`** allowed 60 links in place of 36, since small services have even shares of the ring. The run is deterministic and has 57, exactly the pairs of an instance and a shard that own a common key. The test now computes those pairs and requires equality, so no link is surplus. The old limit was right for the old ring: 36 needs that ring, which `KeyRingTest.sharesOfASmallServiceAreAlmostEqual` rules out, and changing the ring again would move keys in an upgrade. A second model review agreed: the limit was already 60 at b98583b, which has the new ring, and no document gives a figure for these links.
 - **`CachingTest`** waited for any hit of a handler with a pool thread, whose first run is no longer saved. With a stopped clock it now requires that exactly the second run is.
 - **The default lease** has 1,500 and 400 seeds in the build again.
 - **The promise check** passed when a request got no response during a fault. It now reports `no_response`, unless the request's own gateway was killed.

@@ -94,6 +94,21 @@ final class StoreInitTest {
     assertInitCreatesShard();
   }
 
+  @Test
+  void reportsTheCreationToARetryOfTheSameCommand() throws Exception {
+    writeClusterFile("");
+    startReplicas();
+    String url = "http://" + adminAddresses.getFirst() + "/store/init?command=first";
+    await()
+        .atMost(TIMEOUT)
+        .ignoreExceptions()
+        .until(() -> PulseCli.sendRequest("POST", url).statusCode() == 200);
+    waitUntilReady();
+
+    assertThat(PulseCli.sendRequest("POST", url).body()).isEqualTo("true");
+    assertThat(runInit()).contains("Shard 0 exists");
+  }
+
   private void assertShardAwaitsInit() throws Exception {
     assertShardRefuses("pulse store init");
   }

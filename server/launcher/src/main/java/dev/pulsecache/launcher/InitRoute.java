@@ -8,9 +8,12 @@ import dev.pulsecache.http.server.ProblemException;
 import dev.pulsecache.store.StoreNode;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 
 /** Both ends of the request to {@linkplain StoreNode#createShard create a shard}. */
 public final class InitRoute {
@@ -22,13 +25,20 @@ public final class InitRoute {
   private InitRoute() {}
 
   static void addRoute(AdminServer server, StoreNode node) {
+    // The command that created the shard may have lost the response, and retry.
+    var creatorId = new AtomicReference<>("");
     server.addAction(
         PATH,
-        _ -> {
+        request -> {
+          String commandId = request.parameters().getOrDefault("command", List.of("")).getFirst();
           try {
-            return node.createShard()
+            if (node.createShard()
                 .orTimeout(ATTEMPT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-                .get();
+                .get()) {
+              creatorId.set(commandId);
+              return true;
+            }
+            return !commandId.isEmpty() && commandId.equals(creatorId.get());
           } catch (ExecutionException e) {
             throw new ProblemException(503, "the replica does not reach both of its peers");
           }
@@ -39,10 +49,11 @@ public final class InitRoute {
   public static boolean createShard(AdminClient client, ShardConfig shard)
       throws IOException, InterruptedException {
     ReplicaConfig replica = shard.replicas().getFirst();
+    String target = PATH + "?command=" + UUID.randomUUID();
     long startNs = System.nanoTime();
     while (true) {
       try {
-        return client.postJson(replica.adminAddress(), PATH, Map.of(), Boolean.class).get();
+        return client.postJson(replica.adminAddress(), target, Map.of(), Boolean.class).get();
       } catch (ExecutionException e) {
         if (System.nanoTime() - startNs > START_TIMEOUT.toNanos()) {
           throw new IOException(

@@ -3,16 +3,19 @@ package dev.pulsecache.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Old disks that no peer can expose, but the records outside the data directories can. */
 class SyncRecordTest extends GroupTestBase {
@@ -81,6 +84,151 @@ class SyncRecordTest extends GroupTestBase {
     assertRestartKeeps("first");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesCopiesThatHaveRunElsewhere(boolean isOriginalRestarted) throws IOException {
+    group.startAll();
+    group.writeValues("first");
+    group.waitForValues("first");
+    Map<String, Path> oldDisks = backUpDisks(IDS);
+    if (isOriginalRestarted) {
+      assertRestartKeeps("first");
+    }
+    group.writeValues("second");
+    group.waitForValues("first", "second");
+    group.stopAll();
+    Map<String, Path> currentDisks = backUpDisks(IDS);
+
+    restoreDisks(oldDisks);
+    writeWithoutRecords("other");
+    writeWithoutRecords("other");
+    group.assertRefusalToRun();
+
+    restoreDisks(currentDisks);
+    group.startAll();
+    group.waitForValues("first", "second");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void discardsOneCopyThatHasRunElsewhere(boolean restartsAll) throws IOException {
+    group.startAll();
+    group.writeValues("first");
+    group.waitForValues("first");
+    Path copy;
+    try (var other =
+        new TestGroup(Files.createDirectory(group.getDataDirectory("other")), "a", "b", "c")) {
+      for (String id : IDS) {
+        other.restoreDisk(id, group.backUpDisk(id));
+      }
+      other.startAll();
+      other.writeValues("other");
+      other.waitForValues("first", "other");
+      copy = other.getDataDirectory("a");
+    }
+    group.writeValues("second");
+
+    (restartsAll ? IDS : List.of("a")).forEach(group::stopReplica);
+    group.restoreDisk("a", copy);
+    group.startAll();
+
+    group.waitForValues("first", "second");
+  }
+
+  @Test
+  void refusesALaterStoreWithTheSameName() throws IOException {
+    group.startAll();
+    group.writeValues("first");
+    eraseDisks(IDS);
+
+    writeWithoutRecords("other");
+
+    group.assertRefusalToRun();
+  }
+
+  @Test
+  void acceptsDataThatHasContinuedElsewhereOnNewDisks() throws IOException {
+    group.startAll();
+    group.writeValues("first");
+    for (String id : List.of("a", "b")) {
+      eraseDisks(List.of(id));
+      writeWithoutRecords("first");
+    }
+
+    assertRestartKeeps("first");
+  }
+
+  @Test
+  void acceptsANewStoreWhileTheRecordsOfTheEarlierOneRemain() throws IOException {
+    group.startAll();
+    group.writeValues("earlier");
+    eraseDisks(IDS);
+    byte[] earlierRecord = Files.readAllBytes(group.getSyncRecordFile("a"));
+    group.startAll();
+    group.writeValues("first");
+    group.stopAll();
+
+    Files.write(group.getSyncRecordFile("a"), earlierRecord);
+
+    assertRestartKeeps("first");
+  }
+
+  @Test
+  void ignoresTheRecordsOfAnotherGroup() throws IOException {
+    group.groupId = "first";
+    group.startAll();
+    group.writeValues("first");
+    group.stopAll();
+    Map<String, Path> disks = backUpDisks(IDS);
+    eraseDisks(IDS);
+    group.groupId = "second";
+    group.startAll();
+
+    restoreDisks(disks);
+    group.groupId = "first";
+
+    assertRestartKeeps("first");
+  }
+
+  @Test
+  void recordsOfVersion1ExposeOnlyOldCopies() throws IOException {
+    group.startAll();
+    Map<String, Path> oldDisks = backUpDisks(IDS);
+    group.writeValues("first");
+    group.stopAll();
+    Map<String, Path> currentDisks = backUpDisks(IDS);
+    for (String id : IDS) {
+      byte[] content = Files.readAllBytes(group.getSyncRecordFile(id));
+      var checksum = new CRC32C();
+      checksum.update(content, Integer.BYTES, content.length - Integer.BYTES);
+      ByteBuffer.wrap(content).putInt((int) checksum.getValue());
+      Files.write(group.getSyncRecordFile(id), content);
+    }
+
+    restoreDisks(oldDisks);
+    group.assertRefusalToRun();
+
+    restoreDisks(currentDisks);
+    assertRestartKeeps("first");
+  }
+
+  @Test
+  void recreatesRecordsThatAreDeletedWhileTheReplicasRun() throws IOException {
+    group.startAll();
+    Map<String, Path> oldDisks = backUpDisks(IDS);
+    Path recordDirectory = group.getSyncRecordFile("a").getParent();
+
+    Files.move(recordDirectory, recordDirectory.resolveSibling("deleted"));
+    TestGroup.waitUntil(
+        () -> {
+          group.writeValues("first");
+          return IDS.stream().map(group::getSyncRecordFile).allMatch(Files::exists);
+        });
+
+    restoreDisks(oldDisks);
+    group.assertRefusalToRun();
+  }
+
   @Test
   void ignoresDamagedRecords() throws IOException {
     group.startAll();
@@ -103,6 +251,22 @@ class SyncRecordTest extends GroupTestBase {
     group.writeValues("first");
 
     assertRestartKeeps("first");
+  }
+
+  /** Runs the stopped replicas as with a cluster file at another path. */
+  private void writeWithoutRecords(String value) throws IOException {
+    group.hasSyncRecords = false;
+    group.startAll();
+    group.writeValues(value);
+    group.stopAll();
+    group.hasSyncRecords = true;
+  }
+
+  private void eraseDisks(List<String> ids) throws IOException {
+    group.stopAll();
+    for (String id : ids) {
+      group.eraseDisk(id);
+    }
   }
 
   private void assertRestartKeeps(String value) throws IOException {

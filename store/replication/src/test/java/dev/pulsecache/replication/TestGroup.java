@@ -53,6 +53,7 @@ public final class TestGroup implements AutoCloseable {
   long maxLogHeapBytes = ReplicaSettings.DEFAULT_MAX_LOG_HEAP_BYTES;
   Duration leaderTimeout = ReplicaSettings.DEFAULT_LEADER_TIMEOUT;
   boolean hasSyncRecords;
+  String groupId = "shard";
 
   public TestGroup(Path directory, String... ids) throws IOException {
     this.directory = directory;
@@ -141,7 +142,7 @@ public final class TestGroup implements AutoCloseable {
 
   ReplicaSettings getSettings(String id, Path dataDirectory) {
     return new ReplicaSettings(
-        "shard",
+        groupId,
         id,
         getMembers(),
         dataDirectory,

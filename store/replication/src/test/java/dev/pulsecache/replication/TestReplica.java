@@ -17,6 +17,7 @@ public final class TestReplica implements AutoCloseable {
   final ReplicatedLog log;
 
   private final IoLoop loop;
+  private final CompletableFuture<Boolean> creation;
   private CompletableFuture<Void> resumption = new CompletableFuture<>();
 
   TestReplica(
@@ -27,11 +28,19 @@ public final class TestReplica implements AutoCloseable {
     loop = new EpollLoop(id);
     try {
       log = ReplicatedLog.open(settings, loop, channelFactory, stateMachine);
-      var _ = log.createGroup();
+      creation = log.createGroup();
     } catch (IOException e) {
       loop.close();
       throw e;
     }
+  }
+
+  public void withdrawCreation() {
+    creation.cancel(false);
+  }
+
+  public CompletableFuture<Boolean> retryCreation() {
+    return log.createGroup();
   }
 
   boolean isLeader() {

@@ -86,13 +86,24 @@ public final class DataDirectory implements Closeable {
    * {@code path}, or 0 if that is unknown.
    */
   public static long readStartNumber(Path path) throws IOException {
-    if (!isInitialized(path)) {
-      return 0;
-    }
+    return StartIds.findStartNumber(readIdentityOrEmpty(path));
+  }
+
+  /** Returns the group id of the data in {@code path}, or an empty string if that is unknown. */
+  static String readGroupId(Path path) throws IOException {
+    return readIdentityOrEmpty(path)
+        .lines()
+        .filter(line -> line.startsWith("group="))
+        .map(line -> line.split("=", 2)[1])
+        .findFirst()
+        .orElse("");
+  }
+
+  private static String readIdentityOrEmpty(Path path) throws IOException {
     try {
-      return StartIds.findStartNumber(readIdentity(path.resolve("identity")));
+      return isInitialized(path) ? readIdentity(path.resolve("identity")) : "";
     } catch (CorruptDataException e) {
-      return 0;
+      return "";
     }
   }
 
@@ -243,7 +254,10 @@ public final class DataDirectory implements Closeable {
   private Path quarantineFiles(String prefix) throws IOException {
     markIncomplete();
     Path quarantine = Files.createTempDirectory(path, prefix);
-    for (Path file : listFiles("identity|" + SyncMark.FILE_NAME + "|" + DATA_FILE_PATTERN)) {
+    for (Path file :
+        listFiles(
+            String.join(
+                "|", "identity", SyncMark.FILE_NAME, StartHistory.FILE_NAME, DATA_FILE_PATTERN))) {
       Files.move(file, quarantine.resolve(file.getFileName()));
     }
     syncPath(quarantine);
@@ -300,7 +314,7 @@ public final class DataDirectory implements Closeable {
         getIdentityPath());
   }
 
-  private void renameDurably(Path source, Path target) throws IOException {
+  void renameDurably(Path source, Path target) throws IOException {
     syncPath(source);
     Files.move(source, target, ATOMIC_MOVE);
     syncPath(path);

@@ -133,6 +133,19 @@ public final class LogWriter implements Closeable {
     }
   }
 
+  /**
+   * Updates the {@link StartHistory} after the start ids have changed from {@code previousIds}.
+   *
+   * @param isDataLost whether the replica has to copy its earlier syncs from its peers, so that
+   *     this start skips none of them
+   */
+  public synchronized void recordStart(StartIds previousIds, boolean isDataLost)
+      throws IOException {
+    var start =
+        new StartHistory.Start(directory.getStartIds().getStartNumber(), getPosition(previousIds));
+    StartHistory.updateStarts(directory, isDataLost ? null : start, syncRecord.readPosition());
+  }
+
   @Override
   public synchronized void close() throws IOException {
     try (markFile;
@@ -141,6 +154,11 @@ public final class LogWriter implements Closeable {
         writeMark();
       }
     }
+  }
+
+  @GuardedBy("this")
+  private SyncPosition getPosition(StartIds startIds) {
+    return new SyncPosition(startIds.getStartNumber(), fileGeneration, position);
   }
 
   @GuardedBy("this")
@@ -168,7 +186,7 @@ public final class LogWriter implements Closeable {
       directory.checkLocation();
       position = endPosition;
       writeMark();
-      syncRecord.writePosition(directory.getStartIds().getStartNumber(), fileGeneration, position);
+      syncRecord.writePosition(getPosition(directory.getStartIds()));
       for (LogRecord record : records.reversed()) {
         if (record instanceof LogRecord.Entry entry) {
           syncedIndex = entry.index();

@@ -44,7 +44,7 @@ public record StartIds(List<UUID> localIds, Map<String, UUID> peerIds) {
         .orElse(0);
   }
 
-  long getStartNumber() {
+  public long getStartNumber() {
     return localIds.isEmpty() ? 0 : localIds.getLast().getMostSignificantBits();
   }
 

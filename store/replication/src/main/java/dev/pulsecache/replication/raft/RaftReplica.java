@@ -179,7 +179,7 @@ public final class RaftReplica implements ReplicatedLog {
             settings.groupId(),
             settings.localId(),
             settings.getMemberIds());
-    var syncRecord = new SyncRecord(settings.syncRecordFile());
+    var syncRecord = new SyncRecord(settings.syncRecordFile(), settings.groupId());
     try {
       var replica =
           new RaftReplica(settings, loop, channelFactory, stateMachine, directory, syncRecord);

@@ -6,6 +6,7 @@ import dev.pulsecache.replication.disk.LogRecord;
 import dev.pulsecache.replication.disk.LogWriter;
 import dev.pulsecache.replication.disk.PeerIndexes;
 import dev.pulsecache.replication.disk.SnapshotFile;
+import dev.pulsecache.replication.disk.StartIds;
 import dev.pulsecache.replication.disk.StoredState;
 import dev.pulsecache.replication.disk.SyncRecord;
 import io.microraft.RaftEndpoint;
@@ -75,6 +76,10 @@ final class RaftStorage implements RaftStore, Closeable {
 
   PeerIndexes getPeerIndexes() {
     return writer.getPeerIndexes();
+  }
+
+  void recordStart(StartIds previousIds, boolean isDataLost) throws IOException {
+    writer.recordStart(previousIds, isDataLost);
   }
 
   void recordPeerIndex(String peerId, long index) {

@@ -2,6 +2,8 @@ package dev.pulsecache.replication.raft;
 
 import dev.pulsecache.replication.ReplicaSettings;
 import dev.pulsecache.replication.disk.DataDirectory;
+import dev.pulsecache.replication.disk.StartIds;
+import dev.pulsecache.replication.disk.SyncRecord;
 import dev.pulsecache.replication.raft.ReplicaStatus.Creation;
 import io.microraft.RaftNodeStatus;
 import io.microraft.impl.RaftNodeImpl;
@@ -12,6 +14,7 @@ import io.microraft.model.message.RaftMessage;
 import io.microraft.model.message.TriggerLeaderElectionRequest;
 import io.microraft.model.message.VoteRequest;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -76,7 +79,10 @@ final class RecoveryGate {
     this.sender = sender;
     this.members = members;
     this.dataReset = dataReset;
-    registration = new Registration(localId, directory);
+    Path recordFile = settings.syncRecordFile();
+    boolean isForked =
+        recordFile != null && SyncRecord.isSkippedBy(recordFile, settings.dataDirectory());
+    registration = new Registration(localId, directory, isForked);
     recovery = new Recovery(peerIds);
     quarantined = directory.hasQuarantinedFiles();
   }
@@ -182,8 +188,9 @@ final class RecoveryGate {
     checkProgress();
     Recovery.Bound bound = recovery.getBound();
     if (bound != null || recovery.isMajorityLost()) {
-      isCreationUnreported |=
-          !creation.complete(isCreating) && isCreating && creation.isCompletedExceptionally();
+      boolean isNew = isCreating || isCreationUnreported;
+      isCreationUnreported =
+          !creation.complete(isNew) && isNew && creation.isCompletedExceptionally();
       isCreating = false;
       isCreationPermitted = false;
     }
@@ -216,7 +223,11 @@ final class RecoveryGate {
     if (registration.getPhase() == Registration.Phase.REGISTERED && unregisteredIds.isEmpty()) {
       recovery.updateBound(getLocalStatus(), peers);
     }
+    StartIds previousIds = directory.getStartIds();
     registration.advancePhase(states);
+    if (!previousIds.equals(directory.getStartIds())) {
+      storage.recordStart(previousIds, !directory.isComplete() && !recovery.isGroupEmpty());
+    }
   }
 
   private void verifyLocalData(List<ReplicaStatus> peers, List<Registration.State> states)
@@ -224,6 +235,9 @@ final class RecoveryGate {
     Registration.Verdict verdict;
     if (getLastEntry().index() == 0) {
       verdict = Registration.Verdict.CURRENT;
+    } else if (peers.stream()
+        .anyMatch(peer -> peer.complete() && registration.isForkedFrom(peer.registration()))) {
+      verdict = Registration.Verdict.SUPERSEDED;
     } else if (registration.isUnknownTo(states)) {
       verdict = getLogTail().compareWith(peers.stream().map(ReplicaStatus::logTail).toList());
     } else {

@@ -73,14 +73,18 @@ final class Registration {
   private final String localId;
   private final DataDirectory directory;
 
+  /** Whether the data has run elsewhere, so that its start ids are later but not this group's. */
+  private final boolean isForked;
+
   /** By peer, the start id that was announced on the current connection. */
   private final Map<String, UUID> connectedIds = new HashMap<>();
 
   private Phase phase = Phase.UNVERIFIED;
 
-  Registration(String localId, DataDirectory directory) {
+  Registration(String localId, DataDirectory directory, boolean isForked) {
     this.localId = localId;
     this.directory = directory;
+    this.isForked = isForked;
   }
 
   Phase getPhase() {
@@ -88,7 +92,10 @@ final class Registration {
   }
 
   State getState() {
-    return new State(localId, phase, directory.getStartIds());
+    StartIds ids = directory.getStartIds();
+    // The peer ids of a fork would supersede the current data of the peers.
+    boolean omitsPeerIds = isForked && phase == Phase.UNVERIFIED;
+    return new State(localId, phase, omitsPeerIds ? new StartIds(ids.localIds(), Map.of()) : ids);
   }
 
   /** Returns whether the connected process of {@code peerId} is its latest one. */
@@ -127,6 +134,14 @@ final class Registration {
   /** Returns whether {@code peer} has seen the local data, and is not known to be outdated. */
   boolean isWitness(State peer) {
     return peer.knowsDataOf(getState()) && !getState().knowsSuccessorOf(peer);
+  }
+
+  /** Returns whether the local data is a fork in which {@code peer} had no part. */
+  boolean isForkedFrom(State peer) {
+    UUID knownId = peer.findStartIdOf(getState());
+    return isForked
+        && knownId != null
+        && knownId.getMostSignificantBits() != directory.getStartIds().getStartNumber();
   }
 
   /** Compares the local start ids with those that the peers know. */

@@ -89,11 +89,30 @@ class VotingTest {
     TestGroup.waitUntil(() -> peerA.lastPreVoteTerm == 10);
   }
 
+  @Test
+  void reportsItsCreationToARetryBeforeItHasCaughtUp() throws IOException {
+    peerA.isEmpty = true;
+    peerC.isEmpty = true;
+    var replica = group.startReplica("b");
+    TestGroup.waitUntil(() -> peerA.hasReceivedStartId);
+    replica.withdrawCreation();
+    for (ScriptedPeer peer : List.of(peerA, peerC)) {
+      peer.lastEntry = new LogPosition(1, 1);
+      peer.isEmpty = false;
+    }
+    assertThat(peerA.requestVote(2)).succeedsWithin(TestGroup.TIMEOUT);
+
+    assertThat(replica.retryCreation()).succeedsWithin(TestGroup.TIMEOUT).isEqualTo(true);
+    assertThat(replica.retryCreation()).succeedsWithin(TestGroup.TIMEOUT).isEqualTo(false);
+  }
+
   private final class ScriptedPeer implements PeerNetwork.Listener {
     private final ReplicaSettings settings;
     private final PeerNetwork network;
     private final Map<Integer, CompletableFuture<Boolean>> votes = new ConcurrentHashMap<>();
     private StartIds startIds = new StartIds(List.of(UUID.randomUUID()), Map.of());
+    private volatile boolean isEmpty;
+    private volatile boolean hasReceivedStartId;
     private volatile int term;
     private volatile int preVoteRefusalTerm;
     private volatile int lastPreVoteTerm;
@@ -129,7 +148,8 @@ class VotingTest {
               .decodeMessage(peerId, input);
       if (message instanceof PeerMessage.StatusRequest(long round, ReplicaStatus sender)) {
         UUID startId = sender.registration().getStartId();
-        if (startId != null) {
+        hasReceivedStartId = startId != null;
+        if (startId != null && !isEmpty) {
           startIds = startIds.withPeerId(peerId, startId);
         }
         sendMessage(
@@ -138,7 +158,7 @@ class VotingTest {
                 new ReplicaStatus(
                     term,
                     lastEntry,
-                    true,
+                    !isEmpty,
                     false,
                     true,
                     0,
