@@ -2,6 +2,11 @@ package dev.pulsecache.spring;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.micrometer.observation.Observation;
+import io.micrometer.observation.ObservationConvention;
+import io.micrometer.observation.ObservationFilter;
+import io.micrometer.observation.ObservationPredicate;
+import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -10,6 +15,8 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.springframework.aop.SpringProxy;
+import org.springframework.aop.support.AopUtils;
 import org.springframework.scheduling.concurrent.ThreadPoolTaskExecutor;
 
 /**
@@ -152,8 +159,24 @@ final class CallerClassifier {
   }
 
   static boolean isCalledDirectlyByApplication() {
+    return findCaller(_ -> false).filter(type -> isInfrastructure(type.getName())).isEmpty();
+  }
+
+  /** Returns whether the caller only selects, names or tags an observation. */
+  static boolean isInTelemetryCallback() {
     return WALKER.walk(
-        frames -> listCallers(frames).limit(1).noneMatch(type -> isInfrastructure(type.getName())));
+        frames -> {
+          List<Class<?>> callers = listCallers(frames).toList();
+          for (int index = 1; index < callers.size(); index++) {
+            if (callers.get(index).getPackageName().equals(Observation.class.getPackageName())) {
+              Class<?> callback = callers.get(index - 1);
+              return ObservationPredicate.class.isAssignableFrom(callback)
+                  || ObservationConvention.class.isAssignableFrom(callback)
+                  || ObservationFilter.class.isAssignableFrom(callback);
+            }
+          }
+          return false;
+        });
   }
 
   /**
@@ -184,9 +207,28 @@ final class CallerClassifier {
         frames -> listCallers(frames).anyMatch(type -> type.getNestHost() == PulseCache.class));
   }
 
-  /** Returns the first caller that {@code isSkipped} does not match. */
+  /**
+   * Returns the first caller that {@code isSkipped} does not match. Looks through reflection, and
+   * through a Spring proxy with its advice, as that of a lazy or scoped bean.
+   */
   static Optional<Class<?>> findCaller(Predicate<Class<?>> isSkipped) {
-    return WALKER.walk(frames -> listCallers(frames).dropWhile(isSkipped).findFirst());
+    return WALKER.walk(
+        frames -> {
+          boolean isInProxy = false;
+          for (var callers = listCallers(frames).iterator(); callers.hasNext(); ) {
+            Class<?> type = callers.next();
+            if (isInProxy || type == AopUtils.class) {
+              isInProxy = !SpringProxy.class.isAssignableFrom(type) && !Proxy.isProxyClass(type);
+            } else if (!isSkipped.test(type) && !isReflection(type.getName())) {
+              return Optional.of(type);
+            }
+          }
+          return Optional.empty();
+        });
+  }
+
+  private static boolean isReflection(String className) {
+    return REFLECTION_PREFIXES.stream().anyMatch(className::startsWith);
   }
 
   static boolean isCatalogLookup() {
@@ -203,7 +245,7 @@ final class CallerClassifier {
                   listCallers(frames)
                       .dropWhile(ThreadLocal.class::isAssignableFrom)
                       .map(Class::getName)
-                      .dropWhile(type -> REFLECTION_PREFIXES.stream().anyMatch(type::startsWith))
+                      .dropWhile(CallerClassifier::isReflection)
                       .findFirst()
                       .orElse("an unknown class"));
       ownerName = isInfrastructure(name) ? INFRASTRUCTURE : name;

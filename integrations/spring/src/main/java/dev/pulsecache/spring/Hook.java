@@ -153,6 +153,12 @@ enum Hook {
 
   REQUEST_ACCESS("org/springframework/web/context/request/ServletRequestAttributes getRequest"),
 
+  /** Gets the original request, response or message from the observation of its receiver. */
+  OBSERVED_REQUEST_ACCESS(
+      "io/micrometer/observation/transport/ReceiverContext getCarrier",
+      "io/micrometer/observation/transport/RequestReplyReceiverContext getResponse",
+      "org/springframework/http/server/observation/ServerRequestObservationContext getPathPattern"),
+
   /** Reads the wall clock or a random number. */
   VOLATILE_READ(
       "java/time/Clock currentInstant",
@@ -222,6 +228,7 @@ enum Hook {
   SETTING_READ(
       "java/lang/System getProperty getProperties",
       "+jakarta/servlet/ServletContext getAttribute",
+      "org/springframework/beans/factory/support/AbstractBeanFactory resolveEmbeddedValue",
       "org/springframework/core/env/AbstractEnvironment getProperty getRequiredProperty containsProperty"
           + " resolvePlaceholders resolveRequiredPlaceholders getSystemProperties"),
 

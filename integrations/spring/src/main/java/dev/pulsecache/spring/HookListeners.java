@@ -166,6 +166,14 @@ final class HookListeners {
     } else if (hook == Hook.LOGIN_TIME_READ && scope.isInMethod) {
       scope.markUncacheable(
           MissCause.create("thread_state", "it read the time of the authentication"));
+    } else if (hook == Hook.OBSERVED_REQUEST_ACCESS) {
+      // Without inputs, the request is a ForwardedRequest, and is the caller's key.
+      if (inputs != null
+          && CallerClassifier.isCalledDirectlyByApplication()
+          && !CallerClassifier.isInTelemetryCallback()) {
+        scope.markUncacheable(
+            RecordingRequest.createCause("the request or the response of an observation"));
+      }
     } else if (receiver instanceof RecordingAttributes attributes) {
       attributes.recordRequestAccess();
     }

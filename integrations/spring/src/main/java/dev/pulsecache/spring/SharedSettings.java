@@ -6,7 +6,11 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import jakarta.servlet.ServletContext;
 import org.jspecify.annotations.Nullable;
+import org.springframework.beans.factory.config.ConfigurableBeanFactory;
+import org.springframework.beans.factory.config.EmbeddedValueResolver;
+import org.springframework.context.expression.EnvironmentAccessor;
 import org.springframework.core.env.Environment;
+import org.springframework.expression.spel.support.ReflectiveMethodExecutor;
 
 /**
  * Maps the application's reads of system properties, {@link Environment} properties and servlet
@@ -27,6 +31,7 @@ final class SharedSettings {
         case Environment environment when name.contains("${") ->
             environment.resolvePlaceholders(name);
         case Environment environment -> environment.getProperty(name, Object.class);
+        case ConfigurableBeanFactory factory -> factory.resolveEmbeddedValue(name);
         case ServletContext context -> context.getAttribute(name);
         case null, default -> System.getProperty(name);
       };
@@ -37,18 +42,33 @@ final class SharedSettings {
 
   /** Must be called inside {@link Hook#SETTING_READ}. */
   static void recordRead(TrackingScope scope, @Nullable Object source, @Nullable String name) {
-    if (CallerClassifier.findCaller(type -> type.getPackageName().equals("java.lang"))
-        .filter(ApplicationClasses::contains)
-        .isEmpty()) {
+    boolean isLiteral =
+        source instanceof ConfigurableBeanFactory && (name == null || !name.contains("${"));
+    if (isLiteral || !isReadByApplication()) {
       return;
     }
     scope.recordFieldRead(
         fields.get(
-            new Setting(source, source instanceof Environment ? trimLiteralText(name) : name),
+            new Setting(
+                source,
+                source == null || source instanceof ServletContext ? name : trimLiteralText(name)),
             setting ->
                 SharedField.createSetting(
                     requireNonNullElse(setting.name, "System.getProperties()"),
                     setting::readValue)));
+  }
+
+  /** A SpEL expression is the application's code too. */
+  private static boolean isReadByApplication() {
+    return CallerClassifier.findCaller(
+            type ->
+                type.getPackageName().equals("java.lang") || type == EmbeddedValueResolver.class)
+        .filter(
+            type ->
+                ApplicationClasses.contains(type)
+                    || type == ReflectiveMethodExecutor.class
+                    || type == EnvironmentAccessor.class)
+        .isPresent();
   }
 
   /** Removes the text around the placeholders of {@code name}, which may differ in each call. */

@@ -39,6 +39,8 @@ import org.springframework.data.jpa.repository.config.EnableJpaRepositories;
   TaskTest.TaskController.class,
   FilterInputTest.FilteredController.class,
   RedirectTest.RedirectController.class,
+  IndirectReadTest.IndirectController.class,
+  ObservedRequestTest.CarrierController.class,
   SharedStateTest.SharedStateController.class,
   LibraryStateTest.Banner.class,
   LibraryStateTest.Fee.class,

@@ -1,0 +1,90 @@
+package dev.pulsecache.spring;
+
+import static dev.pulsecache.spring.Requests.getBody;
+import static dev.pulsecache.spring.Requests.readUncached;
+import static dev.pulsecache.spring.Requests.waitForHit;
+import static dev.pulsecache.spring.TestServices.back;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.InstantSource;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.springframework.aop.framework.ProxyFactory;
+import org.springframework.aop.target.SingletonTargetSource;
+import org.springframework.beans.factory.annotation.Autowired;
+import org.springframework.context.EmbeddedValueResolverAware;
+import org.springframework.context.annotation.Lazy;
+import org.springframework.core.env.Environment;
+import org.springframework.expression.spel.standard.SpelExpressionParser;
+import org.springframework.util.StringValueResolver;
+import org.springframework.web.bind.annotation.GetMapping;
+import org.springframework.web.bind.annotation.PathVariable;
+import org.springframework.web.bind.annotation.RestController;
+
+/** A proxy, reflection or a resolver may read an input for the application. */
+@ExtendWith(TestServices.Extension.class)
+class IndirectReadTest {
+  @RestController
+  static class IndirectController implements EmbeddedValueResolverAware {
+    @Lazy @Autowired private Environment lazyEnvironment;
+    @Autowired private Environment environment;
+    private StringValueResolver resolver;
+
+    @Override
+    public void setEmbeddedValueResolver(StringValueResolver resolver) {
+      this.resolver = resolver;
+    }
+
+    private static <T> T createProxy(Class<T> type, T target) {
+      return ProxyFactory.getProxy(type, new SingletonTargetSource(target));
+    }
+
+    @PulseCacheable
+    @GetMapping("/indirect/property/{kind}")
+    String readProperty(@PathVariable String kind) throws ReflectiveOperationException {
+      String name = "indirect." + kind;
+      return switch (kind) {
+        case "lazy" -> lazyEnvironment.getProperty(name);
+        case "resolver" -> resolver.resolveStringValue("${" + name + "}");
+        case "expression" ->
+            new SpelExpressionParser()
+                .parseExpression("getProperty('" + name + "')")
+                .getValue(environment, String.class);
+        default ->
+            (String)
+                Environment.class.getMethod("getProperty", String.class).invoke(environment, name);
+      };
+    }
+
+    @PulseCacheable
+    @GetMapping("/indirect/proxy/{kind}")
+    boolean readThroughProxy(@PathVariable String kind) {
+      return kind.equals("clock")
+          ? createProxy(InstantSource.class, InstantSource.system()).millis() == 0
+          : createProxy(Future.class, new CompletableFuture<>()).isDone();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"lazy", "resolver", "expression", "reflection"})
+  void hitsUntilPropertyChanges(String kind) {
+    String target = "/indirect/property/" + kind;
+    System.setProperty("indirect." + kind, "1");
+    assertThat(waitForHit(back, target)).isEqualTo("1");
+
+    System.setProperty("indirect." + kind, "2");
+
+    assertThat(getBody(back, target)).isEqualTo("2");
+    assertThat(waitForHit(back, target)).isEqualTo("2");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"clock, nondeterministic", "future, error"})
+  void doesNotCacheUntrackedInputBehindProxy(String kind, String reason) {
+    assertThat(readUncached(reason, back, "/indirect/proxy/" + kind)).isEqualTo("false");
+  }
+}
