@@ -9,3 +9,4 @@
 - **Second fix:** A model tester showed that forwarding the request still turned the omitted field into a clear. Calls of writes now use `JsonCodec.encodePatch`.
 - **Third fix:** A call still dropped a field that is ignored only on output. It now throws, as it does for `WRITE_ONLY` access (`WriteOnlyFieldsTest`). Sending the field was rejected, because the annotation may exist to keep a secret from other services. A program that relied on that must clear the field. A back reference to an object of the same request is exempt, since `allowSetters` is also the usual way to end a cycle.
 - **Fourth fix:** A model tester got 400 for a valid body that would not read back, such as a null for an initialized field of a `NON_NULL` class. The handler now decodes that body too (`RequestFieldsTest.handlerGetsNullThatTheEncodingWouldOmit`).
+- **Still open:** A call of a read passes an omitted `Optional` field as empty, as a model developer saw on separate processes. The encoder cannot tell it from a field that a Java caller left unset. Sending null was tried for writes, where it prevents lost data, and made callees that use such an unset field throw. See `CodecKnownIssuesTest.forwardsOmittedOptionalToRead`.

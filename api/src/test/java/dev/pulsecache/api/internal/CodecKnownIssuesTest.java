@@ -84,4 +84,16 @@ class CodecKnownIssuesTest {
 
     assertThatThrownBy(() -> replaceBasket(basket)).hasMessageContaining("/lines/note");
   }
+
+  @Test
+  @ExpectedToFail(
+      value = "A call of a read turns a client's omitted Optional field into an empty one",
+      withExceptions = AssertionError.class)
+  void forwardsOmittedOptionalToRead() {
+    Codec<PatchEncodingTest.SourcedPatch> codec = Codec.json(PatchEncodingTest.SourcedPatch.class);
+    var request = codec.decodeRequestBody("{}".getBytes(UTF_8));
+
+    assertThat(codec.decode(JsonCodec.encodeRequest(codec, request)).phone)
+        .isEqualTo(request.phone);
+  }
 }
