@@ -58,6 +58,10 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
           <forkCount>2</forkCount>
+          <systemPropertyVariables>
+            <!-- DatabaseMonitorTest reads these warnings. -->
+            <org.slf4j.simpleLogger.log.dev.pulsecache.postgres.DatabaseMonitor>warn</org.slf4j.simpleLogger.log.dev.pulsecache.postgres.DatabaseMonitor>
+          </systemPropertyVariables>
         </configuration>
       </plugin>
       <!-- Other modules' tests use PostgresServer. -->
@@ -70,15 +74,6 @@
             </goals>
           </execution>
         </executions>
-      </plugin>
-      <plugin>
-        <artifactId>maven-surefire-plugin</artifactId>
-        <configuration>
-          <systemPropertyVariables>
-            <!-- DatabaseMonitorTest reads these warnings. -->
-            <org.slf4j.simpleLogger.log.dev.pulsecache.postgres.DatabaseMonitor>warn</org.slf4j.simpleLogger.log.dev.pulsecache.postgres.DatabaseMonitor>
-          </systemPropertyVariables>
-        </configuration>
       </plugin>
     </plugins>
   </build>
