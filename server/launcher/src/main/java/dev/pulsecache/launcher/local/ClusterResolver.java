@@ -1,5 +1,6 @@
 package dev.pulsecache.launcher.local;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.pulsecache.config.Address;
@@ -14,6 +15,7 @@ import dev.pulsecache.config.ShardConfig;
 import dev.pulsecache.config.StoreConfig;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -49,24 +51,51 @@ final class ClusterResolver {
         .withProcesses(processes);
   }
 
-  List<ReplicaConfig> createReplicas(int firstShardIndex, int shardCount) throws IOException {
+  /** A shard that was removed earlier returns with its replica ids and data directories. */
+  List<ReplicaConfig> createAddedReplicas(int firstShardIndex, int shardCount) throws IOException {
+    DataLocations locations = DataLocations.loadUnmoved(state);
+    List<ReplicaConfig> replicas = new ArrayList<>();
+    for (int shard = firstShardIndex; shard < shardCount; shard++) {
+      List<String> ids = locations.listReplicaIds(shard);
+      if (ids.size() == ShardConfig.REPLICA_COUNT) {
+        for (String id : ids) {
+          Path dataDirectory = requireNonNull(locations.findEntry(id)).paths().getLast();
+          replicas.add(createReplica(id, shard, dataDirectory));
+        }
+      } else {
+        replicas.addAll(createReplicas(shard, shard + 1));
+      }
+    }
+    return replicas;
+  }
+
+  private List<ReplicaConfig> createReplicas(int firstShardIndex, int shardCount)
+      throws IOException {
     List<ReplicaConfig> replicas = new ArrayList<>();
     for (int shard = firstShardIndex; shard < shardCount; shard++) {
       for (int index = 0; index < ShardConfig.REPLICA_COUNT; index++) {
         String id = "store-" + shard + "-" + index;
         replicas.add(
-            new ReplicaConfig(
+            createReplica(
                 id,
                 shard,
-                chooseAddress(id, 0),
-                chooseAddress(id, 1),
-                chooseAddress(id, 2),
                 previousProcesses.get(id) instanceof ReplicaConfig previous
                     ? previous.dataDirectory()
                     : state.getDataDirectory(id)));
       }
     }
     return replicas;
+  }
+
+  private ReplicaConfig createReplica(String id, int shardIndex, Path dataDirectory)
+      throws IOException {
+    return new ReplicaConfig(
+        id,
+        shardIndex,
+        chooseAddress(id, 0),
+        chooseAddress(id, 1),
+        chooseAddress(id, 2),
+        dataDirectory);
   }
 
   /** Returns the state directory's cluster file as {@link #resolveCounts} found it. */

@@ -35,12 +35,18 @@ final class DataCheck {
 
   private final StateDirectory state;
   private final DataLocations locations;
+  private final LaunchOptions options;
   private final List<ReplicaConfig> previousReplicas;
 
   /** The {@code previous} file, if any, is the one that this start replaces. */
-  DataCheck(StateDirectory state, DataLocations locations, @Nullable ClusterConfig previous) {
+  DataCheck(
+      StateDirectory state,
+      DataLocations locations,
+      LaunchOptions options,
+      @Nullable ClusterConfig previous) {
     this.state = state;
     this.locations = locations;
+    this.options = options;
     this.previousReplicas =
         previous == null
             ? List.of()
@@ -60,6 +66,7 @@ final class DataCheck {
     for (ShardConfig shard : config.store().shards()) {
       List<ReplicaConfig> stopped =
           shard.replicas().stream()
+              .filter(replica -> options.isLocal(replica) || processes.contains(replica))
               .filter(replica -> state.findProcess(replica.id()).isEmpty())
               .toList();
       List<ReplicaConfig> starting = stopped.stream().filter(processes::contains).toList();

@@ -11,6 +11,7 @@ import dev.pulsecache.config.StoreConfig;
 import dev.pulsecache.config.yaml.YamlFiles;
 import dev.pulsecache.config.yaml.YamlNode;
 import dev.pulsecache.replication.disk.DataDirectory;
+import dev.pulsecache.replication.disk.SyncRecord;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -157,12 +158,10 @@ final class DataLocations {
     for (ReplicaConfig replica : listReplicas(file.getConfig())) {
       if (source != null && Files.exists(ReplicaHistory.getMarker(source, replica))) {
         addListedDirectory(replica);
-        Path syncRecord = ReplicaHistory.getSyncRecordFile(source, replica.id());
-        Path copy = state.getSyncRecordFile(replica.id());
-        if (Files.isReadable(syncRecord) && Files.notExists(copy)) {
-          Files.createDirectories(copy.getParent());
-          Files.copy(syncRecord, copy);
-        }
+        SyncRecord.copyIfLater(
+            ReplicaHistory.getSyncRecordFile(source, replica.id()),
+            state.getSyncRecordFile(replica.id()),
+            replica.dataDirectory());
       }
     }
   }

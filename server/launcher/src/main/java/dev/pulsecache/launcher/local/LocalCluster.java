@@ -124,7 +124,7 @@ public final class LocalCluster implements AutoCloseable {
                 locations.importMarkers(file);
                 // A refusal must come before the file that names the latest data is replaced.
                 var _ =
-                    new DataCheck(state, locations, resolver.getPreviousConfig())
+                    new DataCheck(state, locations, options, resolver.getPreviousConfig())
                         .checkStart(
                             resolved.getConfig(),
                             listLocalProcesses(resolved.getConfig(), options));
@@ -258,7 +258,8 @@ public final class LocalCluster implements AutoCloseable {
           List<ProcessConfig> selected = selection.get();
           checkRunningAddresses(selected);
 
-          notices.addAll(new DataCheck(state, locations, null).checkStart(config, selected));
+          notices.addAll(
+              new DataCheck(state, locations, options, null).checkStart(config, selected));
           locations.write();
           return selected;
         });
@@ -357,7 +358,8 @@ public final class LocalCluster implements AutoCloseable {
     List<ProcessConfig> processes = new ArrayList<>(file.getConfig().getProcesses());
     processes.removeIf(
         process -> process instanceof ReplicaConfig replica && replica.shardIndex() >= shardCount);
-    processes.addAll(new ClusterResolver(state).createReplicas(store.shardCount(), shardCount));
+    processes.addAll(
+        new ClusterResolver(state).createAddedReplicas(store.shardCount(), shardCount));
     ClusterFile resized =
         file.withInitialShardCount(store.initialShardCount()).withProcesses(processes);
     resized.write(state.getClusterFile());

@@ -158,7 +158,7 @@ public final class ReplicaHistory {
   private static RecordedState checkStart(
       StateDirectory state, ClusterConfig config, ReplicaConfig replica) throws IOException {
     DataLocations locations = DataLocations.loadUnmoved(state);
-    var check = new DataCheck(state, locations, null);
+    var check = new DataCheck(state, locations, state.readLaunchOptions(), null);
     var _ = check.checkStart(config, List.of(replica));
     DataLocations.Entry entry = locations.findEntry(replica.id());
     if (entry == null) {

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.pulsecache.config.Address;
 import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.config.ClusterFile;
 import dev.pulsecache.config.InvalidInputException;
+import dev.pulsecache.config.ProcessConfig;
 import dev.pulsecache.config.ReplicaConfig;
 import dev.pulsecache.replication.Member;
 import dev.pulsecache.replication.ReplicaSettings;
@@ -20,6 +22,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -198,6 +201,27 @@ final class DataLocationsTest {
         .startsWith("Creating empty");
   }
 
+  @Test
+  void ignoresTheDirectoriesOfReplicasThatHaveMovedToOtherHosts() throws IOException {
+    List<ProcessConfig> replicas = new ArrayList<>(original.getConfig().getProcesses());
+    for (int index = 1; index < replicas.size(); index++) {
+      String host = "127.0.1." + index;
+      replicas.set(
+          index,
+          new ReplicaConfig(
+              replicas.get(index).id(),
+              0,
+              new Address(host, 1),
+              new Address(host, 2),
+              new Address(host, 3),
+              directory.resolve(host)));
+    }
+    state.writeLaunchOptions(
+        LaunchOptions.DEFAULT.withHosts(List.of(replicas.getFirst().linkAddress().host())));
+
+    assertThat(checkStart(original.withProcesses(replicas))).isEmpty();
+  }
+
   private ClusterFile prepareStateDirectory() throws IOException {
     ClusterFile file = new ClusterResolver(state).resolveCounts(COUNTS);
     DataLocations.load(state).write();
@@ -240,8 +264,11 @@ final class DataLocationsTest {
 
   private List<String> checkStart(ClusterFile file) throws IOException {
     ClusterConfig previous = ClusterFile.read(state.getClusterFile()).getConfig();
-    return new DataCheck(state, DataLocations.load(state), previous)
-        .checkStart(file.getConfig(), file.getConfig().getProcesses());
+    LaunchOptions options = state.readLaunchOptions();
+    return new DataCheck(state, DataLocations.load(state), options, previous)
+        .checkStart(
+            file.getConfig(),
+            file.getConfig().getProcesses().stream().filter(options::isLocal).toList());
   }
 
   private void runReplicas(ClusterFile file) throws IOException {

@@ -122,8 +122,30 @@ final class StateDirectoryTest {
   }
 
   @Test
-  void refusesCopiesFromBeforeTheLastRunUnderASupervisor() throws Exception {
+  void addsARemovedShardWithItsListedDirectories() throws Exception {
+    ClusterFile counts = ClusterFile.parse("store: {shards: 2}");
+    ClusterFile listed = LocalCluster.resolveCounts(directory.resolve("volume"), counts);
+    try (var cluster = LocalCluster.startOwned(directory.resolve(".pulse"), listed, OPTIONS)) {
+      cluster.resizeStore(1);
+
+      cluster.resizeStore(2);
+
+      assertThat(DataLocations.listReplicas(cluster.getConfig()))
+          .hasSize(6)
+          .allSatisfy(
+              replica ->
+                  assertThat(replica.dataDirectory()).startsWith(directory.resolve("volume")));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesCopiesFromBeforeTheLastRunUnderASupervisor(boolean hasStateDirectory)
+      throws Exception {
     Path file = writeProject(directory);
+    if (hasStateDirectory) {
+      runProject(file);
+    }
     Path volume = directory.resolve("volume");
     for (String copyName : List.of("old", "current")) {
       startInForeground(file, REPLICA_IDS);

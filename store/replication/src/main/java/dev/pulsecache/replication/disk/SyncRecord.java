@@ -77,6 +77,18 @@ public final class SyncRecord implements Closeable {
             .anyMatch(start -> start.skipsPosition(recorded));
   }
 
+  /** Copies {@code source} if it records a later sync for the group of {@code dataDirectory}. */
+  public static void copyIfLater(Path source, Path target, Path dataDirectory) throws IOException {
+    String groupId = DataDirectory.readGroupId(dataDirectory);
+    SyncPosition sourcePosition = readPosition(source, groupId);
+    SyncPosition targetPosition = readPosition(target, groupId);
+    if (sourcePosition != null
+        && (targetPosition == null || targetPosition.isBefore(sourcePosition))) {
+      Files.createDirectories(target.toAbsolutePath().getParent());
+      Files.write(target, Files.readAllBytes(source));
+    }
+  }
+
   @Nullable SyncPosition readPosition() throws IOException {
     return file == null ? null : readPosition(file, groupId);
   }
