@@ -190,6 +190,7 @@ final class Agent implements ClassFileTransformer {
       listener.accept(null, null); // Loads its classes while loading cannot trigger a hook.
       listeners.getField(hook.name()).set(null, listener);
     }
+    ThreadIdentity.clearUses(); // Those calls were not the application's.
   }
 
   private void transformClasses(Instrumentation instrumentation)

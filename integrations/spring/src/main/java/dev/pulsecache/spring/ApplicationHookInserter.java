@@ -43,6 +43,7 @@ final class ApplicationHookInserter implements CodeTransform {
           Hook.NATIVE_CALL,
           Hook.CURRENT_THREAD_READ,
           Hook.THREAD_ID_READ,
+          Hook.THREAD_WRITE,
           Hook.BEAN_LOOKUP,
           Hook.FRAMEWORK_STATE_READ,
           Hook.UNOBSERVED_METHOD);
@@ -214,6 +215,7 @@ final class ApplicationHookInserter implements CodeTransform {
       return switch (call.name().stringValue()) {
         case "currentThread" -> Hook.CURRENT_THREAD_READ;
         case "threadId", "getId" -> Hook.THREAD_ID_READ;
+        case "setName", "setContextClassLoader" -> Hook.THREAD_WRITE;
         default -> null;
       };
     }

@@ -110,6 +110,11 @@ enum Hook {
   /** Precedes the application's calls of {@code Thread.threadId} and {@code getId}. */
   THREAD_ID_READ,
 
+  /**
+   * Precedes the application's calls of {@code Thread.setName} and {@code setContextClassLoader}.
+   */
+  THREAD_WRITE,
+
   /** Reads the entry that the argument names, or else all entries. */
   MDC_READ(
       "org/slf4j/MDC get getCopyOfContextMap getMDCAdapter",
@@ -327,12 +332,19 @@ enum Hook {
             "MonoCacheTime",
             "MonoCacheInvalidateIf",
             "MonoCacheInvalidateWhen",
+            "DirectProcessor",
+            "EmitterProcessor",
             "NextProcessor",
+            "ReplayProcessor",
+            "UnicastProcessor",
             "FluxReplay",
             "FluxPublish",
             "SinkManyReplayProcessor",
             "SinkManyEmitterProcessor",
+            "SinkManyBestEffort",
             "SinkManyUnicast",
+            "SinkManyUnicastNoBackpressure",
+            "SinkEmptyMulticast",
             "SinkOneMulticast")
         .map(name -> "reactor/core/publisher/" + name + " " + methodNames)
         .toArray(String[]::new);

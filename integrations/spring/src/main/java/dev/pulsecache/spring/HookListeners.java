@@ -34,6 +34,12 @@ final class HookListeners {
       case FUTURE_COMPLETION -> (future, _) -> FutureOwners.handleCompletion(future);
       case THREAD_LOCAL_READ -> (variable, _) -> handleVariable(variable, /* isRead= */ true);
       case THREAD_LOCAL_WRITE -> (variable, _) -> handleVariable(variable, /* isRead= */ false);
+      case THREAD_WRITE -> (_, _) -> ThreadIdentity.recordUse(/* isWrite= */ true);
+      case CURRENT_THREAD_READ ->
+          (receiver, argument) -> {
+            ThreadIdentity.recordUse(/* isWrite= */ false);
+            handleEvent(hook, receiver, argument);
+          };
       case STATUS_CHECK ->
           (receiver, status) -> {
             if (isRefusal(status)) {

@@ -243,7 +243,9 @@ final class MethodCall {
       inputs = new RecordedInputs(method.inputList, source, arguments);
       output = endpoint.results.findResult(inputs.getInitialKey());
     }
-    if (output != null && savedReads.hasStateOfCurrentThread()) {
+    if (output != null
+        && (savedReads.hasStateOfCurrentThread()
+            || ThreadIdentity.mayBeInput(thread, savedReads))) {
       return new Lookup(inputs, MissCause.THREAD_KEY, null);
     }
     // Reading an input can run the application's code, such as a locale resolver with a query.

@@ -57,6 +57,8 @@ final class ThreadState {
 
   boolean ignoresEvents;
 
+  final ThreadIdentity identity = new ThreadIdentity();
+
   private boolean isInValve;
   private final List<Connection> connections = new ArrayList<>();
   private final boolean isRequest;

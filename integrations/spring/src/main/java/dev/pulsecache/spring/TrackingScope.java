@@ -236,7 +236,9 @@ final class TrackingScope {
 
   /** A key that is computed from an id cannot be recognized, so any changing state counts. */
   private boolean mayDependOnThread() {
+    RecordedInputs ownInputs = inputs;
     return fieldReads.hasStateOfCurrentThread()
+        || (ownInputs != null && ThreadIdentity.mayBeInput(ownInputs.source.thread(), fieldReads))
         || (hasReadThreadId && (fieldReads.findLocalField() != null || fieldReads.hasLong()));
   }
 

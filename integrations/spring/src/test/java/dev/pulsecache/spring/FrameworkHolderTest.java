@@ -98,6 +98,7 @@ class FrameworkHolderTest {
     private final Flux<Integer> cachedFlux = Flux.range(1, 2).cache();
     private final Sinks.Many<Integer> sink = Sinks.many().replay().latestOrDefault(1);
     private final Page<AtomicInteger> page = new PageImpl<>(List.of(new AtomicInteger()));
+    private final Sinks.Empty<Integer> signal = Sinks.empty();
     private final List<Integer> bag;
     @Autowired private Rate rate;
     @Autowired private RateSource advisedSource;
@@ -167,6 +168,7 @@ class FrameworkHolderTest {
             case "counted" -> countingSource.block();
             case "mono" -> cachedMono.block();
             case "flux" -> cachedFlux.blockFirst();
+            case "signal" -> signal.asMono().thenReturn(2).or(Mono.just(1)).block();
             case "sink" -> sink.asFlux().blockFirst();
             default -> Mono.fromSupplier(() -> 1).cache().block();
           };
@@ -185,7 +187,7 @@ class FrameworkHolderTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"mono", "flux", "sink"})
+  @ValueSource(strings = {"mono", "flux", "sink", "signal"})
   void doesNotCacheValueOfSharedPublisher(String kind) {
     assertThat(readUncached("other_thread", back, "/holder/" + kind)).isEqualTo("{\"cents\":1}");
   }

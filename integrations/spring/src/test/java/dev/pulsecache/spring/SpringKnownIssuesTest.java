@@ -169,10 +169,10 @@ class SpringKnownIssuesTest {
 
   @Test
   @ExpectedToFail(
-      value = "threads share a result that a key computed from a thread's name has selected",
+      value = "threads share a result if a library or a method reference gets the current thread",
       withExceptions = AssertionError.class)
-  void separatesThreadsWithDerivedKey() throws Exception {
-    ThreadKeyTest.assertSeparateThreads("derived-name");
+  void separatesThreadsOfUnobservedCall() throws Exception {
+    ThreadKeyTest.assertSeparateThreads("unobserved");
   }
 
   @Test

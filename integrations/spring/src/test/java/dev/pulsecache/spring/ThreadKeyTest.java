@@ -4,9 +4,12 @@ import static dev.pulsecache.spring.Requests.waitForHit;
 import static dev.pulsecache.spring.TestServices.back;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,12 +26,14 @@ class ThreadKeyTest {
     private final Map<Object, String> tenantsByThread = new ConcurrentHashMap<>();
 
     private static Object getThreadKey(String kind) {
-      Thread thread = Thread.currentThread();
+      Supplier<Thread> unobservedGetter = Thread::currentThread;
+      Thread thread = kind.equals("unobserved") ? unobservedGetter.get() : Thread.currentThread();
       return switch (kind) {
         case "id" -> thread.threadId();
         case "derived-id" -> "thread-" + thread.threadId();
         case "name" -> thread.getName();
         case "derived-name" -> "tenant-of-" + thread.getName();
+        case "hash-code" -> thread.hashCode();
         default -> thread;
       };
     }
@@ -43,10 +48,15 @@ class ThreadKeyTest {
     String getTenant(@PathVariable String kind) {
       return tenantsByThread.getOrDefault(getThreadKey(kind), "none");
     }
+
+    @PulseCacheable
+    String getThreadName() {
+      return Thread.currentThread().getName().toUpperCase(Locale.ROOT);
+    }
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"thread", "id", "derived-id", "name"})
+  @ValueSource(strings = {"thread", "id", "derived-id", "name", "derived-name", "hash-code"})
   void separatesThreads(String kind) throws Exception {
     assertSeparateThreads(kind);
   }
@@ -63,6 +73,22 @@ class ThreadKeyTest {
                     .join())
             .isEqualTo("none");
       }
+    }
+  }
+
+  @Test
+  void separatesRenamedThreads() {
+    ThreadKeyController controller = back.getBean(ThreadKeyController.class);
+    waitForHit(back, "/decimal");
+    for (String tenant : List.of("a", "a", "a", "b")) {
+      Supplier<String> task =
+          () -> {
+            Thread.currentThread().setName(tenant);
+            return controller.getThreadName();
+          };
+
+      assertThat(CompletableFuture.supplyAsync(task, Thread::startVirtualThread).join())
+          .isEqualToIgnoringCase(tenant);
     }
   }
 
