@@ -74,6 +74,7 @@ final class KeyEncoder {
   private final IdentityHashMap<Object, Integer> ancestorDepths = new IdentityHashMap<>(4);
   private final Set<Object> mutableValues = Collections.newSetFromMap(new IdentityHashMap<>(4));
   private int valueCount;
+  private @Nullable List<Object> visitedParts;
 
   private final boolean encodesCollectionClass;
 
@@ -95,6 +96,15 @@ final class KeyEncoder {
     return new KeyEncoder(false).encodeRoot(value);
   }
 
+  /** Lists {@code value} and its parts, in an order that {@link #encodeContent} determines. */
+  static List<Object> listParts(Object value) {
+    List<Object> parts = new ArrayList<>();
+    var encoder = new KeyEncoder(false);
+    encoder.visitedParts = parts;
+    var _ = encoder.encodeRoot(value);
+    return parts;
+  }
+
   private @Nullable String encodeRoot(@Nullable Object value) {
     try {
       return appendValue(value) ? output.toString() : null;
@@ -107,6 +117,8 @@ final class KeyEncoder {
     if (value == null) {
       output.append('-');
       return true;
+    } else if (visitedParts != null) {
+      visitedParts.add(value);
     }
     boolean isJdkCollection =
         (value instanceof Collection || value instanceof Map) && isJdkClass(value.getClass());

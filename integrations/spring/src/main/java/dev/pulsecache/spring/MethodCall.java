@@ -112,7 +112,7 @@ final class MethodCall {
             savedReads,
             invocation.getArguments(),
             completion,
-            /* isAudit= */ lookup.output != null);
+            /* auditedOutput= */ lookup.output);
     if (lookup.cause != null) {
       run.skipTracking(lookup.cause);
     } else if (handler != null) {

@@ -16,7 +16,6 @@ import jakarta.servlet.http.HttpServletResponse;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
@@ -51,6 +50,7 @@ final class MethodRun {
   private final MethodEndpoint endpoint;
   private final ResultCodec resultCodec;
   private final boolean isAudit;
+  private final @Nullable HttpMessage auditedMessage;
   private final RecordedInputs inputs;
   private final Map<String, String> argumentTexts;
   private final SideEffects.Observation observation;
@@ -72,7 +72,7 @@ final class MethodRun {
       FieldReads savedReads,
       @Nullable Object[] arguments,
       CountDownLatch completion,
-      boolean isAudit) {
+      byte @Nullable [] auditedOutput) {
     this.method = method;
     this.arguments = arguments;
     this.savedReads = savedReads;
@@ -82,7 +82,8 @@ final class MethodRun {
     this.argumentTexts = RecentCalls.formatArguments(method.parameterNames, arguments);
     this.observation = method.sideEffects.new Observation(inputs, arguments);
     this.completion = completion;
-    this.isAudit = isAudit;
+    this.isAudit = auditedOutput != null;
+    this.auditedMessage = auditedOutput == null ? null : HttpMessage.CODEC.decode(auditedOutput);
     run = endpoint.results.startRun(inputs.getInitialKey(), isAudit, method.node.getTimeoutNs());
     scope = new TrackingScope(run.getContext(), true);
     scope.inputs = inputs;
@@ -150,9 +151,26 @@ final class MethodRun {
     } else {
       HttpMessage message = callRecorded(() -> resultCodec.encodeResult(result));
       // This comes second, since an encodable result has no lazy association.
-      boolean isShared = message != null && result != null && hasSharedPart(result);
-      saveMessage(isShared ? null : message, MissCause.LOSSY_ENCODING);
+      Object body = result instanceof ResponseEntity<?> entity ? entity.getBody() : result;
+      boolean hasParts = body != null && (scope.findContext() != null || isAudit);
+      saveMessage(
+          message != null && hasParts ? preserveIdentity(message, requireNonNull(body)) : message,
+          MissCause.LOSSY_ENCODING);
     }
+  }
+
+  /** Returns null if a caller could tell {@code body} from its copy by a shared part. */
+  @SuppressWarnings("NullAway") // It does not infer nullable type arguments.
+  private @Nullable HttpMessage preserveIdentity(HttpMessage message, Object body) {
+    return hasSharedPart(body)
+        ? null
+        : inputs
+            .source
+            .thread()
+            .callUnobserved(
+                () ->
+                    resultCodec.addConstants(
+                        message, body, scope.fieldReads::containsPart, auditedMessage));
   }
 
   /**
@@ -163,12 +181,7 @@ final class MethodRun {
     if (scope.findContext() == null) {
       return false;
     }
-    Set<Object> parts =
-        ObjectGraph.findObjects(
-            result instanceof ResponseEntity<?> entity
-                ? Optional.ofNullable(entity.getBody())
-                : result,
-            _ -> true);
+    Set<Object> parts = ObjectGraph.findObjects(result, _ -> true);
     if (parts.stream()
         .filter(part -> !KeyEncoder.isJdkClass(part.getClass()))
         .anyMatch(part -> ObjectGraph.isNamedConstant(part) || scope.fieldReads.hasValue(part))) {

@@ -52,6 +52,7 @@ import org.springframework.data.jpa.repository.config.EnableJpaRepositories;
   FrameworkHolderTest.Rate.class,
   FrameworkHolderTest.HolderController.class,
   FrameworkHolderTest.InheritingController.class,
+  ConstantResultTest.ConstantService.class,
   NativeInputTest.NativeController.class,
   SpringKnownIssuesTest.UntrackedController.class,
   VolatileInputTest.VolatileController.class

@@ -9,10 +9,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.Security;
-import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.logging.Level;
 import java.util.logging.LogRecord;
@@ -32,8 +32,7 @@ class SpringKnownIssuesTest {
   static class UntrackedController {
     private static final Logger logger = Logger.getLogger(UntrackedController.class.getName());
 
-    private static final List<SharedStateTest.Offer> OFFERS = List.of(new SharedStateTest.Offer(5));
-
+    private static final BigDecimal MINIMUM_FEE = new BigDecimal("1.5");
     private static final AtomicInteger rate = new AtomicInteger();
 
     private final Mono<Integer> currentRate = Mono.fromSupplier(rate::get);
@@ -46,8 +45,8 @@ class SpringKnownIssuesTest {
     }
 
     @PulseCacheable
-    SharedStateTest.Offer getFirstOffer() {
-      return OFFERS.getFirst();
+    BigDecimal getFee() {
+      return MINIMUM_FEE;
     }
 
     @PulseCacheable
@@ -189,13 +188,13 @@ class SpringKnownIssuesTest {
 
   @Test
   @ExpectedToFail(
-      value = "a Java caller gets a copy of a constant that the method took from a collection",
+      value = "a Java caller gets a copy of a constant whose class belongs to the JDK",
       withExceptions = AssertionError.class)
-  void returnsConstantOfCollectionItself() {
+  void returnsConstantOfJdkClassItself() {
     waitForHit(back, "/decimal");
     for (int index = 0; index < 20; index++) {
-      assertThat(back.getBean(UntrackedController.class).getFirstOffer())
-          .isSameAs(UntrackedController.OFFERS.getFirst());
+      assertThat(back.getBean(UntrackedController.class).getFee())
+          .isSameAs(UntrackedController.MINIMUM_FEE);
     }
   }
 
