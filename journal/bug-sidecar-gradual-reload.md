@@ -9,6 +9,6 @@
   That failed open: a third tester restarted `server -port 8001` and `server -port 8002`, whose ports counted as scripts, and old output stayed a hit.
   A sibling is now left out only if the executable is a known interpreter, and both scripts are certain and differ.
 - **Test.** `ApplicationReloadTest.dropsResultsOfEveryWorkerBehindAProxy`, `dropsResultsWhenASiblingWithAnOptionValueExits` and `keepsResultsWhenASiblingWithAnotherScriptExits`.
-- **Cost.** Behind another proxy, one more listing of `/proc` per second with misses, and the exit of a job with the server's script drops the results.
+- **Cost.** Behind another proxy, one more listing of `/proc` per second with misses, and the exit of a job with the server's script, or with an unknown option before either script, drops the results.
 - **Still open.** A server with no sampled sibling (`SidecarKnownIssuesTest.dropsResultsOfAnUnsampledServerBehindAProxy`). It may even run on another host,
   and nothing tells a proxy from an application.

@@ -37,8 +37,9 @@ final class ClientProcesses implements AutoCloseable {
   private static final Pattern INTERPRETER =
       Pattern.compile(".*/(python|node|ruby|perl|java)[0-9.]*");
 
-  /** An interpreter's options that take no value, or the script as their value. */
-  private static final Pattern SCRIPT_OPTION = Pattern.compile("-[Bu]*[Bucem]|-jar");
+  /** An interpreter's options that take no separate value, or the script as their value. */
+  private static final Pattern SCRIPT_OPTION =
+      Pattern.compile("-[BOu]*[BOucem]|-jar|-[DX].+|--[^=]+=.*");
 
   /** The unit of a start time in {@code /proc/PID/stat}, and the resolution of the uptime. */
   private static final double TICK_S = 0.01;

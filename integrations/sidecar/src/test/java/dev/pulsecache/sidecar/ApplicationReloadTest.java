@@ -195,7 +195,9 @@ class ApplicationReloadTest extends SidecarTestBase {
   void keepsResultsWhenASiblingWithAnotherScriptExits() throws Exception {
     // Starts before the sidecar, because it holds the proxy's socket until its exec.
     Process job =
-        startScript(new ProcessBuilder("node", "-e", "console.log(); process.stdin.resume()"));
+        startScript(
+            new ProcessBuilder(
+                "node", "--max-old-space-size=64", "-e", "console.log(); process.stdin.resume()"));
     job.inputReader().readLine();
     List<Process> processes = new ArrayList<>(List.of(job));
     try (var sidecar = new TestSidecar(store, Map.of())) {
