@@ -65,8 +65,7 @@ record ContentWriteInserter(
     return CONTENT_WRITER.matcher(method.name().stringValue()).matches()
         // Bounds the length of the hook.
         && MethodTypeDesc.ofDescriptor(method.type().stringValue()).parameterCount() <= 4
-        && InheritedMethods.listLibraryOwners(method.owner(), method, loader)
-            .anyMatch(owner -> CONTAINER_PACKAGE.matcher(owner).lookingAt());
+        && CONTAINER_PACKAGE.matcher(InheritedMethods.resolveOwnerName(method, loader)).lookingAt();
   }
 
   private static boolean isArrayFill(InvokeInstruction call) {
@@ -101,8 +100,7 @@ record ContentWriteInserter(
       CodeBuilder code, InvokeInstruction call, List<TypeKind> kinds) {
     String name = call.name().stringValue();
     ClassDesc resultType = call.typeSymbol().returnType();
-    if (InheritedMethods.listLibraryOwners(call.owner(), call.method(), loader)
-            .anyMatch(ATOMIC_CLASS.asMatchPredicate())
+    if (ATOMIC_CLASS.matcher(InheritedMethods.resolveOwnerName(call.method(), loader)).matches()
         && REPLACING_METHOD.matcher(name).matches()) {
       ClassDesc type = call.typeSymbol().parameterType(0);
       TypeKind kind = kinds.getFirst();

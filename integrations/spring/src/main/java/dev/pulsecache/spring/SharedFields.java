@@ -67,28 +67,30 @@ final class SharedFields {
   }
 
   private static @Nullable Map<String, List<SharedField>> findFieldsByName(@Nullable Object owner) {
+    return findFieldsByName(owner, /* isRead= */ true);
+  }
+
+  private static @Nullable Map<String, List<SharedField>> findFieldsByName(
+      @Nullable Object owner, boolean isRead) {
     if (owner == null) {
       return null;
     }
     var owners = OWNERS.get(owner instanceof Class<?> type ? type : owner.getClass());
     var fieldsByName = owners.isEmpty() ? null : owners.get(new Identity(owner));
-    return fieldsByName == null && isAlwaysShared(owner, owners.size())
+    return fieldsByName == null && isAlwaysShared(owner, owners.size(), isRead)
         ? owners.computeIfAbsent(new Identity(owner), _ -> new ConcurrentHashMap<>())
         : fieldsByName;
   }
 
-  private static boolean isAlwaysShared(Object owner, int ownerCount) {
+  private static boolean isAlwaysShared(Object owner, int ownerCount, boolean isRead) {
     return switch (owner) {
       case Class<?> _, Enum<?> _ -> true;
       // These are often no beans. The limit bounds the memory if each request creates its own.
-      case Filter _,
-          HandlerInterceptor _,
-          HandlerMethodArgumentResolver _,
-          ValueSerializer<?> _,
-          ValueDeserializer<?> _,
-          ClientHttpRequestInterceptor _,
-          Advice _ ->
+      case Filter _, HandlerInterceptor _, HandlerMethodArgumentResolver _ ->
           ownerCount < MAX_COMPONENT_COUNT;
+      // A run may create and configure its own.
+      case ValueSerializer<?> _, ValueDeserializer<?> _, ClientHttpRequestInterceptor _, Advice _ ->
+          isRead && ownerCount < MAX_COMPONENT_COUNT;
       default -> false;
     };
   }
@@ -138,7 +140,9 @@ final class SharedFields {
   /** The listener of {@link Hook#FIELD_WRITE}. */
   static void handleWrite(@Nullable Object owner, @Nullable Object name) {
     ContentVersions.handleWrite(owner);
-    if (owner != null && name instanceof String fieldName && findFieldsByName(owner) != null) {
+    if (owner != null
+        && name instanceof String fieldName
+        && findFieldsByName(owner, /* isRead= */ false) != null) {
       try {
         ThreadState.callWithState(
             thread ->

@@ -23,6 +23,7 @@ import java.util.concurrent.atomic.LongAdder;
 import org.aopalliance.intercept.MethodInterceptor;
 import org.hibernate.collection.spi.PersistentBag;
 import org.hibernate.engine.spi.SessionImplementor;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -166,6 +167,11 @@ class FrameworkHolderTest {
             case "page" -> page.getContent().getFirst().get();
             case "bag" -> bag.get(0);
             case "counted" -> countingSource.block();
+            case "own-serializer" -> {
+              var serializer = new RateSerializer();
+              serializer.rate = new Rate();
+              yield 1;
+            }
             case "mono" -> cachedMono.block();
             case "flux" -> cachedFlux.blockFirst();
             case "signal" -> signal.asMono().thenReturn(2).or(Mono.just(1)).block();
@@ -196,5 +202,13 @@ class FrameworkHolderTest {
   @ValueSource(strings = {"own-mono", "counted"})
   void cachesSafeResult(String kind) {
     assertThat(waitForHit(back, "/holder/" + kind)).isEqualTo("{\"cents\":1}");
+  }
+
+  @Test
+  void cachesRunThatConfiguresItsOwnSerializer() {
+    waitForHit(back, "/holder/own-mono");
+
+    assertThat(Requests.getCacheStatus(Requests.sendGet(back, "/holder/own-serializer")))
+        .doesNotContain("shared_state");
   }
 }

@@ -42,9 +42,11 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.IntUnaryOperator;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -71,6 +73,34 @@ class SharedContentTest {
     }
   }
 
+  interface Setting {
+    default int setValue(int value) {
+      return Math.min(value, 10);
+    }
+
+    default int set(String text) {
+      return text.length();
+    }
+  }
+
+  @SuppressWarnings("serial") // It is never serialized.
+  static class Limit extends AtomicInteger implements Setting {}
+
+  static class Rule {
+    int percent = 10;
+
+    int compute(int cents) {
+      return cents * percent / 100;
+    }
+  }
+
+  static class Tax extends Rule implements IntUnaryOperator {
+    @Override
+    public int applyAsInt(int cents) {
+      return compute(cents);
+    }
+  }
+
   @RestController
   static class ContentController {
     private final Supplier<AtomicBoolean> reloadsInNextRun =
@@ -82,6 +112,8 @@ class SharedContentTest {
     private final SharedStateTest.Holder holder = new SharedStateTest.Holder();
     private final Map<Integer, Integer> nullableValues = new HashMap<>();
     private final long[] array = {10};
+    private final Tax tax = new Tax();
+    private final Limit limit = new Limit();
     private final Discounts discounts = new Discounts();
     private final Set<Integer> blockedIds = ConcurrentHashMap.newKeySet();
     private final Multimap<Integer, Integer> multimap = HashMultimap.create();
@@ -240,6 +272,7 @@ class SharedContentTest {
         case "view" -> map.values().removeIf(value -> value < 0);
         case "subclass" -> discounts.remove(discounts.removeTax(1));
         case "reference" -> Map.of(1, 10).forEach(map::put);
+        case "inherited" -> limit.set(tax.applyAsInt(0));
         case "large-constant" -> {
           return largeTable.get().get(10);
         }
@@ -303,6 +336,7 @@ class SharedContentTest {
         "view",
         "subclass",
         "reference",
+        "inherited",
         "large-constant",
         "entries",
         "placeholders"
@@ -334,6 +368,12 @@ class SharedContentTest {
 
       assertThat(snapshot.matches(collection)).as("%s", collection.getClass()).isFalse();
     }
+  }
+
+  @Test
+  void callsDefaultMethodsOfAtomicSubclass() {
+    assertThat(new Limit().setValue(500)).isEqualTo(10);
+    assertThat(new Limit().set("text")).isEqualTo(4);
   }
 
   @Test
