@@ -43,6 +43,7 @@ public final class Restore {
       "the store is not empty; --replace overwrites or deletes all of its rows";
 
   private final BackupReader backup;
+  private final CopySelector copySelector;
   private final List<ShardClient> shards;
   private final PartitionMap map;
   private final List<ShardLayout> layouts;
@@ -73,6 +74,7 @@ public final class Restore {
     layouts.forEach(resolver::addRecordedCounts);
     backup.readRows((row, shardIndex) -> resolver.addRow(row.key(), shardIndex));
     this.partCounts = resolver.resolveCounts(!sourceMap.equals(map));
+    this.copySelector = new CopySelector(backup, partCounts);
     this.evidenceByTable = resolver.getUnresolvedEvidence();
     for (String table : options.partCounts.keySet()) {
       if (options.mayRepartition && !partCounts.containsKey(table)) {
@@ -117,7 +119,7 @@ public final class Restore {
       }
       restore.mergeRows(true);
       for (ShardClient shard : restore.shards) {
-        restore.replaceMarker(shard, ShardLayout.createRestoreRow(null));
+        restore.removeMarker(shard);
       }
     } catch (IOException | ServiceException | IllegalStateException e) {
       throw new IOException(
@@ -149,7 +151,7 @@ public final class Restore {
 
   private void checkCapacity(List<ShardUsage> usages) throws IOException {
     long[] heapBytes = new long[shards.size()];
-    backup.readRows(
+    copySelector.readRows(
         (row, sourceIndex) ->
             heapBytes[findShardIndex(row, sourceIndex)] +=
                 RowTable.ROW_OVERHEAD_BYTES
@@ -180,6 +182,12 @@ public final class Restore {
         throw new IOException("The store is being resharded, or another restore has started.");
       }
     }
+    // During a pause between two markers, another restore may have run from start to end.
+    if (!shards.getFirst().commitAsync(List.of(new WriteOperation.Expect(marker))).join()) {
+      revertMarkers();
+      throw new InvalidInputException(
+          "a later restore has superseded this one, which wrote no row");
+    }
   }
 
   private boolean tryWriteMarker(ShardLayout layout, KeyValue previous, Options options) {
@@ -197,9 +205,14 @@ public final class Restore {
     return isMarked;
   }
 
+  /** Skips the shards at which another restore has replaced {@link #marker}. */
   private void revertMarkers() {
     for (int index = 0; index < previousMarkers.size(); index++) {
-      replaceMarker(shards.get(index), previousMarkers.get(index));
+      List<WriteOperation> operations =
+          List.of(
+              new WriteOperation.Expect(marker),
+              new WriteOperation.Put(previousMarkers.get(index)));
+      var _ = shards.get(index).commitAsync(operations).join();
     }
   }
 
@@ -219,9 +232,9 @@ public final class Restore {
     }
   }
 
-  private void replaceMarker(ShardClient shard, KeyValue row) {
+  private void removeMarker(ShardClient shard) {
     var writer = new BulkWriter(shard, marker);
-    writer.writeRow(row);
+    writer.writeRow(ShardLayout.createRestoreRow(null));
     writer.flushRows();
   }
 
@@ -230,7 +243,7 @@ public final class Restore {
         shards.stream()
             .map(shard -> new ShardMerge(scanRows(shard), new BulkWriter(shard, marker), mayGrow))
             .toList();
-    backup.readRows(
+    copySelector.readRows(
         (row, sourceIndex) -> merges.get(findShardIndex(row, sourceIndex)).mergeRow(row));
     merges.forEach(ShardMerge::deleteRemainingRows);
   }

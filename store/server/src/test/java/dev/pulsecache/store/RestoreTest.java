@@ -9,6 +9,7 @@ import static dev.pulsecache.store.TestApplication.READER;
 import static dev.pulsecache.store.TestApplication.WRITER;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -22,9 +23,11 @@ import dev.pulsecache.store.client.ExternalKeys;
 import dev.pulsecache.store.client.KeyValue;
 import dev.pulsecache.store.client.ScanRequest;
 import dev.pulsecache.store.client.Shard;
+import dev.pulsecache.store.client.ShardClient;
 import dev.pulsecache.store.client.WriteOperation;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -217,6 +220,39 @@ final class RestoreTest extends StoreScenario {
     restoreAfterAnotherStarts(/* mayReplace= */ true);
 
     assertThat(getRows(READER, KEYS)).containsOnly(Optional.empty());
+  }
+
+  @Test
+  void restoreThatPausesBetweenItsMarkersLeavesNoneAfterALaterRestore() throws Exception {
+    startCluster(2);
+    putRows(KEYS, 7);
+    Path backup = writeBackup("backup");
+    List<ShardClient> shards = cluster.listShardClients(WRITER);
+    var pausingShards =
+        new AbstractList<ShardClient>() {
+          @Override
+          public ShardClient get(int index) {
+            if (ShardLayout.fetchLayout(shards.getFirst()).getRestoreRow().value() != null) {
+              assertThatCode(() -> restoreBackup(READER, backup, Map.of()))
+                  .doesNotThrowAnyException();
+              putRows(KEYS, 8);
+            }
+            return shards.get(index);
+          }
+
+          @Override
+          public int size() {
+            return shards.size();
+          }
+        };
+    var options = new Restore.Options(true, Map.of(), false);
+
+    Throwable failure =
+        catchThrowable(
+            () -> Restore.restoreBackup(backup, pausingShards, cluster.listUsages(), options));
+
+    assertThat(getRows(READER, KEYS)).containsOnly(Optional.of(8L));
+    assertThat(failure).hasMessageContaining("superseded");
   }
 
   private void restoreAfterAnotherStarts(boolean mayReplace) throws Exception {

@@ -16,6 +16,7 @@ import dev.pulsecache.api.UpdateFunction;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -41,6 +42,24 @@ final class StoreKnownIssuesTest extends StoreScenario {
   @AfterEach
   void releaseFunctions() {
     isReleased = true;
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Scans list, and a restore revives, a deleted row's copy from an earlier part count",
+      withExceptions = AssertionError.class)
+  void deletedRowWithACopyFromAnEarlierPartCountStaysDeleted() throws Exception {
+    startCluster(2);
+    var keys = createKeys(COUNTERS, 1);
+    putRows(keys, 8);
+    putRowsOnShards(keys, 7, /* shardOffset= */ 1);
+    cluster.evaluate(WRITER, context -> context.getStore().deleteAsync(keys.getFirst()).join());
+    var rows = cluster.evaluate(READER, context -> context.getStore().scan(COUNTERS.getKey()));
+
+    restoreBackup(WRITER, writeBackup("backup"), Map.of());
+
+    assertThat(getRows(READER, keys)).containsOnly(Optional.empty());
+    assertThat(rows).isEmpty();
   }
 
   @Test

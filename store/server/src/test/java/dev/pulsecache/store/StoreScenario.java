@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.pulsecache.api.Key;
 import dev.pulsecache.api.Table;
+import dev.pulsecache.store.client.KeyValue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,6 +34,18 @@ abstract class StoreScenario {
         context ->
             context.joinAll(
                 keys.stream().map(key -> context.getStore().putAsync(key, value)).toList()));
+  }
+
+  /** Writes each row {@code shardOffset} shards after its owner, and records no part count. */
+  void putRowsOnShards(List<Key<Long>> keys, long value, int shardOffset) {
+    var shards = cluster.listShardClients(WRITER);
+    var map = ShardLayout.fetchLayout(shards.getFirst()).getMap();
+    for (Key<Long> key : keys) {
+      int ownerIndex = map.findShardIndex(key.toBytes(), key.getTable().getPartitionPartCount());
+      var writer = new BulkWriter(shards.get((ownerIndex + shardOffset) % shards.size()), null);
+      writer.writeRow(new KeyValue(key.toBytes(), key.getTable().getCodec().encode(value)));
+      writer.flushRows();
+    }
   }
 
   List<Optional<Long>> getRows(String instanceId, List<Key<Long>> keys) {

@@ -1,0 +1,66 @@
+package dev.pulsecache.store;
+
+import static dev.pulsecache.store.TestApplication.ACCOUNTS;
+import static dev.pulsecache.store.TestApplication.READER;
+import static dev.pulsecache.store.TestApplication.WRITER;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.pulsecache.api.Key;
+import dev.pulsecache.config.InvalidInputException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Restores of a table that an earlier release wrote with two partition part counts. */
+final class ChangedPartCountTest extends StoreScenario {
+  private static final List<Key<Long>> KEYS = createAccountKeys(1);
+
+  @Test
+  void keepsTheCopyThatTheRecordedCountReads() throws Exception {
+    startCluster(2);
+    putRows(KEYS, 8);
+    putRowsOnShards(KEYS, 7, /* shardOffset= */ 1);
+    Path backup = writeBackup("backup");
+
+    restoreBackup(WRITER, backup, Map.of());
+    assertThat(getRows(READER, KEYS)).containsOnly(Optional.of(8L));
+
+    restoreBackup(WRITER, backup, Map.of("accounts", 2));
+    assertThat(getRows(READER, createAccountKeys(2))).containsOnly(Optional.of(8L));
+  }
+
+  @Test
+  void keepsTheCopyThatTheDeclaredCountReadsIfNoneIsRecorded() throws Exception {
+    startCluster(2);
+    putRowsOnShards(KEYS, 8, /* shardOffset= */ 0);
+    putRowsOnShards(KEYS, 7, /* shardOffset= */ 1);
+
+    restoreBackup(WRITER, writeBackup("backup"), Map.of("accounts", 1));
+
+    assertThat(getRows(READER, KEYS)).containsOnly(Optional.of(8L));
+  }
+
+  @Test
+  void refusesBeforeItWritesIfTheCountSelectsNoCopy() throws Exception {
+    startCluster(3);
+    putRowsOnShards(KEYS, 7, /* shardOffset= */ 1);
+    putRowsOnShards(KEYS, 8, /* shardOffset= */ 2);
+    Path backup = writeBackup("backup");
+
+    assertThatThrownBy(() -> restoreBackup(WRITER, backup, Map.of("accounts", 1)))
+        .isInstanceOf(InvalidInputException.class)
+        .hasMessageContaining("selects no copy");
+
+    Restore.checkNoRestore(ShardLayout.fetchLayouts(cluster.listShardClients(WRITER)));
+  }
+
+  private static List<Key<Long>> createAccountKeys(int partCount) {
+    return IntStream.range(0, 40)
+        .mapToObj(index -> ACCOUNTS.withPartitionParts(partCount).getKey(index, index))
+        .toList();
+  }
+}
