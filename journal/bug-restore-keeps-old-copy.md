@@ -5,6 +5,6 @@
 - **Cause:** The old copies stayed on their shards, so the backup had a key twice. The restore wrote both, and the last one won.
 - **Fix:** `CopySelector` keeps the copy that the recorded count reads, or else the declared count. If that selects none, the restore is refused before it writes.
 - **Open:** An old copy whose row was deleted under the new count. Cross-shard scans list old copies, as they did before the upgrade, and a restore makes this one readable. Its bytes equal those of a row that was never written again, and of which it is the only copy, so dropping it could lose data.
-- **Not changed:** If no count is recorded, the table's calls fail until `restore --repartition`, whereas b98583b served them. Any count would answer that some written rows are absent.
+- **Second fix:** After the upgrade, every call of such a table got 500, because [its rows rule out every count](bug-wrong-count-after-upgrade.md). The earlier release documented that old rows become unreachable, so the first call now records its count in that case.
 - **Test:** `ChangedPartCountTest`. `StoreKnownIssuesTest.deletedRowWithACopyFromAnEarlierPartCountStaysDeleted` shows the rest.
 - **Cost:** One key comparison per restored row, not measured.

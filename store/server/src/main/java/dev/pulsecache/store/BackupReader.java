@@ -43,46 +43,52 @@ final class BackupReader {
 
   /** The manifest has no checksum, and a wrong initial shard count would hide rows. */
   private void verifyRowCount() throws IOException {
-    var rowCount = new LongAdder();
-    readRows((_, _) -> rowCount.increment());
-    long hiddenCount = manifest.getRowCount() - rowCount.sum();
-    boolean mayHaveStaleCopies = manifest.formatVersion() == 2 && hiddenCount > 0;
-    if (hiddenCount == 0 || (mayHaveStaleCopies && isInitialShardCountProven())) {
+    long rowCount = countRows(layouts);
+    if (rowCount == manifest.getRowCount()) {
       return;
     }
-    String message =
-        "%s is damaged: it lists %d rows, but with initial_shards %d the shards hold %d"
-            .formatted(
-                directory.resolve(BackupManifest.FILE_NAME),
-                manifest.getRowCount(),
-                manifest.initialShardCount(),
-                rowCount.sum());
-    if (mayHaveStaleCopies) {
-      message +=
-          ". Correct initial_shards to the store's first shard count. Only if it is correct, the other %d rows are a reshard's stale copies: subtract them from the fields 'rows'"
-              .formatted(hiddenCount);
+    // Version 2 also counts stale copies, which no initial shard count makes all visible.
+    boolean isDamaged =
+        manifest.formatVersion() != 2 || !isPossibleInitialCount(manifest.initialShardCount());
+    for (int shardCount = 1; !isDamaged && shardCount <= layouts.size(); shardCount++) {
+      isDamaged =
+          isPossibleInitialCount(shardCount)
+              && countRows(readLayouts(shardCount)) == manifest.getRowCount();
     }
-    throw new InvalidInputException(message);
+    if (isDamaged) {
+      throw new InvalidInputException(
+          "%s is damaged: it lists %d rows, but with initial_shards %d the shards hold %d"
+              .formatted(
+                  directory.resolve(BackupManifest.FILE_NAME),
+                  manifest.getRowCount(),
+                  manifest.initialShardCount(),
+                  rowCount));
+    }
   }
 
   /**
-   * Returns whether the logged moves allow no other count than the manifest's. A move of the last
-   * initial shard's partitions rules out a lower count. With a higher one, the next shard would
-   * still own all of its initial partitions, and {@link Reshard#planMove} moves none to such a
-   * shard.
+   * Returns whether the logged moves allow {@code shardCount}. It includes every shard whose
+   * initial partitions have moved. Any further initial shard still owns all of its own, so it is
+   * listed, and {@link Reshard#planMove} has moved none to it.
    */
-  private boolean isInitialShardCountProven() {
-    int shardCount = manifest.initialShardCount();
+  private boolean isPossibleInitialCount(int shardCount) {
     List<PartitionRange> moves =
         layouts.stream().flatMap(layout -> layout.listLoggedRanges().stream()).toList();
-    int lastSourceIndex =
+    int minCount =
         moves.stream()
-            .mapToInt(move -> PartitionMap.getInitialShardIndex(move.start()))
+            .mapToInt(move -> PartitionMap.getInitialShardIndex(move.start()) + 1)
             .max()
-            .orElse(-1);
-    return lastSourceIndex == shardCount - 1
-        && (layouts.size() <= shardCount
-            || moves.stream().anyMatch(move -> move.shardIndex() == shardCount));
+            .orElse(0);
+    return shardCount >= minCount
+        && shardCount <= Math.max(minCount, layouts.size())
+        && moves.stream()
+            .noneMatch(move -> move.shardIndex() >= minCount && move.shardIndex() < shardCount);
+  }
+
+  private long countRows(List<ShardLayout> assumedLayouts) throws IOException {
+    var rowCount = new LongAdder();
+    readRows(assumedLayouts, (_, _) -> rowCount.increment());
+    return rowCount.sum();
   }
 
   private List<ShardLayout> readLayouts(int initialShardCount) throws IOException {
@@ -104,6 +110,11 @@ final class BackupReader {
 
   /** Passes each row of the application, in key order, with the shard from which it came. */
   void readRows(ObjIntConsumer<KeyValue> consumer) throws IOException {
+    readRows(layouts, consumer);
+  }
+
+  private void readRows(List<ShardLayout> assumedLayouts, ObjIntConsumer<KeyValue> consumer)
+      throws IOException {
     Queue<NextRow> nextRows =
         new PriorityQueue<>(
             Comparator.comparing((NextRow next) -> next.row.key(), Arrays::compareUnsigned));
@@ -115,7 +126,7 @@ final class BackupReader {
       }
       for (NextRow next; (next = nextRows.poll()) != null; ) {
         if (!ShardLayout.isLayoutKey(next.row.key())
-            && !layouts.get(next.shardIndex).isHidden(next.row.key())) {
+            && !assumedLayouts.get(next.shardIndex).isHidden(next.row.key())) {
           consumer.accept(next.row, next.shardIndex);
         }
         readNextRow(next.reader, next.shardIndex, nextRows);

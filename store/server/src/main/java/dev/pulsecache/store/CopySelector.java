@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ObjIntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Selects the current copy of a row that several shards of a backup hold. Earlier releases let an
@@ -19,8 +20,9 @@ final class CopySelector {
   private final Map<String, Integer> partCounts;
 
   private record Copy(KeyValue row, ShardLayout layout) {
-    boolean isPlacedBy(int partCount) {
-      return layout.getMap().findShardIndex(row.key(), partCount) == layout.shardIndex;
+    boolean isPlacedBy(@Nullable Integer partCount) {
+      return partCount != null
+          && layout.getMap().findShardIndex(row.key(), partCount) == layout.shardIndex;
     }
   }
 
@@ -64,10 +66,7 @@ final class CopySelector {
     }
     List<Copy> selected =
         copies.stream()
-            .filter(
-                copy ->
-                    copy.layout.getPartCounts().get(table) instanceof Integer recorded
-                        && copy.isPlacedBy(recorded))
+            .filter(copy -> copy.isPlacedBy(copy.layout.getPartCounts().get(table)))
             .toList();
     if (selected.size() != 1) {
       selected = copies.stream().filter(copy -> copy.isPlacedBy(partCount)).toList();

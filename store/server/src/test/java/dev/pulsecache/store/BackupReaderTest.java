@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
 import org.junit.jupiter.api.Test;
@@ -34,21 +35,19 @@ final class BackupReaderTest {
   @TempDir Path directory;
 
   @Test
-  void readsEveryRowOnceAfterAReshard() throws IOException {
+  void refusesEveryWrongInitialShardCountAfterAReshard() throws IOException {
     for (int initialCount = 1; initialCount <= MAX_SHARD_COUNT; initialCount++) {
       for (int shardCount = 2; shardCount <= MAX_SHARD_COUNT; shardCount++) {
         if (shardCount != initialCount) {
           var map = applyMoves(PartitionMap.createInitial(initialCount), shardCount, 1000);
-
-          assertThat(readKeys(initialCount, writeShards(map, shardCount)))
-              .containsExactlyElementsOf(KEYS);
+          assertRefusesOtherCounts(initialCount, writeShards(map, shardCount));
         }
       }
     }
   }
 
   @Test
-  void refusesEveryWrongInitialShardCountAfterInterruptedReshards() throws IOException {
+  void readsEveryRowOnceAfterInterruptedReshards() throws IOException {
     var random = new Random(1);
     for (int round = 0; round < 200; round++) {
       int initialCount = random.nextInt(1, MAX_SHARD_COUNT + 1);
@@ -56,29 +55,21 @@ final class BackupReaderTest {
       do {
         map = applyMoves(map, random.nextInt(1, MAX_SHARD_COUNT + 1), 1 << random.nextInt(6));
       } while (random.nextBoolean());
-      List<ShardFile> files = writeShards(map, Math.max(2, map.listOwners().getLast() + 1));
+      int listedCount = random.nextInt(map.listOwners().getLast(), MAX_SHARD_COUNT) + 1;
 
-      for (int count = 1; count <= MAX_SHARD_COUNT + 1; count++) {
-        int wrongCount = count;
-        if (wrongCount != initialCount) {
-          assertThatThrownBy(() -> readKeys(wrongCount, files), "round %d, count %d", round, count)
-              .hasMessageContainingAll("is damaged", "initial_shards");
-        }
-      }
+      assertThat(readKeys(initialCount, writeShards(map, listedCount)))
+          .as("round %d", round)
+          .containsExactlyElementsOf(KEYS);
     }
   }
 
-  @Test
-  void needsCorrectedRowCountsIfTheMovesAllowTwoInitialShardCounts() throws IOException {
-    List<ShardFile> files = writeShards(applyMoves(PartitionMap.createInitial(1), 3, 1), 3);
-    int staleCount = 2 * STALE_KEY_COUNT;
-    assertThatThrownBy(() -> readKeys(1, files))
-        .hasMessageContaining(staleCount + " rows are a reshard's stale copies");
-
-    ShardFile first = files.getFirst();
-    files.set(0, new ShardFile(first.rowCount() - staleCount, first.checksum()));
-
-    assertThat(readKeys(1, files)).containsExactlyElementsOf(KEYS);
+  private void assertRefusesOtherCounts(int initialCount, List<ShardFile> files) {
+    IntStream.rangeClosed(1, MAX_SHARD_COUNT + 1)
+        .filter(count -> count != initialCount)
+        .forEach(
+            count ->
+                assertThatThrownBy(() -> readKeys(count, files), "%d for %d", count, initialCount)
+                    .hasMessageContainingAll("is damaged", "initial_shards"));
   }
 
   private static PartitionMap applyMoves(PartitionMap map, int shardCount, int maxMoveCount) {

@@ -15,7 +15,7 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Restores of a table that an earlier release wrote with two partition part counts. */
+/** A table that an earlier release wrote with two partition part counts. */
 final class ChangedPartCountTest extends StoreScenario {
   private static final List<Key<Long>> KEYS = createAccountKeys(1);
 
@@ -42,6 +42,20 @@ final class ChangedPartCountTest extends StoreScenario {
     restoreBackup(WRITER, writeBackup("backup"), Map.of("accounts", 1));
 
     assertThat(getRows(READER, KEYS)).containsOnly(Optional.of(8L));
+  }
+
+  @Test
+  void servesTheFirstDeclaredCountIfTheRowsAllowNone() throws Exception {
+    startCluster(2);
+    putRowsOnShards(KEYS, 8, /* shardOffset= */ 0);
+    putRowsOnShards(KEYS, 7, /* shardOffset= */ 1);
+
+    // Like an upgrade, it logs the evidence of all rows.
+    restoreBackup(WRITER, writeBackup("backup"), Map.of());
+
+    assertThat(getRows(READER, KEYS)).containsOnly(Optional.of(8L));
+    assertThatThrownBy(() -> getRows(READER, createAccountKeys(2)))
+        .hasMessageContaining("has recorded 1");
   }
 
   @Test
