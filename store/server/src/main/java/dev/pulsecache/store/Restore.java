@@ -51,6 +51,9 @@ public final class Restore {
   private final Map<String, Integer> partCounts;
   private final Map<String, PartCountEvidence> evidenceByTable;
 
+  /** Whether the backup and the store have the same initial shards, and no row is to move. */
+  private final boolean keepsPlacement;
+
   /** The rows that {@link #marker} has replaced, by shard index. */
   private final List<KeyValue> previousMarkers = new ArrayList<>();
 
@@ -69,6 +72,13 @@ public final class Restore {
     this.shards = shards.subList(0, shardCount);
     this.layouts = allLayouts.subList(0, shardCount);
     PartitionMap sourceMap = ShardLayout.mergeMaps(backup.layouts);
+    // An empty shard could be a new one that a damaged initial_shards includes.
+    this.keepsPlacement =
+        !options.mayRepartition
+            && sourceMap.equals(map)
+            && layouts.stream().noneMatch(ShardLayout::mayHaveMovedRows)
+            && backup.layouts.stream().allMatch(ShardLayout::ownsPartitions)
+            && backup.manifest.shards().getLast().rowCount() > 0;
     var resolver = new PartCountResolver(sourceMap, options.partCounts, options.mayRepartition);
     backup.layouts.forEach(resolver::addRecordedCounts);
     layouts.forEach(resolver::addRecordedCounts);
@@ -143,10 +153,18 @@ public final class Restore {
     return new RowScan(shard, ReservedTables::isReserved);
   }
 
-  /** A table lacks a count only if the backup has the store's map. */
+  /**
+   * A table lacks a count only if the backup has the store's map. A row that the recorded count
+   * does not reach stays on its shard if possible, because it may have been deleted.
+   */
   private int findShardIndex(KeyValue row, int sourceIndex) {
-    Integer partCount = partCounts.get(Key.decodeTableName(row.key()));
-    return partCount == null ? sourceIndex : map.findShardIndex(row.key(), partCount);
+    String table = Key.decodeTableName(row.key());
+    Integer partCount = partCounts.get(table);
+    boolean isRecorded =
+        backup.layouts.stream().anyMatch(layout -> layout.getPartCounts().containsKey(table));
+    return partCount == null || (keepsPlacement && isRecorded)
+        ? sourceIndex
+        : map.findShardIndex(row.key(), partCount);
   }
 
   private void checkCapacity(List<ShardUsage> usages) throws IOException {

@@ -59,6 +59,17 @@ final class ChangedPartCountTest extends StoreScenario {
   }
 
   @Test
+  void restoreToTheSameShardsLeavesOldCopiesUnreachable() throws Exception {
+    startCluster(2);
+    putRows(List.of(ACCOUNTS.getKey("other")), 8);
+    putRowsOnShards(KEYS, 7, /* shardOffset= */ 1);
+
+    restoreBackup(WRITER, writeBackup("backup"), Map.of());
+
+    assertThat(getRows(READER, KEYS)).containsOnly(Optional.empty());
+  }
+
+  @Test
   void refusesBeforeItWritesIfTheCountSelectsNoCopy() throws Exception {
     startCluster(3);
     putRowsOnShards(KEYS, 7, /* shardOffset= */ 1);

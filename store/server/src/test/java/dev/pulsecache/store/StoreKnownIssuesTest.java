@@ -59,7 +59,9 @@ final class StoreKnownIssuesTest extends StoreScenario {
     cluster.evaluate(WRITER, context -> context.getStore().deleteAsync(keys.getFirst()).join());
     var rows = cluster.evaluate(READER, context -> context.getStore().scan(COUNTERS.getKey()));
 
-    restoreBackup(WRITER, writeBackup("backup"), Map.of());
+    Path backup = writeBackup("backup");
+    growStore(3);
+    restoreBackup(WRITER, backup, Map.of());
 
     assertThat(getRows(READER, keys)).containsOnly(Optional.empty());
     assertThat(rows).isEmpty();
