@@ -21,6 +21,7 @@ counts. Snapshots also read the table of a `WeakHashMap` directly, because its i
 Another model tester found stale hits behind `@Lazy` and hot-swappable proxies, whose targets snapshots now read. The verified packages also included data holders, such
 as Spring Data's `Pair`, a DOM tree and `StaticMessageSource`, which are now compared. `StringBuffer`, which this fix had made comparable, needs an expiry. So does
 a library's subclass of a collection that declares public methods: a snapshot called a synchronized `keySet()` and deadlocked. A missing bundle no longer counts as a file read.
+That has a cost: a DOM tree whose reads fill its caches has no hits without an expiry, and a constant `Lazy` or SpEL context is cached only at the callee.
 
 ## Still open
 
@@ -28,6 +29,7 @@ Each has a test in `SpringKnownIssuesTest`.
 
 - **Static state of a library** (`noticesChangedStaticStateOfLibrary`). No field of the application leads to it. Reporting the field reads of all libraries would
   compare all their state, as in the rejected attempt.
-- **The configuration of a verified class** (`noticesChangedConfigurationOfFramework`), for the same reason.
+- **The configuration of a verified class** (`noticesChangedConfigurationOfFramework`), for the same reason. Recording only a logger's level like a property would end the
+  hits at callers of every method that calls `isDebugEnabled()`.
 - **A clock that a framework reads** (`doesNotCacheClockOfFramework`). Each query and each timer reads one, so counting these reads would end all caching. The known
-  methods that return the time have hooks.
+  methods that return the time have hooks, Reactor's `Scheduler.now` among them. The test's case is the timestamp that a constructor takes.

@@ -27,8 +27,8 @@ reads after each of two writes, and no read was stale.
 The OpenTelemetry Java agent changed no outcome. Nor did `spring.main.lazy-initialization` with virtual threads, in a run before these fixes. The remaining leads
 gave no wrong answer: Spring Session, a database per tenant, and Hibernate's schema per tenant by `setSchema`, which is not cached.
 
-A second model tester found more. Commons Lang's `DateUtils`, date parser and stopwatch now count as frameworks, and `GregorianCalendar.from` is no clock read. These still have no hits:
-Guava views that create their elements, and [some writes that change nothing](bug-spring-unchanged-content-misses.md).
+A second model tester found more. Commons Lang's `DateUtils`, date parser and stopwatch now count as frameworks, and `GregorianCalendar.from` is no clock read.
+[Guava's views](bug-spring-collection-views.md) hit again. [Some writes that change nothing](bug-spring-unchanged-content-misses.md) still prevent hits.
 
 The nine methods that hit only at the callee stay so. A caller's hit compares nothing, so every write would have to revoke it first. Writes to a `HashMap` or a
 property source, and Spring's binding by reflection, have no complete set of hooks. Their hits in b98583b were stale after such a write.

@@ -24,7 +24,7 @@ final class CollectionViews {
 
   private static final Pattern GUAVA_VIEW_CLASS =
       Pattern.compile(
-          "com\\.google\\.common\\.collect\\.(?!\\w*Immutable|MapMaker)(\\w+\\$|Filtered)");
+          "com\\.google\\.common\\.collect\\.(?!\\w*Immutable|MapMaker)(\\w+\\$|Filtered|CartesianList)");
 
   /** These show stored elements, which are fewer parts than the fields of their container. */
   private static final Pattern STORED_VIEW_CLASS =

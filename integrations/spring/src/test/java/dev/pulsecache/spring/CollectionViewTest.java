@@ -72,6 +72,7 @@ class CollectionViewTest {
         grid.put(1, 1, list);
         yield grid.rowMap().values();
       }
+      case "product" -> Lists.cartesianProduct(List.of(list), List.of(map));
       case "rows" -> table.rowMap();
       case "columns" -> table.columnMap();
       default -> table.cellSet();
@@ -96,6 +97,7 @@ class CollectionViewTest {
         "filtered",
         "synchronized",
         "array-rows",
+        "product",
         "rows",
         "columns",
         "cells"
