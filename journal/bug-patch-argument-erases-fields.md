@@ -11,3 +11,5 @@
 - **Rejected:** Refusing any value whose ignored fields depend on the rule would refuse entities with a modification count.
 - **Cost of the third fix:** A request with an ignored field is decoded once more, and its class once per property at first use. Speed was not measured. A non-default value whose flag is not set is sent, and so counts as given.
 - **Fourth fix:** A model tester showed that the rule for a null `Optional` missed `OptionalInt`, `OptionalLong` and `OptionalDouble` (`PatchEncodingTest.omitsNullOptionalBesideNullThatMustBeSent`). The third fix also repaired that tester's flag patches with initial values.
+- **Fifth fix:** Another model tester lost fields through `Optional` getters, and through flags that only a null sets. Both are now preserved (`preservesFlagOfPropertyWithOptionalGetter`, `preservesFlagThatOnlyNullSets`).
+- **Still open:** The probe finds no flags inside a type wrapper, and takes a counter of setter calls for a flag. It observes setters only from outside, so it cannot cover every kind of state, and refusing every argument whose ignored state differs would refuse ordinary entities. See `CodecKnownIssuesTest.preservesMaskOfWrappedPatch`.

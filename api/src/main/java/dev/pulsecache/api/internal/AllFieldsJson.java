@@ -16,7 +16,7 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** Encodes as {@link CanonicalJson} does, but lets {@link JsonInclude} omit no field. */
 final class AllFieldsJson {
-  private static final Set<Class<?>> OPTIONAL_TYPES =
+  static final Set<Class<?>> OPTIONAL_TYPES =
       Set.of(Optional.class, OptionalInt.class, OptionalLong.class, OptionalDouble.class);
 
   static final JsonMapper MAPPER = createMapper(_ -> false);

@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
@@ -148,11 +149,21 @@ public final class JsonCodec<T> implements Codec<T> {
           .filter(given -> json.readsBackExactly(value, given))
           .orElseThrow(() -> e);
     }
-    return json.compareRequest(value, bytes).hasEqualPresenceFlags()
-        ? bytes
-        : json.encodeGivenFields(value, PresenceWriter.EXACT_MAPPERS)
-            .or(() -> json.encodeGivenFields(value, PresenceWriter.NULL_ONLY_MAPPERS))
-            .orElse(bytes);
+    ValueComparator comparator = json.compareRequest(value, bytes);
+    if (comparator.hasEqualPresenceFlags()) {
+      return bytes;
+    }
+    return Stream.of(PresenceWriter.EXACT_MAPPERS, PresenceWriter.NULL_ONLY_MAPPERS)
+        .flatMap(mappers -> json.encodeGivenFields(value, mappers).stream())
+        // An empty Optional whose flag is not set must not become null.
+        .filter(
+            given ->
+                json.compareRequest(value, given).getChangedFields().stream()
+                    .filter(
+                        changed -> AllFieldsJson.OPTIONAL_TYPES.contains(changed.field().getType()))
+                    .allMatch(comparator.getChangedFields()::contains))
+        .findFirst()
+        .orElse(bytes);
   }
 
   /**
@@ -167,7 +178,10 @@ public final class JsonCodec<T> implements Codec<T> {
         && !json.compareRequest(value, encoding.bytes()).hasEqualPresenceFlags()) {
       // The rule that omits least comes first, so that a null Optional reads back as it usually
       // does.
-      for (JsonMapper mapper : PresenceWriter.EXACT_MAPPERS.reversed()) {
+      for (JsonMapper mapper :
+          Stream.of(PresenceWriter.EXACT_MAPPERS, PresenceWriter.NULL_ONLY_MAPPERS)
+              .flatMap(mappers -> mappers.reversed().stream())
+              .toList()) {
         byte[] given = json.encodeGivenFields(value, List.of(mapper)).orElse(null);
         if (given != null
             && encoding

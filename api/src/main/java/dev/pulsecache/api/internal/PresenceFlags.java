@@ -83,9 +83,13 @@ final class PresenceFlags {
       }
       try {
         Object variant = decodeTree(toggled, type);
-        flagsByName.put(
-            name.toString(),
-            wasPresent ? findAddedFlags(variant, baseline) : findAddedFlags(baseline, variant));
+        Set<Flag> flags =
+            wasPresent ? findAddedFlags(variant, baseline) : findAddedFlags(baseline, variant);
+        if (wasPresent && flags.isEmpty()) {
+          toggled.put(name, JsonTrees.NULL); // A setter may record only a null.
+          flags = findAddedFlags(variant, decodeTree(toggled, type));
+        }
+        flagsByName.put(name.toString(), flags);
       } catch (RuntimeException | AssertionError e) {
         // The class requires the property, or refuses null.
       }

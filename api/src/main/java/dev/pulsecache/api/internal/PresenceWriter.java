@@ -48,7 +48,9 @@ final class PresenceWriter extends BeanPropertyWriter {
   public void serializeAsProperty(
       Object bean, JsonGenerator generator, SerializationContext context) throws Exception {
     Boolean isGiven = PresenceFlags.findPresence(bean, declaredName);
-    if (isGiven == null || ((isGiven || omitsOnlyNull) && get(bean) != null)) {
+    // A null Optional is never a given one.
+    if (isGiven == null
+        || (get(bean) == null ? getType().isReferenceType() : isGiven || omitsOnlyNull)) {
       super.serializeAsProperty(bean, generator, context);
     } else if (isGiven) {
       generator.writeNullProperty(getName());
@@ -69,10 +71,9 @@ final class PresenceWriter extends BeanPropertyWriter {
         SerializationConfig config,
         BeanDescription.Supplier description,
         List<BeanPropertyWriter> writers) {
-      // A null Optional is never a given one.
       writers.replaceAll(
           writer ->
-              writer.getClass() == BeanPropertyWriter.class && !writer.getType().isReferenceType()
+              writer.getClass() == BeanPropertyWriter.class
                   ? new PresenceWriter(
                       writer, writer.getFullName(), writer.getName(), omitsOnlyNull)
                   : writer);

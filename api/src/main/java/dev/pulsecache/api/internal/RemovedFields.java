@@ -186,6 +186,9 @@ final class RemovedFields {
             return;
           }
           Object other = counterpart.get(name);
+          if (other == null && node instanceof Node.Bean owner) {
+            other = counterpart.get(owner.namesByAlias().getOrDefault(name, name));
+          }
           if (other != null) {
             visitValue(child, field, path.appendName(name), other);
           } else if (!(node instanceof Node.Bean)

@@ -6,6 +6,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.pulsecache.api.Codec;
 import dev.pulsecache.api.internal.UpdateVersionsTest.Basket;
 import dev.pulsecache.api.internal.UpdateVersionsTest.Food;
@@ -13,6 +15,7 @@ import dev.pulsecache.api.internal.UpdateVersionsTest.Gift;
 import dev.pulsecache.api.internal.UpdateVersionsTest.SparseProduct;
 import dev.pulsecache.api.internal.UpdateVersionsTest.WrappedCodec;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -95,5 +98,39 @@ class CodecKnownIssuesTest {
 
     assertThat(codec.decode(JsonCodec.encodeRequest(codec, request)).phone)
         .isEqualTo(request.phone);
+  }
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_OBJECT)
+  static final class WrappedPatch {
+    public @Nullable String phone;
+    @JsonIgnore int presenceMask;
+
+    public void setPhone(@Nullable String value) {
+      phone = value;
+      presenceMask |= 1;
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The presence flags of a patch inside a type wrapper are not found",
+      withExceptions = AssertionError.class)
+  void preservesMaskOfWrappedPatch() {
+    assertThat(
+            PatchEncodingTest.transferArgument(WrappedPatch.class, new WrappedPatch()).presenceMask)
+        .isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A custom codec reads an object under an earlier name, so its fields are not tested",
+      withExceptions = AssertionError.class)
+  void refusesToLoseFieldBeneathAliasOfCustomCodec() {
+    var codec = new WrappedCodec<>(Codec.json(RowMigrationTest.Customer.class));
+    String stored = "{\"address\":{\"city\":\"a\",\"zip\":1}}";
+
+    assertThatThrownBy(
+            () -> applyUpdate(codec, stored, Codec.json(Integer.class), "0", (row, _) -> row))
+        .isInstanceOf(UnknownFieldException.class);
   }
 }

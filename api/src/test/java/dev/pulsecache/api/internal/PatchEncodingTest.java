@@ -355,4 +355,74 @@ class PatchEncodingTest {
 
     assertThat(JsonCodec.encodeRequest(codec, new DayFilter())).isNotEqualTo(key);
   }
+
+  static final class GetterPatch {
+    private @Nullable String phone;
+    @JsonIgnore boolean hasPhone;
+
+    public Optional<String> getPhone() {
+      return Optional.ofNullable(phone);
+    }
+
+    public void setPhone(@Nullable String value) {
+      phone = value;
+      hasPhone = true;
+    }
+  }
+
+  @Test
+  void preservesFlagOfPropertyWithOptionalGetter() {
+    var patch = new GetterPatch();
+    assertTransferredExactly(GetterPatch.class, patch);
+
+    patch.setPhone(null);
+    assertTransferredExactly(GetterPatch.class, patch);
+  }
+
+  @SuppressWarnings("NullableOptional") // Null until it is set.
+  static final class TrackedContact {
+    public @Nullable Optional<String> phone;
+    transient boolean isModified;
+
+    public void setPhone(Optional<String> value) {
+      phone = value;
+      isModified = true;
+    }
+  }
+
+  @Test
+  void sendsEmptyOptionalWhoseFlagIsNotSet() {
+    var contact = new TrackedContact();
+    contact.phone = Optional.empty();
+
+    assertThat(transferArgument(TrackedContact.class, contact).phone).isEmpty();
+  }
+
+  static final class ClearingPatch {
+    public @Nullable String email;
+    public @Nullable String phone;
+    @JsonIgnore int clearedMask;
+
+    public void setEmail(@Nullable String value) {
+      email = value;
+      clearedMask |= value == null ? 1 : 0;
+    }
+
+    public void setPhone(@Nullable String value) {
+      phone = value;
+      clearedMask |= value == null ? 2 : 0;
+    }
+  }
+
+  @Test
+  void preservesFlagThatOnlyNullSets() {
+    var first = new ClearingPatch();
+    first.setEmail("new");
+    first.setPhone("1");
+    var second = new ClearingPatch();
+    second.setPhone(null);
+
+    assertTransferredExactly(ClearingPatch.class, first);
+    assertTransferredExactly(ClearingPatch.class, second);
+  }
 }

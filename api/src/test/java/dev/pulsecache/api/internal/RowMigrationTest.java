@@ -143,4 +143,15 @@ class RowMigrationTest {
     assertThat(changeRow(Promotion.class, PROMOTION, _ -> new Promotion(List.of(), List.of())))
         .isEqualTo("{'current':[],'pending':[]}");
   }
+
+  record Listing(@JsonAlias("old") Offer offer) {}
+
+  @Test
+  void refusesToLoseFieldOfCustomValueBeneathAlias() {
+    assertThatThrownBy(
+            () -> changeRow(Listing.class, "{'old':{'price':{'cents':2,'x':7}}}", row -> row))
+        .hasMessageContaining("/old/price/x");
+    assertThat(changeRow(Listing.class, "{'old':{'price':{'cents':2}}}", row -> row))
+        .isEqualTo("{'offer':{'price':{'cents':2}}}");
+  }
 }
