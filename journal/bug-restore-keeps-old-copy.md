@@ -6,6 +6,5 @@
 - **Fix:** `CopySelector` keeps the copy that the recorded count reads, or else the declared count. If that selects none, the restore is refused before it writes.
 - **Deleted rows:** A restore also revived 58 of 100 rows that were deleted under the new count. With the same shards on both sides, it now leaves such copies where they were.
 - **Open:** Such a copy in other restores: with another or a resharded layout, an empty last shard, `--repartition`, or no recorded count. Cross-shard scans list old copies, as they did before the upgrade, and a restore makes this one readable. Its bytes equal those of a row that was never written again, and of which it is the only copy, so dropping it could lose data.
-- **Second fix:** After the upgrade, every call of such a table got 500, because [its rows rule out every count](bug-wrong-count-after-upgrade.md). The earlier release documented that old rows become unreachable, so the first call now records its count in that case.
 - **Test:** `ChangedPartCountTest`. `StoreKnownIssuesTest.deletedRowWithACopyFromAnEarlierPartCountStaysDeleted` shows the rest.
 - **Cost:** One key comparison per restored row, not measured.

@@ -248,31 +248,20 @@ final class OwnershipCheck {
         && !layout.getMap().isOwnedByFirstShard();
   }
 
-  /**
-   * Returns whether the rows of an earlier release, which recorded no counts, disprove {@code
-   * declared}. If they allow none, the application has changed it, and its old rows are
-   * unreachable.
-   */
-  private boolean isDisproved(String table, int declared) {
-    PartCountEvidence evidence = layout.getEvidenceByTable().get(table);
-    if (evidence != null && !evidence.allowsCount(declared)) {
-      return !evidence.listPossibleCounts().isEmpty();
-    }
-    return rows.streamKeys(KeyRange.ofPrefix((table + "\0").getBytes(US_ASCII)), SAMPLED_ROW_COUNT)
-        .anyMatch(key -> layout.getMap().findShardIndex(key, declared) != layout.shardIndex);
-  }
-
+  /** The rows of an earlier release, which recorded no counts, may disprove {@code declared}. */
   private WriteReply requestPartCount(String table, int declared) {
-    if (layout.getStoreId() == 0) { // The counts and the evidence of other shards come with the id.
-      return createRetryRequest();
-    }
-    if (isDisproved(table, declared)) {
+    PartCountEvidence evidence = layout.getEvidenceByTable().get(table);
+    if ((evidence != null && !evidence.allowsCount(declared))
+        || rows.streamKeys(KeyRange.ofPrefix((table + "\0").getBytes(US_ASCII)), SAMPLED_ROW_COUNT)
+            .anyMatch(key -> layout.getMap().findShardIndex(key, declared) != layout.shardIndex)) {
       return WriteReply.createError(
           Status.FAILED,
           "the partition part count of table %s is %s, but its rows were placed by another; see Table.withPartitionParts"
               .formatted(table, ShardLayout.formatPartCount(declared)));
     }
-    partCountRequester.accept(table, declared);
+    if (layout.getStoreId() != 0) { // The counts and the evidence of other shards come with the id.
+      partCountRequester.accept(table, declared);
+    }
     return createRetryRequest();
   }
 

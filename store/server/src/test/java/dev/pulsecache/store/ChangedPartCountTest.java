@@ -45,7 +45,7 @@ final class ChangedPartCountTest extends StoreScenario {
   }
 
   @Test
-  void servesTheFirstDeclaredCountIfTheRowsAllowNone() throws Exception {
+  void recordsNoCountIfTheRowsAllowNone() throws Exception {
     startCluster(2);
     putRowsOnShards(KEYS, 8, /* shardOffset= */ 0);
     putRowsOnShards(KEYS, 7, /* shardOffset= */ 1);
@@ -53,9 +53,10 @@ final class ChangedPartCountTest extends StoreScenario {
     // Like an upgrade, it logs the evidence of all rows.
     restoreBackup(WRITER, writeBackup("backup"), Map.of());
 
-    assertThat(getRows(READER, KEYS)).containsOnly(Optional.of(8L));
     assertThatThrownBy(() -> getRows(READER, createAccountKeys(2)))
-        .hasMessageContaining("has recorded 1");
+        .hasMessageContaining("placed by another");
+    assertThatThrownBy(() -> cluster.reshardStore(WRITER, 1, Map.of()))
+        .hasMessageContaining("accounts: not declared");
   }
 
   @Test

@@ -69,6 +69,21 @@ final class StoreKnownIssuesTest extends StoreScenario {
 
   @Test
   @ExpectedToFail(
+      value = "A table that an earlier release wrote with two part counts needs a repartition",
+      withExceptions = AssertionError.class)
+  void servesATableWhoseRowsAllowNoPartCount() throws Exception {
+    startCluster(2);
+    var keys = createKeys(COUNTERS, 10);
+    putRowsOnShards(keys, 8, /* shardOffset= */ 0);
+    putRowsOnShards(keys, 7, /* shardOffset= */ 1);
+    // Like an upgrade, it logs the evidence of all rows.
+    restoreBackup(WRITER, writeBackup("backup"), Map.of());
+
+    assertThatCode(() -> getRows(READER, keys)).doesNotThrowAnyException();
+  }
+
+  @Test
+  @ExpectedToFail(
       value = "A format 2 backup with stale copies accepts any initial_shards that its map allows",
       withExceptions = AssertionError.class)
   void refusesDamagedManifestOfVersion2WithStaleCopies() throws Exception {
