@@ -1,12 +1,10 @@
 package dev.pulsecache.api.internal;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.pulsecache.api.Codec;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
@@ -16,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -187,21 +184,11 @@ public final class JsonCodec<T> implements Codec<T> {
             && encoding
                 .changedFields()
                 .containsAll(json.compareRequest(value, given).getChangedFields())) {
-          return appendDigest(given, encoding.bytes());
+          return given;
         }
       }
     }
     return encoding.bytes();
-  }
-
-  /** Keeps the omitted defaults, such as today's date, in the cache key, as trailing whitespace. */
-  private static byte[] appendDigest(byte[] json, byte[] completeJson) {
-    long digest = UUID.nameUUIDFromBytes(completeJson).getLeastSignificantBits();
-    String suffix = Long.toBinaryString(digest).replace('0', ' ').replace('1', '\t');
-    return ByteBuffer.allocate(json.length + suffix.length())
-        .put(json)
-        .put(suffix.getBytes(UTF_8))
-        .array();
   }
 
   private ValueComparator compareRequest(T value, byte[] json) {

@@ -11,12 +11,15 @@ import tools.jackson.databind.module.SimpleModule;
 import tools.jackson.databind.ser.BeanPropertyWriter;
 import tools.jackson.databind.ser.ValueSerializerModifier;
 
-/** Writes a property that has {@link PresenceFlags} exactly if they are set. */
+/**
+ * Writes a property if its {@link PresenceFlags} are set. Otherwise it omits only an empty value,
+ * because the callee's initializer may compute another one, such as its own time or tenant.
+ */
 final class PresenceWriter extends BeanPropertyWriter {
   /** The counterparts of {@link AllFieldsJson#MAPPERS}. */
   static final List<JsonMapper> EXACT_MAPPERS = createMappers(/* omitsOnlyNull= */ false);
 
-  /** For a patch that holds a value without its flag, such as a generated id. */
+  /** For a patch that holds an empty value without its flag, in place of its initial one. */
   static final List<JsonMapper> NULL_ONLY_MAPPERS = createMappers(/* omitsOnlyNull= */ true);
 
   private final boolean omitsOnlyNull;
@@ -50,11 +53,22 @@ final class PresenceWriter extends BeanPropertyWriter {
     Boolean isGiven = PresenceFlags.findPresence(bean, declaredName);
     // A null Optional is never a given one.
     if (isGiven == null
-        || (get(bean) == null ? getType().isReferenceType() : isGiven || omitsOnlyNull)) {
+        || (get(bean) == null
+            ? getType().isReferenceType()
+            : isGiven || omitsOnlyNull || !isEmptyValue(get(bean), context))) {
       super.serializeAsProperty(bean, generator, context);
     } else if (isGiven) {
       generator.writeNullProperty(getName());
     }
+  }
+
+  private static boolean isEmptyValue(Object value, SerializationContext context) {
+    return switch (value) {
+      case Boolean flag -> !flag;
+      case Number number -> number.doubleValue() == 0;
+      default ->
+          context.findPrimaryPropertySerializer(value.getClass(), null).isEmpty(context, value);
+    };
   }
 
   private static final class Installer extends ValueSerializerModifier {

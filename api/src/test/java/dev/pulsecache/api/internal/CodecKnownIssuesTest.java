@@ -133,4 +133,63 @@ class CodecKnownIssuesTest {
             () -> applyUpdate(codec, stored, Codec.json(Integer.class), "0", (row, _) -> row))
         .isInstanceOf(UnknownFieldException.class);
   }
+
+  @Test
+  @ExpectedToFail(
+      value = "An initial value that is not empty is sent, so its setter records it as given",
+      withExceptions = AssertionError.class)
+  void preservesUnsetFlagOfInitialValue() {
+    var request = new PatchEncodingTest.TenantRequest();
+
+    assertThat(
+            PatchEncodingTest.transferArgument(PatchEncodingTest.TenantRequest.class, request)
+                .hasTenant)
+        .isFalse();
+  }
+
+  static final class InvertedPatch {
+    public @Nullable String phone;
+    @JsonIgnore int absenceMask = 1;
+
+    public void setPhone(@Nullable String value) {
+      phone = value;
+      absenceMask = 0;
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A bit or name that a setter removes is not found as a flag",
+      withExceptions = AssertionError.class)
+  void preservesMaskOfOmittedFields() {
+    assertThat(
+            PatchEncodingTest.transferArgument(InvertedPatch.class, new InvertedPatch())
+                .absenceMask)
+        .isOne();
+  }
+
+  static final class ScopedPatch {
+    static final ScopedValue<Integer> LIMIT = ScopedValue.newInstance();
+
+    public int limit = LIMIT.orElse(10);
+    @JsonIgnore boolean hasLimit;
+
+    public void setLimit(int value) {
+      limit = value;
+      hasLimit = true;
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The callee initializes a field that was not given and was zero at the caller",
+      withExceptions = AssertionError.class)
+  void preservesInitialValueThatIsZeroOnlyAtTheCaller() {
+    Codec<ScopedPatch> codec = Codec.json(ScopedPatch.class);
+    byte[] json =
+        ScopedValue.where(ScopedPatch.LIMIT, 0)
+            .call(() -> JsonCodec.encodePatch(codec, new ScopedPatch()));
+
+    assertThat(codec.decode(json).limit).isZero();
+  }
 }

@@ -1,5 +1,6 @@
 package dev.pulsecache.api.internal;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
@@ -185,7 +186,7 @@ class PatchEncodingTest {
   static final class MaskPatch {
     public final String id;
     public @Nullable String email;
-    public @Nullable String source = "web";
+    public @Nullable String source = "";
     public int age;
     @JsonIgnore long presenceMask;
     @JsonIgnore long creationTick = StampedPatch.instanceCount.incrementAndGet();
@@ -424,5 +425,28 @@ class PatchEncodingTest {
 
     assertTransferredExactly(ClearingPatch.class, first);
     assertTransferredExactly(ClearingPatch.class, second);
+  }
+
+  static final class TenantRequest {
+    public String tenant = "alice";
+    transient boolean hasTenant;
+
+    public void setTenant(String value) {
+      tenant = value;
+      hasTenant = true;
+    }
+  }
+
+  @Test
+  void sendsInitialValueThatMayDifferAtTheCallee() {
+    Codec<TenantRequest> codec = Codec.json(TenantRequest.class);
+    var request = new TenantRequest();
+
+    assertThat(
+            List.of(
+                JsonCodec.encodeRequest(codec, request),
+                JsonCodec.encodePatch(codec, request),
+                JsonCodec.encodeAllFields(codec, request)))
+        .allSatisfy(json -> assertThat(json).asString(UTF_8).contains("alice"));
   }
 }
