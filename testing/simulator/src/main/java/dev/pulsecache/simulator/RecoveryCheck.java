@@ -15,6 +15,7 @@ import dev.pulsecache.simulator.model.ServiceCall.Trait;
 import dev.pulsecache.simulator.model.StoreRead;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
@@ -56,14 +57,19 @@ final class RecoveryCheck {
     checkNothingIsSuspended();
     checkGrantsAgree();
     checkHitsResume();
+    Optional<InvariantViolation> lateSurvival = Optional.empty();
     if (cluster.scenario.hasOutages
         && faultProfile.smallBudgetShare() == 0
         && faultProfile.version2Share() == 0) {
-      new SurvivalCheck(cluster)
-          .run(cluster.graph.getServiceCalls().stream().filter(this::isHitRequired).toList());
+      lateSurvival =
+          new SurvivalCheck(cluster)
+              .run(cluster.graph.getServiceCalls().stream().filter(this::isHitRequired).toList());
     }
     checkWriteCompletes(cluster.random.nextElement(cluster.graph.getRows()));
     checkDrainReleasesAllRecords();
+    if (lateSurvival.isPresent()) {
+      throw lateSurvival.get();
+    }
   }
 
   private void checkBarriersReleased() {

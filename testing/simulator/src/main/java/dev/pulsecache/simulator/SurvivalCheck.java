@@ -10,17 +10,23 @@ import dev.pulsecache.simulator.model.ServiceCall;
 import dev.pulsecache.simulator.model.StoreRead;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** Injects one outage into a healthy cluster, and checks that it costs no unchanged result. */
 final class SurvivalCheck {
+  private static final int MAX_REPORTED_DELAY_S = 30;
+
   private final Cluster cluster;
 
   SurvivalCheck(Cluster cluster) {
     this.cluster = cluster;
   }
 
-  /** Each of {@code cachedCalls} has a result at its preferred instance. */
-  void run(List<ServiceCall> cachedCalls) {
+  /**
+   * Each of {@code cachedCalls} has a result at its preferred instance. If the results only return
+   * late, returns the violation instead of throwing it, so that the remaining checks run first.
+   */
+  Optional<InvariantViolation> run(List<ServiceCall> cachedCalls) {
     var injector = new OutageInjector(cluster);
     Outage outage = injector.selectOutage();
     long durationNs = injector.selectDurationNs();
@@ -45,16 +51,20 @@ final class SurvivalCheck {
 
     cluster.coverage.add(Coverage.Path.SURVIVING_RESULT, unchangedCalls.size());
     // A result that is too high for its lease is servable for only a part of each round.
-    if (!cluster.scheduler.runUntil(() -> removeHits(unchangedCalls), 2 * SECOND_NS)) {
-      ServiceCall call = unchangedCalls.getFirst();
-      throw new InvariantViolation(
-          SURVIVAL,
-          "%s misses %s after %s for %d ns",
-          cluster.getPreferredInstance(call).process,
-          call.key(),
-          outage,
-          durationNs);
+    if (cluster.scheduler.runUntil(() -> removeHits(unchangedCalls), 2 * SECOND_NS)) {
+      return Optional.empty();
     }
+    ServiceCall call = unchangedCalls.getFirst();
+    String description =
+        "%s misses %s after %s for %d ns"
+            .formatted(cluster.getPreferredInstance(call).process, call.key(), outage, durationNs);
+    for (int delayS = 1; delayS <= MAX_REPORTED_DELAY_S; delayS++) {
+      if (cluster.scheduler.runUntil(() -> removeHits(unchangedCalls), SECOND_NS)) {
+        return Optional.of(
+            new InvariantViolation(SURVIVAL, "%s, but is at most %d s late", description, delayS));
+      }
+    }
+    throw new InvariantViolation(SURVIVAL, "%s", description);
   }
 
   /** Returns whether {@code calls} is now empty. */

@@ -25,7 +25,8 @@ class SimulationTest {
     assertThat(outages.failuresBySeed.values())
         .allSatisfy(
             failure ->
-                assertThat(failure.toString()).contains("SURVIVAL", "after PARTITION_WITH_RESET"));
+                assertThat(failure.toString())
+                    .contains("SURVIVAL", "after PARTITION_WITH_RESET", "at most 3 s late"));
     assertThat(Coverage.getCounters())
         .allMatch(
             counter -> faults.coverage.getCount(counter) + outages.coverage.getCount(counter) > 0);
