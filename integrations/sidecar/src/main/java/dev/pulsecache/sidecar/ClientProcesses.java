@@ -39,7 +39,7 @@ final class ClientProcesses implements AutoCloseable {
 
   /** An interpreter's options that take no separate value, or the script as their value. */
   private static final Pattern SCRIPT_OPTION =
-      Pattern.compile("-[BOu]*[BOucem]|-jar|-[DX].+|--[^=]+=.*");
+      Pattern.compile("-[BOu]*[BOucem]|-jar|-[DX].+|--(?!(module|eval|print|run)=)[^=]+=.*");
 
   /** The unit of a start time in {@code /proc/PID/stat}, and the resolution of the uptime. */
   private static final double TICK_S = 0.01;

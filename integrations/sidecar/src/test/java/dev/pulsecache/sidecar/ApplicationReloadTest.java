@@ -165,14 +165,17 @@ class ApplicationReloadTest extends SidecarTestBase {
     }
   }
 
-  @Test
-  void dropsResultsWhenASiblingWithAnOptionValueExits() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void dropsResultsWhenASiblingWithAnOptionValueExits(boolean isScriptInOption) throws Exception {
     String port = "" + TestSidecar.allocateAddress().port();
     // Starts before the sidecar, and is never sampled.
     Process sibling =
         startScript(
-            new ProcessBuilder(
-                "node", "--conditions", port, PROXIED_SERVER, port, "0", "1", "none"));
+            isScriptInOption
+                ? new ProcessBuilder("node", "--eval=console.log(); process.stdin.resume()", port)
+                : new ProcessBuilder(
+                    "node", "--conditions", port, PROXIED_SERVER, port, "0", "1", "none"));
     sibling.inputReader().readLine();
     List<Process> processes = new ArrayList<>(List.of(sibling));
     try (var sidecar = new TestSidecar(store, Map.of())) {
