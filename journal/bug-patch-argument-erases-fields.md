@@ -12,6 +12,6 @@
 - **Cost of the third fix:** A request with an ignored field is decoded once more, and its class once per property at first use. Speed was not measured. A non-default value whose flag is not set is sent, and so counts as given.
 - **Fourth fix:** A model tester showed that the rule for a null `Optional` missed `OptionalInt`, `OptionalLong` and `OptionalDouble` (`PatchEncodingTest.omitsNullOptionalBesideNullThatMustBeSent`). The third fix also repaired that tester's flag patches with initial values.
 - **Fifth fix:** Another model tester lost fields through `Optional` getters, and through flags that only a null sets. Both are now preserved (`preservesFlagOfPropertyWithOptionalGetter`, `preservesFlagThatOnlyNullSets`).
-- **Still open:** The probe finds no flags inside a type wrapper, and takes a counter of setter calls for a flag. It observes setters only from outside, so it cannot cover every kind of state, and refusing every argument whose ignored state differs would refuse ordinary entities. See `CodecKnownIssuesTest.preservesMaskOfWrappedPatch`.
+- **Still open:** The probe finds no flags inside a type wrapper, and takes a counter of setter calls for a flag. It observes setters only from outside, so it cannot cover every kind of state, and refusing every argument whose ignored state differs would refuse ordinary entities. See `CodecKnownIssuesTest.preservesMaskOfWrappedPatch` and `preservesMaskBesideCounter`.
 - **Regression of the third fix:** It omitted any unflagged value that read back on the caller's thread. A model tester's bean with a modification flag and `tenant = TENANT.get()` then read and wrote another tenant's row, because the callee ran the initializer again. Only null, empty, zero and false are now omitted (`sendsInitialValueThatMayDifferAtTheCallee`). An initializer that gives such a value only at the caller still differs at the callee (`CodecKnownIssuesTest.preservesInitialValueThatIsZeroOnlyAtTheCaller`); sending those values too would again erase stored lists and numbers.
 - **Also open:** No observation tells a constant initializer from one that depends on the process, so any other initial value counts as given (`CodecKnownIssuesTest.preservesUnsetFlagOfInitialValue`). A setter that removes a name or bit is not recognized; no fix was tried (`preservesMaskOfOmittedFields`).

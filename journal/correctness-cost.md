@@ -33,8 +33,8 @@ The median fell by one step, and the ranges are equal. CPU time rose by 7%.
 
 ## Storefront under faults
 
-One run of `pullwick-peak.yaml` with `pullwick-faults.yaml` at a48afba, on a machine that other work shared: none of 1,518,468 replies was stale, and 15 of 16
-objectives were met. The longest write took 3,981 ms against a limit of 3,500 (4,850 ms in one run of b98583b). All 828 failures were timeouts around a gateway's pause.
+One run of `pullwick-peak.yaml` with `pullwick-faults.yaml` at 723a4f3, on a machine that other work shared: none of 1,508,432 replies was stale, and 15 of 16
+objectives were met. The longest write took 3,998 ms against a limit of 3,500 (4,850 ms in one run of b98583b). A gateway's pause failed 798 requests, and dropping every cache 9,965.
 
 ## Hits
 

@@ -100,6 +100,48 @@ class CodecKnownIssuesTest {
         .isEqualTo(request.phone);
   }
 
+  static final class CountingPatch {
+    public @Nullable String email;
+    public @Nullable String phone;
+    public @Nullable String city;
+    @JsonIgnore int presenceMask;
+    transient int changeCount;
+
+    public void setEmail(@Nullable String value) {
+      email = value;
+      recordChange(1);
+    }
+
+    public void setPhone(@Nullable String value) {
+      phone = value;
+      recordChange(2);
+    }
+
+    public void setCity(@Nullable String value) {
+      city = value;
+      recordChange(4);
+    }
+
+    private void recordChange(int bit) {
+      presenceMask |= bit;
+      changeCount++;
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A counter of setter calls is taken for a presence flag",
+      withExceptions = AssertionError.class)
+  void preservesMaskBesideCounter() {
+    Codec<CountingPatch> codec = Codec.json(CountingPatch.class);
+    var patch = new CountingPatch();
+    patch.setEmail(null);
+    patch.setPhone(null);
+
+    assertThat(codec.decode(JsonCodec.encodeRequest(codec, patch)).presenceMask)
+        .isEqualTo(patch.presenceMask);
+  }
+
   @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_OBJECT)
   static final class WrappedPatch {
     public @Nullable String phone;
