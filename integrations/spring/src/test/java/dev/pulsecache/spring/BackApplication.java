@@ -54,6 +54,9 @@ import org.springframework.data.jpa.repository.config.EnableJpaRepositories;
   FrameworkHolderTest.InheritingController.class,
   ConstantResultTest.ConstantService.class,
   NativeInputTest.NativeController.class,
+  SpringKnownIssuesTest.PrototypeRule.class,
+  SpringKnownIssuesTest.RequestRule.class,
+  SpringKnownIssuesTest.ComponentController.class,
   SpringKnownIssuesTest.UntrackedController.class,
   VolatileInputTest.VolatileController.class
 })
