@@ -100,6 +100,28 @@ class CodecKnownIssuesTest {
         .isEqualTo(request.phone);
   }
 
+  static final class NoteRequest {
+    public String note = "";
+    transient boolean hasNote;
+
+    public void setNote(String value) {
+      note = value;
+      hasNote = true;
+    }
+  }
+
+  record NoteRecord(@Nullable String note) {}
+
+  @Test
+  @ExpectedToFail(
+      value = "An empty initial value is omitted, so a callee without that initializer gets null",
+      withExceptions = AssertionError.class)
+  void sendsEmptyInitialValueToCalleeWithAnotherType() {
+    byte[] json = JsonCodec.encodeRequest(Codec.json(NoteRequest.class), new NoteRequest());
+
+    assertThat(Codec.json(NoteRecord.class).decode(json).note()).isEmpty();
+  }
+
   static final class CountingPatch {
     public @Nullable String email;
     public @Nullable String phone;
