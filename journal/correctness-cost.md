@@ -1,6 +1,6 @@
 # What the correctness fixes cost
 
-Each `bug-*.md` names its own cost. This file has the totals, against b98583b.
+Each `bugs/*.md` names its own cost. This file has the totals, against b98583b.
 
 ## Storefront at peak
 
@@ -38,4 +38,4 @@ objectives were met. The longest write took 3,998 ms against a limit of 3,500 (4
 
 ## Hits
 
-`bug-spring-safe-code-misses.md` and `bug-spring-library-objects.md` compare ordinary Spring methods.
+`bugs/spring-safe-code-misses.md` and `bugs/spring-library-objects.md` compare ordinary Spring methods.

@@ -77,7 +77,7 @@ With equal settings and no fault this sends no extra frame. The change alters bo
 a kept entry, which is invalid. When that link was reset, `CallResender` skipped the entry, and the end of the migration revoked the result
 with `LINK_LOST`. The first idea was to re-run its dependents on the resent response. That is unnecessary: `KEEP` has already shown that they hold for the
 probed content, so a kept entry now stores that digest and is replaced like a valid one. Spin finds a stale value if the bytes are not compared, or if the entry is still probed. If the last
-probe's write was aborted, the digest differed and the result was still revoked; `outages` 41419 showed that, one of 100,000 seeds ([fixed later](bug-aborted-probe-loses-result.md)).
+probe's write was aborted, the digest differed and the result was still revoked; `outages` 41419 showed that, one of 100,000 seeds ([fixed later](bugs/aborted-probe-loses-result.md)).
 
 ## The default lease
 
