@@ -12,7 +12,7 @@
   <description>Three Spring Boot services on PostgreSQL</description>
 
   <properties>
-    <spring-boot.version>4.2.0</spring-boot.version>
+    <spring-boot.version>4.2.1</spring-boot.version>
   </properties>
 
   <dependencies>

@@ -13,7 +13,7 @@
 
   <!-- No BOM import: Maven would download it for every build of the reactor. -->
   <properties>
-    <spring-boot.version>4.2.0</spring-boot.version>
+    <spring-boot.version>4.2.1</spring-boot.version>
   </properties>
 
   <dependencyManagement>
