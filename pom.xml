@@ -12,6 +12,7 @@
     <module>api</module>
     <module>core/protocol</module>
     <module>core/config</module>
+    <module>core/determinism</module>
     <module>core/transport</module>
     <module>core/runtime</module>
     <module>core/http</module>
@@ -334,6 +335,7 @@
                         <include>dev.pulsecache:pulse-api</include>
                         <include>dev.pulsecache:pulse-protocol</include>
                         <include>dev.pulsecache:pulse-config</include>
+                        <include>dev.pulsecache:pulse-determinism</include>
                         <include>dev.pulsecache:pulse-transport</include>
                         <include>dev.pulsecache:pulse-runtime</include>
                         <include>dev.pulsecache:pulse-http*</include>
