@@ -4,6 +4,7 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.pulsecache.config.Address;
 import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.config.TlsConfig;
+import dev.pulsecache.transport.DeploymentIdentity;
 import dev.pulsecache.transport.TlsCredentials;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -41,14 +42,12 @@ public final class AdminClient implements AutoCloseable {
     }
   }
 
-  static final String STATE_DIRECTORY_HEADER = "Pulse-State-Directory";
-
   private static final long RELOAD_INTERVAL_NS = 1_000_000_000;
 
   private final @Nullable TlsCredentials credentials;
   private final String scheme;
-  private final String stateDirectoryId;
   private final Duration timeout;
+  private final DeploymentHeaders deploymentHeaders;
 
   @GuardedBy("this")
   private HttpClient client;
@@ -61,8 +60,13 @@ public final class AdminClient implements AutoCloseable {
     this.credentials = tls == null ? null : new TlsCredentials(config.name(), tls);
     this.client = createClient(credentials);
     this.scheme = config.security().getAdminScheme();
-    this.stateDirectoryId = config.stateDirectoryId();
     this.timeout = timeout;
+    this.deploymentHeaders = new DeploymentHeaders(config, this::queryIdentity);
+  }
+
+  /** Applies the store addresses of a changed cluster file. */
+  public void updateConfig(ClusterConfig config) {
+    deploymentHeaders.updateConfig(config);
   }
 
   /** Returns whether {@code /readyz} answers 200 within the timeout. The future never fails. */
@@ -98,24 +102,46 @@ public final class AdminClient implements AutoCloseable {
     client.shutdownNow();
   }
 
+  /** Sends a request that only a process of this deployment executes. */
   private CompletableFuture<String> sendRequest(
+      HttpRequest.Builder request, Address address, String target) {
+    return sendHttpRequest(deploymentHeaders.addListedIdentity(request), address, target)
+        .thenCompose(
+            response ->
+                response.statusCode() == DeploymentCheck.IDENTITY_REQUIRED_STATUS
+                    ? deploymentHeaders
+                        .addReportedIdentity(request)
+                        .thenCompose(retry -> sendHttpRequest(retry, address, target))
+                    : CompletableFuture.completedFuture(response))
+        .thenApply(AdminClient::getBody)
+        // The request's own timeout ends with the response headers.
+        .orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS);
+  }
+
+  private CompletableFuture<DeploymentIdentity> queryIdentity(Address address) {
+    return sendHttpRequest(
+            deploymentHeaders.addNames(HttpRequest.newBuilder()),
+            address,
+            DeploymentCheck.IDENTITY_PATH)
+        .thenApply(
+            response -> JsonMapper.shared().readValue(getBody(response), DeploymentIdentity.class))
+        .orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS);
+  }
+
+  private CompletableFuture<HttpResponse<String>> sendHttpRequest(
       HttpRequest.Builder request, Address address, String target) {
     URI uri = URI.create(scheme + "://" + address + target);
     if (uri.getHost() == null) {
       // A URI cannot hold every name that DNS can, such as one with an underscore.
       try {
         String literal = InetAddress.getByName(address.host()).getHostAddress();
-        return sendRequest(request, new Address(literal, address.port()), target);
+        return sendHttpRequest(request, new Address(literal, address.port()), target);
       } catch (UnknownHostException e) {
         return CompletableFuture.failedFuture(e);
       }
     }
-    request.header(STATE_DIRECTORY_HEADER, stateDirectoryId);
     return getClient()
-        .sendAsync(request.uri(uri).timeout(timeout).build(), HttpResponse.BodyHandlers.ofString())
-        .thenApply(AdminClient::getBody)
-        // The request's own timeout ends with the response headers.
-        .orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS);
+        .sendAsync(request.uri(uri).timeout(timeout).build(), HttpResponse.BodyHandlers.ofString());
   }
 
   /** Follows changed certificates, so that a dashboard can outlive them. */

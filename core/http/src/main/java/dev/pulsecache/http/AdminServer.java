@@ -3,7 +3,6 @@ package dev.pulsecache.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.pulsecache.config.Address;
-import dev.pulsecache.config.StateDirectoryId;
 import dev.pulsecache.http.server.HttpExchange;
 import dev.pulsecache.http.server.HttpLimits;
 import dev.pulsecache.http.server.HttpServer;
@@ -15,6 +14,7 @@ import dev.pulsecache.transport.ChannelFactory;
 import dev.pulsecache.transport.EpollLoop;
 import dev.pulsecache.transport.IoLoop;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.netty.handler.codec.http.HttpHeaders;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -64,7 +64,7 @@ public final class AdminServer implements AutoCloseable {
           new SynchronousQueue<>(),
           Thread.ofPlatform().name("pulse-admin-worker-", 0).daemon().factory());
   private final boolean isLoopback;
-  private final String stateDirectoryId;
+  private final DeploymentCheck deploymentCheck;
   private final HttpServer server;
 
   /**
@@ -91,9 +91,10 @@ public final class AdminServer implements AutoCloseable {
       int maxConnectionCount)
       throws IOException {
     var limits = new HttpLimits(1 << 20, 4 << 20, maxConnectionCount, Duration.ofSeconds(75));
-    stateDirectoryId = channelFactory.getStateDirectoryId();
+    deploymentCheck = new DeploymentCheck(loop, channelFactory);
     isLoopback = new Address(address.getHostString(), address.getPort()).isLoopback();
     new Meters(registry).addGauge("not.ready", () -> readiness.getAsBoolean() ? 0 : 1);
+    addQuery(DeploymentCheck.IDENTITY_PATH, _ -> deploymentCheck.fetchIdentity());
     addQuery("/healthz", _ -> Map.of("healthy", true));
     addQuery(
         "/readyz",
@@ -152,11 +153,6 @@ public final class AdminServer implements AutoCloseable {
   private void handleExchange(HttpExchange exchange) {
     RequestTarget target = RequestTarget.parse(exchange.getRequest().uri());
     checkAccess(exchange, target.path());
-    if (!StateDirectoryId.areCompatible(
-        stateDirectoryId,
-        exchange.getRequest().headers().get(AdminClient.STATE_DIRECTORY_HEADER, ""))) {
-      throw new ProblemException(421, "This process belongs to another state directory");
-    }
     Map<String, Route> routesByMethod = routes.get(target.path());
     if (routesByMethod == null) {
       throw new ProblemException(
@@ -176,7 +172,8 @@ public final class AdminServer implements AutoCloseable {
     var request =
         new AdminRequest(target.parameters(), new String(exchange.getRequestBody(), UTF_8));
     try {
-      workers.execute(() -> loop.runUnlessStopped(runRoute(route, request, exchange)));
+      HttpHeaders headers = exchange.getRequest().headers();
+      workers.execute(() -> loop.runUnlessStopped(runRoute(route, headers, request, exchange)));
     } catch (RejectedExecutionException _) {
       throw new ProblemException(
           503, "The limit of " + MAX_WORKER_COUNT + " concurrent admin requests is reached");
@@ -197,8 +194,10 @@ public final class AdminServer implements AutoCloseable {
   }
 
   /** Runs the route's handler, and returns the task that sends its outcome. */
-  private static Runnable runRoute(Route route, AdminRequest request, HttpExchange exchange) {
+  private Runnable runRoute(
+      Route route, HttpHeaders headers, AdminRequest request, HttpExchange exchange) {
     try {
+      deploymentCheck.checkRequest(headers);
       byte[] body = route.encoder().apply(route.handler().handle(request));
       return () -> exchange.sendResponse(route.head(), body);
     } catch (ProblemException problem) {

@@ -91,7 +91,10 @@ public final class ProcessHost implements MeterBinder, AutoCloseable {
 
   /** Passes each valid change of the cluster file to {@code listener}, on a background thread. */
   public void watchClusterFile(ClusterFileWatcher watcher, Consumer<ClusterConfig> listener) {
-    schedulePoll(() -> watcher.pollChange(listener), ClusterFileWatcher.POLL_INTERVAL);
+    Consumer<ClusterConfig> deploymentUpdate = channelFactory.getDeployment()::updateConfig;
+    schedulePoll(
+        () -> watcher.pollChange(deploymentUpdate.andThen(listener)),
+        ClusterFileWatcher.POLL_INTERVAL);
   }
 
   /** Makes {@link #close} run {@code action}, before the actions that were added earlier. */

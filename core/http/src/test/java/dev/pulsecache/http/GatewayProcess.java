@@ -84,7 +84,7 @@ final class GatewayProcess implements AutoCloseable {
     }
   }
 
-  private static Address findFreeAddress() throws IOException {
+  static Address findFreeAddress() throws IOException {
     try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       return Address.ofLoopback(socket.getLocalPort());
     }

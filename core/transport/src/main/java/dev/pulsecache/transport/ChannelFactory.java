@@ -83,6 +83,7 @@ public final class ChannelFactory implements TransportFactory {
   private final boolean allowPlaintext;
   private final ChannelCustomizer customizer;
   private final String stateDirectoryId;
+  private final Deployment deployment = new Deployment();
 
   ChannelFactory(
       @Nullable TlsCredentials credentials,
@@ -112,12 +113,15 @@ public final class ChannelFactory implements TransportFactory {
    */
   public static ChannelFactory create(ClusterConfig config, ChannelCustomizer customizer) {
     TlsConfig tls = config.security().tls();
-    return new ChannelFactory(
-        tls == null ? null : new TlsCredentials(config.name(), tls),
-        ClientAuth.REQUIRE,
-        config.security().allowPlaintext(),
-        customizer,
-        config.stateDirectoryId());
+    var factory =
+        new ChannelFactory(
+            tls == null ? null : new TlsCredentials(config.name(), tls),
+            ClientAuth.REQUIRE,
+            config.security().allowPlaintext(),
+            customizer,
+            config.stateDirectoryId());
+    factory.deployment.updateConfig(config);
+    return factory;
   }
 
   @Override
@@ -133,6 +137,10 @@ public final class ChannelFactory implements TransportFactory {
   /** See {@link ClusterConfig#stateDirectoryId}. */
   public String getStateDirectoryId() {
     return stateDirectoryId;
+  }
+
+  public Deployment getDeployment() {
+    return deployment;
   }
 
   /** Returns null without TLS. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.WriteBufferWaterMark;
@@ -12,6 +13,7 @@ import io.netty.handler.codec.ByteToMessageDecoder;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.util.List;
+import java.util.function.Consumer;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -77,6 +79,20 @@ public abstract class FramedConnection<F> extends ByteToMessageDecoder {
   protected abstract void onClosed(String reason);
 
   protected void onSocketWrite(int byteCount) {}
+
+  /**
+   * Sends a further message of the handshake, and calls {@link #readHandshake} again if the peer
+   * has sent bytes that it left unread.
+   */
+  final void continueHandshake(Consumer<ByteBuf> writer) {
+    ChannelHandlerContext context = requireNonNull(channel).pipeline().context(this);
+    sendHandshake(context, writer);
+    try {
+      channelRead(context, Unpooled.EMPTY_BUFFER);
+    } catch (Exception e) {
+      closeOnFailure(e);
+    }
+  }
 
   public final void attachChannel(Channel newChannel) {
     channel = newChannel;
@@ -162,8 +178,12 @@ public abstract class FramedConnection<F> extends ByteToMessageDecoder {
 
   @Override
   public final void channelActive(ChannelHandlerContext context) {
+    sendHandshake(context, this::writeHandshake);
+  }
+
+  private static void sendHandshake(ChannelHandlerContext context, Consumer<ByteBuf> writer) {
     ByteBuf handshake = context.alloc().directBuffer();
-    writeHandshake(handshake);
+    writer.accept(handshake);
     context.writeAndFlush(handshake, context.voidPromise());
   }
 

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param wireVersion the highest version that both the sender and this process support
  * @param timestampNs the sender's monotonic clock; null unless it supports {@link LinkTimestamps}
  * @param shardPeers the id, IP address and link port of each other replica of the sender's shard
+ * @param deployment the sender's listed identity; null if its cluster has no store
  */
 record Handshake(
     String clusterName,
@@ -22,7 +23,8 @@ record Handshake(
     long storeId,
     int wireVersion,
     @Nullable Long timestampNs,
-    List<String> shardPeers) {
+    List<String> shardPeers,
+    @Nullable DeploymentIdentity deployment) {
   /** "PULS" in ASCII. */
   private static final int MAGIC = 0x50554C53;
 
@@ -37,17 +39,43 @@ record Handshake(
   }
 
   Handshake(String clusterName, String instanceId, String stateDirectoryId, long storeId) {
-    this(clusterName, instanceId, stateDirectoryId, storeId, MAX_VERSION, null, List.of());
+    this(clusterName, instanceId, stateDirectoryId, storeId, MAX_VERSION, null, List.of(), null);
   }
 
   Handshake withTimestamp(long nowNs) {
     return new Handshake(
-        clusterName, instanceId, stateDirectoryId, storeId, wireVersion, nowNs, shardPeers);
+        clusterName,
+        instanceId,
+        stateDirectoryId,
+        storeId,
+        wireVersion,
+        nowNs,
+        shardPeers,
+        deployment);
   }
 
   Handshake withShardPeers(List<String> peers) {
     return new Handshake(
-        clusterName, instanceId, stateDirectoryId, storeId, wireVersion, timestampNs, peers);
+        clusterName,
+        instanceId,
+        stateDirectoryId,
+        storeId,
+        wireVersion,
+        timestampNs,
+        peers,
+        deployment);
+  }
+
+  Handshake withDeployment(@Nullable DeploymentIdentity identity) {
+    return new Handshake(
+        clusterName,
+        instanceId,
+        stateDirectoryId,
+        storeId,
+        wireVersion,
+        timestampNs,
+        shardPeers,
+        identity);
   }
 
   void encode(ByteBuf output) {
@@ -62,6 +90,10 @@ record Handshake(
     if (timestampNs != null) {
       output.writeLong(timestampNs).writeByte(shardPeers.size());
       shardPeers.forEach(peer -> WirePrimitives.writeString(output, peer));
+      output.writeBoolean(deployment != null);
+      if (deployment != null) {
+        deployment.encode(output);
+      }
     }
     output.setShort(startIndex - Short.BYTES, output.writerIndex() - startIndex);
   }
@@ -105,14 +137,15 @@ record Handshake(
           fields.isReadable() ? fields.readLong() : null,
           Stream.generate(() -> readName(fields))
               .limit(fields.isReadable() ? fields.readUnsignedByte() : 0)
-              .toList());
+              .toList(),
+          fields.isReadable() && fields.readBoolean() ? DeploymentIdentity.decode(fields) : null);
     } catch (IndexOutOfBoundsException _) {
       throw new WireFormatException("handshake is truncated at " + length + " bytes");
     }
   }
 
   /** Names appear in log lines, so control characters are refused. */
-  private static String readName(ByteBuf input) {
+  static String readName(ByteBuf input) {
     String name = WirePrimitives.readString(input);
     if (name.chars().anyMatch(Character::isISOControl)) {
       throw new WireFormatException("handshake contains a control character");

@@ -33,6 +33,15 @@ final class SocketLink extends FramedConnection<Frame> implements Link {
   /** Null until the handshake, and if the peer runs a release without timestamps. */
   private @Nullable LinkTimestamps timestamps;
 
+  /** The listed identity that this side's handshake contained. */
+  private @Nullable DeploymentIdentity listedIdentity;
+
+  /** The peer's handshake, if the listed identities differ and the reported ones must decide. */
+  private @Nullable Handshake unconfirmedPeer;
+
+  /** Null until this side has sent it. */
+  private @Nullable DeploymentIdentity reportedIdentity;
+
   private boolean isProbeDue = true;
   private long readCount;
 
@@ -114,11 +123,16 @@ final class SocketLink extends FramedConnection<Frame> implements Link {
 
   @Override
   protected void writeHandshake(ByteBuf output) {
-    transport.createOutgoingHandshake(SystemClock.INSTANCE.getMonotonicNs()).encode(output);
+    Handshake handshake = transport.createOutgoingHandshake(SystemClock.INSTANCE.getMonotonicNs());
+    listedIdentity = handshake.deployment();
+    handshake.encode(output);
   }
 
   @Override
   protected @Nullable String readHandshake(ByteBuf input) {
+    if (unconfirmedPeer != null) {
+      return readReportedIdentity(input) ? unconfirmedPeer.instanceId() : null;
+    }
     Handshake peer = Handshake.decode(input);
     if (peer == null) {
       return null;
@@ -139,7 +153,41 @@ final class SocketLink extends FramedConnection<Frame> implements Link {
     if (peer.timestampNs() != null) {
       timestamps = new LinkTimestamps(SystemClock.INSTANCE, peer.timestampNs());
     }
-    return peer.instanceId();
+    if (listedIdentity == null
+        || peer.deployment() == null
+        || listedIdentity.matches(peer.deployment())) {
+      return peer.instanceId();
+    }
+    unconfirmedPeer = peer;
+    var _ =
+        transport
+            .getIdentityLookup()
+            .fetchIdentity()
+            .whenCompleteAsync(this::sendReportedIdentity, loop);
+    return null;
+  }
+
+  private void sendReportedIdentity(DeploymentIdentity identity, @Nullable Throwable failure) {
+    if (failure != null) {
+      close("the peer lists other store addresses, and " + failure.getMessage());
+    } else if (isOpen()) {
+      reportedIdentity = identity;
+      continueHandshake(identity::encode);
+    }
+  }
+
+  /** Returns false until both sides have sent their reported identities. */
+  private boolean readReportedIdentity(ByteBuf input) {
+    if (reportedIdentity == null) {
+      return false;
+    }
+    DeploymentIdentity peerIdentity = DeploymentIdentity.decode(input);
+    if (peerIdentity != null && !peerIdentity.matches(reportedIdentity)) {
+      throw new WireFormatException(
+          "the peer belongs to another deployment: it uses %s, and this process %s"
+              .formatted(peerIdentity, reportedIdentity));
+    }
+    return peerIdentity != null;
   }
 
   private static void checkIdentity(String field, String actual, String expected) {

@@ -1,10 +1,7 @@
 package dev.pulsecache.transport;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelException;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.HashSet;
@@ -28,8 +25,9 @@ final class SocketTransport implements Transport {
   /** Confined to the event loop. */
   private final Set<SocketLink> openLinks = new HashSet<>();
 
-  private final StoreIdCheck storeIdCheck = new StoreIdCheck(ChannelFactory.RESOLVER);
-
+  private final StoreIdCheck storeIdCheck = new StoreIdCheck();
+  private final IdentityLookup identityLookup;
+  private ReplicaAddresses shardPeers = new ReplicaAddresses(Map.of());
   private Handshake handshake;
 
   SocketTransport(
@@ -38,6 +36,7 @@ final class SocketTransport implements Transport {
     this.channelFactory = channelFactory;
     this.handshake = handshake;
     this.settings = settings;
+    this.identityLookup = new IdentityLookup(loop, channelFactory);
   }
 
   @Override
@@ -91,34 +90,9 @@ final class SocketTransport implements Transport {
 
   @Override
   public void probeAddress(InetSocketAddress address, String peerId, Runnable onAnswer) {
-    var handler =
-        new SimpleChannelInboundHandler<ByteBuf>() {
-          @Override
-          protected void channelRead0(ChannelHandlerContext context, ByteBuf peerHandshake) {
-            context.close();
-            onAnswer.run();
-          }
-
-          @Override
-          public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-            context.close();
-          }
-        };
-    try {
-      Channel probe =
-          channelFactory
-              .connectToPeer(
-                  loop,
-                  address,
-                  channel -> {
-                    channel.attr(ChannelFactory.PEER_ID).set(peerId);
-                    channel.pipeline().addLast(handler);
-                  })
-              .channel();
-      loop.schedule(probe::close, settings.connectTimeoutNs());
-    } catch (ChannelException _) {
-      // Without a free file descriptor, the probe gets no answer.
-    }
+    HandshakeProbe.fetchHandshake(
+            loop, channelFactory, address, peerId, settings.connectTimeoutNs())
+        .thenRun(onAnswer);
   }
 
   @Override
@@ -161,7 +135,8 @@ final class SocketTransport implements Transport {
 
   @Override
   public void setShardPeers(Map<String, InetSocketAddress> addressesById) {
-    storeIdCheck.setShardPeers(addressesById);
+    shardPeers = new ReplicaAddresses(addressesById);
+    shardPeers.refreshNames();
   }
 
   /** Returns false for a replica that may be of another store. */
@@ -172,7 +147,14 @@ final class SocketTransport implements Transport {
   }
 
   Handshake createOutgoingHandshake(long nowNs) {
-    return handshake.withTimestamp(nowNs).withShardPeers(storeIdCheck.describeShardPeers(nowNs));
+    return handshake
+        .withTimestamp(nowNs)
+        .withShardPeers(shardPeers.formatAddresses(NetUtil::toAddressString))
+        .withDeployment(channelFactory.getDeployment().findListedIdentity());
+  }
+
+  IdentityLookup getIdentityLookup() {
+    return identityLookup;
   }
 
   Handshake getHandshake() {

@@ -187,7 +187,8 @@ class FrameCodecTest {
     handshake.setByte(4, minVersion).setByte(5, maxVersion);
     if (expectedVersion != null) {
       assertThat(Handshake.decode(handshake))
-          .isEqualTo(new Handshake("shop", "cart-0", "", 0, expectedVersion, null, List.of()));
+          .isEqualTo(
+              new Handshake("shop", "cart-0", "", 0, expectedVersion, null, List.of(), null));
     } else {
       assertThatThrownBy(() -> Handshake.decode(handshake))
           .hasMessageContaining("wire versions %d to %d".formatted(minVersion, maxVersion));

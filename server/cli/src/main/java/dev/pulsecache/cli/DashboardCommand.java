@@ -26,7 +26,15 @@ final class DashboardCommand extends AdminCommand {
       throw new InvalidInputException("--port: expected 0 to 65535 (found " + port + ")");
     }
     try (var server =
-        new DashboardServer(config.name(), () -> resolveProcesses(readConfig()), client, port)) {
+        new DashboardServer(
+            config.name(),
+            () -> {
+              ClusterConfig current = readConfig();
+              client.updateConfig(current);
+              return resolveProcesses(current);
+            },
+            client,
+            port)) {
       server.serveUntilInterrupted(System.out);
     }
     return ExitCode.OK;
