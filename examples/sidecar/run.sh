@@ -32,7 +32,11 @@ start_application catalog "${port_prefix}2" "${port_prefix}3"
 "$("$bin/find-jdk")/bin/javac" -cp "$("$bin/build-cli")/*" -d classes \
   "$source_directory/PromotionsApplication.java"
 "$bin/pulse" up --config cluster.yaml
-for pid in "${application_pids[@]}"; do kill -0 "$pid"; done
+# An application listens once its sidecar has accepted its version.
+while [[ $("$bin/pulse" status --json) =~ \"ready\"\ *:\ *false ]]; do
+  for pid in "${application_pids[@]}"; do kill -0 "$pid"; done
+  sleep 0.2
+done
 url=$("$bin/pulse" status --json |
   node -p 'JSON.parse(fs.readFileSync(0)).instances.find((instance) => instance.http_url).http_url')
 

@@ -1,9 +1,27 @@
-// A minimal JSON web framework. Its only tie to Pulse Cache is that it forwards one header.
+// A minimal JSON web framework. It declares its version to the sidecar, forwards the context header,
+// and marks the responses that may be cached.
 import { createServer } from "node:http";
 import { text } from "node:stream/consumers";
+import { setTimeout as sleep } from "node:timers/promises";
+
+const VERSION = process.env.VERSION ?? "1";
+
+/** Returns when no cache serves the output of earlier code. The sidecar may start later. */
+async function declareVersion() {
+  while (true) {
+    const url = `${process.env.SIDECAR_URL}/version/${VERSION}`;
+    const reply = await fetch(url, { method: "PUT" }).catch(() => null);
+    if (reply?.ok) {
+      return;
+    } else if (reply && reply.status < 500) {
+      throw new Error(await reply.text());
+    }
+    await sleep(200);
+  }
+}
 
 /** Serves `handler({method, id, body, callSidecar})`, where `id` is the last segment of the path. */
-export function startService(handler) {
+export async function startService(handler) {
   const server = createServer(async (request, response) => {
     async function callSidecar(method, target, body) {
       const headers = { "Pulse-Context": request.headers["pulse-context"] };
@@ -18,6 +36,7 @@ export function startService(handler) {
     try {
       const id = request.url.split("/").at(-1);
       result = await handler({ method: request.method, id, body: await text(request), callSidecar });
+      response.setHeader("Pulse-Cacheable", VERSION); // Never on an error or a fallback.
     } catch (error) {
       response.statusCode = error.statusCode ?? 500;
       result = { error: error.message };
@@ -26,5 +45,6 @@ export function startService(handler) {
     response.setHeader("Pulse-Context", request.headers["pulse-context"] ?? "");
     response.setHeader("Content-Type", "application/json").end(JSON.stringify(result));
   });
+  await declareVersion();
   server.listen(process.env.PORT, "127.0.0.1");
 }

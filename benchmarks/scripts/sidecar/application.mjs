@@ -7,5 +7,6 @@ createServer((request, response) => {
   if (process.env.ECHO !== "off") {
     response.setHeader("Pulse-Context", request.headers["pulse-context"] ?? "");
   }
+  response.setHeader("Pulse-Cacheable", "1");
   response.end(bytes.subarray(0, parseInt(request.url.slice(1))));
 }).listen(process.env.PORT, "127.0.0.1");

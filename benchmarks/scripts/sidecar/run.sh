@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Measures one client's latency to a Node.js application: directly, through two nginx proxy hops,
-# and through a sidecar. Needs wrk, nginx, node and jq. The variables may be set in the environment.
+# and through a sidecar. Needs wrk, nginx, node, curl and jq. The variables may be set in the
+# environment.
 set -euo pipefail
 : "${CPUS:=0-3}" "${ROUND_COUNT:=3}" "${DURATION_S:=2}" "${WARMUP_S:=10}" "${FIRST_PORT:=7010}"
 
@@ -22,6 +23,7 @@ END
 read -r sidecar_url sidecar_pid \
   < <("$bin/pulse" status --json | jq -r '.instances[0] | "\(.http_url) \(.pid)"')
 kill -0 "$(<application.pid)"
+curl -fsS -X PUT "http://127.0.0.1:$((FIRST_PORT + 3))/version/1"
 
 for hop in 1 2; do
   cat >"nginx$hop.conf" <<END

@@ -15,18 +15,32 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** The counters of schema.sql in an HTTP server that uses no class of Pulse Cache. */
 public record SidecarApplication(DataSource dataSource, String proxyUrl) {
+  private static final String VERSION = "1";
   private static final JsonMapper JSON = new JsonMapper();
   private static final HttpClient CLIENT = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
   /** The arguments are the JDBC URL, application_port and proxy_port. */
-  public static void main(String[] arguments) throws IOException {
+  public static void main(String[] arguments) throws Exception {
     System.setProperty("sun.net.httpserver.nodelay", "true");
     var application =
         new SidecarApplication(CounterSql.createDataSource(arguments[0]), "http://127.0.0.1:" + arguments[2]);
+    application.declareVersion();
     var server = HttpServer.create(new InetSocketAddress("127.0.0.1", Integer.parseInt(arguments[1])), 1000);
     server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
     server.createContext("/", application::handleRequest);
     server.start();
+  }
+
+  /** Repeats the declaration until the sidecar and the store are running. */
+  private void declareVersion() throws Exception {
+    while (true) {
+      try {
+        sendRequest("none", "PUT", "/version/" + VERSION, "");
+        return;
+      } catch (IOException _) {
+        Thread.sleep(200);
+      }
+    }
   }
 
   /** Handles {@code /SERVICE/ENDPOINT?key=KEY&id=ID}. */
@@ -48,6 +62,7 @@ public record SidecarApplication(DataSource dataSource, String proxyUrl) {
       } else {
         body = selectCounter(context, endpoint, key);
       }
+      exchange.getResponseHeaders().set("Pulse-Cacheable", VERSION);
     } catch (Exception exception) {
       status = isWrite ? 504 : 503;
       body = Map.of("detail", exception.toString());

@@ -38,8 +38,8 @@ public enum UnsavedReason {
   ROUTE,
   /** A sidecar's response has no tracked input, and its path is not constant. */
   NO_TRACKED_INPUT,
-  /** A sidecar sees no process of its application, so a reload would go unnoticed. */
-  UNOBSERVABLE_APPLICATION,
+  /** A sidecar's response is not marked with the version that its application has declared. */
+  UNMARKED_RESPONSE,
   /** An HTTP request has credentials, and the response does not permit a shared cache. */
   CREDENTIALS,
   /** An HTTP request has {@code Cache-Control: no-store} or {@code no-cache}. */

@@ -114,7 +114,7 @@ public final class NodeDiagnostics {
       case DATABASE_DETACHED -> "a database, here or below, is not attached to this cluster";
       case ROUTE -> "the sidecar lists the path as neither cacheable nor constant";
       case NO_TRACKED_INPUT -> "the sidecar saw no input, and the path is not constant";
-      case UNOBSERVABLE_APPLICATION -> "the sidecar cannot see its application's processes";
+      case UNMARKED_RESPONSE -> "the response lacks Pulse-Cacheable: V for the last PUT /version/V";
       case CREDENTIALS -> "the request has credentials, and the response states no lifetime";
       case REQUEST_DIRECTIVE -> "the request's Cache-Control prohibits it";
       case RESPONSE_DIRECTIVE -> "the response's Cache-Control or Vary prohibits it";

@@ -52,8 +52,10 @@ public record ApplicationHandler(IoLoop loop, ApplicationClient client, RequestC
         () -> {
           String token = contexts.openContext(context);
           String headerLines =
-              Messages.decodeTraceContext(
-                  context.handlerContext.getTraceContext(), request.getMethod());
+              context.forwardsTracingHeaders
+                  ? Messages.decodeTraceContext(
+                      context.handlerContext.getTraceContext(), request.getMethod())
+                  : "";
           var _ =
               exchange.response.whenComplete(
                   (_, _) -> {

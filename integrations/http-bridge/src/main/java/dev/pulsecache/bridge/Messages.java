@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 public final class Messages {
   public static final String CONTEXT_HEADER = "Pulse-Context";
 
+  /** Names the version of the application that permits the save of a response. */
+  public static final String MARKER_HEADER = "Pulse-Cacheable";
+
   /** Headers that each hop generates for itself. */
   private static final List<AsciiString> HOP_HEADERS =
       listNames(
@@ -39,13 +42,13 @@ public final class Messages {
           "Upgrade",
           "Content-Length",
           "Expect",
-          CONTEXT_HEADER);
+          CONTEXT_HEADER,
+          MARKER_HEADER);
 
   private static final String REQUEST_ID = "x-request-id";
 
-  /** A trace or span id in a trace context, or a whole request id. */
-  private static final Pattern TRACING_ID =
-      Pattern.compile("(?<=\n" + REQUEST_ID + ": )[^\r]+|\\p{XDigit}{16,}");
+  private static final Pattern MARKER_LINE =
+      Pattern.compile("(?i)(?<=\n)" + MARKER_HEADER + ":[^\n]*\n");
 
   private static final AsciiString TRACEPARENT = AsciiString.cached("traceparent");
   private static final List<AsciiString> OTHER_TRACING_HEADERS =
@@ -127,20 +130,21 @@ public final class Messages {
   }
 
   /**
-   * Returns whether {@code response} repeats an id of its request's trace context, which is in no
-   * key.
+   * Returns a callee's response without its marker, which an application could relay as its own. A
+   * callee whose sidecar predates the marker leaves it in.
    */
-  public static boolean containsTracingId(HttpMessage response, @Nullable String traceContext) {
-    return traceContext != null
-        && sharesTracingId(
-            traceContext, new String(HttpMessage.CODEC.encode(response), ISO_8859_1));
-  }
-
-  /** Returns whether {@code text} contains an id of {@code traceContext}. */
-  public static boolean sharesTracingId(@Nullable String traceContext, @Nullable String text) {
-    return traceContext != null
-        && text != null
-        && TRACING_ID.matcher(traceContext).results().anyMatch(id -> text.contains(id.group()));
+  public static HttpMessage removeMarker(HttpMessage response) {
+    if (response.getHeaderValues(MARKER_HEADER).isEmpty()) {
+      return response;
+    }
+    byte[] bytes = HttpMessage.CODEC.encode(response);
+    byte[] head = MARKER_LINE.matcher(response.getHead()).replaceAll("").getBytes(ISO_8859_1);
+    int headLength = response.getHead().length();
+    return HttpMessage.CODEC.decode(
+        ByteBuffer.allocate(head.length + bytes.length - headLength)
+            .put(head)
+            .put(bytes, headLength, bytes.length - headLength)
+            .array());
   }
 
   public static void removeTracingHeaders(HttpHeaders headers) {

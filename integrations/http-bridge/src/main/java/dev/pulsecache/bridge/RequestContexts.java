@@ -26,11 +26,13 @@ public final class RequestContexts {
   /** The state of the outbound operations of one request. */
   public static final class RequestContext {
     public final IntegrationContext handlerContext;
-    public final long startNs = System.nanoTime();
     final boolean allowsWrites;
 
     /** Run when the application has responded. */
     public final List<Runnable> closeActions = new ArrayList<>();
+
+    /** Whether the application receives the tracing headers. Set before the forwarding. */
+    public boolean forwardsTracingHeaders = true;
 
     public int pendingOperationCount;
     private boolean hasToken;

@@ -11,6 +11,8 @@ import dev.pulsecache.http.server.RequestTarget;
 import dev.pulsecache.runtime.ServiceNode;
 import dev.pulsecache.sidecar.api.HttpMessage;
 import dev.pulsecache.transport.IoLoop;
+import io.netty.handler.codec.http.HttpMethod;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
@@ -19,8 +21,8 @@ import org.slf4j.LoggerFactory;
 import tools.jackson.core.JacksonException;
 
 /**
- * Serves the application's calls, store operations and PostgreSQL operations, each in the context
- * of the request that caused it. Confined to the event loop.
+ * Serves the application's version declarations, and its calls, store operations and PostgreSQL
+ * operations, each in the context of the request that caused it. Confined to the event loop.
  */
 record OutboundProxy(
     IoLoop loop,
@@ -29,7 +31,7 @@ record OutboundProxy(
     RequestContexts contexts,
     boolean allowMissingContext,
     @Nullable ProxyUsers users,
-    ClientProcesses clients,
+    ApplicationVersion version,
     ServiceCalls services,
     StoreOperations store,
     @Nullable PostgresOperations postgres) {
@@ -38,7 +40,52 @@ record OutboundProxy(
   /** The context of work that belongs to no request. */
   private static final String DETACHED_TOKEN = "none";
 
+  private static final String VERSION_PREFIX = "/version/";
+
   void handleExchange(HttpExchange exchange) {
+    String uri = resolveUri(exchange);
+    if (uri.startsWith(VERSION_PREFIX)) {
+      handleDeclaration(exchange, uri);
+    } else {
+      handleOperation(exchange, uri);
+    }
+  }
+
+  /** A client with http_proxy set sends even the requests for this proxy in absolute form. */
+  private String resolveUri(HttpExchange exchange) {
+    String uri = exchange.getRequest().uri();
+    AbsoluteTarget url = AbsoluteTarget.parse(uri);
+    return url != null && isOwnAuthority(url.authority()) ? url.originForm() : uri;
+  }
+
+  /** Needs no context header: a page of another origin cannot send PUT without a preflight. */
+  private void handleDeclaration(HttpExchange exchange, String uri) {
+    exchange.checkLoopbackHost();
+    if (!exchange.getRequest().method().equals(HttpMethod.PUT)) {
+      throw new ProblemException(405, "/version/V accepts PUT").withHeader("Allow", "PUT");
+    }
+    if (users != null) {
+      users.checkClient(exchange, /* permitsStartingApplication= */ true);
+    }
+    RequestTarget target = RequestTarget.parse(uri);
+    if (!target.parameters().isEmpty()) {
+      throw new ProblemException(400, "/version/V takes no query");
+    }
+    var _ =
+        CompletableFuture.completedFuture(target.path().substring(VERSION_PREFIX.length()))
+            .thenCompose(version::declareVersion)
+            .whenCompleteAsync(
+                (_, failure) -> {
+                  if (failure == null) {
+                    Messages.sendResponse(exchange, HttpMessage.createResponse(200, List.of()), "");
+                  } else {
+                    exchange.sendProblem(convertFailure(failure, /* hasRequestEnded= */ false));
+                  }
+                },
+                this::runOnLoop);
+  }
+
+  private void handleOperation(HttpExchange exchange, String uri) {
     String token = exchange.getRequest().headers().get(Messages.CONTEXT_HEADER);
     RequestContext context;
     try {
@@ -49,13 +96,9 @@ record OutboundProxy(
     }
     context.hasInput = true;
     context.pendingOperationCount++;
-    CompletableFuture<?> sample = clients.sampleClient(context, exchange.getClientAddress());
-    CompletableFuture<HttpMessage> operation =
-        CompletableFuture.completedFuture(context)
-            .thenCompose(_ -> startOperation(context, exchange));
     var _ =
-        sample
-            .thenCompose(_ -> operation)
+        CompletableFuture.completedFuture(context)
+            .thenCompose(_ -> startOperation(context, exchange, uri))
             .whenCompleteAsync(
                 (response, failure) -> {
                   context.pendingOperationCount--;
@@ -66,9 +109,9 @@ record OutboundProxy(
                     context.markFailed();
                   }
                   if (failure == null) {
-                    Messages.sendResponse(exchange, response, "");
+                    Messages.sendResponse(exchange, Messages.removeMarker(response), "");
                   } else {
-                    exchange.sendProblem(convertFailure(failure, context));
+                    exchange.sendProblem(convertFailure(failure, context.isClosed));
                   }
                 },
                 this::runOnLoop);
@@ -91,20 +134,14 @@ record OutboundProxy(
       return contexts.getContext(token);
     }
     if (users != null) {
-      users.checkClient(exchange);
+      users.checkClient(exchange, /* permitsStartingApplication= */ false);
     }
     return new RequestContext(node.createDetachedContext(), true);
   }
 
   private CompletableFuture<HttpMessage> startOperation(
-      RequestContext context, HttpExchange exchange) {
-    String uri = exchange.getRequest().uri();
-    AbsoluteTarget url = AbsoluteTarget.parse(uri);
-    // A client with http_proxy set sends even the requests for this proxy in absolute form.
-    if (url == null || isOwnAuthority(url.authority())) {
-      uri = url == null ? uri : url.originForm();
-      url = AbsoluteTarget.parse(uri.substring(1));
-    }
+      RequestContext context, HttpExchange exchange, String uri) {
+    AbsoluteTarget url = AbsoluteTarget.parse(uri.startsWith("/") ? uri.substring(1) : uri);
     if (url != null) {
       return services.startCall(context, exchange, url);
     }
@@ -114,7 +151,9 @@ record OutboundProxy(
     }
     if (!target.path().startsWith("/postgres/")) {
       throw new ProblemException(
-          404, "Expected /http://SERVICE/..., /store/... or /postgres/..., not " + target.path());
+          404,
+          "Expected /http://SERVICE/..., /store/..., /postgres/... or /version/V, not "
+              + target.path());
     }
     if (postgres == null) {
       throw new ProblemException(404, "The service has no sidecar.postgres_url");
@@ -134,17 +173,18 @@ record OutboundProxy(
     }
   }
 
-  private static ProblemException convertFailure(Throwable failure, RequestContext context) {
+  private static ProblemException convertFailure(Throwable failure, boolean hasRequestEnded) {
     String message = String.valueOf(failure.getMessage());
     return switch (failure) {
-      case CompletionException e when e.getCause() != null -> convertFailure(e.getCause(), context);
+      case CompletionException e when e.getCause() != null ->
+          convertFailure(e.getCause(), hasRequestEnded);
       case ProblemException problem -> problem;
       case ServiceException e ->
           new ProblemException(Outcomes.getStatusCode(Outcomes.fromException(e).status()), message);
       case JacksonException e ->
           new ProblemException(400, "Invalid JSON: " + e.getOriginalMessage());
       case IllegalArgumentException _ -> new ProblemException(400, message);
-      case IllegalStateException _ when context.isClosed ->
+      case IllegalStateException _ when hasRequestEnded ->
           new ProblemException(
               504, "The request that Pulse-Context names ended during the operation");
       default -> {

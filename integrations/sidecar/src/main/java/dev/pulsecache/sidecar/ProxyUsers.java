@@ -4,35 +4,33 @@ import com.sun.security.auth.module.UnixSystem;
 import dev.pulsecache.http.server.HttpExchange;
 import dev.pulsecache.http.server.ProblemException;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.util.Set;
 
 /**
  * Authenticates a proxy request that has no context token by the owner of its socket, since the
  * proxy would lend it the sidecar's certificate. Confined to the event loop.
  */
-final class ProxyUsers implements AutoCloseable {
+final class ProxyUsers {
   private final long sidecarUserId = new UnixSystem().getUid();
-  private final ListeningSockets applicationSockets;
+  private final SocketTable sockets;
   private final InetSocketAddress proxyAddress;
 
-  ProxyUsers(InetSocketAddress applicationAddress, InetSocketAddress proxyAddress)
-      throws IOException {
-    this.applicationSockets = new ListeningSockets(applicationAddress);
+  /** {@code sockets} is for the application's address. */
+  ProxyUsers(SocketTable sockets, InetSocketAddress proxyAddress) {
+    this.sockets = sockets;
     this.proxyAddress = proxyAddress;
   }
 
   /**
    * Throws unless the client runs as the sidecar's user, or as the one that listens for the
-   * application.
+   * application. While none listens, {@code permitsStartingApplication} accepts every user, since
+   * each could also take the port.
    */
-  void checkClient(HttpExchange exchange) {
+  void checkClient(HttpExchange exchange, boolean permitsStartingApplication) {
     try {
-      var socket = applicationSockets.findClientSocket(exchange.getClientAddress(), proxyAddress);
-      if (socket == null
-          || (socket.userId() != sidecarUserId
-              && applicationSockets.listListeners().stream()
-                  .noneMatch(listener -> listener.userId() == socket.userId()))) {
+      Long userId = sockets.findClientUserId(exchange.getClientAddress(), proxyAddress);
+      if (userId == null || !isPermitted(userId, permitsStartingApplication)) {
         throw new ProblemException(
             403,
             "With security.tls, a request without a context token must come from the user of the sidecar or of its application, on an open socket");
@@ -42,12 +40,13 @@ final class ProxyUsers implements AutoCloseable {
     }
   }
 
-  @Override
-  public void close() {
-    try {
-      applicationSockets.close();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+  private boolean isPermitted(long userId, boolean permitsStartingApplication) throws IOException {
+    if (userId == sidecarUserId) {
+      return true;
     }
+    Set<Long> applicationUserIds = sockets.listListenerUserIds();
+    return applicationUserIds.isEmpty()
+        ? permitsStartingApplication
+        : applicationUserIds.contains(userId);
   }
 }

@@ -12,6 +12,7 @@ import dev.pulsecache.protocol.UnsavedReason;
 import dev.pulsecache.runtime.ServiceNode;
 import dev.pulsecache.runtime.integration.ApplicationDownException;
 import dev.pulsecache.runtime.integration.IntegrationContext;
+import dev.pulsecache.sidecar.ApplicationVersion.Mismatch;
 import dev.pulsecache.sidecar.api.HttpMessage;
 import dev.pulsecache.sidecar.api.HttpService;
 import io.netty.handler.codec.http.HttpResponse;
@@ -26,7 +27,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The handlers of the two endpoints. A response is cached only if the route, the request, the
- * tracked inputs and the response's own {@link CachePolicy} all permit it. Thread-safe.
+ * tracked inputs, the response's marker and its own {@link CachePolicy} all permit it. Thread-safe.
  */
 final class RouteHandlers {
   private static final Logger logger = LoggerFactory.getLogger(RouteHandlers.class);
@@ -36,17 +37,18 @@ final class RouteHandlers {
   private final HttpService endpoints;
   private final ApplicationHandler application;
   private final ApplicationMonitor monitor;
+  private final ApplicationVersion version;
   private final PathPatterns cacheablePaths;
   private final PathPatterns constantPaths;
   private final ConstantTargets constantTargets;
-  private final SlowResponses slowResponses = new SlowResponses();
-  private final Set<UnsavedReason> loggedReasons = ConcurrentHashMap.newKeySet();
+  private final Set<String> loggedReasons = ConcurrentHashMap.newKeySet();
 
   RouteHandlers(
       ServiceNode node,
       ConstantTargets constantTargets,
       ApplicationHandler application,
       ApplicationMonitor monitor,
+      ApplicationVersion version,
       String serviceName,
       SidecarConfig settings) {
     this.serviceName = serviceName;
@@ -54,6 +56,7 @@ final class RouteHandlers {
     this.node = node;
     this.constantTargets = constantTargets;
     this.monitor = monitor;
+    this.version = version;
     this.application = application;
     this.cacheablePaths = new PathPatterns(settings.cacheablePaths());
     this.constantPaths = new PathPatterns(settings.constantPaths());
@@ -82,24 +85,14 @@ final class RouteHandlers {
       constantTargets.recordRead(handlerContext, request.getTarget());
     }
     Instant requestTime = Instant.now();
-    long startNs = System.nanoTime();
-    HttpMessage response =
-        application.forwardRequest(
-            context,
-            request,
-            head ->
-                applyPolicy(
-                    handlerContext, request, head, requestTime, isConstant || context.hasInput));
-    if (Messages.containsTracingId(response, handlerContext.getTraceContext())) {
-      markUncached(handlerContext, request, UnsavedReason.UNTRACKED_INPUT);
-    } else if (!slowResponses.confirmResponse(
-        request, response, startNs, handlerContext.getTraceContext())) {
-      handlerContext.markUnsaved(
-          SlowResponses.mayHideId(response, handlerContext.getTraceContext())
-              ? UnsavedReason.UNTRACKED_INPUT
-              : UnsavedReason.INVALIDATED);
-    }
-    return response;
+    // Tracing headers are in no key, so a response that may be saved must not depend on them.
+    context.forwardsTracingHeaders = false;
+    return application.forwardRequest(
+        context,
+        request,
+        head ->
+            applyPolicy(
+                handlerContext, request, head, requestTime, isConstant || context.hasInput));
   }
 
   private HttpMessage forwardUncached(RequestContext context, HttpMessage request) {
@@ -163,8 +156,12 @@ final class RouteHandlers {
     var policy = new CachePolicy(response.status().code(), response.headers(), requestTime);
     var directives = new CacheDirectives(request.getHeaderValues("Cache-Control"));
     UnsavedReason reason = findUnsavedReason(request, directives, policy, hasKnownInputs);
+    Mismatch mismatch = version.findMismatch(response.headers().getAll(Messages.MARKER_HEADER));
     if (reason != null) {
       markUncached(context, request, reason);
+    } else if (mismatch != null) {
+      context.markUnsaved(UnsavedReason.UNMARKED_RESPONSE, mismatch.detail);
+      logFirstMiss(request, "unmarked_response (" + mismatch.detail + ")");
     } else {
       // The key includes the request's directives, so they can limit the stored response.
       Duration maxAge = directives.findDuration("max-age");
@@ -185,8 +182,6 @@ final class RouteHandlers {
       HttpMessage request, CacheDirectives directives, CachePolicy policy, boolean hasKnownInputs) {
     if (policy.getUnsavedReason() != null) {
       return policy.getUnsavedReason();
-    } else if (!monitor.isObservable()) {
-      return UnsavedReason.UNOBSERVABLE_APPLICATION;
     } else if (!hasKnownInputs) {
       return UnsavedReason.NO_TRACKED_INPUT;
     } else if (directives.containsAny("no-store", "no-cache")) {
@@ -202,11 +197,15 @@ final class RouteHandlers {
 
   private void markUncached(IntegrationContext context, HttpMessage request, UnsavedReason reason) {
     context.markUnsaved(reason);
+    logFirstMiss(request, reason.name().toLowerCase(Locale.ROOT));
+  }
+
+  private void logFirstMiss(HttpMessage request, String reason) {
     if (loggedReasons.add(reason)) {
       // The query may hold private data.
       logger.info(
           "First response that is not cached for reason {}: {}",
-          reason.name().toLowerCase(Locale.ROOT),
+          reason,
           request.getTarget().split("\\?", 2)[0]);
     }
   }

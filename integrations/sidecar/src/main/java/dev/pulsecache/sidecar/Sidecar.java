@@ -32,6 +32,8 @@ import org.jspecify.annotations.Nullable;
  * the node's event loop. Public methods are thread-safe.
  */
 public final class Sidecar implements MeterBinder, AutoCloseable {
+  final ApplicationVersion version;
+
   private final IoLoop loop;
   private final InstanceConfig instance;
   private final ServiceConfig service;
@@ -53,16 +55,21 @@ public final class Sidecar implements MeterBinder, AutoCloseable {
     this.node = ServiceNode.startClient(loop, config, instance.id(), options);
     closeActions.push(node::close);
     try {
-      var clients = new ClientProcesses(getLocalAddress(settings.proxyPort()));
-      closeActions.push(clients::close);
-      startOutboundProxy(clients);
       InetSocketAddress applicationAddress = getLocalAddress(settings.applicationPort());
       var client =
           new ApplicationClient(
               loop, applicationAddress, config.requestTimeout(), /* trustsFraming= */ false);
       closeActions.push(() -> loop.runUnlessStopped(client::close));
-      monitor = new ApplicationMonitor(loop, node, client, clients, applicationAddress);
+      var sockets = new SocketTable(applicationAddress);
+      closeActions.push(() -> loop.runUnlessStopped(sockets::close));
+      monitor = new ApplicationMonitor(loop, node, client, sockets, applicationAddress);
       closeActions.push(monitor::close);
+      // A connection may belong to an old worker, which would keep answering without a save.
+      version =
+          new ApplicationVersion(
+              node, instance, () -> loop.runUnlessStopped(client::retireConnections));
+      closeActions.push(version::close);
+      startOutboundProxy(sockets);
       var application = new ApplicationHandler(loop, client, contexts);
       handlers =
           new RouteHandlers(
@@ -70,6 +77,7 @@ public final class Sidecar implements MeterBinder, AutoCloseable {
               new ConstantTargets(node, options.clock(), service.name()),
               application,
               monitor,
+              version,
               service.name(),
               settings);
       InboundProxy inboundProxy = addEndpoints();
@@ -114,7 +122,7 @@ public final class Sidecar implements MeterBinder, AutoCloseable {
     closeActions.forEach(Runnable::run);
   }
 
-  private void startOutboundProxy(ClientProcesses clients) throws IOException {
+  private void startOutboundProxy(SocketTable sockets) throws IOException {
     var services = new ServiceCalls(node);
     closeActions.push(services::close);
     PostgresOperations postgres = null;
@@ -124,11 +132,8 @@ public final class Sidecar implements MeterBinder, AutoCloseable {
     }
     var store = new StoreOperations(settings.partitionPartCounts());
     InetSocketAddress address = getLocalAddress(settings.proxyPort());
-    ProxyUsers users = null;
-    if (node.getConfig().security().tls() != null) {
-      users = new ProxyUsers(getLocalAddress(settings.applicationPort()), address);
-      closeActions.push(users::close);
-    }
+    ProxyUsers users =
+        node.getConfig().security().tls() == null ? null : new ProxyUsers(sockets, address);
     var proxy =
         new OutboundProxy(
             loop,
@@ -137,7 +142,7 @@ public final class Sidecar implements MeterBinder, AutoCloseable {
             contexts,
             settings.allowMissingContext(),
             users,
-            clients,
+            version,
             services,
             store,
             postgres);

@@ -36,7 +36,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class ApplicationFaultTest extends SidecarTestBase {
   private static final int REQUEST_COUNT = 20;
-  private static final String VALID_HEAD = "HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\n";
+  private static final String VALID_HEAD =
+      "HTTP/1.1 200 OK\r\nPulse-Cacheable: 1\r\nContent-Length: 2\r\n\r\n";
 
   private final AtomicInteger writeCount = new AtomicInteger();
 
@@ -117,7 +118,8 @@ class ApplicationFaultTest extends SidecarTestBase {
         Arguments.of("HTTP/1.1 101 Switching Protocols\r\nUpgrade: websocket\r\n\r\n", 502),
         Arguments.of(VALID_HEAD + "longer than declared", 200),
         Arguments.of(VALID_HEAD + "no" + VALID_HEAD + "n", 200),
-        Arguments.of("HTTP/1.1 204 No Content\r\nContent-Length: 2\r\n\r\nno", 204));
+        Arguments.of(
+            "HTTP/1.1 204 No Content\r\nPulse-Cacheable: 1\r\nContent-Length: 2\r\n\r\nno", 204));
   }
 
   @ParameterizedTest

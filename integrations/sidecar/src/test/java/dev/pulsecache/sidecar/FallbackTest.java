@@ -1,12 +1,11 @@
 package dev.pulsecache.sidecar;
 
+import static dev.pulsecache.sidecar.TestSidecar.getCacheStatus;
 import static dev.pulsecache.sidecar.TestSidecar.getToken;
+import static dev.pulsecache.sidecar.TestSidecar.sendMarkedResponse;
 import static dev.pulsecache.sidecar.TestSidecar.sendResponse;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pulsecache.sidecar.api.HttpMessage;
-import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -24,7 +23,11 @@ class FallbackTest extends SidecarTestBase {
         "/cached/",
         exchange -> {
           shop.sendOutbound("GET /store/price?key=[1]", "", getToken(exchange));
-          sendResponse(exchange, 200, isPaused.get() ? returnAfterPause("fallback") : "discount");
+          if (isPaused.get()) {
+            sendMarkedResponse(exchange, 200, returnAfterPause("fallback"), null);
+          } else {
+            sendResponse(exchange, 200, "discount");
+          }
         });
     shop.fetchUntilHit("/cached/other");
 
@@ -42,27 +45,19 @@ class FallbackTest extends SidecarTestBase {
   }
 
   @Test
-  void overlappingRunsConfirmAResponse() {
-    var responses = new SlowResponses();
-    HttpMessage request = HttpMessage.createRequest("GET", "/", List.of(), new byte[0]);
-    HttpMessage response =
-        HttpMessage.createResponse(200, List.of(Map.entry("Content-Encoding", "gzip")));
-    long firstStartNs = System.nanoTime();
-    assertThat(responses.confirmResponse(request, response, firstStartNs, formatTraceparent(1)))
-        .isFalse();
-    long thirdStartNs = System.nanoTime();
-    assertThat(responses.confirmResponse(request, response, firstStartNs, formatTraceparent(2)))
-        .isFalse();
+  void repeatedFallbackIsNotCached() throws Exception {
+    shop.addRoute(
+        "/", exchange -> sendMarkedResponse(exchange, 200, returnAfterPause("fallback"), null));
+    for (int index = 0; index < 4; index++) {
+      assertThat(getCacheStatus(shop.sendInbound("GET /constant/offer")))
+          .endsWith("detail=unmarked_response");
+    }
 
-    assertThat(responses.confirmResponse(request, response, thirdStartNs, formatTraceparent(3)))
-        .isTrue();
+    shop.addRoute("/constant/offer", exchange -> sendResponse(exchange, 200, "discount"));
+    assertThat(shop.sendInbound("GET /constant/offer").body()).isEqualTo("discount");
   }
 
-  private static String formatTraceparent(int id) {
-    return "00-%032x-%016x-01".formatted(id, id);
-  }
-
-  static String returnAfterPause(String text) {
+  private static String returnAfterPause(String text) {
     return new CompletableFuture<String>()
         .completeOnTimeout(text, PAUSE_MS, TimeUnit.MILLISECONDS)
         .join();

@@ -75,9 +75,7 @@ class InboundProxyTest extends SidecarTestBase {
             "secret",
             "Pulse-Context",
             "forged");
-    assertThat(receivedHeaders.get())
-        .contains(traceparent, "first")
-        .doesNotContain("secret", "forged");
+    assertThat(receivedHeaders.get()).doesNotContain(traceparent, "first", "secret", "forged");
     var response = shop.sendInbound("GET /constant/headers", "X-Request-Id", "second");
     assertThat(response.body()).isEqualTo(body);
     assertThat(response.headers().map())
@@ -205,7 +203,7 @@ class InboundProxyTest extends SidecarTestBase {
   }
 
   @Test
-  void restartOfTheApplicationDropsItsResultsAtEveryLevel() throws Exception {
+  void stopOfTheApplicationDropsItsResultsAtEveryLevel() throws Exception {
     shop.addRoute(
         "/cached/price",
         exchange -> {
@@ -214,6 +212,8 @@ class InboundProxyTest extends SidecarTestBase {
         });
     shop.addRelay("/cached/total", "GET /http://calculator/get_total?count=3");
     assertThat(shop.fetchUntilHit("/cached/total")).endsWith(" 3\"");
+    shop.application.stop(0);
+    shop.waitForReadiness(false);
     shop.restartApplication();
     shop.addRoute("/cached/price", exchange -> sendResponse(exchange, 200, "2"));
     shop.addRelay("/cached/total", "GET /http://calculator/get_total?count=3");
@@ -284,7 +284,9 @@ class InboundProxyTest extends SidecarTestBase {
       Thread.startVirtualThread(response);
       try (var socket = application.accept()) {
         new Scanner(socket.getInputStream(), UTF_8).useDelimiter("\r\n\r").next();
-        socket.getOutputStream().write("HTTP/1.0 200 OK\r\n\r\n12".getBytes(UTF_8));
+        socket
+            .getOutputStream()
+            .write("HTTP/1.0 200 OK\r\nPulse-Cacheable: 1\r\n\r\n12".getBytes(UTF_8));
       }
       assertThat(response.get().body()).isEqualTo("12");
       assertThat(getCacheStatus(response.get())).endsWith("detail=error");

@@ -13,6 +13,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ProxyUsersTest extends SidecarTestBase {
+  private static final String ROW_TARGET = "/store/price?key=[1]";
+
   @Test
   void withTlsRefusesAnotherLocalUser(@TempDir Path directory) throws Exception {
     assumeTrue(
@@ -33,18 +35,23 @@ class ProxyUsersTest extends SidecarTestBase {
             Map.of("security", Map.of("tls", tls)),
             0,
             List.of(TestSidecar.createInstance(0)))) {
-      assertThat(putAsUser(sidecar, 0, "1")).isEqualTo("200");
-      assertThat(putAsUser(sidecar, 65534, "2")).isEqualTo("403");
+      assertThat(putAsUser(sidecar, 0, ROW_TARGET, "1")).isEqualTo("200");
+      assertThat(putAsUser(sidecar, 65534, ROW_TARGET, "2")).isEqualTo("403");
       assertThat(sidecar.sendOutbound("GET /store/price?key=[1]", "", "none").body())
           .isEqualTo("1");
+
+      assertThat(putAsUser(sidecar, 65534, "/version/2", "2")).isEqualTo("403");
+      sidecar.application.stop(0);
+      assertThat(putAsUser(sidecar, 65534, ROW_TARGET, "2")).isEqualTo("403");
+      assertThat(putAsUser(sidecar, 65534, "/version/2", "2")).isEqualTo("200");
     }
   }
 
-  private static String putAsUser(TestSidecar sidecar, int userId, String value)
+  private static String putAsUser(TestSidecar sidecar, int userId, String target, String value)
       throws IOException {
     String command =
-        "setpriv --reuid %d curl -q -sg --noproxy * -m 60 -o /dev/null -w %%{http_code} -H Pulse-Context:none -X PUT -d %s http://%s/store/price?key=[1]"
-            .formatted(userId, value, sidecar.proxyAddress);
+        "setpriv --reuid %d curl -q -sg --noproxy * -m 60 -o /dev/null -w %%{http_code} -H Pulse-Context:none -X PUT -d %s http://%s%s"
+            .formatted(userId, value, sidecar.proxyAddress, target);
     return new ProcessBuilder(command.split(" ")).start().inputReader().readLine();
   }
 }

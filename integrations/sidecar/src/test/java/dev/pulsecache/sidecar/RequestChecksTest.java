@@ -3,15 +3,11 @@ package dev.pulsecache.sidecar;
 import static dev.pulsecache.sidecar.TestSidecar.getCacheStatus;
 import static dev.pulsecache.sidecar.TestSidecar.sendResponse;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
-import dev.pulsecache.store.StoreCluster;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
-import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.Executors;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -84,69 +80,22 @@ class RequestChecksTest extends SidecarTestBase {
     "traceparent, 00-%s-bbbbbbbbbbbbbbbb-00",
     "b3, %s-bbbbbbbbbbbbbbbb-0"
   })
-  void responseThatContainsATracingIdIsNotCached(String name, String format) throws Exception {
-    shop.addRoute("/constant/other", exchange -> sendResponse(exchange, 200, "other"));
+  void onlyARouteThatIsNeverCachedReceivesATracingHeader(String name, String format)
+      throws Exception {
     shop.addRoute(
-        "/constant/id",
+        "/",
         exchange ->
             sendResponse(
                 exchange,
                 200,
-                exchange.getRequestHeaders().getFirst(name).replaceAll(".*(\\w{32}).*", "$1")));
-    shop.fetchUntilHit("/constant/other");
-    for (String digit : List.of("1", "1", "2", "3")) {
-      String id = digit.repeat(32);
-      assertThat(shop.sendInbound("GET /constant/id", name, format.replace("%s", id)).body())
-          .isEqualTo(id);
-    }
-  }
+                String.valueOf(exchange.getRequestHeaders().getFirst(name))
+                    .toUpperCase(Locale.ROOT)));
+    String value = format.replace("%s", "a".repeat(32));
 
-  @Test
-  void compressedResponseIsCachedOnlyIfItIsTheSameForAnotherTracingId() throws Exception {
-    shop.addRoute(
-        "/constant/",
-        exchange -> {
-          String id = exchange.getRequestHeaders().getFirst("X-Request-Id");
-          exchange.getResponseHeaders().add("Content-Encoding", "reversed");
-          boolean echoesId = exchange.getRequestURI().getPath().endsWith("id");
-          sendResponse(exchange, 200, echoesId ? new StringBuilder(id).reverse().toString() : "x");
-        });
-    await()
-        .atMost(StoreCluster.TIMEOUT)
-        .until(
-            () -> shop.sendInbound("GET /constant/other", "X-Request-Id", "" + UUID.randomUUID()),
-            response -> TestSidecar.getCacheStatus(response).equals("pulse; hit"));
-    for (String digit : List.of("1", "1", "1", "2", "3")) {
-      assertThat(shop.sendInbound("GET /constant/id", "X-Request-Id", "request-" + digit).body())
-          .isEqualTo(digit + "-tseuqer");
-    }
-  }
-
-  @Test
-  void concurrentRequestsShareNoCompressedResponse() throws Exception {
-    shop.addRoute(
-        "/constant/id",
-        exchange -> {
-          String id =
-              FallbackTest.returnAfterPause(exchange.getRequestHeaders().getFirst("X-Request-Id"));
-          exchange.getResponseHeaders().add("Content-Encoding", "reversed");
-          sendResponse(exchange, 200, new StringBuilder(id).reverse().toString());
-        });
-    shop.waitForReadiness(true);
-    try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
-      var bodies =
-          IntStream.range(0, 10)
-              .mapToObj(
-                  index ->
-                      executor.submit(
-                          () ->
-                              shop.sendInbound(
-                                      "GET /constant/id", "X-Request-Id", "request-" + index)
-                                  .body()))
-              .toList();
-      for (int index = 0; index < bodies.size(); index++) {
-        assertThat(bodies.get(index).get()).isEqualTo(index + "-tseuqer");
-      }
-    }
+    assertThat(shop.sendInbound("GET /constant/id", name, value).body()).isEqualTo("NULL");
+    assertThat(shop.fetchUntilHit("/constant/id", name, value)).isEqualTo("NULL");
+    assertThat(shop.sendInbound("GET /cached/id", name, value).body()).isEqualTo("NULL");
+    assertThat(shop.sendInbound("GET /unlisted", name, value).body()).isEqualToIgnoringCase(value);
+    assertThat(shop.sendInbound("PUT /cached/id", name, value).body()).isEqualToIgnoringCase(value);
   }
 }

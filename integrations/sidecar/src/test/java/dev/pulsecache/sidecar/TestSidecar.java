@@ -30,8 +30,13 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 
-/** The entry service "shop": a sidecar, and an application whose routes the test adds. */
+/**
+ * The entry service "shop": a sidecar, and an application whose routes the test adds. The
+ * application has declared {@link #VERSION}.
+ */
 final class TestSidecar implements AutoCloseable {
+  static final String VERSION = "1";
+
   /** Below the ephemeral range, so that no outbound connection takes an allocated port. */
   private static final AtomicInteger nextPort =
       new AtomicInteger(new Random().nextInt(10_000, 19_000));
@@ -42,7 +47,8 @@ final class TestSidecar implements AutoCloseable {
   private final HttpClient client =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private final IoLoop loop = new EpollLoop("shop-0");
-  final Sidecar sidecar;
+  private final InstanceConfig instance;
+  Sidecar sidecar;
 
   TestSidecar(StoreCluster store, Map<String, ?> extraSettings) throws IOException {
     this(store, extraSettings, 0, List.of(createInstance(0)));
@@ -64,7 +70,8 @@ final class TestSidecar implements AutoCloseable {
       throws IOException {
     application.setExecutor(Thread::startVirtualThread);
     application.start();
-    httpAddress = instances.get(index).httpAddress();
+    instance = instances.get(index);
+    httpAddress = instance.httpAddress();
     Map<String, Object> settings = new HashMap<>(extraSettings);
     // The sidecar adds its index to both ports.
     settings.putIfAbsent("application_port", application.getAddress().getPort() - index);
@@ -96,12 +103,16 @@ final class TestSidecar implements AutoCloseable {
             Map.of("dns", dns)));
     var file = ClusterFile.of(cluster);
     sidecar =
-        new Sidecar(
-            loop,
-            file.withProcesses(processes).getConfig(),
-            instances.get(index),
-            NodeOptions.DEFAULT);
+        new Sidecar(loop, file.withProcesses(processes).getConfig(), instance, NodeOptions.DEFAULT);
     store.getInstance("calculator-0").updateConfig(sidecar.getNode().getConfig());
+    // The instance has no predecessor whose leases a whole declaration would have to wait for.
+    sidecar.version.replaceVersion(VERSION).join();
+  }
+
+  /** Replaces the sidecar, while the application keeps running and declares nothing. */
+  void restartSidecar() throws IOException {
+    sidecar.close();
+    sidecar = new Sidecar(loop, sidecar.getNode().getConfig(), instance, NodeOptions.DEFAULT);
   }
 
   static InstanceConfig createInstance(int index) throws IOException {
@@ -166,7 +177,16 @@ final class TestSidecar implements AutoCloseable {
   }
 
   static void sendResponse(HttpExchange exchange, int statusCode, String body) throws IOException {
+    sendMarkedResponse(exchange, statusCode, body, VERSION);
+  }
+
+  /** Sends no marker if {@code version} is null. */
+  static void sendMarkedResponse(HttpExchange exchange, int statusCode, String body, String version)
+      throws IOException {
     try (exchange) {
+      if (version != null) {
+        exchange.getResponseHeaders().set("Pulse-Cacheable", version);
+      }
       exchange.sendResponseHeaders(statusCode, body.isEmpty() ? -1 : 0);
       if (!body.isEmpty()) {
         exchange.getResponseBody().write(body.getBytes(UTF_8));

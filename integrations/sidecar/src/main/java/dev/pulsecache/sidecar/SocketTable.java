@@ -4,6 +4,7 @@ import static java.lang.foreign.ValueLayout.JAVA_INT;
 
 import io.netty.channel.unix.FileDescriptor;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.net.InetAddress;
@@ -15,11 +16,11 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Asks the kernel which sockets listen on an address, and who owns a client's socket, through
- * sock_diag(7). It needs no privilege, works across the containers of a pod, and sends nothing to
- * the listener. Not thread-safe.
+ * Asks the kernel who listens on an address, and who owns a client's socket, through sock_diag(7).
+ * It needs no privilege, works across the containers of a pod, and sends nothing to the listener.
+ * Not thread-safe.
  */
-final class ListeningSockets implements AutoCloseable {
+final class SocketTable implements AutoCloseable {
   private static final byte AF_INET = 2;
   private static final byte AF_INET6 = 10;
   private static final int AF_NETLINK = 16;
@@ -37,14 +38,8 @@ final class ListeningSockets implements AutoCloseable {
   private static final int PAYLOAD_OFFSET = 16;
   private static final int SOURCE_PORT_OFFSET = 20;
   private static final int SOURCE_ADDRESS_OFFSET = 24;
-  private static final int COOKIE_OFFSET = 60;
   private static final int USER_ID_OFFSET = 80;
   private static final int INODE_OFFSET = 84;
-
-  /**
-   * One socket. The kernel never reuses a {@code cookie}; {@code /proc} names the {@code inode}.
-   */
-  record Listener(long cookie, long inode, long userId) {}
 
   private final InetSocketAddress address;
   private final FileDescriptor socket = openNetlinkSocket();
@@ -52,22 +47,22 @@ final class ListeningSockets implements AutoCloseable {
       ByteBuffer.allocateDirect(32 * 1024).order(ByteOrder.nativeOrder());
   private byte family = AF_INET;
 
-  ListeningSockets(InetSocketAddress address) throws IOException {
+  SocketTable(InetSocketAddress address) throws IOException {
     this.address = address;
   }
 
-  /** Returns the sockets of one address family, which stays the same while it has any. */
-  Set<Listener> listListeners() throws IOException {
-    Set<Listener> listeners = queryFamily();
-    if (listeners.isEmpty()) {
+  /** Returns the owners of the listening sockets of one address family. */
+  Set<Long> listListenerUserIds() throws IOException {
+    Set<Long> userIds = queryFamily();
+    if (userIds.isEmpty()) {
       family = family == AF_INET ? AF_INET6 : AF_INET;
       return queryFamily();
     }
-    return listeners;
+    return userIds;
   }
 
-  /** Returns the client's end of an IPv4 connection, or null if it is closed. */
-  @Nullable Listener findClientSocket(InetSocketAddress client, InetSocketAddress server)
+  /** Returns the owner of the client's end of an IPv4 connection, or null if it is closed. */
+  @Nullable Long findClientUserId(InetSocketAddress client, InetSocketAddress server)
       throws IOException {
     // inet_diag_sockid: two ports, two addresses of 16 bytes, an interface and INET_DIAG_NOCOOKIE.
     ByteBuffer socketId =
@@ -85,22 +80,26 @@ final class ListeningSockets implements AutoCloseable {
         buffer.getShort(TYPE_OFFSET) == SOCK_DIAG_BY_FAMILY
             && buffer.slice(SOURCE_PORT_OFFSET, 4).equals(socketId.slice(0, 4))
             && buffer.getInt(INODE_OFFSET) != 0;
-    return isOpen ? parseSocket(0) : null;
+    return isOpen ? parseUserId(0) : null;
   }
 
   @Override
-  public void close() throws IOException {
-    socket.close();
+  public void close() {
+    try {
+      socket.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
-  private Set<Listener> queryFamily() throws IOException {
+  private Set<Long> queryFamily() throws IOException {
     sendRequest(
         NLM_F_REQUEST_DUMP,
         family,
         ByteBuffer.allocate(Short.BYTES).putShort((short) address.getPort()).array());
-    Set<Listener> listeners = new HashSet<>();
-    while (readMessages(listeners)) {}
-    return listeners;
+    Set<Long> userIds = new HashSet<>();
+    while (readMessages(userIds)) {}
+    return userIds;
   }
 
   private void sendRequest(short flags, byte addressFamily, byte[] socketId) throws IOException {
@@ -112,7 +111,7 @@ final class ListeningSockets implements AutoCloseable {
   }
 
   /** Adds the matching sockets of one datagram, and returns whether another datagram follows. */
-  private boolean readMessages(Set<Listener> listeners) throws IOException {
+  private boolean readMessages(Set<Long> userIds) throws IOException {
     int length = socket.read(buffer, 0, buffer.capacity());
     for (int offset = 0; offset < length; offset += (buffer.getInt(offset) + 3) & ~3) {
       if (buffer.getShort(offset + TYPE_OFFSET) != SOCK_DIAG_BY_FAMILY) {
@@ -127,17 +126,14 @@ final class ListeningSockets implements AutoCloseable {
       buffer.get(offset + SOURCE_ADDRESS_OFFSET, addressBytes);
       InetAddress boundAddress = InetAddress.getByAddress(addressBytes);
       if (boundAddress.isAnyLocalAddress() || boundAddress.equals(address.getAddress())) {
-        listeners.add(parseSocket(offset));
+        userIds.add(parseUserId(offset));
       }
     }
     return true;
   }
 
-  private Listener parseSocket(int offset) {
-    return new Listener(
-        buffer.getLong(offset + COOKIE_OFFSET),
-        Integer.toUnsignedLong(buffer.getInt(offset + INODE_OFFSET)),
-        Integer.toUnsignedLong(buffer.getInt(offset + USER_ID_OFFSET)));
+  private long parseUserId(int offset) {
+    return Integer.toUnsignedLong(buffer.getInt(offset + USER_ID_OFFSET));
   }
 
   private static FileDescriptor openNetlinkSocket() throws IOException {
@@ -157,7 +153,7 @@ final class ListeningSockets implements AutoCloseable {
     if (descriptor < 0) {
       throw new IOException(
           "socket(AF_NETLINK, SOCK_DGRAM, NETLINK_SOCK_DIAG) failed; the sidecar needs it to"
-              + " detect a restart of its application");
+              + " find out whether its application listens");
     }
     return new FileDescriptor(descriptor);
   }
