@@ -1,0 +1,199 @@
+package dev.pulsecache.determinism;
+
+import java.lang.reflect.Field;
+import java.util.IdentityHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One execution of cached code. The {@link Hooks} check a thread while it has entered a run.
+ * Thread-safe, so several threads may enter the same run.
+ */
+public final class CheckedRun {
+  /** Bounds the memory of a run that allocates many temporary objects. */
+  static final int MAX_OWNED_COUNT = 1_000_000;
+
+  private static final Violation TOO_MANY_OBJECTS =
+      new Violation(
+          Violation.Kind.UNCHECKED_CODE,
+          "allocation",
+          "It created more than %d objects of the application's classes other than records."
+              .formatted(MAX_OWNED_COUNT));
+
+  private static final Violation FAILED_INITIALIZER =
+      new Violation(
+          Violation.Kind.UNCHECKED_CODE, "<clinit>", "A static initializer threw an exception.");
+
+  private static final ThreadLocal<@Nullable Activation> activations = new ThreadLocal<>();
+
+  /** The period in which a thread is in a run, or in none. Confined to that thread. */
+  public static final class Activation implements AutoCloseable {
+    private final @Nullable CheckedRun run;
+    private final @Nullable Activation previous;
+
+    /** The number of static initializers in progress, whose objects outlive the run. */
+    private int initializerDepth;
+
+    private Activation(@Nullable CheckedRun run) {
+      this.run = run;
+      this.previous = activations.get();
+    }
+
+    @Override
+    public void close() {
+      activations.set(previous);
+      if (initializerDepth > 0 && run != null) {
+        run.reportViolation(FAILED_INITIALIZER); // The code after it was not checked.
+      }
+    }
+  }
+
+  /** How the run came to have an object. */
+  private enum Origin {
+    ALLOCATED,
+    GIVEN,
+
+    /** One of its lambdas captured the object, which may be shared. */
+    CAPTURED
+  }
+
+  final CodePolicy policy;
+  private final RunListener listener;
+  private @Nullable IdentityHashMap<Object, Origin> origins;
+  private volatile @Nullable Violation firstViolation;
+  private volatile boolean isStopped;
+
+  public CheckedRun(CodePolicy policy, RunListener listener) {
+    this.policy = policy;
+    this.listener = listener;
+  }
+
+  /** Checks the current thread until the result is closed. Activations nest. */
+  public Activation enter() {
+    return activate(this);
+  }
+
+  /** Leaves the current thread unchecked until the result is closed. */
+  public static Activation suspend() {
+    return activate(null);
+  }
+
+  private static Activation activate(@Nullable CheckedRun run) {
+    var activation = new Activation(run);
+    activations.set(activation);
+    return activation;
+  }
+
+  static @Nullable CheckedRun findCurrent() {
+    Activation activation = activations.get();
+    if (activation == null || activation.initializerDepth > 0) {
+      return null;
+    }
+    CheckedRun run = activation.run;
+    return run == null || run.isStopped ? null : run;
+  }
+
+  static void addInitializerDepth(int difference) {
+    Activation activation = activations.get();
+    if (activation != null) {
+      activation.initializerDepth += difference;
+    }
+  }
+
+  /** Ends all checks of a run that will not be cached. */
+  public void stopChecks() {
+    isStopped = true;
+  }
+
+  /** Returns the first violation, or null. */
+  public @Nullable Violation getViolation() {
+    return firstViolation;
+  }
+
+  /** Checks the handler or bean through which a framework starts the run. */
+  public void checkEntryPoint(Object entryPoint) {
+    Violation violation = policy.checkEntryPoint(entryPoint, listener::isTracked);
+    if (violation != null) {
+      reportViolation(violation);
+    }
+  }
+
+  /** Lets the run read the fields of an object whose content is a part of its cache key. */
+  public void addGivenObject(Object object) {
+    addObject(object, Origin.GIVEN);
+  }
+
+  void addAllocatedObject(Object object) {
+    addObject(object, Origin.ALLOCATED);
+  }
+
+  void addCapturedObject(Object object) {
+    addObject(object, Origin.CAPTURED);
+  }
+
+  private void addObject(Object object, Origin origin) {
+    if (!tryAddObject(object, origin)) {
+      reportViolation(TOO_MANY_OBJECTS);
+    }
+  }
+
+  private synchronized boolean tryAddObject(Object object, Origin origin) {
+    if (origins == null) {
+      origins = new IdentityHashMap<>();
+    }
+    if (origins.size() == MAX_OWNED_COUNT) {
+      return false;
+    }
+    Origin previous = origins.put(object, origin);
+    if (previous != null && previous.compareTo(origin) < 0) {
+      origins.put(object, previous);
+    }
+    return true;
+  }
+
+  private synchronized @Nullable Origin findOrigin(Object object) {
+    return origins == null ? null : origins.get(object);
+  }
+
+  /** Returns whether the run has allocated {@code object}, whose class has a checked field. */
+  public boolean isAllocated(Object object) {
+    return findOrigin(object) == Origin.ALLOCATED;
+  }
+
+  boolean ownsObject(Object object) {
+    Origin origin = findOrigin(object);
+    return origin == Origin.ALLOCATED || origin == Origin.GIVEN;
+  }
+
+  /** Checks a value that the lambda at {@code location} has captured, possibly before this run. */
+  void checkCapturedValue(Location location, Object value) {
+    CodePolicy.Defect defect = findOrigin(value) == null ? checkValue(value) : null;
+    if (defect != null && !policy.trustsLocation(location)) {
+      reportViolation(CodePolicy.describeCapture(location.getMemberName(), defect));
+    }
+  }
+
+  /** Returns the class of a mutable and untracked object that {@code value} leads to, or null. */
+  public @Nullable Class<?> findMutableClass(Object value) {
+    CodePolicy.Defect defect = checkValue(value);
+    return defect == null ? null : defect.type();
+  }
+
+  CodePolicy.@Nullable Defect checkValue(Object value) {
+    return policy.checkValue(value, listener::isTracked);
+  }
+
+  boolean trackField(@Nullable Object owner, Field field) {
+    try (var _ = suspend()) {
+      return listener.trackField(owner, field);
+    }
+  }
+
+  void reportViolation(Violation violation) {
+    if (firstViolation == null) {
+      firstViolation = violation;
+    }
+    try (var _ = suspend()) {
+      listener.handleViolation(violation);
+    }
+  }
+}

@@ -1,0 +1,244 @@
+package dev.pulsecache.determinism;
+
+import dev.pulsecache.api.PulseConstant;
+import java.lang.invoke.VarHandle;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An instruction that reads a field. A run may read any field of an object that it owns. Any other
+ * field is shared: it must be final or tracked, and its value must pass {@link
+ * CodePolicy#checkValue}. Thread-safe.
+ */
+final class FieldAccess {
+  static volatile @Nullable BiConsumer<@Nullable Object, Field> assignmentListener;
+
+  /** By declaring class and name, whether a run has asked to track the field. */
+  private static final ClassValue<Map<String, AtomicBoolean>> TRACKING_FLAGS =
+      new ClassValue<>() {
+        @Override
+        protected Map<String, AtomicBoolean> computeValue(Class<?> type) {
+          return new ConcurrentHashMap<>();
+        }
+      };
+
+  /** {@code value} has passed the check, or the policy trusts every value if it is null. */
+  private record Verdict(CodePolicy policy, boolean isTrusted, @Nullable Object value) {}
+
+  private final Location location;
+  private final Field field;
+  private final String name;
+  private final AtomicBoolean isTracked;
+  private @Nullable Verdict lastVerdict;
+
+  private FieldAccess(Location location, Field field) {
+    this.location = location;
+    this.field = field;
+    this.name = field.getDeclaringClass().getName() + "." + field.getName();
+    this.isTracked = getTrackingFlag(field);
+  }
+
+  /** Returns null if every run may read the field. */
+  static @Nullable Consumer<@Nullable Object> createReadHook(
+      Location location, Class<?> owner, String name, String descriptor) {
+    Field field = findField(owner, name);
+    if (field == null || !field.trySetAccessible()) {
+      return createLibraryHook(new MemberUse(location, owner, name, descriptor), null);
+    }
+    if (isDeclaredConstant(field) || isPermittedConstant(field)) {
+      return null;
+    }
+    var access = new FieldAccess(location, field);
+    if (ApplicationCode.contains(field.getDeclaringClass())) {
+      return isChecked(field) ? access::checkRead : null;
+    }
+    boolean isConstant = isFinal(field) && Modifier.isStatic(field.getModifiers());
+    return createLibraryHook(
+        new MemberUse(location, owner, name, descriptor), isConstant ? access : null);
+  }
+
+  /** A library's field must be on the allowlist, or be a constant with a permitted value. */
+  private static @Nullable Consumer<@Nullable Object> createLibraryHook(
+      MemberUse use, @Nullable FieldAccess constant) {
+    if (use.isAlwaysPermitted()) {
+      return null;
+    }
+    return _ -> {
+      CheckedRun run = CheckedRun.findCurrent();
+      if (constant == null) {
+        use.checkCurrentRun();
+      } else if (run != null && use.findViolation(run.policy) != null) {
+        constant.checkRead(null);
+      }
+    };
+  }
+
+  /** Returns null if no run can track the field. */
+  static @Nullable Consumer<@Nullable Object> createWriteHook(Class<?> type, String name) {
+    Field field = findField(type, name);
+    if (field == null || isFinal(field) || !ApplicationCode.contains(field.getDeclaringClass())) {
+      return null;
+    }
+    AtomicBoolean isTracked = getTrackingFlag(field);
+    return owner -> {
+      BiConsumer<@Nullable Object, Field> listener = assignmentListener;
+      if (listener != null) {
+        VarHandle.fullFence(); // A run that sets the flag later reads the new value.
+        if (isTracked.get()) {
+          try (var _ = CheckedRun.suspend()) {
+            listener.accept(owner, field);
+          }
+        }
+      }
+    };
+  }
+
+  /** Returns whether a run must remember the instances of {@code type} that it allocates. */
+  static boolean hasCheckedField(Class<?> type) {
+    try {
+      return Stream.of(type.getDeclaredFields())
+          .anyMatch(field -> !Modifier.isStatic(field.getModifiers()) && isChecked(field));
+    } catch (LinkageError _) {
+      return true;
+    }
+  }
+
+  /** Returns whether the reads of an application's field have a hook. */
+  static boolean isChecked(Field field) {
+    if (isDeclaredConstant(field) || HookInserter.isGenerated(field.getName())) {
+      return false;
+    }
+    return !isFinal(field)
+        || !(field.getType().isPrimitive()
+            || field.getType() == String.class
+            || (!Modifier.isStatic(field.getModifiers())
+                && isPlainRecord(field.getDeclaringClass())));
+  }
+
+  /**
+   * Such a record is checked as a whole where a run obtains it. No framework calls it on its own,
+   * because it implements none of a framework's interfaces.
+   */
+  private static boolean isPlainRecord(Class<?> type) {
+    return type.isRecord() && hasOnlyPlainInterfaces(type);
+  }
+
+  private static boolean hasOnlyPlainInterfaces(Class<?> type) {
+    return Stream.of(type.getInterfaces())
+        .allMatch(
+            parent ->
+                parent.getName().startsWith("java.")
+                    || (ApplicationCode.contains(parent) && hasOnlyPlainInterfaces(parent)));
+  }
+
+  private static boolean isDeclaredConstant(Field field) {
+    return field.isAnnotationPresent(PulseConstant.class)
+        || field.getDeclaringClass().isAnnotationPresent(PulseConstant.class);
+  }
+
+  /** A null value may precede the assignment in the static initializer. */
+  private static boolean isPermittedConstant(Field field) {
+    if (!isFinal(field) || !Modifier.isStatic(field.getModifiers())) {
+      return false;
+    }
+    Object value = readValue(field, null);
+    return value != null && CodePolicy.isAlwaysPermitted(value);
+  }
+
+  private static boolean isFinal(Field field) {
+    return Modifier.isFinal(field.getModifiers());
+  }
+
+  private static AtomicBoolean getTrackingFlag(Field field) {
+    return TRACKING_FLAGS
+        .get(field.getDeclaringClass())
+        .computeIfAbsent(field.getName(), _ -> new AtomicBoolean());
+  }
+
+  /** Resolves a field as the JVM does. Returns null if reflection cannot see it. */
+  private static @Nullable Field findField(Class<?> type, String name) {
+    try {
+      return type.getDeclaredField(name);
+    } catch (NoSuchFieldException _) {
+      return Stream.concat(Stream.of(type.getInterfaces()), Stream.ofNullable(type.getSuperclass()))
+          .flatMap(supertype -> Stream.ofNullable(findField(supertype, name)))
+          .findFirst()
+          .orElse(null);
+    } catch (LinkageError _) {
+      return null;
+    }
+  }
+
+  static @Nullable Object readValue(Field field, @Nullable Object owner) {
+    try {
+      return field.get(owner);
+    } catch (IllegalAccessException e) {
+      throw new LinkageError("cannot read " + field, e);
+    }
+  }
+
+  private void checkRead(@Nullable Object owner) {
+    CheckedRun run = CheckedRun.findCurrent();
+    if (run != null
+        && (owner == null ? Modifier.isStatic(field.getModifiers()) : !run.ownsObject(owner))) {
+      Violation violation = checkSharedRead(run, owner);
+      if (violation != null) {
+        run.reportViolation(violation);
+      }
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A verdict holds for one policy and one object.
+  private @Nullable Violation checkSharedRead(CheckedRun run, @Nullable Object owner) {
+    CodePolicy policy = run.policy;
+    Verdict verdict = lastVerdict;
+    if (verdict == null || verdict.policy != policy) {
+      boolean isTrusted = policy.trustsMember(name) || policy.trustsLocation(location);
+      verdict = new Verdict(policy, isTrusted, null);
+      lastVerdict = verdict;
+    }
+    if (verdict.isTrusted) {
+      return null;
+    }
+    if (!isFinal(field)) {
+      if (!isTracked.get()) {
+        isTracked.set(true);
+      }
+      if (!run.trackField(owner, field)) {
+        return createViolation(policy, "is not final", null);
+      }
+    }
+    Object value = field.getType().isPrimitive() ? null : readValue(field, owner);
+    if (value == null || value == verdict.value) {
+      return null;
+    }
+    CodePolicy.Defect defect = run.checkValue(value);
+    if (defect == null) {
+      if (policy.isKnownPermitted(value)) {
+        lastVerdict = new Verdict(policy, /* isTrusted= */ false, value);
+      }
+      return null;
+    }
+    return defect.call() != null
+        ? defect.call()
+        : createViolation(policy, defect.describe(), defect.type());
+  }
+
+  private Violation createViolation(
+      CodePolicy policy, String problem, @Nullable Class<?> mutableClass) {
+    return new Violation(
+        Violation.Kind.SHARED_STATE,
+        name,
+        "%s reads the shared field %s, which %s. %s Annotating it with @PulseConstant has the same effect."
+            .formatted(
+                location.getMemberName(), name, problem, policy.profile.describeDeclaration(name)),
+        mutableClass);
+  }
+}

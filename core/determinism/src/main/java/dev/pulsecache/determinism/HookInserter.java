@@ -1,0 +1,254 @@
+package dev.pulsecache.determinism;
+
+import static java.lang.constant.ConstantDescs.CD_CallSite;
+import static java.lang.constant.ConstantDescs.CD_Class;
+import static java.lang.constant.ConstantDescs.CD_Object;
+import static java.lang.constant.ConstantDescs.CD_String;
+import static java.lang.constant.ConstantDescs.CD_void;
+import static java.lang.constant.ConstantDescs.CLASS_INIT_NAME;
+import static java.lang.constant.ConstantDescs.INIT_NAME;
+import static java.lang.constant.ConstantDescs.MTD_void;
+
+import java.lang.classfile.Attributes;
+import java.lang.classfile.ClassModel;
+import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.CodeElement;
+import java.lang.classfile.CodeModel;
+import java.lang.classfile.CodeTransform;
+import java.lang.classfile.Instruction;
+import java.lang.classfile.MethodModel;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.TypeKind;
+import java.lang.classfile.attribute.StackMapTableAttribute;
+import java.lang.classfile.constantpool.MemberRefEntry;
+import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.instruction.InvokeDynamicInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.NewObjectInstruction;
+import java.lang.classfile.instruction.ReturnInstruction;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDescs;
+import java.lang.constant.DirectMethodHandleDesc;
+import java.lang.constant.DynamicCallSiteDesc;
+import java.lang.constant.MethodTypeDesc;
+import java.lang.reflect.AccessFlag;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/**
+ * Inserts the {@link Hooks} into one method. It adds no branch, so the method keeps its stack map
+ * frames, whose computation would load classes.
+ */
+final class HookInserter implements CodeTransform {
+  private static final ClassDesc HOOKS = ClassDesc.of(Hooks.class.getName());
+  private static final MethodTypeDesc OBJECT_CONSUMER = MethodTypeDesc.of(CD_void, CD_Object);
+  private static final DynamicCallSiteDesc ALLOCATION_HOOK =
+      DynamicCallSiteDesc.of(
+          ConstantDescs.ofCallsiteBootstrap(HOOKS, "linkAllocation", CD_CallSite), OBJECT_CONSUMER);
+  private static final DynamicCallSiteDesc CAPTURE_HOOK =
+      DynamicCallSiteDesc.of(
+          ConstantDescs.ofCallsiteBootstrap(HOOKS, "linkCapture", CD_CallSite), OBJECT_CONSUMER);
+  private static final DirectMethodHandleDesc LINK_CAPTURE_READ =
+      ConstantDescs.ofCallsiteBootstrap(HOOKS, "linkCaptureRead", CD_CallSite);
+
+  /** The members that compilers, coverage tools and Hibernate's enhancer add. */
+  private static final Pattern GENERATED_MEMBER =
+      Pattern.compile(
+          "\\$(VALUES|ENTRIES|SwitchMap\\$|SWITCH_TABLE\\$|EnumSwitchMapping\\$|assertionsDisabled"
+              + "|jacoco|\\$_hibernate_)");
+
+  /** The Spring starter's own hooks call this generated class. */
+  private static final String LISTENER_CLASS_PREFIX = "java/lang/PulseCacheListeners";
+
+  private static final Pattern INCREMENT_METHOD =
+      Pattern.compile("(in|de)crement(AndGet)?|getAnd(In|De)crement");
+
+  private final ClassModel model;
+  private final MethodModel method;
+  private final CodeModel body;
+  private final List<Instruction> instructions;
+  private final int captureCount;
+  private int index = -1;
+
+  /** The objects that the method has allocated and not yet passed to a constructor. */
+  private int uninitializedCount;
+
+  /** The first {@code captureCount} parameters of {@code method} are captured values to check. */
+  HookInserter(ClassModel model, MethodModel method, CodeModel body, int captureCount) {
+    this.captureCount = captureCount;
+    this.model = model;
+    this.method = method;
+    this.body = body;
+    this.instructions =
+        body.elementStream()
+            .filter(Instruction.class::isInstance)
+            .map(Instruction.class::cast)
+            .toList();
+  }
+
+  static boolean isGenerated(String memberName) {
+    return GENERATED_MEMBER.matcher(memberName).lookingAt();
+  }
+
+  private boolean isStaticInitializer() {
+    return method.methodName().equalsString(CLASS_INIT_NAME);
+  }
+
+  @Override
+  public void atStart(CodeBuilder code) {
+    if (isStaticInitializer()) {
+      code.invokestatic(HOOKS, "enterStaticInitializer", MTD_void);
+    }
+    for (int parameter = 0; parameter < captureCount; parameter++) {
+      if (mayBeMutable(method.methodTypeSymbol().parameterType(parameter))) {
+        code.aload(code.parameterSlot(parameter))
+            .invokedynamic(
+                DynamicCallSiteDesc.of(
+                    LINK_CAPTURE_READ, method.methodName().stringValue(), OBJECT_CONSUMER));
+      }
+    }
+  }
+
+  private static boolean mayBeMutable(ClassDesc type) {
+    return !type.isPrimitive() && !type.equals(CD_String);
+  }
+
+  @Override
+  public void accept(CodeBuilder code, CodeElement element) {
+    if (element instanceof Instruction) {
+      index++;
+    }
+    if (isStaticInitializer()) {
+      if (element instanceof ReturnInstruction) {
+        code.invokestatic(HOOKS, "exitStaticInitializer", MTD_void);
+      }
+      code.with(element);
+      return;
+    }
+    switch (element) {
+      case NewObjectInstruction _ -> {
+        uninitializedCount++;
+        code.with(element);
+      }
+      case InvokeInstruction call -> instrumentCall(code, call);
+      case InvokeDynamicInstruction call -> {
+        MethodReference.listTargets(call).forEach(target -> insertCallHook(code, target));
+        code.with(element);
+        if (Captures.areChecked
+            && MethodReference.isLambda(call)
+            && call.typeSymbol().parameterList().stream().anyMatch(HookInserter::mayBeMutable)) {
+          code.dup().invokedynamic(CAPTURE_HOOK);
+        }
+      }
+      case FieldInstruction access when isChecked(access) -> instrumentAccess(code, access);
+      default -> code.with(element);
+    }
+  }
+
+  private void instrumentCall(CodeBuilder code, InvokeInstruction call) {
+    if (!isDiscardedIncrement(index)) {
+      insertCallHook(code, call.method());
+    }
+    code.with(call);
+    if (call.name().equalsString(INIT_NAME)) {
+      if (uninitializedCount > 0) {
+        uninitializedCount--;
+      } else if (method.methodName().equalsString(INIT_NAME)) {
+        // In the constructor, because libraries create objects by reflection.
+        code.aload(0).invokedynamic(ALLOCATION_HOOK);
+      }
+    }
+  }
+
+  private void insertCallHook(CodeBuilder code, MemberRefEntry target) {
+    String owner = target.owner().asInternalName();
+    boolean isOwnMethod =
+        target.owner().equals(model.thisClass())
+            && model.methods().stream()
+                .anyMatch(
+                    own ->
+                        own.methodName().equals(target.name())
+                            && own.methodType().equals(target.type()));
+    if (!isOwnMethod && !owner.startsWith("[") && !owner.startsWith(LISTENER_CLASS_PREFIX)) {
+      code.invokedynamic(describeHook("linkCall", MTD_void, target));
+    }
+  }
+
+  private boolean isChecked(FieldInstruction access) {
+    boolean isOwnField = access.owner().equals(model.thisClass());
+    // A constructor may assign a field before its receiver can be passed to a method.
+    boolean isInitialization =
+        isOwnField
+            && access.opcode() == Opcode.PUTFIELD
+            && method.methodName().equalsString(INIT_NAME);
+    boolean isOwnScalar =
+        isOwnField
+            && !mayBeMutable(access.typeSymbol())
+            && model.fields().stream()
+                .anyMatch(
+                    field ->
+                        field.fieldName().equals(access.name())
+                            && field.flags().has(AccessFlag.FINAL));
+    return !isInitialization
+        && !isOwnScalar
+        && !isGenerated(access.name().stringValue())
+        && !access.owner().asInternalName().startsWith(LISTENER_CLASS_PREFIX)
+        && !(access.opcode() == Opcode.GETFIELD && isDiscardedIncrement(index + 1))
+        && !(access.opcode() == Opcode.GETSTATIC && isDiscardedIncrement(index + 1));
+  }
+
+  /** Matches a statement such as {@code counter.incrementAndGet();}, which reads no value. */
+  private boolean isDiscardedIncrement(int callIndex) {
+    return callIndex + 1 < instructions.size()
+        && instructions.get(callIndex) instanceof InvokeInstruction call
+        && call.owner().asInternalName().startsWith("java/util/concurrent/atomic/")
+        && call.typeSymbol().parameterCount() == 0
+        && INCREMENT_METHOD.matcher(call.name().stringValue()).matches()
+        && (call.typeSymbol().returnType().equals(CD_void)
+            || List.of(Opcode.POP, Opcode.POP2).contains(instructions.get(callIndex + 1).opcode()));
+  }
+
+  private void instrumentAccess(CodeBuilder code, FieldInstruction access) {
+    boolean isWide = TypeKind.from(access.typeSymbol()).slotSize() == 2;
+    DynamicCallSiteDesc readHook = describeHook("linkRead", OBJECT_CONSUMER, access.field());
+    DynamicCallSiteDesc writeHook = describeHook("linkWrite", OBJECT_CONSUMER, access.field());
+    switch (access.opcode()) {
+      case GETFIELD -> code.dup().invokedynamic(readHook).with(access);
+      case GETSTATIC -> {
+        code.with(access); // Initializes the class before the hook reads the field.
+        (isWide ? code.pop2() : code.pop()).aconst_null().invokedynamic(readHook).with(access);
+      }
+      case PUTSTATIC -> code.with(access).aconst_null().invokedynamic(writeHook);
+      default -> {
+        // Both leave the receiver on the operand stack.
+        if (isWide) {
+          code.dup2_x1().pop2().dup_x2().dup_x2().pop().with(access);
+        } else {
+          code.dup2().with(access).pop();
+        }
+        code.invokedynamic(writeHook);
+      }
+    }
+  }
+
+  private DynamicCallSiteDesc describeHook(
+      String bootstrapName, MethodTypeDesc type, MemberRefEntry member) {
+    DirectMethodHandleDesc bootstrap =
+        ConstantDescs.ofCallsiteBootstrap(
+            HOOKS, bootstrapName, CD_CallSite, CD_Class, CD_String, CD_String, CD_String);
+    return DynamicCallSiteDesc.of(
+        bootstrap,
+        "check",
+        type,
+        member.owner().asSymbol(),
+        member.name().stringValue(),
+        member.type().stringValue(),
+        method.methodName().stringValue());
+  }
+
+  @Override
+  public void atEnd(CodeBuilder code) {
+    body.findAttribute(Attributes.stackMapTable())
+        .ifPresent(frames -> code.with(StackMapTableAttribute.of(frames.entries())));
+  }
+}

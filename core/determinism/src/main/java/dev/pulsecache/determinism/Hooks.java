@@ -1,0 +1,114 @@
+package dev.pulsecache.determinism;
+
+import java.lang.invoke.CallSite;
+import java.lang.invoke.ConstantCallSite;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodHandles.Lookup;
+import java.lang.invoke.MethodType;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What instrumented code calls; not for other use. Each hook is an {@code invokedynamic}
+ * instruction. One that can never report a violation is linked to an empty method, which the
+ * compiler removes.
+ *
+ * <p>The bootstrap method for a member receives the operand of the instruction that it checks, and
+ * the name of the method that contains it.
+ */
+public final class Hooks {
+  private static final MethodHandle RUN = findMethod(Runnable.class, "run");
+  private static final MethodHandle ACCEPT = findMethod(Consumer.class, "accept", Object.class);
+
+  private Hooks() {}
+
+  private static MethodHandle findMethod(Class<?> owner, String name, Class<?>... parameterTypes) {
+    try {
+      return MethodHandles.publicLookup()
+          .findVirtual(owner, name, MethodType.methodType(void.class, parameterTypes));
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("the JDK lacks " + owner.getName() + "." + name, e);
+    }
+  }
+
+  /** Links the hook before a call, or before the creation of a method reference. */
+  public static CallSite linkCall(
+      Lookup caller,
+      String hookName,
+      MethodType type,
+      Class<?> owner,
+      String name,
+      String descriptor,
+      String callerMethod) {
+    var use = new MemberUse(new Location(caller, callerMethod), owner, name, descriptor);
+    return use.isAlwaysPermitted()
+        ? linkEmpty(type)
+        : new ConstantCallSite(RUN.bindTo((Runnable) use::checkCurrentRun));
+  }
+
+  /** Links the hook before a field read. It takes the owner, or null for a static field. */
+  public static CallSite linkRead(
+      Lookup caller,
+      String hookName,
+      MethodType type,
+      Class<?> owner,
+      String name,
+      String descriptor,
+      String callerMethod) {
+    var location = new Location(caller, callerMethod);
+    return linkConsumer(type, FieldAccess.createReadHook(location, owner, name, descriptor));
+  }
+
+  /** Links the hook after an assignment. It takes the owner, or null for a static field. */
+  public static CallSite linkWrite(
+      Lookup caller,
+      String hookName,
+      MethodType type,
+      Class<?> owner,
+      String name,
+      String descriptor,
+      String callerMethod) {
+    return linkConsumer(type, FieldAccess.createWriteHook(owner, name));
+  }
+
+  /** Links the hook in a constructor, which takes the new object. */
+  public static CallSite linkAllocation(Lookup caller, String hookName, MethodType type) {
+    return linkConsumer(
+        type, FieldAccess.hasCheckedField(caller.lookupClass()) ? Hooks::recordAllocation : null);
+  }
+
+  private static void recordAllocation(@Nullable Object object) {
+    CheckedRun run = CheckedRun.findCurrent();
+    if (run != null && object != null) {
+      run.addAllocatedObject(object);
+    }
+  }
+
+  /** Links the hook after a lambda expression that captures objects. It takes the lambda. */
+  public static CallSite linkCapture(Lookup caller, String hookName, MethodType type) {
+    return linkConsumer(type, Captures::recordCaptures);
+  }
+
+  /** Links the hook at the start of a lambda's body, which takes one captured value. */
+  public static CallSite linkCaptureRead(Lookup caller, String methodName, MethodType type) {
+    var location = new Location(caller, methodName);
+    return linkConsumer(type, value -> Captures.checkValue(location, value));
+  }
+
+  public static void enterStaticInitializer() {
+    CheckedRun.addInitializerDepth(1);
+  }
+
+  public static void exitStaticInitializer() {
+    CheckedRun.addInitializerDepth(-1);
+  }
+
+  private static CallSite linkConsumer(MethodType type, @Nullable Consumer<@Nullable Object> hook) {
+    return hook == null ? linkEmpty(type) : new ConstantCallSite(ACCEPT.bindTo(hook));
+  }
+
+  private static CallSite linkEmpty(MethodType type) {
+    return new ConstantCallSite(MethodHandles.empty(type));
+  }
+}

@@ -1,0 +1,70 @@
+package dev.pulsecache.determinism;
+
+import dev.pulsecache.determinism.allowlist.Profile;
+import java.util.EnumMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A call, a method reference, or a read of a library's field. Thread-safe. */
+final class MemberUse {
+  private record Verdict(CodePolicy policy, @Nullable Violation violation) {}
+
+  private final Location location;
+  private final Class<?> owner;
+  private final Map<Profile, String> unlistedNames = new EnumMap<>(Profile.class);
+
+  /** A process usually has one policy. */
+  private @Nullable Verdict lastVerdict;
+
+  MemberUse(Location location, Class<?> owner, String name, String descriptor) {
+    this.location = location;
+    this.owner = owner;
+    for (Profile profile : Profile.values()) {
+      String unlisted = Allowlists.findUnlistedMember(profile, owner, name, descriptor);
+      if (unlisted != null) {
+        unlistedNames.put(profile, unlisted);
+      }
+    }
+  }
+
+  boolean isAlwaysPermitted() {
+    return unlistedNames.isEmpty();
+  }
+
+  void checkCurrentRun() {
+    CheckedRun run = CheckedRun.findCurrent();
+    Violation violation = run == null ? null : findViolation(run.policy);
+    if (run != null && violation != null) {
+      run.reportViolation(violation);
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Policies have no other equality.
+  @Nullable Violation findViolation(CodePolicy policy) {
+    Verdict verdict = lastVerdict;
+    if (verdict == null || verdict.policy != policy) {
+      verdict = new Verdict(policy, computeViolation(policy));
+      lastVerdict = verdict;
+    }
+    return verdict.violation;
+  }
+
+  private @Nullable Violation computeViolation(CodePolicy policy) {
+    String member = unlistedNames.get(policy.profile);
+    if (member == null || policy.trustsMember(member) || policy.trustsLocation(location)) {
+      return null;
+    }
+    String failure = ApplicationCode.findFailure(owner);
+    return new Violation(
+        failure == null ? Violation.Kind.UNLISTED_CALL : Violation.Kind.UNCHECKED_CODE,
+        member,
+        "%s uses %s, %s. %s"
+            .formatted(
+                location.getMemberName(),
+                member,
+                failure == null
+                    ? "which is not known to be deterministic or tracked"
+                    : "whose class cannot be checked, because " + failure,
+                policy.profile.describeDeclaration(member)));
+  }
+}

@@ -1,0 +1,231 @@
+package dev.pulsecache.determinism;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pulsecache.api.PulseConstant;
+import dev.pulsecache.determinism.allowlist.Profile;
+import dev.pulsecache.determinism.allowlist.TrustedCalls;
+import java.lang.reflect.Field;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+class CheckedRunTest {
+  private static final String PREFIX = CheckedRunTest.class.getName();
+  private static final Map<String, List<Integer>> IMMUTABLE = Map.of("a", List.of(1));
+  private static final Map<String, Integer> MUTABLE = new HashMap<>();
+  @PulseConstant private static final int[] DECLARED = {1, 2};
+  private static final LongSupplier CLOCK = System::nanoTime;
+  private static final Counter SHARED_COUNTER = new Counter();
+  private static final Line MUTABLE_LINE = new Line(new ArrayList<>());
+  private static final PublicFields PUBLIC_FIELDS = new PublicFields();
+  private static final AtomicInteger RUN_COUNT = new AtomicInteger();
+  private static long assignedValue;
+
+  private record Line(List<String> names) {}
+
+  private enum Color {
+    RED,
+    GREEN
+  }
+
+  static final class PublicFields {
+    public int count;
+  }
+
+  private static final class Counter {
+    private final String name = String.valueOf(1);
+    private final List<Long> history = new ArrayList<>();
+    private long count;
+
+    long increment() {
+      return ++count;
+    }
+  }
+
+  private static final class Holder {
+    static final Counter COUNTER = createCounter();
+
+    private static Counter createCounter() {
+      var counter = new Counter();
+      counter.count = System.nanoTime();
+      return counter;
+    }
+  }
+
+  private static final class Dice extends Random {
+    private static final long serialVersionUID = 1;
+  }
+
+  private static final class NativeCode {
+    static int getValue() {
+      return 1;
+    }
+
+    static native int readDevice();
+  }
+
+  @BeforeAll
+  static void instrumentTests() {
+    ApplicationCode.enableCaptureChecks();
+    ApplicationCode.addOrganization(CheckedRunTest.class);
+  }
+
+  private static CodePolicy createPolicy(String... trustedCalls) {
+    return new CodePolicy(
+        Profile.JAVA_HANDLER, TrustedCalls.parse(Profile.JAVA_HANDLER, List.of(trustedCalls)));
+  }
+
+  private static @Nullable Violation findViolation(Supplier<?> code, String... trustedCalls) {
+    var run = new CheckedRun(createPolicy(trustedCalls), _ -> {});
+    run.checkEntryPoint(code);
+    executeRun(run, code);
+    return run.getViolation();
+  }
+
+  @SuppressWarnings("ReturnValueIgnored")
+  private static void executeRun(CheckedRun run, Supplier<?> code) {
+    try (var _ = run.enter()) {
+      code.get();
+    }
+  }
+
+  private static @Nullable String findMember(Supplier<?> code, String... trustedCalls) {
+    Violation violation = findViolation(code, trustedCalls);
+    return violation == null ? null : violation.member();
+  }
+
+  @Test
+  void permitsDeterministicCode() {
+    Supplier<?> code =
+        () -> {
+          var counter = new Counter();
+          counter.history.add(counter.increment());
+          List<String> names = new ArrayList<>(List.of("a"));
+          counter.history.forEach(count -> names.add(count + SHARED_COUNTER.name));
+          RUN_COUNT.incrementAndGet();
+          return switch (Color.values()[DECLARED[0]]) {
+            case RED -> IMMUTABLE;
+            case GREEN ->
+                new Line(names).names().stream().map(String::length).toList() + "" + IMMUTABLE;
+          };
+        };
+
+    assertThat(findViolation(code)).isNull();
+  }
+
+  @Test
+  void namesUnlistedCallAndItsDeclaration() {
+    assertThat(findViolation(() -> Instant.now()).message())
+        .contains(PREFIX + ".namesUnlistedCallAndItsDeclaration uses java.time.Instant.now")
+        .contains("add \"java.time.Instant.now\" to application.trusted_calls");
+    assertThat(findViolation(() -> Instant.now(), "java.time.Instant.now")).isNull();
+    assertThat(findViolation(() -> Instant.now(), PREFIX + ".namesUnlistedCallAndItsDeclaration"))
+        .isNull();
+  }
+
+  @Test
+  void refusesMethodReferences() {
+    assertThat(findMember(() -> CLOCK.getAsLong())).isEqualTo("java.lang.System.nanoTime");
+    assertThat(findMember(() -> List.of("a").stream().map(System::getenv).toList()))
+        .isEqualTo("java.lang.System.getenv");
+    assertThat(findMember(new EntryPoints().reference)).isEqualTo("java.time.Instant.now");
+  }
+
+  private static final class EntryPoints {
+    final Supplier<Instant> reference = Instant::now;
+  }
+
+  @Test
+  void refusesLibrarySuperclassAndNativeCode() {
+    assertThat(findMember(() -> new Dice().nextInt())).isEqualTo("java.util.Random.new");
+    assertThat(findViolation(() -> NativeCode.getValue()).message())
+        .contains("it declares a native method");
+  }
+
+  @Test
+  void refusesSharedState() {
+    assertThat(findMember(() -> MUTABLE.size())).isEqualTo(PREFIX + ".MUTABLE");
+    assertThat(findMember(() -> MUTABLE.size(), PREFIX + ".MUTABLE")).isNull();
+    assertThat(findMember(() -> assignedValue)).isEqualTo(PREFIX + ".assignedValue");
+    assertThat(findMember(() -> SHARED_COUNTER.count)).isEqualTo(PREFIX + "$Counter.count");
+    assertThat(findMember(() -> SHARED_COUNTER.history)).isEqualTo(PREFIX + "$Counter.history");
+    assertThat(findMember(() -> MUTABLE_LINE)).isEqualTo(PREFIX + ".MUTABLE_LINE");
+    assertThat(findMember(() -> PUBLIC_FIELDS)).isEqualTo(PREFIX + ".PUBLIC_FIELDS");
+    assertThat(findMember(() -> RUN_COUNT.incrementAndGet())).isEqualTo(PREFIX + ".RUN_COUNT");
+  }
+
+  @Test
+  void refusesCapturedMutableValue() {
+    var names = new ArrayList<String>();
+    Supplier<?> code = () -> names.size();
+    var runWithoutEntryPoint = new CheckedRun(createPolicy(), _ -> {});
+
+    executeRun(runWithoutEntryPoint, code);
+
+    assertThat(findMember(code)).isEqualTo("java.util.ArrayList");
+    assertThat(runWithoutEntryPoint.getViolation().member()).isEqualTo("java.util.ArrayList");
+  }
+
+  @Test
+  void treatsObjectsOfStaticInitializerAsShared() {
+    assertThat(findMember(() -> Holder.COUNTER.count)).isEqualTo(PREFIX + "$Counter.count");
+  }
+
+  @Test
+  void refusesEntryPointOutsideApplication() {
+    var run = new CheckedRun(createPolicy(), _ -> {});
+
+    run.checkEntryPoint(new Object());
+
+    assertThat(run.getViolation().kind()).isEqualTo(Violation.Kind.UNCHECKED_CODE);
+  }
+
+  @Test
+  void limitsNumberOfOwnedObjects() {
+    Supplier<?> code =
+        () -> {
+          long sum = 0;
+          for (int index = 0; index <= CheckedRun.MAX_OWNED_COUNT; index++) {
+            sum += new PublicFields().count;
+          }
+          return sum;
+        };
+
+    assertThat(findMember(code)).isEqualTo("allocation");
+  }
+
+  @Test
+  void reportsAssignmentsToTrackedField() {
+    List<String> assignedNames = new ArrayList<>();
+    ApplicationCode.setAssignmentListener((_, field) -> assignedNames.add(field.getName()));
+    var run =
+        new CheckedRun(
+            createPolicy(),
+            new RunListener() {
+              @Override
+              public void handleViolation(Violation violation) {}
+
+              @Override
+              public boolean trackField(@Nullable Object owner, Field field) {
+                return true;
+              }
+            });
+
+    executeRun(run, () -> assignedValue + SHARED_COUNTER.count);
+    assignedValue = 1;
+    SHARED_COUNTER.count = 2;
+
+    assertThat(run.getViolation()).isNull();
+    assertThat(assignedNames).containsExactly("assignedValue", "count");
+  }
+}
