@@ -26,6 +26,7 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -51,6 +52,13 @@ final class StoreCommand {
           "--partition-parts %s=%s: expected a count or all".formatted(table, text));
     }
     return text.equalsIgnoreCase("all") ? Integer.MAX_VALUE : Integer.parseInt(text);
+  }
+
+  private static void checkShardCount(String option, int count) {
+    if (count < 1 || count > StoreConfig.MAX_SHARD_COUNT) {
+      throw new InvalidInputException(
+          "%s is %d, expected 1 to %d".formatted(option, count, StoreConfig.MAX_SHARD_COUNT));
+    }
   }
 
   private static ServiceNode startClient(IoLoop loop, ClusterConfig config) {
@@ -124,20 +132,47 @@ final class StoreCommand {
         description = "Change the tables of --partition-parts to those counts.")
     private boolean mayRepartition;
 
+    @Option(
+        names = "--initial-shards",
+        paramLabel = "N",
+        description =
+            "store.initial_shards of the cluster that was backed up. Needed only if the command asks for it.")
+    private @Nullable Integer initialShardCount;
+
+    @Option(
+        names = "--export-file",
+        paramLabel = "FILE",
+        description =
+            "Receives the rows that are on the wrong shard of the backup. Default: DIRECTORY.unrouted.jsonl.")
+    private @Nullable Path exportFile;
+
     @Override
     int execute(ClusterConfig config, AdminClient client) throws IOException {
+      if (initialShardCount != null) {
+        checkShardCount("--initial-shards", initialShardCount);
+      }
       List<ShardUsage> usages = UsageRoute.fetchUsages(client, getShards(config));
       try (var loop = new EpollLoop("pulse-restore");
           var node = startClient(loop, config)) {
-        BackupManifest manifest =
+        Restore.Result result =
             Restore.restoreBackup(
                 directory,
                 StoreClient.fromNode(node).listShardClients(),
                 usages,
-                new Restore.Options(mayReplace, partCounts.parseCounts(), mayRepartition));
+                new Restore.Options(
+                    mayReplace,
+                    partCounts.parseCounts(),
+                    mayRepartition,
+                    initialShardCount,
+                    exportFile));
         System.out.printf(
             "Restored %,d rows of cluster %s as of %s%n",
-            manifest.getRowCount(), manifest.clusterName(), manifest.time());
+            result.restoredRowCount(), result.manifest().clusterName(), result.manifest().time());
+        if (result.exportedRowCount() > 0) {
+          System.out.printf(
+              "Exported %,d rows to %s instead, because their table's partition part count does not route them to the shard that held them. They may have been deleted or overwritten; write those that you need through the application.%n",
+              result.exportedRowCount(), result.exportFile());
+        }
       }
       return ExitCode.OK;
     }
@@ -161,10 +196,7 @@ final class StoreCommand {
     @Override
     int execute(ClusterConfig config, AdminClient client) throws IOException, InterruptedException {
       Map<String, Integer> declaredCounts = partCounts.parseCounts();
-      if (shardCount < 1 || shardCount > StoreConfig.MAX_SHARD_COUNT) {
-        throw new InvalidInputException(
-            "--shards is %d, expected 1 to %d".formatted(shardCount, StoreConfig.MAX_SHARD_COUNT));
-      }
+      checkShardCount("--shards", shardCount);
       try (var _ = lockLocalStore()) {
         reshardStore(client, declaredCounts);
       }

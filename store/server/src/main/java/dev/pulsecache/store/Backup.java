@@ -63,6 +63,7 @@ public final class Backup {
     Runtime.getRuntime().addShutdownHook(cleanup);
     try {
       BackupManifest manifest = copyShards(directory, config, finder);
+      manifest.writeInitialCountCopy(directory);
       manifest.writeTo(directory);
       for (Path path :
           List.of(
@@ -123,6 +124,7 @@ public final class Backup {
   private static void deleteBackup(Path directory, int shardCount) throws IOException {
     deleteShardFiles(directory, shardCount);
     Files.deleteIfExists(directory.resolve(BackupManifest.FILE_NAME));
+    Files.deleteIfExists(directory.resolve(BackupManifest.INITIAL_COUNT_FILE_NAME));
     Files.deleteIfExists(directory);
   }
 
@@ -133,6 +135,7 @@ public final class Backup {
       // The backup's threads still run, and may have created another file.
       if (IntStream.range(0, shardCount)
               .anyMatch(index -> Files.exists(BackupManifest.getShardPath(directory, index)))
+          || Files.exists(directory.resolve(BackupManifest.INITIAL_COUNT_FILE_NAME))
           || Files.exists(directory.resolve(BackupManifest.FILE_NAME))) {
         deleteAtExit(directory, shardCount);
       }
@@ -185,7 +188,7 @@ public final class Backup {
         for (KeyValue row : rows) {
           layout.applyRow(row);
           if (!ReservedTables.isReserved(Key.decodeTableName(row.key()))
-              && !layout.isHidden(row.key())) {
+              && !layout.isMovedCopy(row.key())) {
             writer.writeCommand(new Command.SetRow(row));
             rowCount += ShardLayout.isLayoutKey(row.key()) ? 0 : 1;
           }

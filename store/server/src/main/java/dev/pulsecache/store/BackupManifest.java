@@ -1,5 +1,7 @@
 package dev.pulsecache.store;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import dev.pulsecache.config.InvalidInputException;
 import dev.pulsecache.config.yaml.YamlFiles;
 import dev.pulsecache.config.yaml.YamlNode;
@@ -23,6 +25,10 @@ public record BackupManifest(
     int initialShardCount,
     List<ShardFile> shards) {
   static final String FILE_NAME = "backup.yaml";
+
+  /** Repeats the initial shard count, which no checksum covers. Earlier releases omit the file. */
+  static final String INITIAL_COUNT_FILE_NAME = "initial-shards";
+
   static final int FORMAT_VERSION = 3;
 
   /** The number of rows in a shard's file, and the CRC-32C of the whole file. */
@@ -75,6 +81,16 @@ public record BackupManifest(
         root.get("time").asString(),
         initialShardCount,
         shards);
+  }
+
+  void writeInitialCountCopy(Path directory) throws IOException {
+    Files.writeString(directory.resolve(INITIAL_COUNT_FILE_NAME), initialShardCount + "\n");
+  }
+
+  boolean matchesInitialCountCopy(Path directory) throws IOException {
+    Path file = directory.resolve(INITIAL_COUNT_FILE_NAME);
+    return Files.exists(file)
+        && Files.readString(file, ISO_8859_1).strip().equals(Integer.toString(initialShardCount));
   }
 
   void writeTo(Path directory) throws IOException {

@@ -1,6 +1,9 @@
 package dev.pulsecache.store;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.pulsecache.config.InvalidInputException;
+import dev.pulsecache.config.StoreConfig;
 import dev.pulsecache.store.client.KeyValue;
 import dev.pulsecache.store.client.PartitionMap;
 import dev.pulsecache.store.client.PartitionRange;
@@ -12,14 +15,17 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.ObjIntConsumer;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the files of a backup, whose checksums it has verified. */
 final class BackupReader {
@@ -30,39 +36,65 @@ final class BackupReader {
 
   private record NextRow(KeyValue row, int shardIndex, SnapshotFormat.Reader reader) {}
 
-  BackupReader(Path directory) throws IOException {
+  /**
+   * {@code declaredInitialCount} overrides the manifest's initial shard count, unless it is null.
+   */
+  BackupReader(Path directory, @Nullable Integer declaredInitialCount) throws IOException {
     this.directory = directory;
     this.manifest = BackupManifest.readFrom(directory);
     for (int index = 0; index < manifest.shards().size(); index++) {
       verifyChecksum(
           BackupManifest.getShardPath(directory, index), manifest.shards().get(index).checksum());
     }
-    this.layouts = readLayouts(manifest.initialShardCount());
-    verifyRowCount();
+    int initialCount = requireNonNullElse(declaredInitialCount, manifest.initialShardCount());
+    this.layouts = readLayouts(initialCount);
+    verifyInitialCount(initialCount, /* isDeclared= */ declaredInitialCount != null);
   }
 
-  /** The manifest has no checksum, and a wrong initial shard count would hide rows. */
-  private void verifyRowCount() throws IOException {
-    long rowCount = countRows(layouts);
-    if (rowCount == manifest.getRowCount()) {
-      return;
-    }
-    // Version 2 also counts stale copies, which no initial shard count makes all visible.
-    boolean isDamaged =
-        manifest.formatVersion() != 2 || !isPossibleInitialCount(manifest.initialShardCount());
-    for (int shardCount = 1; !isDamaged && shardCount <= layouts.size(); shardCount++) {
-      isDamaged =
-          isPossibleInitialCount(shardCount)
-              && countRows(readLayouts(shardCount)) == manifest.getRowCount();
-    }
-    if (isDamaged) {
+  /**
+   * The manifest has no checksum, and a wrong initial shard count would hide rows. So a count that
+   * hides any must be the only possible one, or be confirmed by its copy or the operator.
+   */
+  private void verifyInitialCount(int initialCount, boolean isDeclared) throws IOException {
+    var savedRowCount = new LongAdder();
+    var hiddenRowCount = new LongAdder();
+    var nonEmptyShards = new BitSet();
+    readAllRows(
+        (row, shardIndex) -> {
+          ShardLayout layout = layouts.get(shardIndex);
+          savedRowCount.add(layout.isMovedCopy(row.key()) ? 0 : 1);
+          hiddenRowCount.add(layout.isHidden(row.key()) ? 1 : 0);
+          nonEmptyShards.set(shardIndex);
+        });
+    // Before the first move, only initial shards have rows.
+    int minCount =
+        layouts.stream().anyMatch(ShardLayout::mayHaveMovedRows) ? 1 : nonEmptyShards.length();
+    List<Integer> possibleCounts =
+        IntStream.rangeClosed(Math.max(1, minCount), StoreConfig.MAX_SHARD_COUNT)
+            .filter(this::isPossibleInitialCount)
+            .boxed()
+            .toList();
+    Path file = directory.resolve(BackupManifest.FILE_NAME);
+    // Version 2 also saved and counted the copies that moves had left.
+    if ((manifest.formatVersion() != 2 && savedRowCount.sum() != manifest.getRowCount())
+        || (hiddenRowCount.sum() > 0 && !possibleCounts.contains(initialCount))) {
       throw new InvalidInputException(
-          "%s is damaged: it lists %d rows, but with initial_shards %d the shards hold %d"
+          "%s: it lists %d rows, but with initial_shards %d the shards hold %d"
               .formatted(
-                  directory.resolve(BackupManifest.FILE_NAME),
+                  isDeclared
+                      ? "--initial-shards is wrong, or " + file + " is damaged"
+                      : file + " is damaged",
                   manifest.getRowCount(),
-                  manifest.initialShardCount(),
-                  rowCount));
+                  initialCount,
+                  savedRowCount.sum()));
+    }
+    if (hiddenRowCount.sum() > 0
+        && possibleCounts.size() > 1
+        && !isDeclared
+        && !manifest.matchesInitialCountCopy(directory)) {
+      throw new InvalidInputException(
+          "Cannot verify whether %s is damaged: its initial_shards %d hides %d rows, and the shard files allow the counts %s. Pass --initial-shards N, with store.initial_shards of the cluster that was backed up"
+              .formatted(file, initialCount, hiddenRowCount.sum(), possibleCounts));
     }
   }
 
@@ -85,12 +117,6 @@ final class BackupReader {
             .noneMatch(move -> move.shardIndex() >= minCount && move.shardIndex() < shardCount);
   }
 
-  private long countRows(List<ShardLayout> assumedLayouts) throws IOException {
-    var rowCount = new LongAdder();
-    readRows(assumedLayouts, (_, _) -> rowCount.increment());
-    return rowCount.sum();
-  }
-
   private List<ShardLayout> readLayouts(int initialShardCount) throws IOException {
     List<ShardLayout> result = new ArrayList<>();
     for (int index = 0; index < manifest.shards().size(); index++) {
@@ -108,13 +134,18 @@ final class BackupReader {
     return result;
   }
 
-  /** Passes each row of the application, in key order, with the shard from which it came. */
+  /** Like {@link #readAllRows}, without the rows that their shard hides. */
   void readRows(ObjIntConsumer<KeyValue> consumer) throws IOException {
-    readRows(layouts, consumer);
+    readAllRows(
+        (row, shardIndex) -> {
+          if (!layouts.get(shardIndex).isHidden(row.key())) {
+            consumer.accept(row, shardIndex);
+          }
+        });
   }
 
-  private void readRows(List<ShardLayout> assumedLayouts, ObjIntConsumer<KeyValue> consumer)
-      throws IOException {
+  /** Passes each row of the application, in key order, with the shard from which it came. */
+  void readAllRows(ObjIntConsumer<KeyValue> consumer) throws IOException {
     Queue<NextRow> nextRows =
         new PriorityQueue<>(
             Comparator.comparing((NextRow next) -> next.row.key(), Arrays::compareUnsigned));
@@ -125,8 +156,7 @@ final class BackupReader {
         readNextRow(new SnapshotFormat.Reader(inputs.getLast()), index, nextRows);
       }
       for (NextRow next; (next = nextRows.poll()) != null; ) {
-        if (!ShardLayout.isLayoutKey(next.row.key())
-            && !assumedLayouts.get(next.shardIndex).isHidden(next.row.key())) {
+        if (!ShardLayout.isLayoutKey(next.row.key())) {
           consumer.accept(next.row, next.shardIndex);
         }
         readNextRow(next.reader, next.shardIndex, nextRows);

@@ -155,6 +155,9 @@ final class OwnershipCheck {
       return RESTORING;
     }
     WriteReply refusal = checkExtent(call.extent(), call.rangeVersion(), false);
+    if (refusal == null && isScan && call.extent() instanceof WholeShard) {
+      return checkShardScan(key);
+    }
     if (refusal != null || !(call.extent() instanceof Partition extent)) {
       return refusal;
     }
@@ -171,6 +174,20 @@ final class OwnershipCheck {
     return recorded == extent.partCount() || (!isScan && isInPartition(key, recorded, extent))
         ? null
         : createCountRefusal(table, extent.partCount(), recorded);
+  }
+
+  /** Without a count, a scan of a table with two placements cannot omit the outdated rows. */
+  private @Nullable WriteReply checkShardScan(byte[] startKey) {
+    String table = Key.decodeTableName(startKey);
+    PartCountEvidence evidence = layout.getEvidenceByTable().get(table);
+    return evidence != null
+            && !layout.getPartCounts().containsKey(table)
+            && evidence.allowsNoCount()
+        ? WriteReply.createError(
+            Status.FAILED,
+            "the rows of table %s were placed by several partition part counts; run pulse store backup, then pulse store restore --replace --repartition --partition-parts %1$s=N"
+                .formatted(table))
+        : null;
   }
 
   /** Returns the refusal, or null after passing on the layout rows to commit with the write. */

@@ -90,6 +90,11 @@ final class PartCountEvidence {
     return effectiveCount < countLimit && !excludedCounts.get(effectiveCount);
   }
 
+  /** Returns whether the rows were placed by more than one count. */
+  boolean allowsNoCount() {
+    return listPossibleCounts().isEmpty();
+  }
+
   List<Integer> listPossibleCounts() {
     return IntStream.rangeClosed(0, maxPartCount).filter(this::allowsCount).boxed().toList();
   }

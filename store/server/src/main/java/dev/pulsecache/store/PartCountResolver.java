@@ -1,5 +1,7 @@
 package dev.pulsecache.store;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.pulsecache.api.Key;
 import dev.pulsecache.api.Table;
 import dev.pulsecache.config.InvalidInputException;
@@ -50,6 +52,13 @@ final class PartCountResolver {
         .forEach(
             (table, count) ->
                 recordedCounts.computeIfAbsent(table, _ -> new TreeSet<>()).add(count));
+  }
+
+  /** Returns the counts on which the layouts that were added so far agree. */
+  Map<String, Integer> getUndisputedCounts() {
+    Map<String, Integer> counts = new TreeMap<>(latestCounts);
+    counts.keySet().removeIf(table -> requireNonNull(recordedCounts.get(table)).size() > 1);
+    return counts;
   }
 
   /** Returns whether one count is recorded and undisputed, so that no row need be examined. */

@@ -140,7 +140,7 @@ public final class Reshard {
       var scan = new RowScan(shards.get(layout.shardIndex), resolver::isKnown);
       while (scan.hasNext()) {
         byte[] key = scan.takeRow().key();
-        if (!layout.isHidden(key)) {
+        if (!layout.isMovedCopy(key)) {
           resolver.addRow(key, layout.shardIndex);
         }
       }

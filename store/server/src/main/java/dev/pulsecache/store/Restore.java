@@ -1,6 +1,7 @@
 package dev.pulsecache.store;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pulsecache.api.Key;
@@ -18,7 +19,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes a running store hold exactly the rows of a backup. Each shard first logs a marker, which
@@ -32,9 +35,23 @@ public final class Restore {
    * @param mayReplace whether the store may have rows, which are then overwritten or deleted
    * @param partCounts partition part counts by table
    * @param mayRepartition whether {@code partCounts} may differ from those that placed the rows
+   * @param initialShardCount that of the backup's store, or null to take it from the manifest
+   * @param exportFile receives the unrouted rows; null for {@code DIRECTORY.unrouted.jsonl}
    */
   public record Options(
-      boolean mayReplace, Map<String, Integer> partCounts, boolean mayRepartition) {}
+      boolean mayReplace,
+      Map<String, Integer> partCounts,
+      boolean mayRepartition,
+      @Nullable Integer initialShardCount,
+      @Nullable Path exportFile) {
+    public Options(boolean mayReplace, Map<String, Integer> partCounts, boolean mayRepartition) {
+      this(mayReplace, partCounts, mayRepartition, null, null);
+    }
+  }
+
+  /** A finished restore. {@code exportFile} exists only if {@code exportedRowCount} is positive. */
+  public record Result(
+      BackupManifest manifest, long restoredRowCount, long exportedRowCount, Path exportFile) {}
 
   static final String UNFINISHED_MESSAGE =
       "the store is being restored; if that was interrupted, run pulse store restore --replace";
@@ -43,7 +60,7 @@ public final class Restore {
       "the store is not empty; --replace overwrites or deletes all of its rows";
 
   private final BackupReader backup;
-  private final CopySelector copySelector;
+  private final RoutedRows routedRows;
   private final List<ShardClient> shards;
   private final PartitionMap map;
   private final List<ShardLayout> layouts;
@@ -51,14 +68,11 @@ public final class Restore {
   private final Map<String, Integer> partCounts;
   private final Map<String, PartCountEvidence> evidenceByTable;
 
-  /** Whether the backup and the store have the same initial shards, and no row is to move. */
-  private final boolean keepsPlacement;
-
   /** The rows that {@link #marker} has replaced, by shard index. */
   private final List<KeyValue> previousMarkers = new ArrayList<>();
 
   private Restore(Path directory, List<ShardClient> shards, Options options) throws IOException {
-    this.backup = new BackupReader(directory);
+    this.backup = new BackupReader(directory, options.initialShardCount);
     List<ShardLayout> allLayouts = ShardLayout.fetchLayouts(shards);
     ReleaseCheck.checkStore(shards.getFirst());
     this.map = ShardLayout.mergeMaps(allLayouts);
@@ -72,19 +86,13 @@ public final class Restore {
     this.shards = shards.subList(0, shardCount);
     this.layouts = allLayouts.subList(0, shardCount);
     PartitionMap sourceMap = ShardLayout.mergeMaps(backup.layouts);
-    // An empty shard could be a new one that a damaged initial_shards includes.
-    this.keepsPlacement =
-        !options.mayRepartition
-            && sourceMap.equals(map)
-            && layouts.stream().noneMatch(ShardLayout::mayHaveMovedRows)
-            && backup.layouts.stream().allMatch(ShardLayout::ownsPartitions)
-            && backup.manifest.shards().getLast().rowCount() > 0;
     var resolver = new PartCountResolver(sourceMap, options.partCounts, options.mayRepartition);
     backup.layouts.forEach(resolver::addRecordedCounts);
+    Map<String, Integer> backupCounts = resolver.getUndisputedCounts();
     layouts.forEach(resolver::addRecordedCounts);
     backup.readRows((row, shardIndex) -> resolver.addRow(row.key(), shardIndex));
     this.partCounts = resolver.resolveCounts(!sourceMap.equals(map));
-    this.copySelector = new CopySelector(backup, partCounts);
+    this.routedRows = new RoutedRows(backup, backupCounts, partCounts);
     this.evidenceByTable = resolver.getUnresolvedEvidence();
     for (String table : options.partCounts.keySet()) {
       if (options.mayRepartition && !partCounts.containsKey(table)) {
@@ -102,7 +110,7 @@ public final class Restore {
    * @throws InvalidInputException if the backup or the store is unsuitable; nothing has changed
    */
   @CanIgnoreReturnValue
-  public static BackupManifest restoreBackup(
+  public static Result restoreBackup(
       Path directory, List<ShardClient> shards, List<ShardUsage> usages, Options options)
       throws IOException {
     var restore = new Restore(directory, shards, options);
@@ -112,10 +120,15 @@ public final class Restore {
       }
       checkNoRestore(restore.layouts);
     }
-    restore.checkCapacity(usages);
+    long restoredRowCount = restore.checkCapacity(usages);
     if (restore.layouts.stream().anyMatch(layout -> layout.getMove() != null)) {
       throw new IOException("The store is being resharded.");
     }
+    Path exportFile =
+        requireNonNullElse(
+            options.exportFile,
+            Path.of(directory.toAbsolutePath().normalize() + ".unrouted.jsonl"));
+    long exportedRowCount = restore.routedRows.exportUnroutedRows(exportFile);
     try {
       restore.writeMarkers(options);
       boolean hasRows = restore.hasRows(); // The application could write until now.
@@ -135,7 +148,7 @@ public final class Restore {
       throw new IOException(
           "The restore is incomplete; run it again with --replace. " + e.getMessage(), e);
     }
-    return restore.backup.manifest;
+    return new Result(restore.backup.manifest, restoredRowCount, exportedRowCount, exportFile);
   }
 
   private static boolean isIdle(ShardLayout layout) {
@@ -153,31 +166,26 @@ public final class Restore {
     return new RowScan(shard, ReservedTables::isReserved);
   }
 
-  /**
-   * A table lacks a count only if the backup has the store's map. A row that the recorded count
-   * does not reach stays on its shard if possible, because it may have been deleted.
-   */
+  /** A table lacks a count only if the backup has the store's map. */
   private int findShardIndex(KeyValue row, int sourceIndex) {
-    String table = Key.decodeTableName(row.key());
-    Integer partCount = partCounts.get(table);
-    boolean isRecorded =
-        backup.layouts.stream().anyMatch(layout -> layout.getPartCounts().containsKey(table));
-    return partCount == null || (keepsPlacement && isRecorded)
-        ? sourceIndex
-        : map.findShardIndex(row.key(), partCount);
+    Integer partCount = partCounts.get(Key.decodeTableName(row.key()));
+    return partCount == null ? sourceIndex : map.findShardIndex(row.key(), partCount);
   }
 
-  private void checkCapacity(List<ShardUsage> usages) throws IOException {
+  /** Returns the number of rows to restore. */
+  private long checkCapacity(List<ShardUsage> usages) throws IOException {
     long[] heapBytes = new long[shards.size()];
-    copySelector.readRows(
-        (row, sourceIndex) ->
-            heapBytes[findShardIndex(row, sourceIndex)] +=
-                RowTable.ROW_OVERHEAD_BYTES
-                    + row.key().length
-                    + requireNonNull(row.value()).length);
+    var rowCount = new LongAdder();
+    routedRows.readRows(
+        (row, sourceIndex) -> {
+          rowCount.increment();
+          heapBytes[findShardIndex(row, sourceIndex)] +=
+              RowTable.ROW_OVERHEAD_BYTES + row.key().length + requireNonNull(row.value()).length;
+        });
     for (int index = 0; index < heapBytes.length; index++) {
       usages.get(index).checkCapacity(index, heapBytes[index]);
     }
+    return rowCount.sum();
   }
 
   static void checkNoRestore(List<ShardLayout> layouts) throws IOException {
@@ -261,7 +269,7 @@ public final class Restore {
         shards.stream()
             .map(shard -> new ShardMerge(scanRows(shard), new BulkWriter(shard, marker), mayGrow))
             .toList();
-    copySelector.readRows(
+    routedRows.readRows(
         (row, sourceIndex) -> merges.get(findShardIndex(row, sourceIndex)).mergeRow(row));
     merges.forEach(ShardMerge::deleteRemainingRows);
   }

@@ -319,15 +319,20 @@ final class ShardLayout {
   }
 
   /**
-   * Returns whether {@code key} is of a range that has not yet arrived, or has already left. The
-   * moves of earlier releases have also left stale copies of other shards' rows.
+   * Returns whether the recorded count of its table routes {@code key} to another shard. Its range
+   * has not yet arrived or has already left, or an earlier release placed it by another count.
    */
   boolean isHidden(byte[] key) {
-    if (!mayHaveMovedRows()) {
-      return false;
-    }
     Integer partCount = partCounts.get(Key.decodeTableName(key));
     return partCount != null && map.findShardIndex(key, partCount) != shardIndex;
+  }
+
+  /**
+   * Returns whether a backup omits {@code key}. Before the first move, a hidden row is no copy that
+   * a move has made, so a backup keeps it for the operator.
+   */
+  boolean isMovedCopy(byte[] key) {
+    return mayHaveMovedRows() && isHidden(key);
   }
 
   static String formatPartCount(int partCount) {

@@ -40,7 +40,9 @@ final class BackupReaderTest {
       for (int shardCount = 2; shardCount <= MAX_SHARD_COUNT; shardCount++) {
         if (shardCount != initialCount) {
           var map = applyMoves(PartitionMap.createInitial(initialCount), shardCount, 1000);
-          assertRefusesOtherCounts(initialCount, writeShards(map, shardCount));
+          List<ShardFile> files = writeShards(map, shardCount);
+          assertRefusesOtherCounts(initialCount, files);
+          assertThat(readKeys(initialCount, files, null)).containsExactlyElementsOf(KEYS);
         }
       }
     }
@@ -57,7 +59,7 @@ final class BackupReaderTest {
       } while (random.nextBoolean());
       int listedCount = random.nextInt(map.listOwners().getLast(), MAX_SHARD_COUNT) + 1;
 
-      assertThat(readKeys(initialCount, writeShards(map, listedCount)))
+      assertThat(readKeys(initialCount, writeShards(map, listedCount), initialCount))
           .as("round %d", round)
           .containsExactlyElementsOf(KEYS);
     }
@@ -68,7 +70,8 @@ final class BackupReaderTest {
         .filter(count -> count != initialCount)
         .forEach(
             count ->
-                assertThatThrownBy(() -> readKeys(count, files), "%d for %d", count, initialCount)
+                assertThatThrownBy(
+                        () -> readKeys(count, files, null), "%d for %d", count, initialCount)
                     .hasMessageContainingAll("is damaged", "initial_shards"));
   }
 
@@ -105,11 +108,12 @@ final class BackupReaderTest {
     return files;
   }
 
-  private List<byte[]> readKeys(int initialShardCount, List<ShardFile> files) throws IOException {
+  private List<byte[]> readKeys(int initialShardCount, List<ShardFile> files, Integer declaredCount)
+      throws IOException {
     new BackupManifest(2, "test", "2030-01-01T00:00:00Z", initialShardCount, files)
         .writeTo(directory);
     List<byte[]> keys = new ArrayList<>();
-    new BackupReader(directory).readRows((row, _) -> keys.add(row.key()));
+    new BackupReader(directory, declaredCount).readRows((row, _) -> keys.add(row.key()));
     return keys;
   }
 }

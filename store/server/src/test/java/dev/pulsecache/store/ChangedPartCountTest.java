@@ -1,14 +1,16 @@
 package dev.pulsecache.store;
 
 import static dev.pulsecache.store.TestApplication.ACCOUNTS;
+import static dev.pulsecache.store.TestApplication.COUNTERS;
 import static dev.pulsecache.store.TestApplication.READER;
 import static dev.pulsecache.store.TestApplication.WRITER;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pulsecache.api.Key;
-import dev.pulsecache.config.InvalidInputException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -18,6 +20,7 @@ import org.junit.jupiter.api.Test;
 /** A table that an earlier release wrote with two partition part counts. */
 final class ChangedPartCountTest extends StoreScenario {
   private static final List<Key<Long>> KEYS = createAccountKeys(1);
+  private static final String EXPORT_FILE_NAME = "backup.unrouted.jsonl";
 
   @Test
   void keepsTheCopyThatTheRecordedCountReads() throws Exception {
@@ -55,6 +58,9 @@ final class ChangedPartCountTest extends StoreScenario {
 
     assertThatThrownBy(() -> getRows(READER, createAccountKeys(2)))
         .hasMessageContaining("placed by another");
+    assertThatThrownBy(
+            () -> cluster.evaluate(READER, context -> context.getStore().scan(ACCOUNTS.getKey())))
+        .hasMessageContaining("placed by several");
     assertThatThrownBy(() -> cluster.reshardStore(WRITER, 1, Map.of()))
         .hasMessageContaining("accounts: not declared");
   }
@@ -71,17 +77,43 @@ final class ChangedPartCountTest extends StoreScenario {
   }
 
   @Test
-  void refusesBeforeItWritesIfTheCountSelectsNoCopy() throws Exception {
+  void deletedRowWithACopyFromAnEarlierPartCountStaysDeleted() throws Exception {
+    startCluster(2);
+    var keys = createKeys(COUNTERS, 1);
+    putRows(keys, 8);
+    putRowsOnShards(keys, 7, /* shardOffset= */ 1);
+    cluster.evaluate(WRITER, context -> context.getStore().deleteAsync(keys.getFirst()).join());
+    var rows = cluster.evaluate(READER, context -> context.getStore().scan(COUNTERS.getKey()));
+
+    Path backup = writeBackup("backup");
+    growStore(3);
+    restoreBackup(WRITER, backup, Map.of());
+
+    assertThat(getRows(READER, keys)).containsOnly(Optional.empty());
+    assertThat(rows).isEmpty();
+    assertThat(Files.readAllLines(directory.resolve(EXPORT_FILE_NAME)))
+        .singleElement()
+        .asString()
+        .startsWith("{\"table\":\"counters\",\"key\":[\"key-0\"]")
+        .contains(Base64.getEncoder().encodeToString(COUNTERS.getCodec().encode(7L)));
+  }
+
+  @Test
+  void exportsEveryCopyThatTheCountDoesNotRouteBeforeItWrites() throws Exception {
     startCluster(3);
     putRowsOnShards(KEYS, 7, /* shardOffset= */ 1);
     putRowsOnShards(KEYS, 8, /* shardOffset= */ 2);
     Path backup = writeBackup("backup");
+    Path exportFile = Files.createDirectory(directory.resolve(EXPORT_FILE_NAME));
 
     assertThatThrownBy(() -> restoreBackup(WRITER, backup, Map.of("accounts", 1)))
-        .isInstanceOf(InvalidInputException.class)
-        .hasMessageContaining("selects no copy");
-
+        .hasMessageContaining("--export-file");
     Restore.checkNoRestore(ShardLayout.fetchLayouts(cluster.listShardClients(WRITER)));
+
+    Files.delete(exportFile);
+    restoreBackup(WRITER, backup, Map.of("accounts", 1));
+    assertThat(getRows(READER, KEYS)).containsOnly(Optional.empty());
+    assertThat(Files.readAllLines(exportFile)).hasSize(2 * KEYS.size());
   }
 
   private static List<Key<Long>> createAccountKeys(int partCount) {

@@ -293,6 +293,33 @@ final class RestoreTest extends StoreScenario {
   }
 
   @Test
+  void refusesDamagedManifestOfVersion2WithStaleCopies() throws Exception {
+    startCluster(1);
+    putRows(createKeys(COUNTERS, 100), 7);
+    growStore(2);
+    cluster.reshardStore(WRITER, 1, Map.of());
+    Path backup = writeBackup("backup");
+    Path manifest = backup.resolve(BackupManifest.FILE_NAME);
+    // Format 2 counts a stale copy, which the reader hides.
+    Files.writeString(
+        manifest,
+        Files.readString(manifest)
+            .replace("format: 3", "format: 2")
+            .replace("rows: 0", "rows: 1")
+            .replace("initial_shards: 1", "initial_shards: 2"));
+
+    assertThatThrownBy(() -> restoreBackup(WRITER, backup, Map.of()))
+        .hasMessageContainingAll("is damaged", "--initial-shards");
+
+    Restore.restoreBackup(
+        backup,
+        cluster.listShardClients(WRITER),
+        cluster.listUsages(),
+        new Restore.Options(true, Map.of(), false, /* initialShardCount= */ 1, null));
+    assertThat(getRows(READER, createKeys(COUNTERS, 100))).containsOnly(Optional.of(7L));
+  }
+
+  @Test
   void restoreOutlastsTheRemovalOfAShardWithoutPartitions() throws Exception {
     startCluster(2);
     putRows(KEYS, 7);

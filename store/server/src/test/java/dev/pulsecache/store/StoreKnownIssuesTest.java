@@ -10,16 +10,12 @@ import static dev.pulsecache.store.TestApplication.READER;
 import static dev.pulsecache.store.TestApplication.WRITER;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pulsecache.api.Update;
 import dev.pulsecache.api.UpdateFunction;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -49,26 +45,6 @@ final class StoreKnownIssuesTest extends StoreScenario {
 
   @Test
   @ExpectedToFail(
-      value = "Scans list, and a restore revives, a deleted row's copy from an earlier part count",
-      withExceptions = AssertionError.class)
-  void deletedRowWithACopyFromAnEarlierPartCountStaysDeleted() throws Exception {
-    startCluster(2);
-    var keys = createKeys(COUNTERS, 1);
-    putRows(keys, 8);
-    putRowsOnShards(keys, 7, /* shardOffset= */ 1);
-    cluster.evaluate(WRITER, context -> context.getStore().deleteAsync(keys.getFirst()).join());
-    var rows = cluster.evaluate(READER, context -> context.getStore().scan(COUNTERS.getKey()));
-
-    Path backup = writeBackup("backup");
-    growStore(3);
-    restoreBackup(WRITER, backup, Map.of());
-
-    assertThat(getRows(READER, keys)).containsOnly(Optional.empty());
-    assertThat(rows).isEmpty();
-  }
-
-  @Test
-  @ExpectedToFail(
       value = "A table that an earlier release wrote with two part counts needs a repartition",
       withExceptions = AssertionError.class)
   void servesATableWhoseRowsAllowNoPartCount() throws Exception {
@@ -80,29 +56,6 @@ final class StoreKnownIssuesTest extends StoreScenario {
     restoreBackup(WRITER, writeBackup("backup"), Map.of());
 
     assertThatCode(() -> getRows(READER, keys)).doesNotThrowAnyException();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "A format 2 backup with stale copies accepts any initial_shards that its map allows",
-      withExceptions = AssertionError.class)
-  void refusesDamagedManifestOfVersion2WithStaleCopies() throws Exception {
-    startCluster(1);
-    putRows(createKeys(COUNTERS, 100), 7);
-    growStore(2);
-    cluster.reshardStore(WRITER, 1, Map.of());
-    Path backup = writeBackup("backup");
-    Path manifest = backup.resolve(BackupManifest.FILE_NAME);
-    // Format 2 counts a stale copy, which the reader hides.
-    Files.writeString(
-        manifest,
-        Files.readString(manifest)
-            .replace("format: 3", "format: 2")
-            .replace("rows: 0", "rows: 1")
-            .replace("initial_shards: 1", "initial_shards: 2"));
-
-    assertThatThrownBy(() -> restoreBackup(WRITER, backup, Map.of()))
-        .hasMessageContaining("is damaged");
   }
 
   @Test
