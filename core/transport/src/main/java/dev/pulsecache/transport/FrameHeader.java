@@ -28,6 +28,7 @@ final class FrameHeader {
   static final int RESUME = 26;
   static final int HOLDER_PONG = 27;
   static final int TIMESTAMP = 28;
+  static final int CLUSTER_VERSION = 29;
 
   private FrameHeader() {}
 

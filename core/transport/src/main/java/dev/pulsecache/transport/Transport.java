@@ -1,9 +1,11 @@
 package dev.pulsecache.transport;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.pulsecache.protocol.ClusterVersion;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +45,20 @@ public interface Transport extends AutoCloseable {
   default void probeAddress(InetSocketAddress address, String peerId, Runnable onAnswer) {
     onAnswer.run();
   }
+
+  /** Returns the version whose formats this process may write. Thread-safe. */
+  default ClusterVersion getClusterVersion() {
+    return ClusterVersion.LATEST;
+  }
+
+  /**
+   * Adopts {@code version} if it is later, announces it on every link, and from then on refuses the
+   * peers that lack support for it. Event loop only.
+   */
+  default void raiseClusterVersion(ClusterVersion version) {}
+
+  /** {@code listener} runs on the loop before a later version takes effect. Event loop only. */
+  default void setClusterVersionListener(Consumer<ClusterVersion> listener) {}
 
   IoLoop getLoop();
 

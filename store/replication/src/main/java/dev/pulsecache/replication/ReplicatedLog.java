@@ -1,5 +1,6 @@
 package dev.pulsecache.replication;
 
+import dev.pulsecache.protocol.ClusterVersion;
 import dev.pulsecache.replication.raft.RaftReplica;
 import dev.pulsecache.transport.ChannelFactory;
 import dev.pulsecache.transport.IoLoop;
@@ -115,6 +116,22 @@ public interface ReplicatedLog extends AutoCloseable {
   default long getRecoveryEpoch() {
     return 0;
   }
+
+  /** Returns the version of the data directory. Thread-safe. */
+  default ClusterVersion getClusterVersion() {
+    return ClusterVersion.LATEST;
+  }
+
+  /** Returns the latest version that the last connected process of every member supports. */
+  default ClusterVersion getSupportedVersion() {
+    return ClusterVersion.LATEST;
+  }
+
+  /**
+   * Syncs {@code version} to the data directory if it is later, and announces it to the peers. Each
+   * does the same before it receives another entry, or is disconnected if it lacks support.
+   */
+  default void raiseClusterVersion(ClusterVersion version) {}
 
   /** Returns the id of the last known leader, which is only a hint. Thread-safe. */
   @Nullable String getLeaderId();

@@ -1,5 +1,6 @@
 package dev.pulsecache.replication;
 
+import dev.pulsecache.protocol.ClusterVersion;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -47,6 +48,9 @@ public interface StateMachine {
    * before the replica sends any message or applies any entry of a later term.
    */
   void onLeadershipStopped(long term);
+
+  /** A peer has announced {@code version}, and this replica has synced it. */
+  default void onClusterVersionRaised(ClusterVersion version) {}
 
   /** An immutable view of the state at one log index. */
   interface Snapshot {

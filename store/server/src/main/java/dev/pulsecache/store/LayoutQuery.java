@@ -3,16 +3,21 @@ package dev.pulsecache.store;
 import dev.pulsecache.config.Address;
 import dev.pulsecache.config.ReplicaConfig;
 import dev.pulsecache.protocol.CallKey;
+import dev.pulsecache.protocol.ClusterVersion;
 import dev.pulsecache.protocol.Frame;
 import dev.pulsecache.protocol.RequestKind;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.store.client.KeyValue;
 import dev.pulsecache.store.client.Shard;
+import dev.pulsecache.transport.FieldCodec;
 import dev.pulsecache.transport.IoLoop;
 import dev.pulsecache.transport.Link;
 import dev.pulsecache.transport.LinkListener;
 import dev.pulsecache.transport.Transport;
+import io.netty.buffer.ByteBuf;
 import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -33,6 +38,10 @@ final class LayoutQuery {
   /** A link without an answer for this long is replaced, because its host may have vanished. */
   private static final long ANSWER_TIMEOUT_NS = 10_000_000_000L;
 
+  /** It is no layout key, so a replica of {@link ClusterVersion#V1} ignores its row. */
+  private static final byte[] INITIAL_VERSION_KEY =
+      "pulse.initial-version\0".getBytes(StandardCharsets.US_ASCII);
+
   private final Transport transport;
   private final Shard shard;
   private final Supplier<List<KeyValue>> requestRows;
@@ -40,6 +49,7 @@ final class LayoutQuery {
   private final Runnable mismatchListener;
   private final Runnable unconfirmedListener;
   private final List<ReplicaQuery> queries;
+  private ClusterVersion initialVersion = ClusterVersion.OLDEST;
   private boolean isClosed;
   private boolean hasLoggedMismatch;
 
@@ -58,6 +68,28 @@ final class LayoutQuery {
     this.requestRows = requestRows;
     this.layoutListener = layoutListener;
     this.queries = replicas.stream().map(ReplicaQuery::new).toList();
+  }
+
+  /** Returns the row of an empty shard's answer that names what all its replicas support. */
+  static KeyValue createInitialVersionRow(ClusterVersion version) {
+    return new KeyValue(
+        INITIAL_VERSION_KEY,
+        FieldCodec.encodeMessage(output -> output.writeInt(version.getNumber())));
+  }
+
+  private static ClusterVersion readInitialVersion(List<KeyValue> rows) {
+    for (KeyValue row : rows) {
+      if (Arrays.equals(row.key(), INITIAL_VERSION_KEY) && row.value() != null) {
+        return ClusterVersion.findCommonVersion(
+            FieldCodec.decodeMessage(row.value(), ByteBuf::readInt));
+      }
+    }
+    return ClusterVersion.OLDEST;
+  }
+
+  /** Returns the latest version at which a new store may start, according to the last answer. */
+  ClusterVersion getInitialVersion() {
+    return initialVersion;
   }
 
   void start() {
@@ -129,7 +161,9 @@ final class LayoutQuery {
           this::sendRequest, response.status() == Status.OK ? retryDelayNs : MAX_RETRY_DELAY_NS);
       unconfirmedLayout = null;
       if (response.status() == Status.OK) {
-        layoutListener.accept(ShardLayout.fromRows(shard, KeyValue.decodeList(response.body())));
+        List<KeyValue> rows = KeyValue.decodeList(response.body());
+        initialVersion = readInitialVersion(rows);
+        layoutListener.accept(ShardLayout.fromRows(shard, rows));
       } else if (response.status() == Status.NOT_LEADER && response.body().length > 0) {
         unconfirmedLayout = ShardLayout.fromRows(shard, KeyValue.decodeList(response.body()));
         unconfirmedListener.run();

@@ -3,6 +3,7 @@ package dev.pulsecache.store;
 import static java.util.Objects.requireNonNull;
 
 import dev.pulsecache.config.StoreConfig;
+import dev.pulsecache.protocol.ClusterVersion;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.store.client.KeyValue;
 import dev.pulsecache.store.client.PartitionMap;
@@ -12,12 +13,14 @@ import dev.pulsecache.transport.Transport;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +33,8 @@ import org.slf4j.LoggerFactory;
  * <ul>
  *   <li>A leader whose shard has no store id adopts the id, the map, the partition part counts and
  *       the {@link PartCountEvidence} of the others. An empty shard could claim their partitions,
- *       so it serves only afterwards. If no shard has an id, shard 0 generates one.
+ *       so it serves only afterwards. If no shard has an id, shard 0 generates one. If all are
+ *       empty, it first raises the cluster version to the latest that every replica supports.
  *   <li>Each starting replica of shard 0 fetches the other layouts, and every other replica that of
  *       shard 0. It does not lead while one shows that its data is of another store, or outdated.
  *   <li>Only the other shards can tell that a shard's disks are from before a reshard. In a
@@ -46,6 +50,7 @@ final class LayoutSync {
   private final Shard shard;
   private final Map<Integer, LayoutQuery> queries = new HashMap<>();
   private final Map<Integer, ShardLayout> peerLayouts = new TreeMap<>();
+  private final Map<Integer, ClusterVersion> initialVersions = new HashMap<>();
   private final Map<String, Integer> requestedPartCounts = new TreeMap<>();
 
   /** The shards that have answered since this replica was elected. */
@@ -53,6 +58,7 @@ final class LayoutSync {
 
   private final Set<Integer> earlierReleaseIndexes = new HashSet<>();
   private StoreConfig config;
+  private Supplier<ClusterVersion> supportedVersion = () -> ClusterVersion.OLDEST;
   private Runnable changeListener = () -> {};
 
   /** The shard's rows while this replica is elected, and otherwise null. */
@@ -73,7 +79,8 @@ final class LayoutSync {
   }
 
   /** {@code listener} runs whenever the result of {@link #mayServe} may have changed. */
-  void start(Runnable listener) {
+  void start(Supplier<ClusterVersion> supportedByShard, Runnable listener) {
+    supportedVersion = supportedByShard;
     changeListener = listener;
     listPeerIndexes(shard.getIndex() == 0).forEach(this::startQuery);
   }
@@ -183,6 +190,9 @@ final class LayoutSync {
     ShardLayout own = current.ownership.layout;
     current.ownership.setEarlierReleasePeer(!earlierReleaseIndexes.isEmpty());
     if (own.getStoreId() == 0 && ownEvidence != null && listMissingIndexes().isEmpty()) {
+      if (shard.getIndex() == 0 && requireNonNull(rows).isEmpty()) {
+        transport.raiseClusterVersion(findInitialVersion());
+      }
       current.adoptRows(createAdoptedRows(own));
       for (ShardLayout peer : peerLayouts.values()) {
         if (peer.shardIndex == 0 || (shard.getIndex() == 0 && peer.ownsPartitions())) {
@@ -190,6 +200,13 @@ final class LayoutSync {
         }
       }
     }
+  }
+
+  private ClusterVersion findInitialVersion() {
+    return Stream.concat(
+            Stream.of(supportedVersion.get()), listPeerIndexes(true).map(initialVersions::get))
+        .min(Comparator.naturalOrder())
+        .orElseThrow();
   }
 
   /**
@@ -221,6 +238,9 @@ final class LayoutSync {
     List<KeyValue> answer = new ArrayList<>(ShardLayout.listRows(rows));
     if (ShardLayout.readStoreId(rows) == 0) {
       answer.addAll(createEvidenceRows(List.of()));
+    }
+    if (rows.isEmpty()) {
+      answer.add(LayoutQuery.createInitialVersionRow(supportedVersion.get()));
     }
     return new WriteReply(Status.OK, KeyValue.encodeList(answer));
   }
@@ -376,6 +396,8 @@ final class LayoutSync {
     }
     answeredIndexes.add(peer.shardIndex);
     peerLayouts.put(peer.shardIndex, peer);
+    initialVersions.put(
+        peer.shardIndex, requireNonNull(queries.get(peer.shardIndex)).getInitialVersion());
     if (!lacksId(peer) && !isInConflict(peer)) {
       if (peer.shardIndex == 0 && term != null) {
         peer.getPartCounts().forEach(term.ownership::recordPartCount);

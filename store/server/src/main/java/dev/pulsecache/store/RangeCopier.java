@@ -3,6 +3,7 @@ package dev.pulsecache.store;
 import static java.util.Objects.requireNonNull;
 
 import dev.pulsecache.api.Key;
+import dev.pulsecache.protocol.ClusterVersion;
 import dev.pulsecache.store.client.KeyValue;
 import dev.pulsecache.store.client.PartitionRange;
 import dev.pulsecache.store.client.ShardClient;
@@ -10,6 +11,7 @@ import dev.pulsecache.store.client.WriteOperation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -20,6 +22,7 @@ final class RangeCopier {
   private final ShardLayout destination;
   private final BulkWriter writer;
   private final KeyValue importRow;
+  private final ShardClient client;
 
   /**
    * Fences off every earlier attempt, and deletes the rows that it has left.
@@ -33,7 +36,7 @@ final class RangeCopier {
       RowTable rows,
       ShardLayout.Import attempt,
       BooleanSupplier leadershipCheck) {
-    ShardClient client = shards.get(attempt.range().shardIndex());
+    this.client = shards.get(attempt.range().shardIndex());
     this.source = source;
     this.rows = rows;
     this.destination = source.fetchPeerLayout(client);
@@ -56,7 +59,7 @@ final class RangeCopier {
       throw new IllegalStateException("the layout of the destination has changed");
     }
     this.writer = new BulkWriter(client, importRow);
-    deleteAbandonedRows(client, shards.size(), range);
+    deleteAbandonedRows(shards.size(), range);
   }
 
   /**
@@ -64,7 +67,7 @@ final class RangeCopier {
    * releases left copies without one. So this deletes every hidden row that is in {@code range} or
    * in no other shard's import. Each batch expects all imports and the map to be unchanged.
    */
-  private void deleteAbandonedRows(ShardClient client, int shardCount, PartitionRange range) {
+  private void deleteAbandonedRows(int shardCount, PartitionRange range) {
     ShardLayout fenced = source.fetchPeerLayout(client);
     List<WriteOperation> expectations =
         new ArrayList<>(List.of(fenced.createMapUpdate(List.of()).getFirst()));
@@ -94,12 +97,18 @@ final class RangeCopier {
     deleter.flushRows();
   }
 
-  /** Returns when the destination has the current state of each of the distinct {@code keys}. */
-  void copyRows(Stream<byte[]> keys) {
+  /**
+   * Returns when the destination has the current state of each of the distinct {@code keys}. It
+   * adopts {@code sourceVersion}, which may rise meanwhile, before it receives a row of that
+   * version.
+   */
+  void copyRows(Stream<byte[]> keys, Supplier<ClusterVersion> sourceVersion) {
     keys.forEach(
         key -> {
           copyPartCount(key);
-          writer.writeRow(new KeyValue(key, rows.getValue(key)));
+          var row = new KeyValue(key, rows.getValue(key));
+          client.raiseClusterVersion(sourceVersion.get());
+          writer.writeRow(row);
         });
     writer.flushRows();
   }

@@ -162,7 +162,7 @@ final class RangeMove {
     var _ = confirmMove();
     stepListener.accept(Step.IMPORT_OPENED);
     runInTerm(() -> term.setRowListener(this::recordWrittenRow));
-    copier.copyRows(term.getRows().streamKeys().filter(this::mustCopy));
+    copier.copyRows(term.getRows().streamKeys().filter(this::mustCopy), context::getClusterVersion);
     catchUp(copier);
     stepListener.accept(Step.COPIED);
 
@@ -239,7 +239,8 @@ final class RangeMove {
               writtenKeys = new HashSet<>();
               return taken;
             });
-    copier.copyRows(keys.stream().map(RowKey::bytes).filter(this::mustCopy));
+    copier.copyRows(
+        keys.stream().map(RowKey::bytes).filter(this::mustCopy), context::getClusterVersion);
     return keys.size();
   }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.pulsecache.api.Key;
 import dev.pulsecache.protocol.CallKey;
+import dev.pulsecache.protocol.ClusterVersion;
 import dev.pulsecache.protocol.Frame;
 import dev.pulsecache.protocol.HotKey;
 import dev.pulsecache.protocol.KeyRange;
@@ -204,6 +205,11 @@ final class Replica implements StateMachine {
   @Override
   public void applyEntry(long term, long index, byte[] data) {
     state.applyEntry(term, LogEntry.decode(data));
+  }
+
+  @Override
+  public void onClusterVersionRaised(ClusterVersion version) {
+    context.transport().raiseClusterVersion(version);
   }
 
   @Override

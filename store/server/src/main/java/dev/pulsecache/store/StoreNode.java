@@ -3,6 +3,7 @@ package dev.pulsecache.store;
 import dev.pulsecache.config.Address;
 import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.config.ReplicaConfig;
+import dev.pulsecache.protocol.ClusterVersion;
 import dev.pulsecache.protocol.HotKey;
 import dev.pulsecache.protocol.Manager;
 import dev.pulsecache.protocol.ManagerStats;
@@ -67,10 +68,7 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
     this.context = context;
     this.shardIndex = local.shardIndex();
     this.description = describeReplica(config, local);
-    this.transport =
-        options
-            .transportFactory()
-            .createTransport(loop, config.name(), local.id(), LinkSettings.DEFAULT);
+    this.transport = context.transport();
     this.layoutSync = new LayoutSync(transport, context.shard(), config.store());
     this.peers =
         new PeerReachability(
@@ -106,7 +104,13 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
     Runnable iterationHook = this::finishIteration;
     loop.addIterationHook(() -> replica.runOrStop(iterationHook));
 
-    loop.execute(() -> layoutSync.start(() -> replica.runOrStop(replica::handlePeerLayouts)));
+    loop.execute(
+        () -> {
+          transport.setClusterVersionListener(log::raiseClusterVersion);
+          transport.raiseClusterVersion(log.getClusterVersion());
+          layoutSync.start(
+              log::getSupportedVersion, () -> replica.runOrStop(replica::handlePeerLayouts));
+        });
     loop.execute(() -> replica.runOrStop(() -> replica.attachLog(log)));
   }
 
@@ -141,6 +145,9 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
     var context =
         new StoreContext(
             loop,
+            options
+                .transportFactory()
+                .createTransport(loop, config.name(), local.id(), LinkSettings.DEFAULT),
             config,
             shard,
             registry,
@@ -279,6 +286,15 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
   /** Returns the random id that all shards of the store share, or 0 until this replica has it. */
   public long getStoreId() {
     return ShardLayout.readStoreId(replica.getState().rows);
+  }
+
+  public ClusterVersion getClusterVersion() {
+    return context.getClusterVersion();
+  }
+
+  /** Raises the version durably and for good; see {@link ClusterVersion}. */
+  public CompletableFuture<Void> raiseClusterVersion(ClusterVersion version) {
+    return CompletableFuture.runAsync(() -> transport.raiseClusterVersion(version), loop);
   }
 
   public ShardUsage getUsage() {

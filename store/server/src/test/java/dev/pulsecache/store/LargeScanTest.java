@@ -63,9 +63,14 @@ final class LargeScanTest implements Link {
     ClusterConfig config = ClusterFile.parse("services: {app: {}}").getConfig();
     Address unused = Address.ofLoopback(0);
     var local = new ReplicaConfig("leader", 0, unused, unused, unused, Path.of("unused"));
+    var transport =
+        NodeOptions.DEFAULT
+            .transportFactory()
+            .createTransport(loop, config.name(), local.id(), LinkSettings.DEFAULT);
     var context =
         new StoreContext(
             loop,
+            transport,
             config,
             SHARD,
             ApplicationRegistry.load(_ -> {}, Map.of()),
@@ -73,10 +78,6 @@ final class LargeScanTest implements Link {
             new ClassPathMonitor(),
             clock,
             new StoreMetrics());
-    var transport =
-        NodeOptions.DEFAULT
-            .transportFactory()
-            .createTransport(loop, config.name(), local.id(), LinkSettings.DEFAULT);
     replica =
         new Replica(
             context,

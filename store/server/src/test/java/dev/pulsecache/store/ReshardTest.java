@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pulsecache.api.ReadEndpoint;
 import dev.pulsecache.config.ReplicaConfig;
+import dev.pulsecache.protocol.ClusterVersion;
 import dev.pulsecache.store.RangeMove.Step;
 import dev.pulsecache.store.client.BlockValue;
 import dev.pulsecache.store.client.ExternalKeys;
@@ -275,12 +276,12 @@ final class ReshardTest {
                 new ShardLayout.Import(range, termId, 1),
                 () -> termId == currentTermId.get());
     RangeCopier deposed = openCopier.apply(1);
-    deposed.copyRows(rows.streamKeys());
+    deposed.copyRows(rows.streamKeys(), () -> ClusterVersion.LATEST);
     assertThat(countRows(1)).isOne();
 
     var _ = openCopier.apply(currentTermId.incrementAndGet());
 
-    assertThatThrownBy(() -> deposed.copyRows(rows.streamKeys()))
+    assertThatThrownBy(() -> deposed.copyRows(rows.streamKeys(), () -> ClusterVersion.LATEST))
         .hasMessageContaining("has changed");
     assertThatThrownBy(() -> openCopier.apply(1)).hasMessageContaining("a later leader");
     assertThat(countRows(1)).isZero();

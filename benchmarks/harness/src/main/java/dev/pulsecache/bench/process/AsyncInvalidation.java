@@ -1,5 +1,6 @@
 package dev.pulsecache.bench.process;
 
+import dev.pulsecache.protocol.ClusterVersion;
 import dev.pulsecache.protocol.Frame;
 import dev.pulsecache.protocol.RequestKind;
 import dev.pulsecache.transport.ForwardingLink;
@@ -15,6 +16,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +49,21 @@ final class AsyncInvalidation implements Transport {
   @Override
   public Link connect(InetSocketAddress address, @Nullable String peerId, LinkListener listener) {
     return delegate.connect(address, peerId, listener);
+  }
+
+  @Override
+  public ClusterVersion getClusterVersion() {
+    return delegate.getClusterVersion();
+  }
+
+  @Override
+  public void raiseClusterVersion(ClusterVersion version) {
+    delegate.raiseClusterVersion(version);
+  }
+
+  @Override
+  public void setClusterVersionListener(Consumer<ClusterVersion> listener) {
+    delegate.setClusterVersionListener(listener);
   }
 
   @Override

@@ -5,6 +5,7 @@ import dev.pulsecache.protocol.CacheManager;
 import dev.pulsecache.protocol.CachedResponse;
 import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Clock;
+import dev.pulsecache.protocol.ClusterVersion;
 import dev.pulsecache.protocol.Coalescer;
 import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.RequestKind;
@@ -19,6 +20,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -284,5 +286,15 @@ public final class Caller {
     public void deliver(Call<?> call, Outcome outcome) {
       call.complete(outcome);
     }
+  }
+
+  /** Returns the version whose formats this process may write. Thread-safe. */
+  public ClusterVersion getClusterVersion() {
+    return transport.getClusterVersion();
+  }
+
+  /** See {@link Transport#raiseClusterVersion}. Thread-safe. */
+  public CompletableFuture<Void> raiseClusterVersion(ClusterVersion version) {
+    return CompletableFuture.runAsync(() -> transport.raiseClusterVersion(version), loop);
   }
 }

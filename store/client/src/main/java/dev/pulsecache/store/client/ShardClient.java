@@ -1,6 +1,7 @@
 package dev.pulsecache.store.client;
 
 import dev.pulsecache.api.CallFuture;
+import dev.pulsecache.protocol.ClusterVersion;
 import dev.pulsecache.protocol.KeyRange;
 import dev.pulsecache.store.client.StoreClient.ShardTarget;
 import java.util.List;
@@ -22,6 +23,18 @@ public final class ShardClient {
 
   public Shard getShard() {
     return target.shard();
+  }
+
+  /** See {@link StoreClient#getClusterVersion}. */
+  public ClusterVersion getClusterVersion() {
+    return client.getClusterVersion();
+  }
+
+  /** Makes the shard adopt {@code version} before it receives another call of this client. */
+  public void raiseClusterVersion(ClusterVersion version) {
+    if (!getClusterVersion().isAtLeast(version)) {
+      client.raiseClusterVersion(version).join();
+    }
   }
 
   public ScanAnswer scanRange(KeyRange range, int limit) {

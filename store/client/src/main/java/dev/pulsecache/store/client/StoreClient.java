@@ -5,6 +5,7 @@ import dev.pulsecache.api.StoreWriter;
 import dev.pulsecache.config.ShardConfig;
 import dev.pulsecache.config.StoreConfig;
 import dev.pulsecache.protocol.Clock;
+import dev.pulsecache.protocol.ClusterVersion;
 import dev.pulsecache.runtime.NodeStore;
 import dev.pulsecache.runtime.NodeStoreFactory;
 import dev.pulsecache.runtime.ServiceNode;
@@ -14,6 +15,7 @@ import dev.pulsecache.runtime.call.Callee;
 import dev.pulsecache.runtime.call.Caller;
 import dev.pulsecache.runtime.integration.ExternalReads;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 
@@ -88,6 +90,15 @@ public final class StoreClient implements NodeStore {
   /** Returns the client of the instance that runs the handler of {@code context}. */
   public static StoreClient fromContext(ReadContext context) {
     return ((ScopedStore) context.getStore()).client;
+  }
+
+  /** Returns the version whose formats this client may write. It is current after any answer. */
+  public ClusterVersion getClusterVersion() {
+    return caller.getClusterVersion();
+  }
+
+  CompletableFuture<Void> raiseClusterVersion(ClusterVersion version) {
+    return caller.raiseClusterVersion(version);
   }
 
   public ExternalReads getExternalReads() {

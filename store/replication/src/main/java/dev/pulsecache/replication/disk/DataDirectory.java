@@ -5,6 +5,7 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.pulsecache.protocol.ClusterVersion;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -32,11 +33,6 @@ public final class DataDirectory implements Closeable {
   static final String LOG_PREFIX = "log-";
   static final String SNAPSHOT_PREFIX = "snapshot-";
 
-  /**
-   * Each version adds to what entries may contain, so an older one needs only a new identity file.
-   */
-  private static final int FORMAT_VERSION = 4;
-
   private static final String CORRUPT_PREFIX = "corrupt-";
   private static final String SUPERSEDED_PREFIX = "superseded-";
   private static final String ID_FILE_NAME = "directory-id";
@@ -49,14 +45,15 @@ public final class DataDirectory implements Closeable {
   private final Object lockFileKey;
   private final String identity;
   private volatile StartIds startIds = StartIds.EMPTY;
+  private volatile ClusterVersion clusterVersion = ClusterVersion.OLDEST;
 
   /** Creates {@code path} if necessary and locks it against other processes. */
   public DataDirectory(Path path, String groupId, String localId, List<String> memberIds)
       throws IOException {
     this.path = path.toAbsolutePath();
     identity =
-        "format=%d\ngroup=%s\nreplica=%s\nmembers=%s\n"
-            .formatted(FORMAT_VERSION, groupId, localId, String.join(",", memberIds));
+        "group=%s\nreplica=%s\nmembers=%s\n"
+            .formatted(groupId, localId, String.join(",", memberIds));
     createDirectoryDurably(this.path);
     lockChannel = FileChannel.open(path.resolve("lock"), CREATE, WRITE);
     try {
@@ -146,6 +143,16 @@ public final class DataDirectory implements Closeable {
   /** Replaces the start ids durably. */
   public void writeStartIds(StartIds newIds) throws IOException {
     startIds = newIds;
+    writeIdentity();
+  }
+
+  public ClusterVersion getClusterVersion() {
+    return clusterVersion;
+  }
+
+  /** Records {@code version} durably. A release without support then refuses the directory. */
+  public void writeClusterVersion(ClusterVersion version) throws IOException {
+    clusterVersion = version;
     writeIdentity();
   }
 
@@ -293,24 +300,39 @@ public final class DataDirectory implements Closeable {
 
   private void checkIdentity(Path file) throws IOException {
     String storedIdentity = readIdentity(file);
-    if (IntStream.range(1, FORMAT_VERSION)
-        .anyMatch(
-            version ->
-                storedIdentity.equals(identity.replaceFirst("\\d+", Integer.toString(version))))) {
+    // Each format only adds to what entries may contain.
+    if (IntStream.range(1, ClusterVersion.OLDEST.getDiskFormat())
+        .anyMatch(format -> storedIdentity.equals(formatIdentity(format)))) {
       writeIdentity(); // From now on, a release that cannot read the entries refuses the directory.
-    } else if (storedIdentity.startsWith(identity)) {
-      startIds = StartIds.parseLines(storedIdentity.substring(identity.length()));
-    } else {
-      throw new IOException(
-          "Data directory %s has %s, but this replica requires %s"
-              .formatted(path, storedIdentity.lines().toList(), identity.lines().toList()));
+      return;
     }
+    for (ClusterVersion version : ClusterVersion.values()) {
+      String prefix = formatIdentity(version.getDiskFormat());
+      if (storedIdentity.startsWith(prefix)) {
+        clusterVersion = version;
+        startIds = StartIds.parseLines(storedIdentity.substring(prefix.length()));
+        return;
+      }
+    }
+    throw new IOException(
+        "Data directory %s has %s, but this replica requires %s and a format of at most %d"
+            .formatted(
+                path,
+                storedIdentity.lines().toList(),
+                identity.lines().toList(),
+                ClusterVersion.LATEST.getDiskFormat()));
+  }
+
+  private String formatIdentity(int format) {
+    return "format=" + format + "\n" + identity;
   }
 
   private void writeIdentity() throws IOException {
     renameDurably(
         Files.writeString(
-            getTemporaryPath("identity"), appendChecksum(identity + startIds.formatLines())),
+            getTemporaryPath("identity"),
+            appendChecksum(
+                formatIdentity(clusterVersion.getDiskFormat()) + startIds.formatLines())),
         getIdentityPath());
   }
 

@@ -2,6 +2,7 @@ package dev.pulsecache.replication.network;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.pulsecache.protocol.ClusterVersion;
 import dev.pulsecache.replication.ReplicatedLog;
 import dev.pulsecache.transport.FramedConnection;
 import dev.pulsecache.transport.IoLoop;
@@ -32,6 +33,7 @@ final class PeerConnection extends FramedConnection<Consumer<ByteBuf>> {
   private static final int CONGESTION_BYTES = 512 << 10;
 
   private final PeerNetwork network;
+  private ClusterVersion handshakeVersion = ClusterVersion.OLDEST;
 
   private PeerConnection(PeerNetwork network, IoLoop loop) {
     super(loop, "an unidentified replica", 3 * MAX_MESSAGE_BYTES);
@@ -55,11 +57,16 @@ final class PeerConnection extends FramedConnection<Consumer<ByteBuf>> {
 
   @Override
   protected void writeHandshake(ByteBuf output) {
+    handshakeVersion = network.getClusterVersion();
     writeFrame(body -> body.writeCharSequence(network.getLocalHandshake(), UTF_8), output);
   }
 
   @Override
   protected @Nullable String readHandshake(ByteBuf input) {
+    if (handshakeVersion != network.getClusterVersion()) {
+      close("the cluster version has risen, so the peer must check a new handshake");
+      return null;
+    }
     ByteBuf body = readBody(input, MAX_HANDSHAKE_BYTES);
     return body == null ? null : network.identifyPeer(body.toString(UTF_8));
   }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
 import dev.pulsecache.config.StateDirectoryId;
+import dev.pulsecache.protocol.ClusterVersion;
 import dev.pulsecache.replication.Member;
 import dev.pulsecache.replication.ReplicaSettings;
 import dev.pulsecache.transport.ChannelFactory;
@@ -19,6 +20,8 @@ import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.util.concurrent.ImmediateEventExecutor;
 import java.io.IOException;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,12 +41,15 @@ import org.slf4j.LoggerFactory;
  * after a message from its successor. A peer must report the address that is configured for its id,
  * and no start id older than the latest known one. Both exclude a replica that has been replaced.
  * If that replica restarts, it has no start id, so such a process never displaces a connected,
- * current one. Confined to the event loop, except {@link #listen}.
+ * current one.
+ *
+ * <p>The handshake names the replication version of the sender's {@link ClusterVersion}, which a
+ * release without support for it refuses. A {@link VersionMessage} follows. Confined to the event
+ * loop, except {@link #listen}.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Netty reports these failures through the channel.
 public final class PeerNetwork {
   private static final Logger logger = LoggerFactory.getLogger(PeerNetwork.class);
-  private static final String PROTOCOL = "pulse-replication/4";
   private static final int MAX_INBOUND_CONNECTION_COUNT = 64;
 
   /** Receives the events of a {@link PeerNetwork} on its event loop. */
@@ -62,6 +68,13 @@ public final class PeerNetwork {
     default boolean isCurrent(String peerId) {
       return false;
     }
+
+    default ClusterVersion getClusterVersion() {
+      return ClusterVersion.OLDEST;
+    }
+
+    /** A peer has announced a later {@code version}. Precedes that peer's data of that version. */
+    default void onClusterVersion(ClusterVersion version) {}
 
     /** Precedes the messages of each connection. Messages sent earlier may have been lost. */
     void onConnected(String peerId);
@@ -84,6 +97,10 @@ public final class PeerNetwork {
   private final Map<String, PeerConnection> connections = new HashMap<>();
   private final Map<String, Channel> outboundChannels = new HashMap<>();
   private final Map<String, Channel> probes = new HashMap<>();
+
+  /** What the last connected process of each peer has announced support for, if it has. */
+  private final Map<String, ClusterVersion> supportedVersions = new HashMap<>();
+
   private final ChannelGroup channels =
       new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE, /* stayClosed= */ true);
   private long failureCount;
@@ -183,6 +200,37 @@ public final class PeerNetwork {
     return connection != null && connection.isWritable();
   }
 
+  /** Returns the latest version that the last connected process of every member supports. */
+  public ClusterVersion getSupportedVersion() {
+    return members.keySet().stream()
+        .map(id -> id.equals(localId) ? ClusterVersion.LATEST : getSupportedVersion(id))
+        .min(Comparator.naturalOrder())
+        .orElseThrow();
+  }
+
+  private ClusterVersion getSupportedVersion(String peerId) {
+    return supportedVersions.getOrDefault(peerId, ClusterVersion.OLDEST);
+  }
+
+  /** Announces the listener's raised version, and disconnects the peers that may lack support. */
+  public void announceVersion() {
+    for (PeerConnection connection : List.copyOf(connections.values())) {
+      if (getSupportedVersion(connection.getPeerId()).isAtLeast(getClusterVersion())) {
+        sendVersion(connection);
+      } else {
+        connection.close("the cluster version has risen");
+      }
+    }
+  }
+
+  private void sendVersion(PeerConnection connection) {
+    connection.send(new VersionMessage(ClusterVersion.LATEST, getClusterVersion())::encode);
+  }
+
+  ClusterVersion getClusterVersion() {
+    return listener.getClusterVersion();
+  }
+
   /** Returns the ids and addresses of all members in a canonical form. */
   public String formatMembers() {
     return members.values().stream().map(PeerNetwork::formatMember).collect(joining(", "));
@@ -198,7 +246,7 @@ public final class PeerNetwork {
   String getLocalHandshake() {
     return String.join(
         "\n",
-        formatHandshake(getLocalMember()),
+        formatHandshake(getClusterVersion(), getLocalMember()),
         Objects.toString(listener.getStartId(), ""),
         channelFactory.getStateDirectoryId());
   }
@@ -208,15 +256,19 @@ public final class PeerNetwork {
     for (Member member : members.values()) {
       if (lines.length == 3
           && !member.id().equals(localId)
-          && formatHandshake(member).equals(lines[0])) {
+          && Arrays.stream(ClusterVersion.values())
+              .anyMatch(version -> formatHandshake(version, member).equals(lines[0]))) {
         checkProcess(member.id(), lines[1], lines[2]);
         return member.id();
       }
     }
     throw new WireFormatException(
-        "handshake \"%s\" is not from a %s peer in group %s (%s)"
+        "handshake \"%s\" is not from a peer in group %s (%s) with a replication version of at most %d"
             .formatted(
-                handshake.replaceAll("\\p{Cntrl}", "?"), PROTOCOL, groupId, formatMembers()));
+                handshake.replaceAll("\\p{Cntrl}", "?"),
+                groupId,
+                formatMembers(),
+                ClusterVersion.LATEST.getReplicationVersion()));
   }
 
   private void checkProcess(String peerId, String startId, String stateDirectoryId) {
@@ -240,20 +292,38 @@ public final class PeerNetwork {
       previous.close("the peer has connected again");
     }
     closeProbe(peerId);
-    failureCount = 0;
+    supportedVersions.remove(peerId);
+    sendVersion(connection);
     listener.onConnected(peerId);
   }
 
   void removeConnection(String peerId, PeerConnection connection) {
     if (connections.remove(peerId, connection)) {
-      logger.info("{} lost its connection to {}", localId, peerId);
+      if (getSupportedVersion(peerId).isAtLeast(getClusterVersion())) {
+        failureCount = 0;
+        logger.info("{} lost its connection to {}", localId, peerId);
+      } else {
+        reportFailure(
+            new WireFormatException(
+                "%s has not announced support for cluster version %d; upgrade it if it runs an earlier release"
+                    .formatted(peerId, getClusterVersion().getNumber())));
+      }
       listener.onDisconnected(peerId);
     }
   }
 
   void deliverMessage(String peerId, PeerConnection connection, ByteBuf message) {
-    if (connection.equals(connections.get(peerId))) {
+    if (!connection.equals(connections.get(peerId))) {
+      return;
+    }
+    VersionMessage versions = VersionMessage.tryDecode(message);
+    if (versions == null) {
       listener.onMessage(peerId, message);
+      return;
+    }
+    supportedVersions.put(peerId, versions.supportedVersion());
+    if (!getClusterVersion().isAtLeast(versions.currentVersion())) {
+      listener.onClusterVersion(versions.currentVersion());
     }
   }
 
@@ -318,8 +388,9 @@ public final class PeerNetwork {
     return requireNonNull(members.get(localId));
   }
 
-  private String formatHandshake(Member member) {
-    return PROTOCOL + " " + groupId + " " + formatMember(member);
+  private String formatHandshake(ClusterVersion version, Member member) {
+    return "pulse-replication/%s %s %s"
+        .formatted(version.getReplicationVersion(), groupId, formatMember(member));
   }
 
   private static String formatMember(Member member) {

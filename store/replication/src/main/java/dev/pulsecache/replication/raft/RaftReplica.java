@@ -2,6 +2,7 @@ package dev.pulsecache.replication.raft;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.pulsecache.protocol.ClusterVersion;
 import dev.pulsecache.replication.ElectionPolicy;
 import dev.pulsecache.replication.Member;
 import dev.pulsecache.replication.NotLeaderException;
@@ -123,7 +124,8 @@ public final class RaftReplica implements ReplicatedLog {
             storage,
             compactor,
             policy,
-            this::resetData);
+            this::resetData,
+            stateMachine::onClusterVersionRaised);
     node = createNode(state);
   }
 
@@ -282,6 +284,21 @@ public final class RaftReplica implements ReplicatedLog {
   @Override
   public long getRecoveryEpoch() {
     return transport.getGate().getRecoveryEpoch();
+  }
+
+  @Override
+  public ClusterVersion getClusterVersion() {
+    return directory.getClusterVersion();
+  }
+
+  @Override
+  public ClusterVersion getSupportedVersion() {
+    return transport.getNetwork().getSupportedVersion();
+  }
+
+  @Override
+  public void raiseClusterVersion(ClusterVersion version) {
+    transport.raiseClusterVersion(version);
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.pulsecache.replication.raft;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.pulsecache.protocol.ClusterVersion;
 import dev.pulsecache.replication.ElectionPolicy;
 import dev.pulsecache.replication.ReplicaSettings;
 import dev.pulsecache.replication.disk.DataDirectory;
@@ -28,6 +29,7 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -53,6 +55,8 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
   }
 
   private final Supplier<RaftNodeImpl> node;
+  private final DataDirectory directory;
+  private final Consumer<ClusterVersion> versionListener;
   private final TaskRunner runner;
   private final RaftScheduler scheduler;
   private final RaftStorage storage;
@@ -76,9 +80,12 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
       RaftStorage storage,
       LogCompactor compactor,
       ElectionPolicy policy,
-      TaskRunner.Task dataReset)
+      TaskRunner.Task dataReset,
+      Consumer<ClusterVersion> versionListener)
       throws IOException {
     this.node = node;
+    this.directory = directory;
+    this.versionListener = versionListener;
     this.runner = runner;
     this.scheduler = scheduler;
     this.storage = storage;
@@ -201,6 +208,28 @@ final class RaftTransport implements Transport, PeerNetwork.Listener {
   @Override
   public boolean isCurrent(String peerId) {
     return gate.getRegistration().isCurrent(peerId);
+  }
+
+  /** Implements {@link dev.pulsecache.replication.ReplicatedLog#raiseClusterVersion}. */
+  void raiseClusterVersion(ClusterVersion version) {
+    if (!getClusterVersion().isAtLeast(version)) {
+      runner.runTask(
+          () -> {
+            directory.writeClusterVersion(version);
+            network.announceVersion();
+          });
+    }
+  }
+
+  @Override
+  public ClusterVersion getClusterVersion() {
+    return directory.getClusterVersion();
+  }
+
+  @Override
+  public void onClusterVersion(ClusterVersion version) {
+    raiseClusterVersion(version);
+    runner.runTask(() -> versionListener.accept(version));
   }
 
   @Override
