@@ -37,7 +37,7 @@ public final class Batch {
 
   @CanIgnoreReturnValue
   public <V> Batch put(Key<V> key, V value) {
-    return add(new Put(key, key.getTable().getCodec().encode(value)));
+    return add(new Put(key, JsonCodec.encodeRow(key.getTable().getCodec(), value)));
   }
 
   @CanIgnoreReturnValue
@@ -50,7 +50,7 @@ public final class Batch {
   public <V, A> Batch update(Key<V> key, UpdateFunction<V, A, ?> function, A argument) {
     return add(
         new Apply(
-            key, function.name(), JsonCodec.encodeAllFields(function.argumentCodec(), argument)));
+            key, function.name(), JsonCodec.encodeArgument(function.argumentCodec(), argument)));
   }
 
   public List<Operation> getOperations() {

@@ -1,5 +1,6 @@
 package dev.pulsecache.api;
 
+import dev.pulsecache.api.internal.JsonCodec;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,7 @@ public abstract sealed class Endpoint<Q, R> permits ReadEndpoint, WriteEndpoint 
           "endpoint name must be service.method, each of 1 to 100 letters, digits, '_' or '-': "
               + name);
     }
+    JsonCodec.checkStateIsEncoded(requestCodec);
     this.name = name.intern();
     this.service = name.substring(0, name.indexOf('.'));
     this.requestCodec = requestCodec;

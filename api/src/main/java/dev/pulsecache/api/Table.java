@@ -1,5 +1,6 @@
 package dev.pulsecache.api;
 
+import dev.pulsecache.api.internal.JsonCodec;
 import java.util.regex.Pattern;
 
 /** A named set of store rows with one value type. Immutable: declare each one as a constant. */
@@ -27,6 +28,7 @@ public final class Table<V> {
   }
 
   public static <V> Table<V> of(String name, Codec<V> codec) {
+    JsonCodec.checkStateIsEncoded(codec);
     return new Table<>(name, codec, Integer.MAX_VALUE);
   }
 

@@ -23,6 +23,11 @@ public record UpdateFunction<V, A, R>(
     Codec<R> resultCodec,
     BiFunction<Optional<V>, A, Update<V, R>> body) {
 
+  /** Throws {@link IllegalArgumentException} if a field of the argument is not encoded. */
+  public UpdateFunction {
+    JsonCodec.checkStateIsEncoded(argumentCodec);
+  }
+
   /** Returns a function whose argument and result use {@link Codec#json}. */
   public static <V, A, R> UpdateFunction<V, A, R> of(
       String name,
@@ -54,7 +59,7 @@ public record UpdateFunction<V, A, R>(
         body.apply(
             Optional.ofNullable(currentValue).map(codec::decode), argumentCodec.decode(argument));
     V value = update.value();
-    byte[] encoded = value == null ? null : codec.encode(value);
+    byte[] encoded = value == null ? null : JsonCodec.encodeRow(codec, value);
     RowSchema schema = JsonCodec.findSchema(codec);
     if (schema != null && encoded != null && currentValue != null) {
       if (schema.hasCustomMapping()) {

@@ -1,7 +1,6 @@
 package dev.pulsecache.api.internal;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import java.util.List;
 import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.OptionalInt;
@@ -21,14 +20,9 @@ final class AllFieldsJson {
 
   static final JsonMapper MAPPER = createMapper(_ -> false);
 
-  /** Omits exactly the null fields, so that an empty {@code Optional} differs from them. */
-  static final JsonMapper NON_NULL_MAPPER = createMapper(_ -> true);
-
   /** Omits only the null {@code Optional} fields. */
   static final JsonMapper OPTIONAL_MAPPER =
       createMapper(member -> OPTIONAL_TYPES.contains(member.getRawType()));
-
-  static final List<JsonMapper> MAPPERS = List.of(OPTIONAL_MAPPER, NON_NULL_MAPPER, MAPPER);
 
   private AllFieldsJson() {}
 

@@ -3,6 +3,7 @@ package dev.pulsecache.api.internal;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonIgnoreType;
+import dev.pulsecache.api.Derived;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
@@ -19,15 +20,13 @@ import tools.jackson.databind.introspect.AnnotatedMethod;
 import tools.jackson.databind.introspect.BeanPropertyDefinition;
 
 /**
- * A field that must read back as it was written: any that is neither transient nor ignored by an
- * annotation of its own. Jackson's list of ignored names would also include read-only fields, and
- * those that only share their name with an ignored helper method.
+ * A field that must read back as it was written: any that is not transient, {@link Derived} or
+ * ignored by an annotation of its own. Jackson's list of ignored names would also include read-only
+ * fields, and those that only share their name with an ignored helper method.
  *
  * @param ignoredNames the JSON names that the field's annotation omits from its value
- * @param allowsSetters whether that annotation accepts those names on input
  */
-record ComparedField(
-    Field field, String jsonName, JavaType type, Set<String> ignoredNames, boolean allowsSetters) {
+record ComparedField(Field field, String jsonName, JavaType type, Set<String> ignoredNames) {
   private static final ClassValue<List<ComparedField>> FIELDS =
       new ClassValue<>() {
         @Override
@@ -35,20 +34,6 @@ record ComparedField(
           return inspectClass(type);
         }
       };
-
-  private static final ClassValue<List<Field>> IGNORED_FIELDS =
-      new ClassValue<>() {
-        @Override
-        protected List<Field> computeValue(Class<?> type) {
-          List<Field> fields = new ArrayList<>(listInstanceFields(type));
-          listFields(type).forEach(compared -> fields.remove(compared.field));
-          return fields.stream().filter(Field::trySetAccessible).toList();
-        }
-      };
-
-  static List<Field> listIgnoredFields(Class<?> type) {
-    return IGNORED_FIELDS.get(type);
-  }
 
   /** Like {@link #listFields}, but includes those that are not compared. */
   static List<Field> listInstanceFields(Class<?> type) {
@@ -91,8 +76,7 @@ record ComparedField(
 
   private static List<ComparedField> inspectClass(Class<?> type) {
     JavaType javaType = CanonicalJson.MAPPER.constructType(type);
-    BeanDescription description =
-        CanonicalJson.MAPPER._serializationContext().introspectBeanDescription(javaType);
+    BeanDescription description = JacksonContexts.describeEncoding(javaType);
     Map<String, BeanPropertyDefinition> properties = new HashMap<>();
     description
         .findProperties()
@@ -113,11 +97,7 @@ record ComparedField(
           accessor == null ? null : accessor.getAnnotation(JsonIgnoreProperties.class);
       fields.add(
           new ComparedField(
-              field,
-              jsonName,
-              resolveType(field, javaType),
-              getIgnoredNames(ignorals),
-              ignorals != null && ignorals.allowSetters()));
+              field, jsonName, resolveType(field, javaType), getIgnoredNames(ignorals)));
     }
     return List.copyOf(fields);
   }
@@ -128,6 +108,7 @@ record ComparedField(
 
   private static boolean isIgnored(Field field, BeanDescription description) {
     if (Modifier.isTransient(field.getModifiers())
+        || field.isAnnotationPresent(Derived.class)
         || field.isAnnotationPresent(JsonIgnore.class)
         || field.getType().isAnnotationPresent(JsonIgnoreType.class)) {
       return true;

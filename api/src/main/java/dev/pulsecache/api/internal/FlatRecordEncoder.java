@@ -29,10 +29,8 @@ final class FlatRecordEncoder {
 
   private final Component[] components;
   private final int expectedLength;
-  private final MethodHandle copier;
 
-  private FlatRecordEncoder(Component[] components, MethodHandle copier) {
-    this.copier = copier;
+  private FlatRecordEncoder(Component[] components) {
     this.components = components;
     this.expectedLength =
         Arrays.stream(components)
@@ -65,46 +63,7 @@ final class FlatRecordEncoder {
         throw new LinkageError(accessor + " is not accessible", e);
       }
     }
-    try {
-      return new FlatRecordEncoder(
-          components.toArray(Component[]::new), createCopier(type, components));
-    } catch (ReflectiveOperationException e) {
-      throw new LinkageError("the constructor of " + type + " is not accessible", e);
-    }
-  }
-
-  private static MethodHandle createCopier(Class<?> type, List<Component> components)
-      throws ReflectiveOperationException {
-    var constructor =
-        type.getDeclaredConstructor(
-            Arrays.stream(type.getRecordComponents())
-                .map(RecordComponent::getType)
-                .toArray(Class<?>[]::new));
-    constructor.setAccessible(true);
-    MethodHandle[] accessors =
-        components.stream().map(Component::accessor).toArray(MethodHandle[]::new);
-    MethodHandle creator =
-        MethodHandles.explicitCastArguments(
-            MethodHandles.lookup().unreflectConstructor(constructor),
-            MethodType.methodType(
-                Object.class,
-                Arrays.stream(accessors)
-                    .map(accessor -> accessor.type().returnType())
-                    .toArray(Class<?>[]::new)));
-    return MethodHandles.permuteArguments(
-        MethodHandles.filterArguments(creator, 0, accessors),
-        MethodType.genericMethodType(1),
-        new int[accessors.length]);
-  }
-
-  /** Returns what the result of {@link #tryEncode} decodes to. */
-  Object copyRecord(Object record) {
-    try {
-      return copier.invokeExact(record);
-    } catch (Throwable e) {
-      throw new IllegalArgumentException(
-          "the constructor of " + record.getClass() + " refuses the values of its accessors", e);
-    }
+    return new FlatRecordEncoder(components.toArray(Component[]::new));
   }
 
   /** Returns whether an annotation, an interface or a bean getter may change Jackson's output. */

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.pulsecache.api.Codec;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -15,7 +14,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
@@ -30,18 +28,19 @@ import tools.jackson.databind.node.ObjectNode;
 /** The default codec. Decoded lists, sets and maps are unmodifiable. */
 public final class JsonCodec<T> implements Codec<T> {
   /**
-   * An encoded value. Unless {@code isExact}, it may decode with other ignored fields, or with an
-   * empty {@code Optional} for null.
+   * An encoded value. Unless {@code isExact}, see {@link ValueComparator#hasChangedOptionalField}.
    */
   @SuppressWarnings("ArrayRecordComponent") // Never modified.
-  public record Encoding(byte[] bytes, boolean isExact, Set<ChangedField> changedFields) {}
+  private record Encoding(byte[] bytes, boolean isExact) {}
 
   private static final JsonMapper MAPPER = StrictJson.MAPPER;
 
   private final ObjectReader reader;
   private final ObjectReader strictReader;
   private final ObjectWriter writer;
+  private final ObjectWriter argumentWriter;
   private final Consumer<Class<?>> classListener;
+  private final PlainTypes.@Nullable Facts plainFacts;
 
   /** The classes in encoded values, if the type has subtypes that no declaration lists. */
   private final Set<Class<?>> observedClasses = new HashSet<>();
@@ -61,11 +60,12 @@ public final class JsonCodec<T> implements Codec<T> {
     reader = CanonicalJson.MAPPER.readerFor(type);
     strictReader = MAPPER.readerFor(type);
     writer = CanonicalJson.MAPPER.writerFor(type);
-    flatEncoder = FlatRecordEncoder.tryCreate(type);
+    argumentWriter = AllFieldsJson.OPTIONAL_MAPPER.writerFor(type);
+    plainFacts = PlainTypes.findFacts(getType());
+    flatEncoder = plainFacts == null ? null : FlatRecordEncoder.tryCreate(type);
     if (type.isRecord()) {
       Map<String, String> jsonNames = new HashMap<>();
-      MAPPER
-          ._deserializationContext()
+      JacksonContexts.createDecodingContext()
           .introspectBeanDescription(reader.getValueType())
           .findProperties()
           .forEach(property -> jsonNames.put(property.getInternalName(), property.getName()));
@@ -100,193 +100,86 @@ public final class JsonCodec<T> implements Codec<T> {
   }
 
   /**
-   * Encodes the argument of an update function. It includes the fields that {@code @JsonInclude}
-   * omits, so that the store can tell a cleared field from one that the caller does not declare. If
-   * the function could tell those fields from omitted ones, a mark of the type replaces them.
+   * Throws {@link IllegalArgumentException} if {@code codec} is a JSON codec whose type cannot be a
+   * request, an argument or a row; see {@link EncodedState}. A custom codec is trusted.
    */
-  public static <A> byte[] encodeAllFields(Codec<A> codec, A value) {
-    Encoding encoding = encodeWithoutOmissions(codec, value);
-    if (encoding.isExact()) {
-      return encoding.bytes();
+  public static void checkStateIsEncoded(Codec<?> codec) {
+    if (codec instanceof JsonCodec<?> json && json.plainFacts == null) {
+      TypeGraph.listClasses(json.getType()).forEach(json::checkClass);
     }
-    byte[] sparse;
+  }
+
+  private void checkClass(Class<?> type) {
+    EncodedState.checkNoOmittedField(type, getType());
+  }
+
+  /**
+   * Encodes a request or the argument of an update function. A null {@code Optional} field is
+   * omitted, and every other field is written whatever its {@code @JsonInclude}, so that the
+   * receiver can tell an omitted field from a cleared one.
+   *
+   * @throws IllegalArgumentException if the receiver would get another value
+   */
+  public static <A> byte[] encodeArgument(Codec<A> codec, A value) {
+    return codec instanceof JsonCodec<A> json ? json.encodeArgument(value) : codec.encode(value);
+  }
+
+  private byte[] encodeArgument(T value) {
+    if (plainFacts != null) {
+      return encode(value);
+    }
+    Encoding encoding;
     try {
-      sparse = encodePatch(codec, value);
+      encoding = encodeState(argumentWriter, value);
     } catch (RoundTripException e) {
-      if (!encoding.changedFields().isEmpty()) {
+      encoding = encodeState(writer, value); // A type may refuse the explicit nulls that it omits.
+      if (!encoding.isExact()) {
         throw e;
-      }
-      return encoding.bytes(); // An omitted null would decode as its field's initial value.
-    }
-    return Arrays.equals(sparse, encoding.bytes())
-        ? sparse
-        : MissingArgumentFields.appendTypeMark(codec, sparse);
-  }
-
-  /**
-   * Encodes the argument of a write, in which an omitted field may keep a value and a null clear
-   * it. Overrides {@code @JsonInclude} where that would turn one into the other.
-   *
-   * @throws IllegalArgumentException if no inclusion rule suits all fields, or as {@link
-   *     #encodeRequest}
-   */
-  public static <A> byte[] encodePatch(Codec<A> codec, A value) {
-    if (!(codec instanceof JsonCodec<A> json)) {
-      return codec.encode(value);
-    }
-    byte[] bytes;
-    try {
-      Encoding encoding = json.encodeWith(json.writer, value);
-      if (encoding.isExact()) {
-        return encoding.bytes();
-      }
-      bytes = json.selectInclusion(value, encoding, AllFieldsJson.MAPPERS);
-    } catch (IllegalArgumentException e) {
-      return json.encodeGivenFields(value, PresenceWriter.EXACT_MAPPERS)
-          .filter(given -> json.readsBackExactly(value, given))
-          .orElseThrow(() -> e);
-    }
-    ValueComparator comparator = json.compareRequest(value, bytes);
-    if (comparator.hasEqualPresenceFlags()) {
-      return bytes;
-    }
-    return Stream.of(PresenceWriter.EXACT_MAPPERS, PresenceWriter.NULL_ONLY_MAPPERS)
-        .flatMap(mappers -> json.encodeGivenFields(value, mappers).stream())
-        // An empty Optional whose flag is not set must not become null.
-        .filter(
-            given ->
-                json.compareRequest(value, given).getChangedFields().stream()
-                    .filter(
-                        changed -> AllFieldsJson.OPTIONAL_TYPES.contains(changed.field().getType()))
-                    .allMatch(comparator.getChangedFields()::contains))
-        .findFirst()
-        .orElse(bytes);
-  }
-
-  /**
-   * Encodes the argument of a read, with its {@link PresenceFlags}.
-   *
-   * @throws IllegalArgumentException if a field that is ignored only on output has a value
-   */
-  public static <A> byte[] encodeRequest(Codec<A> codec, A value) {
-    Encoding encoding = encodeValue(codec, value);
-    if (!encoding.isExact()
-        && codec instanceof JsonCodec<A> json
-        && !json.compareRequest(value, encoding.bytes()).hasEqualPresenceFlags()) {
-      // The rule that omits least comes first, so that a null Optional reads back as it usually
-      // does.
-      for (JsonMapper mapper :
-          Stream.of(PresenceWriter.EXACT_MAPPERS, PresenceWriter.NULL_ONLY_MAPPERS)
-              .flatMap(mappers -> mappers.reversed().stream())
-              .toList()) {
-        byte[] given = json.encodeGivenFields(value, List.of(mapper)).orElse(null);
-        if (given != null
-            && encoding
-                .changedFields()
-                .containsAll(json.compareRequest(value, given).getChangedFields())) {
-          return given;
-        }
       }
     }
     return encoding.bytes();
   }
 
-  private ValueComparator compareRequest(T value, byte[] json) {
-    var comparator = new ValueComparator(classListener);
-    comparator.checkWriteOnlyFields(value, reader.readValue(json), reader.getValueType());
-    return comparator;
+  /** Encodes the value of a row. Unlike {@link #encode}, it checks the classes of open subtypes. */
+  public static <V> byte[] encodeRow(Codec<V> codec, V value) {
+    return codec instanceof JsonCodec<V> json && json.plainFacts == null
+        ? json.encodeState(json.writer, value).bytes()
+        : codec.encode(value);
   }
 
-  private boolean readsBackExactly(T value, byte[] json) {
-    ValueComparator comparator = compareRequest(value, json);
-    return comparator.hasEqualPresenceFlags() && comparator.getChangedFields().isEmpty();
+  private Encoding encodeState(ObjectWriter valueWriter, T value) {
+    var comparator = new ValueComparator(classListener.andThen(this::checkClass));
+    byte[] json = encodeChecked(valueWriter, value, comparator);
+    return new Encoding(json, !comparator.hasChangedOptionalField());
   }
 
-  private Optional<byte[]> encodeGivenFields(T value, List<JsonMapper> mappers) {
-    for (JsonMapper mapper : mappers) {
+  static <A> byte[] encodeWithoutOmissions(Codec<A> codec, A value) {
+    if (codec instanceof JsonCodec<A> json && json.plainFacts == null) {
       try {
-        Encoding encoding = encodeWith(mapper.writerFor(reader.getValueType()), value);
-        return Optional.of(selectInclusion(value, encoding, mappers));
-      } catch (IllegalArgumentException | JacksonException e) {
-        // The value does not read back under this rule.
-      }
-    }
-    return Optional.empty();
-  }
-
-  /**
-   * A field that changes under every inclusion rule does not depend on it, as a transient cache.
-   */
-  private byte[] selectInclusion(T value, Encoding preferred, List<JsonMapper> mappers) {
-    Set<ChangedField> changedFields = preferred.changedFields();
-    if (changedFields.isEmpty()) {
-      return preferred.bytes();
-    }
-    Map<Set<ChangedField>, byte[]> jsonByChangedFields =
-        new HashMap<>(Map.of(changedFields, preferred.bytes()));
-    Set<ChangedField> alwaysChangedFields = new HashSet<>(changedFields);
-    for (JsonMapper mapper : mappers) {
-      var comparator = new ValueComparator(classListener);
-      try {
-        byte[] json = encodeWith(mapper.writerFor(reader.getValueType()), value, comparator);
-        jsonByChangedFields.putIfAbsent(comparator.getChangedFields(), json);
-        alwaysChangedFields.retainAll(comparator.getChangedFields());
-      } catch (IllegalArgumentException | JacksonException e) {
-        // The value does not read back under this rule.
-      }
-    }
-    byte[] json = jsonByChangedFields.get(alwaysChangedFields);
-    if (json == null) {
-      throw new IllegalArgumentException(
-          "the fields %s of %s would not read back, because its JSON cannot tell an omitted field from a cleared one; use Optional fields"
-              .formatted(
-                  changedFields.stream()
-                      .map(changed -> changed.field().getName())
-                      .distinct()
-                      .sorted()
-                      .toList(),
-                  getTypeName()));
-    }
-    return json;
-  }
-
-  static <A> Encoding encodeWithoutOmissions(Codec<A> codec, A value) {
-    if (codec instanceof JsonCodec<A> json && json.schema != null && json.flatEncoder == null) {
-      try {
-        return json.encodeWith(AllFieldsJson.MAPPER.writerFor(json.reader.getValueType()), value);
+        return json.encodeState(AllFieldsJson.MAPPER.writerFor(json.getType()), value).bytes();
       } catch (IllegalArgumentException | JacksonException e) {
         // The type refuses an explicit null, or the value is invalid.
       }
     }
-    return encodeValue(codec, value);
-  }
-
-  /** Like {@link Codec#encode}. A custom codec is trusted to be exact. */
-  public static <V> Encoding encodeValue(Codec<V> codec, V value) {
-    return codec instanceof JsonCodec<V> json
-        ? json.encodeWith(json.writer, value)
-        : new Encoding(codec.encode(value), /* isExact= */ true, Set.of());
+    return codec.encode(value);
   }
 
   @Override
   public byte[] encode(T value) {
-    return encodeWith(writer, value).bytes();
-  }
-
-  private Encoding encodeWith(ObjectWriter valueWriter, T value) {
-    var comparator = new ValueComparator(classListener);
-    return new Encoding(
-        encodeWith(valueWriter, value, comparator),
-        comparator.isExact(),
-        comparator.getChangedFields());
-  }
-
-  private byte[] encodeWith(ObjectWriter valueWriter, T value, ValueComparator comparator) {
-    byte[] json = flatEncoder == null || value == null ? null : flatEncoder.tryEncode(value);
-    if (json != null) {
-      checkUnchanged(value, requireNonNull(flatEncoder).copyRecord(value), json, comparator);
-      return json;
+    if (plainFacts != null && value != null) {
+      // Jackson goes first, because it bounds the depth.
+      byte[] json = flatEncoder == null ? null : flatEncoder.tryEncode(value);
+      json = json == null ? writer.writeValueAsBytes(value) : json;
+      if (plainFacts.type().isLossless(value)) {
+        return json;
+      }
     }
+    return encodeChecked(writer, value, new ValueComparator(classListener));
+  }
+
+  /** Decodes the result, and throws {@link RoundTripException} if it differs from {@code value}. */
+  private byte[] encodeChecked(ObjectWriter valueWriter, T value, ValueComparator comparator) {
+    byte[] json;
     try {
       json = encodeAndCompare(checkNull(value), valueWriter, comparator);
     } catch (RoundTripException e) {
@@ -318,16 +211,14 @@ public final class JsonCodec<T> implements Codec<T> {
 
   private byte[] encodeAndCompare(T value, ObjectWriter valueWriter, ValueComparator comparator) {
     byte[] json = valueWriter.writeValueAsBytes(value);
-    if (!(value instanceof Long || value instanceof Integer || value instanceof Boolean)) {
-      try {
-        checkUnchanged(value, reader.readValue(json), json, comparator);
-      } catch (JacksonException e) {
-        throw new RoundTripException(
-            "a value of %s would not decode: %s"
-                .formatted(getTypeName(), JsonErrors.describeError(e, json).getMessage()),
-            json,
-            e);
-      }
+    try {
+      checkUnchanged(value, reader.readValue(json), json, comparator);
+    } catch (JacksonException e) {
+      throw new RoundTripException(
+          "a value of %s would not decode: %s"
+              .formatted(getTypeName(), JsonErrors.describeError(e, json).getMessage()),
+          json,
+          e);
     }
     return json;
   }
@@ -339,7 +230,7 @@ public final class JsonCodec<T> implements Codec<T> {
       throw new RoundTripException(
           ("%s%s would not read back as it was written; declare its exact type, let its"
                   + " getter and its setter or constructor preserve it, rename a helper method"
-                  + " of its name, or mark the field itself transient or @JsonIgnore")
+                  + " of its name, or mark the field @Derived if no result depends on it")
               .formatted(getTypeName(), path),
           json,
           null);
@@ -380,9 +271,15 @@ public final class JsonCodec<T> implements Codec<T> {
     return value;
   }
 
+  /** Returns whether the type is a {@link PlainType} whose decoded values no caller can modify. */
+  @Override
+  public boolean isImmutable() {
+    return plainFacts != null && plainFacts.isDeeplyImmutable();
+  }
+
   @Override
   public boolean isShareable(T value) {
-    return ImmutableValues.isDeeplyImmutable(value);
+    return isImmutable() || ImmutableValues.isDeeplyImmutable(value);
   }
 
   @Override

@@ -121,7 +121,7 @@ public final class MissingArgumentFields {
   /** Returns null if the application's code refuses {@code argument}, with any exception. */
   private static <A> byte @Nullable [] tryAddMissingFields(Codec<A> codec, byte[] argument) {
     try {
-      return JsonCodec.encodeWithoutOmissions(codec, codec.decode(argument)).bytes();
+      return JsonCodec.encodeWithoutOmissions(codec, codec.decode(argument));
     } catch (RuntimeException e) {
       return null;
     }

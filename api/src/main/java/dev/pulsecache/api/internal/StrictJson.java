@@ -101,11 +101,7 @@ final class StrictJson {
         DeserializationConfig config,
         BeanDescription.Supplier description,
         BeanDeserializerBuilder builder) {
-      CanonicalJson.MAPPER
-          ._serializationContext()
-          .introspectBeanDescription(description.getType())
-          .findProperties()
-          .stream()
+      JacksonContexts.describeEncoding(description.getType()).findProperties().stream()
           .filter(property -> !builder.hasProperty(property.getFullName()))
           .forEach(property -> builder.addIgnorable(property.getName()));
       return builder;

@@ -49,8 +49,8 @@ final class TypeInspector {
   /** The same class has one more field where it is a polymorphic subtype. */
   private record BeanKey(JavaType type, @Nullable String typeProperty) {}
 
-  private final DeserializationContext decoding = CanonicalJson.MAPPER._deserializationContext();
-  private final SerializationContext encoding = CanonicalJson.MAPPER._serializationContext();
+  private final DeserializationContext decoding = JacksonContexts.createDecodingContext();
+  private final SerializationContext encoding = JacksonContexts.createEncodingContext();
   private final List<Node> nodes = new ArrayList<>();
   private final Map<BeanKey, Integer> beanIndexes = new HashMap<>();
   private final Class<?> rootType;
@@ -395,7 +395,7 @@ final class TypeInspector {
 
   /** Returns the names that the type ignores on purpose, which a write removes from a row. */
   static List<String> listDroppedNames(JavaType type) {
-    DeserializationContext decoding = CanonicalJson.MAPPER._deserializationContext();
+    DeserializationContext decoding = JacksonContexts.createDecodingContext();
     BeanDescription description = decoding.introspectBeanDescription(type);
     var _ = description.findProperties(); // Collects the ignored names.
     List<String> names = new ArrayList<>(description.getIgnoredPropertyNames());

@@ -3,18 +3,15 @@ package dev.pulsecache.api.internal;
 import static dev.pulsecache.api.internal.ComparedField.isJdkClass;
 import static java.util.Objects.requireNonNullElse;
 
-import java.lang.reflect.Field;
 import java.math.BigDecimal;
 import java.net.URL;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Calendar;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
@@ -50,13 +47,12 @@ import tools.jackson.databind.type.TypeFactory;
  */
 final class ValueComparator {
   /** A declared type, and the JSON names that an annotation omits from the objects in it. */
-  private record Declaration(JavaType type, Set<String> ignoredNames, boolean allowsSetters) {
-    static final Declaration UNKNOWN = new Declaration(TypeFactory.unknownType(), Set.of(), false);
+  private record Declaration(JavaType type, Set<String> ignoredNames) {
+    static final Declaration UNKNOWN = new Declaration(TypeFactory.unknownType(), Set.of());
 
     Declaration getContent() {
       JavaType content = TypeInspector.findContentType(type);
-      return new Declaration(
-          requireNonNullElse(content, UNKNOWN.type), ignoredNames, allowsSetters);
+      return new Declaration(requireNonNullElse(content, UNKNOWN.type), ignoredNames);
     }
   }
 
@@ -80,11 +76,7 @@ final class ValueComparator {
 
   private @Nullable Set<Object> sequencedCollections;
   private boolean checksOrder;
-  private boolean isExact = true;
-  private final Set<ChangedField> changedFields = new HashSet<>();
-
-  /** Null except in {@link #checkWriteOnlyFields}. */
-  private @Nullable WriteOnlyFields writeOnlyFields;
+  private boolean hasChangedOptionalField;
 
   /** {@code classListener} receives the class of each object that is compared by its fields. */
   ValueComparator(Consumer<Class<?>> classListener) {
@@ -100,32 +92,12 @@ final class ValueComparator {
   }
 
   /**
-   * Returns false if a comparison has skipped a transient or ignored field, or has equated null
-   * with an empty {@code Optional}.
+   * Returns whether a comparison has equated null with an empty {@code Optional} in a field of a
+   * class. In a patch, one keeps a value and the other clears it. A record has no such choice:
+   * Jackson passes an empty {@code Optional} for a missing component too.
    */
-  boolean isExact() {
-    return isExact;
-  }
-
-  /** Returns the fields with a tolerated difference; see {@link #isExact}. */
-  Set<ChangedField> getChangedFields() {
-    return changedFields;
-  }
-
-  /** Returns whether the objects compared so far have equal {@link PresenceFlags}. */
-  boolean hasEqualPresenceFlags() {
-    return visitedPairs.stream()
-        .allMatch(pair -> PresenceFlags.haveEqualFlags(pair.written, pair.read));
-  }
-
-  /** Compares the values, and throws {@link IllegalArgumentException} for a lost write-only one. */
-  void checkWriteOnlyFields(@Nullable Object written, @Nullable Object read, JavaType type) {
-    var fields = new WriteOnlyFields();
-    writeOnlyFields = fields;
-    var _ = findDifference(written, read, type);
-    Set<Object> encodedObjects = Collections.newSetFromMap(new IdentityHashMap<>());
-    visitedPairs.forEach(pair -> encodedObjects.add(pair.written));
-    fields.checkNoValueLost(encodedObjects);
+  boolean hasChangedOptionalField() {
+    return hasChangedOptionalField;
   }
 
   /** Makes later comparisons test the order of {@link #getSequencedCollections}. */
@@ -135,13 +107,12 @@ final class ValueComparator {
 
   /** Returns the path of a difference, such as {@code .lines[].price}, or null if there is none. */
   @Nullable String findDifference(@Nullable Object written, @Nullable Object read, JavaType type) {
-    return compareValues(written, read, new Declaration(type, Set.of(), false));
+    return compareValues(written, read, new Declaration(type, Set.of()));
   }
 
   private @Nullable String compareValues(
       @Nullable Object written, @Nullable Object read, Declaration declaration) {
     if (written == null || read == null) {
-      isExact &= written == null && read == null;
       return reportUnless(isAbsent(written) && isAbsent(read));
     }
     return switch (written) {
@@ -240,55 +211,25 @@ final class ValueComparator {
       return null;
     }
     classListener.accept(written.getClass());
-    isExact &= declaration.ignoredNames.isEmpty();
-    for (Field field : ComparedField.listIgnoredFields(written.getClass())) {
-      isExact = false;
-      if (writeOnlyFields != null && WriteOnlyFields.isWriteOnly(field, written.getClass())) {
-        writeOnlyFields.addField(field, written, read);
-      }
-      if (!Objects.equals(summarizeField(field, written), summarizeField(field, read))) {
-        changedFields.add(new ChangedField(field, System.identityHashCode(written)));
-      }
-    }
     JavaType ownerType = declaration.type;
     boolean isGeneric = ownerType.hasGenericTypes() && ownerType.hasRawClass(read.getClass());
     for (ComparedField field : ComparedField.listFields(written.getClass())) {
       if (!declaration.ignoredNames.contains(field.jsonName())) {
         JavaType type =
             isGeneric ? ComparedField.resolveType(field.field(), ownerType) : field.type();
+        Object writtenField = field.getValue(written);
+        Object readField = field.getValue(read);
         String path =
-            compareValues(
-                field.getValue(written),
-                field.getValue(read),
-                new Declaration(type, field.ignoredNames(), field.allowsSetters()));
-        if (!isExact && (field.getValue(written) == null) != (field.getValue(read) == null)) {
-          changedFields.add(new ChangedField(field.field(), System.identityHashCode(written)));
-        }
+            compareValues(writtenField, readField, new Declaration(type, field.ignoredNames()));
+        hasChangedOptionalField |=
+            !(written instanceof Record) && (writtenField == null) != (readField == null);
         if (path != null && !isCachedHashCode(field, written, read)) {
           visitedPairs.remove(new IdentityPair(written, read));
           return "." + field.field().getName() + path;
         }
-      } else if (writeOnlyFields != null && declaration.allowsSetters) {
-        writeOnlyFields.addField(field.field(), written, read);
       }
     }
     return null;
-  }
-
-  /**
-   * Compares only what may record a call of a setter. A number may be a time, and an ignored object
-   * may have no usable equals.
-   */
-  private static Object summarizeField(Field field, Object owner) {
-    return switch (ComparedField.getValue(field, owner)) {
-      case null -> false;
-      case Boolean flag -> flag;
-      case BitSet flags -> flags;
-      case EnumSet<?> flags -> flags;
-      case Collection<?> names when isJdkClass(names.getClass()) -> names.size();
-      case Map<?, ?> names when isJdkClass(names.getClass()) -> names.size();
-      default -> true;
-    };
   }
 
   /** Returns whether {@code hashCode} gives the field the same value in both objects. */

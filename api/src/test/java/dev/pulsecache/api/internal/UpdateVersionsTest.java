@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonCreator;
-import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonValue;
@@ -19,7 +18,6 @@ import dev.pulsecache.api.UpdateFunction;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -336,7 +334,7 @@ class UpdateVersionsTest {
   void currentArgumentOfTypeThatOmitsNullsClearsField() {
     Codec<SparseProduct> codec = Codec.json(SparseProduct.class);
     var argument =
-        new String(JsonCodec.encodeAllFields(codec, new SparseProduct("pie", null)), UTF_8);
+        new String(JsonCodec.encodeArgument(codec, new SparseProduct("pie", null)), UTF_8);
 
     assertThat(applyUpdate(codec, CAKE, codec, argument, (_, value) -> value))
         .isEqualTo(OLD_ARGUMENT);
@@ -350,67 +348,6 @@ class UpdateVersionsTest {
 
     assertThatNoException()
         .isThrownBy(() -> CustomFields.checkNoForeignEntryRemoved(codec, stored, empty, "row"));
-  }
-
-  @JsonInclude(JsonInclude.Include.NON_NULL)
-  @SuppressWarnings("NullableOptional") // Null keeps a value, and an empty Optional clears it.
-  static final class OptionalPatch {
-    public @Nullable Optional<String> name;
-    public @Nullable Optional<String> allergens;
-  }
-
-  @JsonInclude(JsonInclude.Include.NON_NULL)
-  static final class SetterPatch {
-    public @Nullable String allergens;
-    @JsonIgnore boolean hasAllergens;
-
-    public void setAllergens(@Nullable String value) {
-      allergens = value;
-      hasAllergens = true;
-    }
-  }
-
-  private static <A> String encodeArgument(Class<A> type, A value) {
-    return new String(JsonCodec.encodeAllFields(Codec.json(type), value), UTF_8);
-  }
-
-  private static <A> String updateCake(
-      Class<A> type, String argument, BiFunction<Product, A, Product> body) {
-    return applyUpdate(Codec.json(Product.class), CAKE, Codec.json(type), argument, body);
-  }
-
-  @Test
-  void functionTellsOmittedFieldFromClearedOne() {
-    var clearing = new OptionalPatch();
-    clearing.allergens = Optional.empty();
-
-    assertThat(
-            updateCake(
-                OptionalPatch.class,
-                encodeArgument(OptionalPatch.class, clearing),
-                (row, patch) ->
-                    new Product(
-                        patch.name == null ? row.name() : patch.name.orElse(""),
-                        patch.allergens == null ? row.allergens() : patch.allergens.orElse(null))))
-        .isEqualTo("{\"name\":\"cake\",\"allergens\":null}");
-    assertThat(
-            updateCake(
-                SetterPatch.class,
-                encodeArgument(SetterPatch.class, new SetterPatch()),
-                (row, patch) ->
-                    patch.hasAllergens ? new Product(row.name(), patch.allergens) : row))
-        .isEqualTo(CAKE);
-  }
-
-  @Test
-  void refusesPatchOfOlderTypeThatErasesField() {
-    String argument = encodeArgument(SetterPatch.class, new SetterPatch());
-
-    assertThatThrownBy(
-            () ->
-                updateCake(
-                    OptionalPatch.class, argument, (row, _) -> new Product("", row.allergens())))
-        .isInstanceOf(UnknownFieldException.class);
   }
 
   @JsonTypeInfo(use = JsonTypeInfo.Id.CUSTOM, property = "t")

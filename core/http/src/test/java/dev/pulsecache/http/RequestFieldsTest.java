@@ -3,8 +3,8 @@ package dev.pulsecache.http;
 import static dev.pulsecache.http.server.RawHttpClient.formatRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.pulsecache.api.Identity;
 import dev.pulsecache.api.ReadEndpoint;
 import dev.pulsecache.api.Registry;
@@ -21,8 +21,8 @@ import org.junit.jupiter.api.Test;
 class RequestFieldsTest {
   private static final AtomicInteger currentDay = new AtomicInteger();
 
-  @JsonIgnoreProperties(value = "pin", allowSetters = true)
-  record Login(String pin, @Nullable Integer day) {
+  record Login(
+      @JsonProperty(access = JsonProperty.Access.WRITE_ONLY) String pin, @Nullable Integer day) {
     Login {
       day = day == null ? currentDay.get() : day;
     }

@@ -1,9 +1,7 @@
 package dev.pulsecache.runtime.handler;
 
-import dev.pulsecache.api.Codec;
 import dev.pulsecache.api.Endpoint;
 import dev.pulsecache.api.Handler;
-import dev.pulsecache.api.WriteEndpoint;
 import dev.pulsecache.api.internal.JsonCodec;
 import dev.pulsecache.api.internal.RoundTripException;
 import dev.pulsecache.runtime.integration.ProxiedRequest;
@@ -25,32 +23,26 @@ public record Registration<Q, R>(
 
   /** Encodes the request of a Java caller. */
   public static <Q> byte[] encodeRequest(Endpoint<Q, ?> endpoint, Q request) {
-    Codec<Q> codec = endpoint.getRequestCodec();
-    return endpoint instanceof WriteEndpoint
-        ? JsonCodec.encodePatch(codec, request)
-        : JsonCodec.encodeRequest(codec, request);
+    return JsonCodec.encodeArgument(endpoint.getRequestCodec(), request);
   }
 
+  /** A query whose encoding would not read back reaches the handler as it was sent. */
   byte[] encodeParameters(Map<String, List<String>> parameters) {
-    Codec<Q> codec = endpoint.getRequestCodec();
-    JsonCodec.Encoding encoding = JsonCodec.encodeValue(codec, codec.decodeParameters(parameters));
-    return encoding.isExact()
-        ? ProxiedRequest.requireUnreserved(encoding.bytes())
-        : ProxiedRequest.encodeParameters(parameters, encoding.bytes());
+    Q request = endpoint.getRequestCodec().decodeParameters(parameters);
+    try {
+      return ProxiedRequest.requireUnreserved(encodeRequest(endpoint, request));
+    } catch (RoundTripException e) {
+      return ProxiedRequest.encodeParameters(parameters, e.getJson());
+    }
   }
 
-  /** A request whose encoding may omit some of the input reaches the handler as it was sent. */
-  byte[] canonicalizeRequest(byte[] request) {
-    Codec<Q> codec = endpoint.getRequestCodec();
-    Q value = codec.decodeRequestBody(request);
+  /** A body whose encoding would not read back reaches the handler as it was sent. */
+  byte[] canonicalizeRequest(byte[] body) {
+    Q request = endpoint.getRequestCodec().decodeRequestBody(body);
     try {
-      JsonCodec.Encoding encoding = JsonCodec.encodeValue(codec, value);
-      if (encoding.isExact()) {
-        return ProxiedRequest.requireUnreserved(encoding.bytes());
-      }
+      return ProxiedRequest.requireUnreserved(encodeRequest(endpoint, request));
     } catch (RoundTripException e) {
-      // The body is valid, and the handler does not need its encoding.
+      return ProxiedRequest.CODEC.encode(ProxiedRequest.ofBody(body));
     }
-    return ProxiedRequest.CODEC.encode(ProxiedRequest.ofBody(request));
   }
 }

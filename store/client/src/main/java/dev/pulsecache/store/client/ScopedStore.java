@@ -157,7 +157,7 @@ final class ScopedStore implements StoreWriter {
       Key<V> key, UpdateFunction<V, A, R> function, A argument) {
     var apply =
         new Batch.Apply(
-            key, function.name(), JsonCodec.encodeAllFields(function.argumentCodec(), argument));
+            key, function.name(), JsonCodec.encodeArgument(function.argumentCodec(), argument));
     List<WriteOperation> encoded = List.of(encodeOperation(apply, Map.of()));
     return sequencer.startWrite(
         List.of(apply),

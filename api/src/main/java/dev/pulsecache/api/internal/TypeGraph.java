@@ -1,0 +1,73 @@
+package dev.pulsecache.api.internal;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import dev.pulsecache.api.Derived;
+import java.lang.reflect.AnnotatedElement;
+import java.lang.reflect.Field;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import tools.jackson.databind.JavaType;
+
+/**
+ * Lists the application's classes that a value of a type can contain, as far as declarations show:
+ * through fields, type arguments, arrays, sealed types and {@link JsonSubTypes}.
+ */
+final class TypeGraph {
+  private final Set<Class<?>> classes = new LinkedHashSet<>();
+
+  private TypeGraph() {}
+
+  static Set<Class<?>> listClasses(JavaType type) {
+    var graph = new TypeGraph();
+    graph.visitType(type);
+    return graph.classes;
+  }
+
+  /** Returns false for the classes of the JDK and of Jackson, whose fields are not a format. */
+  static boolean isApplicationClass(Class<?> type) {
+    return !type.isArray()
+        && !ComparedField.isJdkClass(type)
+        && !type.getName().startsWith("tools.jackson.")
+        && !type.getName().startsWith("com.fasterxml.jackson.");
+  }
+
+  private void visitType(JavaType type) {
+    if (type.isArrayType()) {
+      visitType(type.getContentType());
+      return;
+    }
+    visitClass(type.getRawClass());
+    type.getBindings().getTypeParameters().forEach(this::visitType);
+  }
+
+  private void visitClass(Class<?> type) {
+    if (!isApplicationClass(type) || !classes.add(type) || type.isEnum()) {
+      return;
+    }
+    JavaType javaType = CanonicalJson.MAPPER.constructType(type);
+    for (Field field : ComparedField.listInstanceFields(type)) {
+      if (!field.isAnnotationPresent(Derived.class)) {
+        visitType(ComparedField.resolveType(field, javaType));
+        visitListedSubtypes(field);
+      }
+    }
+    if (javaType.isContainerType()) {
+      visitType(javaType.getContentType());
+    }
+    if (type.isSealed()) {
+      for (Class<?> subtype : type.getPermittedSubclasses()) {
+        visitClass(subtype);
+      }
+    }
+    visitListedSubtypes(type);
+  }
+
+  private void visitListedSubtypes(AnnotatedElement element) {
+    JsonSubTypes subtypes = element.getAnnotation(JsonSubTypes.class);
+    if (subtypes != null) {
+      for (JsonSubTypes.Type subtype : subtypes.value()) {
+        visitClass(subtype.value());
+      }
+    }
+  }
+}
