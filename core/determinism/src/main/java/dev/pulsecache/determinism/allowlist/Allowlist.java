@@ -88,22 +88,19 @@ public final class Allowlist {
         !member.parameters().isEmpty()
             && !member.name().equals(Member.CONSTRUCTOR_NAME)
             && !declaringType.hasMemberFlag(member, AccessFlag.STATIC);
-    boolean isListed = false;
+    boolean precedesDeclaration = true;
     for (ClassInfo type : supertypes) {
+      boolean isDeclaringType = type.name().equals(declaringType.name());
       boolean isCovered =
-          type.name().equals(declaringType.name())
+          isDeclaringType
               || (isVirtual && type.memberFlags().containsKey(member))
-              || (!declaringType.hasFlag(AccessFlag.PUBLIC)
-                  && supertypes.indexOf(type) < supertypes.indexOf(declaringType));
-      if (isCovered) {
-        List<Entry> entries = findEntries(type.name()).toList();
-        if (entries.stream().anyMatch(entry -> entry.excludesMember(member))) {
-          return false;
-        }
-        isListed |= entries.stream().anyMatch(entry -> entry.permitsMember(member));
+              || (precedesDeclaration && !declaringType.hasFlag(AccessFlag.PUBLIC));
+      if (isCovered && findEntries(type.name()).anyMatch(entry -> entry.permitsMember(member))) {
+        return true;
       }
+      precedesDeclaration &= !isDeclaringType;
     }
-    return isListed;
+    return false;
   }
 
   Stream<Entry> findEntries(String className) {

@@ -11,6 +11,7 @@ import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class Containers {
   private Containers() {}
 
-  /** Returns null if the parts are inaccessible. A part may be null. */
+  /** Returns null if the parts are inaccessible or can be replaced. A part may be null. */
   static @Nullable List<?> listParts(Object container) {
     List<@Nullable Object> parts = new ArrayList<>();
     switch (container) {
@@ -40,7 +41,9 @@ final class Containers {
       }
       default -> {
         List<?> values = readAllFields(container);
-        return values == null && container instanceof Serializable
+        return values == null
+                && container instanceof Comparator
+                && container instanceof Serializable
             ? listSerializedParts(container)
             : values;
       }
@@ -53,7 +56,9 @@ final class Containers {
     for (Class<?> type = container.getClass(); type != null; type = type.getSuperclass()) {
       fields.addAll(listInstanceFields(type));
     }
-    return readFields(container, fields);
+    return fields.stream().allMatch(field -> Modifier.isFinal(field.getModifiers()))
+        ? readFields(container, fields)
+        : null;
   }
 
   static List<Field> listInstanceFields(Class<?> type) {

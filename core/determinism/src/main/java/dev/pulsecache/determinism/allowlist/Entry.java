@@ -3,12 +3,15 @@ package dev.pulsecache.determinism.allowlist;
 import java.util.List;
 
 /**
- * One entry of an entry file: {@code KIND CLASS: MEMBER...}.
+ * One entry of an entry file: {@code KIND CLASS...: MEMBER...}.
  *
  * <p>A member is a name, which covers all overloads, or a name with the simple names of its
  * parameter types. {@code new} is a constructor, {@code *} matches any text, and a leading {@code
- * !} excludes the member, also from the subtypes. An entry covers only the members that its class
- * declares or inherits from a class that is not public, and the methods that override those.
+ * !} excepts a member from the others. An entry covers the members that its class declares or
+ * inherits from a class that is not public, and the methods that override those.
+ *
+ * <p>A lone {@code *} also admits what later versions add. Use it only for a class whose contract
+ * is that of a value, or of a builder of values.
  */
 record Entry(Kind kind, Glob className, List<Glob> permittedMembers, List<Glob> excludedMembers) {
   /** What an entry states about the shared instances of its class. */
@@ -57,10 +60,7 @@ record Entry(Kind kind, Glob className, List<Glob> permittedMembers, List<Glob> 
   }
 
   boolean permitsMember(Member member) {
-    return permittedMembers.stream().anyMatch(glob -> glob.matchesMember(member));
-  }
-
-  boolean excludesMember(Member member) {
-    return excludedMembers.stream().anyMatch(glob -> glob.matchesMember(member));
+    return permittedMembers.stream().anyMatch(glob -> glob.matchesMember(member))
+        && excludedMembers.stream().noneMatch(glob -> glob.matchesMember(member));
   }
 }
