@@ -1,7 +1,9 @@
 package dev.pulsecache.determinism;
 
 import java.lang.reflect.Field;
+import java.util.Collections;
 import java.util.IdentityHashMap;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,6 +61,7 @@ public final class CheckedRun {
   final CodePolicy policy;
   private final RunListener listener;
   private @Nullable IdentityHashMap<Object, Origin> origins;
+  private @Nullable Set<Object> codecOwners;
   private volatile @Nullable Violation firstViolation;
   private volatile boolean isStopped;
 
@@ -180,6 +183,28 @@ public final class CheckedRun {
 
   CodePolicy.@Nullable Defect checkValue(Object value) {
     return policy.checkValue(value, listener::isTracked);
+  }
+
+  /**
+   * Checks the public and Jackson-annotated fields of a shared object, which a codec reads by
+   * reflection. Only the first call for {@code owner} has an effect, so a cycle ends.
+   */
+  public void checkCodecFields(Object owner) {
+    synchronized (this) {
+      if (codecOwners == null) {
+        codecOwners = Collections.newSetFromMap(new IdentityHashMap<>());
+      }
+      if (!codecOwners.add(owner)) {
+        return;
+      }
+    }
+    FieldAccess.checkCodecFields(this, owner);
+  }
+
+  void reportSharedAssignment(@Nullable Object owner, Field field) {
+    try (var _ = suspend()) {
+      listener.handleSharedAssignment(owner, field);
+    }
   }
 
   boolean trackField(@Nullable Object owner, Field field) {

@@ -63,7 +63,7 @@ public final class CodePolicy {
   }
 
   /** Jackson reads such a field by reflection, which passes no hook. */
-  private static boolean isReadByCodec(Field field) {
+  static boolean isReadByCodec(Field field) {
     return !Modifier.isStatic(field.getModifiers())
         && FieldAccess.isChecked(field)
         && (Modifier.isPublic(field.getModifiers())
@@ -79,7 +79,7 @@ public final class CodePolicy {
         .allMatch(policy -> policy.checkValue(value, _ -> false) == null);
   }
 
-  boolean trustsMember(String memberName) {
+  public boolean trustsMember(String memberName) {
     return trustedCalls.containsMember(memberName);
   }
 

@@ -4,7 +4,9 @@ import dev.pulsecache.api.PulseConstant;
 import java.lang.invoke.VarHandle;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
@@ -26,6 +28,20 @@ final class FieldAccess {
         @Override
         protected Map<String, AtomicBoolean> computeValue(Class<?> type) {
           return new ConcurrentHashMap<>();
+        }
+      };
+
+  private static final ClassValue<List<FieldAccess>> CODEC_ACCESSES =
+      new ClassValue<>() {
+        @Override
+        protected List<FieldAccess> computeValue(Class<?> type) {
+          var location = new Location(type.getName(), "toJson");
+          return Stream.<Class<?>>iterate(type, Objects::nonNull, Class::getSuperclass)
+              .filter(ApplicationCode::contains)
+              .flatMap(declaringClass -> Stream.of(declaringClass.getDeclaredFields()))
+              .filter(field -> CodePolicy.isReadByCodec(field) && field.trySetAccessible())
+              .map(field -> new FieldAccess(location, field))
+              .toList();
         }
       };
 
@@ -87,6 +103,7 @@ final class FieldAccess {
       return null;
     }
     AtomicBoolean isTracked = getTrackingFlag(field);
+    boolean isChecked = isChecked(field);
     return owner -> {
       BiConsumer<@Nullable Object, Field> listener = assignmentListener;
       if (listener != null) {
@@ -96,8 +113,22 @@ final class FieldAccess {
             listener.accept(owner, field);
           }
         }
+        CheckedRun run = isChecked ? CheckedRun.findCurrent() : null;
+        if (run != null && (owner == null || !run.isAllocated(owner))) {
+          run.reportSharedAssignment(owner, field);
+        }
       }
     };
+  }
+
+  /** Checks, as if {@code run} had read them, the fields that a codec would read by reflection. */
+  static void checkCodecFields(CheckedRun run, Object owner) {
+    for (FieldAccess access : CODEC_ACCESSES.get(owner.getClass())) {
+      Violation violation = access.checkSharedRead(run, owner);
+      if (violation != null) {
+        run.reportViolation(violation);
+      }
+    }
   }
 
   /** Returns whether a run must remember the instances of {@code type} that it allocates. */

@@ -20,6 +20,12 @@ public interface RunListener {
   }
 
   /**
+   * Follows each assignment to a static field, or to a field of an object that the run has not
+   * allocated. It requires {@link ApplicationCode#setAssignmentListener}.
+   */
+  default void handleSharedAssignment(@Nullable Object owner, Field field) {}
+
+  /**
    * Returns whether the integration tracks the state of {@code object}, which a shared field leads
    * to. It must not accept an arbitrary library's object, which may implement a permitted
    * interface.
