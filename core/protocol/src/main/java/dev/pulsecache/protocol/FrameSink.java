@@ -5,7 +5,7 @@ package dev.pulsecache.protocol;
  * the manager: a close is reported in a later event.
  */
 public interface FrameSink {
-  int LATEST_WIRE_VERSION = 3;
+  int LATEST_WIRE_VERSION = ClusterVersion.LATEST.getWireVersion();
 
   /** Returns the version that the link uses. A grantor knows it from the start. */
   default int getWireVersion() {

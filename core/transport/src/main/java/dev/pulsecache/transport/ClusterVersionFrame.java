@@ -2,7 +2,7 @@ package dev.pulsecache.transport;
 
 import dev.pulsecache.protocol.ClusterVersion;
 import io.netty.buffer.ByteBuf;
-import java.util.function.Consumer;
+import java.util.Optional;
 
 /** The frame with which either side of a link announces its {@link ClusterVersion}. */
 final class ClusterVersionFrame {
@@ -14,17 +14,19 @@ final class ClusterVersionFrame {
     output.writeInt(HEADER).writeByte(version.getNumber());
   }
 
-  /** Returns whether {@code input} starts with this frame, which is consumed if it is complete. */
-  static boolean readVersion(ByteBuf input, Consumer<ClusterVersion> consumer) {
-    if (input.readableBytes() < FrameHeader.BYTES || input.getInt(input.readerIndex()) != HEADER) {
-      return false;
+  static boolean isNextIn(ByteBuf input) {
+    return input.readableBytes() >= FrameHeader.BYTES
+        && input.getInt(input.readerIndex()) == HEADER;
+  }
+
+  /** Consumes the frame, or consumes nothing and returns empty if it is incomplete. */
+  static Optional<ClusterVersion> readVersion(ByteBuf input) {
+    if (input.readableBytes() == FrameHeader.BYTES) {
+      return Optional.empty();
     }
-    if (input.readableBytes() > FrameHeader.BYTES) {
-      int number = input.skipBytes(FrameHeader.BYTES).readUnsignedByte();
-      consumer.accept(
-          ClusterVersion.findVersion(ClusterVersion::getNumber, number)
-              .orElseThrow(() -> new WireFormatException("unknown cluster version " + number)));
-    }
-    return true;
+    int number = input.skipBytes(FrameHeader.BYTES).readUnsignedByte();
+    return Optional.of(
+        ClusterVersion.findVersion(ClusterVersion::getNumber, number)
+            .orElseThrow(() -> new WireFormatException("unknown cluster version " + number)));
   }
 }

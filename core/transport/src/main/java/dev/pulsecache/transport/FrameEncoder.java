@@ -8,10 +8,8 @@ import static dev.pulsecache.transport.WirePrimitives.writeVarint;
 import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Expiry;
 import dev.pulsecache.protocol.Frame;
-import dev.pulsecache.protocol.FrameSink;
 import dev.pulsecache.protocol.Revocation;
 import dev.pulsecache.protocol.StorePosition;
-import dev.pulsecache.protocol.UnsavedReason;
 import io.netty.buffer.ByteBuf;
 import java.util.HashMap;
 import java.util.List;
@@ -28,9 +26,6 @@ final class FrameEncoder {
 
   private final Map<String, Integer> endpointNumbers = new HashMap<>();
 
-  /** Only a grantor's frames differ between versions, so a holder may encode before it is set. */
-  int wireVersion = FrameSink.LATEST_WIRE_VERSION;
-
   /** Appends {@code frame}. After an exception, neither the encoder nor the output is usable. */
   void encode(Frame frame, ByteBuf output) {
     switch (frame) {
@@ -43,7 +38,8 @@ final class FrameEncoder {
               FrameHeader.INVALIDATE,
               grantIds,
               (startIndex, endIndex) ->
-                  writeRevocations(output, revocations.subList(startIndex, endIndex)));
+                  RevocationCodec.writeRevocations(
+                      output, revocations.subList(startIndex, endIndex)));
       case Frame.Suspend(long[] grantIds) ->
           writeBatch(output, FrameHeader.SUSPEND, grantIds, null);
       case Frame.Resume(long[] grantIds) -> writeBatch(output, FrameHeader.RESUME, grantIds, null);
@@ -123,17 +119,15 @@ final class FrameEncoder {
     }
   }
 
-  private void writeUnsavedResponse(ByteBuf output, Frame.UnsavedResponse response) {
+  private static void writeUnsavedResponse(ByteBuf output, Frame.UnsavedResponse response) {
     int headerIndex = startFrame(output);
     writeResponseFields(output, response);
-    boolean isKnown =
-        wireVersion >= 3 || response.reason().compareTo(UnsavedReason.DATABASE_DETACHED) <= 0;
-    writeVarint(output, (isKnown ? response.reason() : UnsavedReason.UNTRACKED_INPUT).ordinal());
+    writeVarint(output, response.reason().ordinal());
     writeServiceTime(output, response);
     finishFrame(output, headerIndex, FrameHeader.UNSAVED_RESPONSE);
   }
 
-  private void writeSavedResponse(ByteBuf output, Frame.SavedResponse response) {
+  private static void writeSavedResponse(ByteBuf output, Frame.SavedResponse response) {
     int headerIndex = startFrame(output);
     writeResponseFields(output, response);
     GrantIdCodec.writeGrantId(output, response.grantId(), 0);
@@ -149,8 +143,8 @@ final class FrameEncoder {
     finishFrame(output, headerIndex, FrameHeader.SAVED_RESPONSE);
   }
 
-  private void writeServiceTime(ByteBuf output, Frame.Response response) {
-    if (wireVersion >= 3 && response.serviceTimeNs() != Frame.Response.UNKNOWN_SERVICE_TIME) {
+  private static void writeServiceTime(ByteBuf output, Frame.Response response) {
+    if (response.serviceTimeNs() != Frame.Response.UNKNOWN_SERVICE_TIME) {
       writeVarint(output, response.serviceTimeNs());
     }
   }
@@ -176,18 +170,12 @@ final class FrameEncoder {
     } while (startIndex < grantIds.length);
   }
 
-  private void writeRevocations(ByteBuf output, List<Revocation> revocations) {
-    if (wireVersion >= 3) {
-      RevocationCodec.writeRevocations(output, revocations);
-    }
-  }
-
-  private void writeProbe(ByteBuf output, Frame.Probe probe) {
+  private static void writeProbe(ByteBuf output, Frame.Probe probe) {
     int headerIndex = startFrame(output);
     output.writeLong(probe.grantId());
     writeVarint(output, probe.status().ordinal());
     writePayload(output, probe.body());
-    writeRevocations(output, List.of(probe.revocation()));
+    RevocationCodec.writeRevocations(output, List.of(probe.revocation()));
     finishFrame(output, headerIndex, FrameHeader.PROBE);
   }
 

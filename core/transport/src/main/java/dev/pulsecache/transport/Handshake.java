@@ -1,5 +1,6 @@
 package dev.pulsecache.transport;
 
+import dev.pulsecache.protocol.ClusterVersion;
 import dev.pulsecache.protocol.FrameSink;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param stateDirectoryId empty unless the sender belongs to a local cluster
  * @param storeId 0 unless the sender is a replica that knows the id of its store
  * @param wireVersion the highest version that both the sender and this process support
- * @param timestampNs the sender's monotonic clock; null unless it supports {@link LinkTimestamps}
+ * @param timestampNs the sender's monotonic clock, for {@link LinkTimestamps}
  * @param shardPeers the id, IP address and link port of each other replica of the sender's shard
  * @param deployment the sender's listed identity; null if its cluster has no store
  */
@@ -22,14 +23,14 @@ record Handshake(
     String stateDirectoryId,
     long storeId,
     int wireVersion,
-    @Nullable Long timestampNs,
+    long timestampNs,
     List<String> shardPeers,
     @Nullable DeploymentIdentity deployment) {
   /** "PULS" in ASCII. */
   private static final int MAGIC = 0x50554C53;
 
   // A link uses the highest wire version that both sides support.
-  private static final int MIN_VERSION = 2;
+  private static final int MIN_VERSION = ClusterVersion.OLDEST.getWireVersion();
   private static final int MAX_VERSION = FrameSink.LATEST_WIRE_VERSION;
 
   private static final int HEADER_BYTES = 8;
@@ -39,7 +40,7 @@ record Handshake(
   }
 
   Handshake(String clusterName, String instanceId, String stateDirectoryId, long storeId) {
-    this(clusterName, instanceId, stateDirectoryId, storeId, MAX_VERSION, null, List.of(), null);
+    this(clusterName, instanceId, stateDirectoryId, storeId, MAX_VERSION, 0, List.of(), null);
   }
 
   Handshake withTimestamp(long nowNs) {
@@ -78,22 +79,22 @@ record Handshake(
         identity);
   }
 
-  void encode(ByteBuf output) {
-    output.writeInt(MAGIC).writeByte(MIN_VERSION).writeByte(wireVersion).writeShort(0);
+  /** A peer that lacks support for {@code clusterVersion} refuses the result. */
+  void encode(ClusterVersion clusterVersion, ByteBuf output) {
+    output
+        .writeInt(MAGIC)
+        .writeByte(clusterVersion.getWireVersion())
+        .writeByte(wireVersion)
+        .writeShort(0);
     int startIndex = output.writerIndex();
     WirePrimitives.writeString(output, clusterName);
     WirePrimitives.writeString(output, instanceId);
-    if (!stateDirectoryId.isEmpty() || storeId != 0 || timestampNs != null) {
-      WirePrimitives.writeString(output, stateDirectoryId);
-      output.writeLong(storeId);
-    }
-    if (timestampNs != null) {
-      output.writeLong(timestampNs).writeByte(shardPeers.size());
-      shardPeers.forEach(peer -> WirePrimitives.writeString(output, peer));
-      output.writeBoolean(deployment != null);
-      if (deployment != null) {
-        deployment.encode(output);
-      }
+    WirePrimitives.writeString(output, stateDirectoryId);
+    output.writeLong(storeId).writeLong(timestampNs).writeByte(shardPeers.size());
+    shardPeers.forEach(peer -> WirePrimitives.writeString(output, peer));
+    output.writeBoolean(deployment != null);
+    if (deployment != null) {
+      deployment.encode(output);
     }
     output.setShort(startIndex - Short.BYTES, output.writerIndex() - startIndex);
   }
@@ -114,7 +115,7 @@ record Handshake(
     int maxVersion = header.readUnsignedByte();
     if (minVersion > MAX_VERSION || maxVersion < MIN_VERSION) {
       throw new WireFormatException(
-          "the peer supports wire versions %d to %d, and this process %d to %d"
+          "the peer supports wire versions %d to %d, and this process %d to %d; upgrade the older one"
               .formatted(minVersion, maxVersion, MIN_VERSION, MAX_VERSION));
     }
     int length =
@@ -125,19 +126,14 @@ record Handshake(
     }
     ByteBuf fields = input.skipBytes(HEADER_BYTES).readSlice(length);
     try {
-      String clusterName = readName(fields);
-      String instanceId = readName(fields);
-      boolean hasIds = fields.isReadable();
       return new Handshake(
-          clusterName,
-          instanceId,
-          hasIds ? readName(fields) : "",
-          hasIds ? fields.readLong() : 0,
+          readName(fields),
+          readName(fields),
+          readName(fields),
+          fields.readLong(),
           Math.min(maxVersion, MAX_VERSION),
-          fields.isReadable() ? fields.readLong() : null,
-          Stream.generate(() -> readName(fields))
-              .limit(fields.isReadable() ? fields.readUnsignedByte() : 0)
-              .toList(),
+          fields.readLong(),
+          Stream.generate(() -> readName(fields)).limit(fields.readUnsignedByte()).toList(),
           fields.isReadable() && fields.readBoolean() ? DeploymentIdentity.decode(fields) : null);
     } catch (IndexOutOfBoundsException _) {
       throw new WireFormatException("handshake is truncated at " + length + " bytes");

@@ -3,6 +3,7 @@ package dev.pulsecache.transport;
 import static java.util.Objects.requireNonNull;
 
 import dev.pulsecache.config.StateDirectoryId;
+import dev.pulsecache.protocol.ClusterVersion;
 import dev.pulsecache.protocol.Frame;
 import io.netty.buffer.ByteBuf;
 import io.netty.util.NetUtil;
@@ -30,7 +31,7 @@ final class SocketLink extends FramedConnection<Frame> implements Link {
   private @Nullable LinkListener listener;
   private @Nullable InetSocketAddress peerAddress;
 
-  /** Null until the handshake, and if the peer runs a release without timestamps. */
+  /** Null until the handshake. */
   private @Nullable LinkTimestamps timestamps;
 
   /** The listed identity that this side's handshake contained. */
@@ -41,6 +42,11 @@ final class SocketLink extends FramedConnection<Frame> implements Link {
 
   /** Null until this side has sent it. */
   private @Nullable DeploymentIdentity reportedIdentity;
+
+  private int wireVersion = LATEST_WIRE_VERSION;
+
+  /** The latest version that either side has announced on this link. */
+  private ClusterVersion announcedVersion = ClusterVersion.OLDEST;
 
   private boolean isProbeDue = true;
   private long readCount;
@@ -90,7 +96,7 @@ final class SocketLink extends FramedConnection<Frame> implements Link {
 
   @Override
   public int getWireVersion() {
-    return encoder.wireVersion;
+    return wireVersion;
   }
 
   @Override
@@ -125,7 +131,7 @@ final class SocketLink extends FramedConnection<Frame> implements Link {
   protected void writeHandshake(ByteBuf output) {
     Handshake handshake = transport.createOutgoingHandshake(SystemClock.INSTANCE.getMonotonicNs());
     listedIdentity = handshake.deployment();
-    handshake.encode(output);
+    handshake.encode(transport.getClusterVersion(), output);
   }
 
   @Override
@@ -149,10 +155,12 @@ final class SocketLink extends FramedConnection<Frame> implements Link {
       close("no second replica has confirmed the store id of " + peer.instanceId());
       return null;
     }
-    encoder.wireVersion = peer.wireVersion();
-    if (peer.timestampNs() != null) {
-      timestamps = new LinkTimestamps(SystemClock.INSTANCE, peer.timestampNs());
+    wireVersion = peer.wireVersion();
+    checkPeerVersion();
+    if (!isOpen()) {
+      return null;
     }
+    timestamps = new LinkTimestamps(SystemClock.INSTANCE, peer.timestampNs());
     if (listedIdentity == null
         || peer.deployment() == null
         || listedIdentity.matches(peer.deployment())) {
@@ -165,6 +173,24 @@ final class SocketLink extends FramedConnection<Frame> implements Link {
             .fetchIdentity()
             .whenCompleteAsync(this::sendReportedIdentity, loop);
     return null;
+  }
+
+  /**
+   * Closes the link if the peer's handshake shows that it lacks support for the cluster version.
+   */
+  void checkPeerVersion() {
+    ClusterVersion version = transport.getClusterVersion();
+    if (wireVersion < version.getWireVersion()) {
+      closeOnFailure(
+          new WireFormatException(
+              "the peer runs a release without support for cluster version %d; upgrade it"
+                  .formatted(version.getNumber())));
+    }
+  }
+
+  private void adoptVersion(ClusterVersion version) {
+    announcedVersion = version.isAtLeast(announcedVersion) ? version : announcedVersion;
+    transport.raiseClusterVersion(version);
   }
 
   private void sendReportedIdentity(DeploymentIdentity identity, @Nullable Throwable failure) {
@@ -199,6 +225,10 @@ final class SocketLink extends FramedConnection<Frame> implements Link {
 
   @Override
   protected void writeFrame(Frame frame, ByteBuf output) {
+    if (announcedVersion != transport.getClusterVersion()) {
+      announcedVersion = transport.getClusterVersion();
+      ClusterVersionFrame.writeVersion(announcedVersion, output);
+    }
     if (timestamps != null && !isInbound()) {
       timestamps.writeTimestamp(frame, output);
     }
@@ -209,13 +239,17 @@ final class SocketLink extends FramedConnection<Frame> implements Link {
   @Override
   protected void readFrame(ByteBuf input) {
     readCount++;
-    if (timestamps != null && timestamps.readTimestamp(input)) {
+    LinkTimestamps linkTimestamps = requireNonNull(timestamps);
+    if (linkTimestamps.readTimestamp(input)) {
+      return;
+    }
+    if (ClusterVersionFrame.isNextIn(input)) {
+      ClusterVersionFrame.readVersion(input).ifPresent(this::adoptVersion);
       return;
     }
     Frame frame = decoder.decode(input);
     if (frame != null) {
-      requireNonNull(listener)
-          .onFrame(timestamps == null ? frame : timestamps.subtractDelay(frame));
+      requireNonNull(listener).onFrame(linkTimestamps.subtractDelay(frame));
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.pulsecache.transport;
 
+import dev.pulsecache.protocol.ClusterVersion;
 import io.netty.channel.Channel;
 import io.netty.util.NetUtil;
 import java.io.IOException;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +31,8 @@ final class SocketTransport implements Transport {
   private final IdentityLookup identityLookup;
   private ReplicaAddresses shardPeers = new ReplicaAddresses(Map.of());
   private Handshake handshake;
+  private Consumer<ClusterVersion> versionListener = _ -> {};
+  private volatile ClusterVersion clusterVersion = ClusterVersion.OLDEST;
 
   SocketTransport(
       IoLoop loop, ChannelFactory channelFactory, Handshake handshake, LinkSettings settings) {
@@ -93,6 +97,25 @@ final class SocketTransport implements Transport {
     HandshakeProbe.fetchHandshake(
             loop, channelFactory, address, peerId, settings.connectTimeoutNs())
         .thenRun(onAnswer);
+  }
+
+  @Override
+  public ClusterVersion getClusterVersion() {
+    return clusterVersion;
+  }
+
+  @Override
+  public void raiseClusterVersion(ClusterVersion version) {
+    if (!clusterVersion.isAtLeast(version)) {
+      versionListener.accept(version);
+      clusterVersion = version;
+      List.copyOf(openLinks).forEach(SocketLink::checkPeerVersion);
+    }
+  }
+
+  @Override
+  public void setClusterVersionListener(Consumer<ClusterVersion> listener) {
+    versionListener = listener;
   }
 
   @Override

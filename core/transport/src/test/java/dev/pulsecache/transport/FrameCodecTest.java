@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import dev.pulsecache.protocol.CallKey;
+import dev.pulsecache.protocol.ClusterVersion;
 import dev.pulsecache.protocol.Expiry;
 import dev.pulsecache.protocol.FillCause;
 import dev.pulsecache.protocol.Frame;
@@ -91,31 +92,6 @@ class FrameCodecTest {
   }
 
   @Test
-  void omitsServiceTimeForWireVersion2() {
-    var response = new Frame.UnsavedResponse(1, Status.OK, new byte[0], UnsavedReason.DISABLED);
-    var encoder = new FrameEncoder();
-    encoder.wireVersion = 2;
-    ByteBuf output = Unpooled.buffer();
-    encoder.encode(response.withServiceTime(500), output);
-    assertThat(output).isEqualTo(Unpooled.wrappedBuffer(encodeFrames(List.of(response))));
-  }
-
-  @Test
-  void omitsRevocationsAndLaterReasonsForWireVersion2() {
-    var encoder = new FrameEncoder();
-    encoder.wireVersion = 2;
-    ByteBuf output = Unpooled.buffer();
-
-    encoder.encode(new Frame.Invalidate(new long[] {1}, List.of(WRITE)), output);
-    encoder.encode(new Frame.Probe(1, Status.OK, new byte[0], WRITE), output);
-    encoder.encode(
-        new Frame.UnsavedResponse(1, Status.OK, new byte[0], UnsavedReason.ROUTE), output);
-
-    assertThat(ByteBufUtil.hexDump(output))
-        .isEqualTo("040000020104" + "0900000a00000000000000010000" + "0200000401000002");
-  }
-
-  @Test
   void internsEndpointsUpToTheLimitAndSendsTheRestInFull() {
     int endpointCount = WireLimits.MAX_INTERNED_ENDPOINTS + 10;
     List<Frame> requests =
@@ -180,15 +156,14 @@ class FrameCodecTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"2, 2, 2", "1, 2, 2", "2, 9, 3", "4, 9,", "1, 1,"})
+  @CsvSource({"3, 3, 3", "2, 3, 3", "4, 9, 4", "5, 9,", "1, 2,"})
   void acceptsPeerThatSharesAWireVersion(int minVersion, int maxVersion, Integer expectedVersion) {
     ByteBuf handshake = Unpooled.buffer();
-    new Handshake("shop", "cart-0").encode(handshake);
+    new Handshake("shop", "cart-0").encode(ClusterVersion.OLDEST, handshake);
     handshake.setByte(4, minVersion).setByte(5, maxVersion);
     if (expectedVersion != null) {
       assertThat(Handshake.decode(handshake))
-          .isEqualTo(
-              new Handshake("shop", "cart-0", "", 0, expectedVersion, null, List.of(), null));
+          .isEqualTo(new Handshake("shop", "cart-0", "", 0, expectedVersion, 0, List.of(), null));
     } else {
       assertThatThrownBy(() -> Handshake.decode(handshake))
           .hasMessageContaining("wire versions %d to %d".formatted(minVersion, maxVersion));
@@ -215,7 +190,7 @@ class FrameCodecTest {
 
   static Stream<byte[]> createSeeds() {
     ByteBuf handshake = Unpooled.buffer();
-    new Handshake("shop", "cart-0").encode(handshake);
+    new Handshake("shop", "cart-0").encode(ClusterVersion.OLDEST, handshake);
     return FRAMES.stream()
         .map(
             frame ->

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import dev.pulsecache.protocol.ClusterVersion;
 import dev.pulsecache.protocol.Frame;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.protocol.UnsavedReason;
@@ -207,7 +208,7 @@ class LinkTest {
     var healthy = holder.connect(grantor.address, null);
     var inbound = takeNext(grantor.acceptedLinks);
     ByteBuf oversizedFrame = Unpooled.buffer();
-    new Handshake("shop", "cart-9").encode(oversizedFrame);
+    new Handshake("shop", "cart-9").encode(ClusterVersion.OLDEST, oversizedFrame);
     oversizedFrame.writeInt(0x01FF_FFFF);
     for (byte[] input :
         List.of(
@@ -223,6 +224,47 @@ class LinkTest {
     assertThat(takeNext(takeNext(grantor.acceptedLinks).closeReasons)).contains("frame length");
     healthy.sendFrames(SAMPLE);
     assertThat(takeNext(inbound.frames)).isEqualTo(SAMPLE);
+  }
+
+  @Test
+  void announcesTheClusterVersionBeforeTheNextFrameInEachDirection() throws Exception {
+    var outbound = holder.connect(grantor.address, null, SAMPLE);
+    var inbound = takeNext(grantor.acceptedLinks);
+    takeNext(inbound.frames);
+    assertThat(holder.transport.getClusterVersion()).isEqualTo(ClusterVersion.OLDEST);
+
+    grantor.loop.runUnlessStopped(() -> grantor.transport.raiseClusterVersion(ClusterVersion.V2));
+    inbound.sendFrames(SAMPLE);
+    takeNext(outbound.frames);
+    assertThat(holder.transport.getClusterVersion()).isEqualTo(ClusterVersion.V2);
+
+    try (var third = new TestProcess(ChannelFactory.LOOPBACK, "stock-1")) {
+      holder.connect(third.address, null, SAMPLE);
+      takeNext(takeNext(third.acceptedLinks).frames);
+      assertThat(third.transport.getClusterVersion()).isEqualTo(ClusterVersion.V2);
+    }
+  }
+
+  @Test
+  void closesAndRefusesLinksOfAnEarlierReleaseOnceTheClusterVersionHasRisen() throws Exception {
+    ByteBuf handshake = Unpooled.buffer();
+    new Handshake("shop", "cart-9", "", 0, ClusterVersion.V1.getWireVersion(), 0, List.of(), null)
+        .encode(ClusterVersion.V1, handshake);
+    for (ClusterVersion version : List.of(ClusterVersion.V1, ClusterVersion.V2)) {
+      try (var socket = new Socket(grantor.address.getAddress(), grantor.address.getPort())) {
+        socket.setSoTimeout(30_000);
+        socket.getOutputStream().write(ByteBufUtil.getBytes(handshake));
+        if (version == ClusterVersion.V1) {
+          var inbound = takeNext(grantor.acceptedLinks);
+          grantor.loop.runUnlessStopped(
+              () -> grantor.transport.raiseClusterVersion(ClusterVersion.V2));
+          assertThat(takeNext(inbound.closeReasons)).contains("cluster version 2");
+        }
+        int minWireVersion = socket.getInputStream().readAllBytes()[4];
+        assertThat(minWireVersion).isEqualTo(version.getWireVersion());
+      }
+    }
+    assertThat(grantor.acceptedLinks).isEmpty();
   }
 
   @Test
