@@ -8,12 +8,12 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * The commands and audit failures that determine a {@link CacheState}, oldest first. A merge of two
- * instances' lists orders them by time, so an instance that missed a command cannot undo it.
+ * The commands and audit failures that determine a {@link CacheState}, oldest first. A command
+ * reaches an instance both directly and through the store, in any order, so a merge orders the
+ * changes by time. A reset stays in the list, to replace an earlier change that arrives late.
  */
 record CacheChanges(List<Change> changes) {
   static final CacheChanges EMPTY = new CacheChanges(List.of());
@@ -39,15 +39,18 @@ record CacheChanges(List<Change> changes) {
     }
   }
 
-  /** Appends a change, after all others even if the clock is behind theirs. */
-  CacheChanges withChange(Kind kind, String target) {
-    long minTimeMs = getLastTimeMs() + 1;
-    var change = new Change(kind, target, Math.max(minTimeMs, System.currentTimeMillis()));
-    return mergeWith(new CacheChanges(List.of(change)));
+  /** Returns a change that follows all of these, even if the clock is behind theirs. */
+  Change createChange(Kind kind, String target) {
+    long minTimeMs = changes.isEmpty() ? 0 : changes.getLast().timeMs + 1;
+    return new Change(kind, target, Math.max(minTimeMs, System.currentTimeMillis()));
   }
 
-  long getLastTimeMs() {
-    return changes.isEmpty() ? 0 : changes.getLast().timeMs;
+  long getLastTimeMsExcept(Change excluded) {
+    return changes.stream()
+        .filter(change -> !change.equals(excluded))
+        .mapToLong(Change::timeMs)
+        .max()
+        .orElse(0);
   }
 
   /** Returns whether a merge with {@code other} would add no change. */
@@ -58,17 +61,16 @@ record CacheChanges(List<Change> changes) {
   CacheChanges mergeWith(CacheChanges other) {
     List<Change> merged = new ArrayList<>();
     Stream.concat(changes.stream(), other.changes.stream())
-        .sorted(Comparator.comparingLong(Change::timeMs).thenComparing(Change::kind))
+        .sorted(
+            Comparator.comparingLong(Change::timeMs)
+                .thenComparing(Change::kind)
+                .thenComparing(Change::target))
         .forEachOrdered(
             change -> {
               merged.removeIf(change::replaces);
               merged.add(change);
             });
     return new CacheChanges(List.copyOf(merged));
-  }
-
-  CacheChanges filterTargets(Predicate<String> filter) {
-    return new CacheChanges(changes.stream().filter(change -> filter.test(change.target)).toList());
   }
 
   /** Returns false if the JSON that this was decoded from lacked a field. */

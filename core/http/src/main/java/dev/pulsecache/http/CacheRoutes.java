@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** The admin routes behind {@code pulse cache}, {@code explain} and {@code dashboard}. */
 public final class CacheRoutes {
   /**
-   * GET returns {@link EndpointStates}. POST, which {@link CacheStateReplicator} serves, takes a
+   * GET returns {@link EndpointStates}. POST, which {@link CacheStateSynchronizer} serves, takes a
    * {@link ModeChange} and returns them too.
    */
   public static final String MODES_PATH = "/cache/modes";
@@ -45,21 +45,27 @@ public final class CacheRoutes {
   /**
    * A null {@code mode} removes the overrides and audit failures of {@code target}. {@code timeMs}
    * orders it among other changes, however late it arrives; if null, it follows all that the
-   * instance has.
+   * instance has. With {@code defersSave}, the response does not wait for the store.
    */
-  public record ModeChange(String target, @Nullable CacheMode mode, @Nullable Long timeMs) {
+  public record ModeChange(
+      String target,
+      @Nullable CacheMode mode,
+      @Nullable Long timeMs,
+      @Nullable Boolean defersSave) {
     public ModeChange(String target, @Nullable CacheMode mode) {
-      this(target, mode, null);
+      this(target, mode, null, false);
     }
   }
 
   /**
    * How an instance recorded a {@link ModeChange}.
    *
-   * @param previousTimeMs the time of the latest change that it had before
-   * @param isSaved whether its file has the resulting overrides and audit failures
+   * @param previousTimeMs the time of the latest other change that it has
+   * @param isSaved whether the change outlasts a stop of all instances
+   * @param savesInStore null from the release that saved changes in a file
    */
-  public record ChangeResult(long previousTimeMs, boolean isSaved) {}
+  public record ChangeResult(
+      long previousTimeMs, boolean isSaved, @Nullable Boolean savesInStore) {}
 
   /**
    * The mode of each endpoint, and whether this instance's audit failed it. Only the response to a

@@ -81,12 +81,18 @@ public final class ProcessHost implements MeterBinder, AutoCloseable {
   }
 
   /**
-   * Copies the cache overrides and audit failures of other instances, and shares this one's. Saves
-   * them beside {@code clusterFile}, unless that is null.
+   * Switches caching off until the store has supplied the cache overrides and audit failures, and
+   * keeps them current. Does not wait for the store.
    */
-  public void replicateCacheState(
-      AdminServer server, ServiceNode node, InstanceConfig instance, @Nullable Path clusterFile) {
-    addCloseAction(CacheStateReplicator.start(server, node, instance, clusterFile)::close);
+  public CacheStateSynchronizer synchronizeCacheState(
+      AdminServer server, ServiceNode node, InstanceConfig instance, @Nullable Path clusterFile)
+      throws IOException {
+    var synchronizer =
+        CacheStateSynchronizer.start(
+            server, node, CacheStateMigration.readFiles(clusterFile, instance.id()));
+    addCloseAction(synchronizer::close);
+    CacheStateMigration.addRoutes(server, synchronizer);
+    return synchronizer;
   }
 
   /** Passes each valid change of the cluster file to {@code listener}, on a background thread. */

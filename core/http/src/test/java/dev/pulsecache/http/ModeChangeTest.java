@@ -40,13 +40,10 @@ class ModeChangeTest {
         };
     Address anyPort = Address.ofLoopback(0);
     var resumed = new CompletableFuture<Boolean>();
-    try (var shop = new GatewayProcess("lease: {duration: 120s, link_timeout: 50s}", application);
-        var _ =
-            CacheStateReplicator.start(
-                shop.admin,
-                shop.node,
-                new InstanceConfig("shop-0", "shop", anyPort, anyPort, null),
-                null);
+    try (var shop =
+            new GatewayProcess(
+                "store: {shards: 0}\nlease: {duration: 120s, link_timeout: 50s}", application);
+        var _ = CacheStateSynchronizer.start(shop.admin, shop.node, CacheChanges.EMPTY);
         var client = new AdminClient(shop.config, TIMEOUT);
         var loop = new EpollLoop("shop-1");
         var caller =

@@ -50,7 +50,6 @@ import java.util.ServiceLoader;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -93,7 +92,6 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
   private final AtomicBoolean isReady = new AtomicBoolean(true);
   private final CompletableFuture<@Nullable Void> drained = new CompletableFuture<>();
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
-  private volatile BiConsumer<String, @Nullable CacheMode> overrideListener = (_, _) -> {};
   private volatile ClusterConfig config;
 
   /** Event loop only. */
@@ -292,7 +290,8 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
 
   /**
    * Overrides the cache mode of a {@link CacheModes} target. A null {@code mode} removes the
-   * target's overrides and audit failures.
+   * target's overrides and audit failures. Affects only this node, and only until the next {@link
+   * #applyCacheState}.
    */
   public CompletableFuture<@Nullable Void> overrideCacheMode(
       String target, @Nullable CacheMode mode) {
@@ -302,13 +301,7 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
     var applied = new CompletableFuture<@Nullable Void>();
     loop.execute(
         () -> dispatcher.getCacheSwitch().setOverride(target, mode, () -> applied.complete(null)));
-    return applied.thenRunAsync(
-        () -> overrideListener.accept(target, mode), Thread.ofPlatform().daemon()::start);
-  }
-
-  /** {@code listener} runs off the event loop, before {@link #overrideCacheMode} completes. */
-  public void setOverrideListener(BiConsumer<String, @Nullable CacheMode> listener) {
-    overrideListener = listener;
+    return applied;
   }
 
   public CacheState getCacheState() {

@@ -300,6 +300,7 @@ class InboundProxyTest extends SidecarTestBase {
         "/constant/truncated",
         exchange -> {
           requestCount.incrementAndGet();
+          exchange.getResponseHeaders().set("Pulse-Cacheable", TestSidecar.VERSION);
           exchange.sendResponseHeaders(200, 10);
           exchange.getResponseBody().write(new byte[5]);
           exchange.getResponseBody().flush();

@@ -53,8 +53,10 @@ final class EmbeddedNode implements MeterBinder, AutoCloseable {
       AdminServer adminServer =
           host.startAdminServer(instance.adminAddress(), serviceNode::isReady);
       CacheRoutes.addRoutes(adminServer, serviceNode);
-      host.replicateCacheState(
-          adminServer, serviceNode, instance, Path.of(properties.clusterFile()));
+      host.synchronizeCacheState(
+              adminServer, serviceNode, instance, Path.of(properties.clusterFile()))
+          .getStartup()
+          .join();
       host.watchClusterFile(watcher, serviceNode::updateConfig);
     } catch (IOException | RuntimeException e) {
       host.close();

@@ -9,8 +9,10 @@ import dev.pulsecache.http.AdminClient;
 import dev.pulsecache.http.CacheRoutes;
 import dev.pulsecache.http.CacheRoutes.ChangeResult;
 import dev.pulsecache.http.CacheRoutes.EndpointStates;
-import dev.pulsecache.http.CacheStateReplicator;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -18,6 +20,8 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Parameters;
@@ -26,6 +30,9 @@ import picocli.CommandLine.Parameters;
     name = "cache",
     description = "Shows or overrides the cache mode of a running cluster, service or endpoint.")
 final class CacheCommand extends AdminCommand {
+  private static final int FALLBACK_WRITER_COUNT = 3;
+  private static final int MAX_ATTEMPT_COUNT = 3;
+
   private enum Action {
     STATUS,
     ON,
@@ -38,7 +45,7 @@ final class CacheCommand extends AdminCommand {
       index = "0",
       paramLabel = "ACTION",
       description =
-          "status; on, shadow or off, which outlast restarts; or reset, which returns to the"
+          "status; on, shadow or off, which the store keeps across restarts; or reset, which returns to the"
               + " cluster file's modes and clears audit failures.")
   private Action action = Action.STATUS;
 
@@ -52,28 +59,26 @@ final class CacheCommand extends AdminCommand {
   @Override
   int execute(ClusterConfig config, AdminClient client) throws IOException {
     List<InstanceConfig> instances = resolveInstances(config, CacheModes.getService(target));
-    if (action != Action.STATUS) {
-      // A backup that misses the change gives the earlier state to instances that restart.
-      instances.addAll(
-          CacheStateReplicator.listBackups(config).stream()
-              .filter(backup -> !instances.contains(backup))
-              .toList());
-    }
-    long timeMs = System.currentTimeMillis();
-    var responses = sendRequests(client, instances, timeMs);
-    long previousTimeMs =
-        listResults(responses).stream().mapToLong(ChangeResult::previousTimeMs).max().orElse(0);
-    if (previousTimeMs >= timeMs) {
-      // A clock that is ahead of this one has stamped an earlier change.
-      responses = sendRequests(client, instances, previousTimeMs + 1);
+    Map<InstanceConfig, CompletableFuture<EndpointStates>> responses = new LinkedHashMap<>();
+    boolean isDurable = true;
+    if (action == Action.STATUS) {
+      for (InstanceConfig instance : instances) {
+        responses.put(
+            instance,
+            client.getJson(instance.adminAddress(), CacheRoutes.MODES_PATH, EndpointStates.class));
+      }
+    } else {
+      List<InstanceConfig> recipients =
+          Stream.concat(instances.stream(), listFallbackWriters(config)).distinct().toList();
+      isDurable = sendChange(client, recipients, responses);
     }
     Map<String, Integer> instanceCountsByState = new TreeMap<>();
     int exitStatus = ExitCode.OK;
-    for (int index = 0; index < instances.size(); index++) {
+    for (InstanceConfig instance : instances) {
       try {
-        countStates(responses.get(index).join(), instanceCountsByState);
+        countStates(Objects.requireNonNull(responses.get(instance)).join(), instanceCountsByState);
       } catch (CompletionException e) {
-        System.err.println(instances.get(index).id() + " did not answer: " + e.getCause());
+        System.err.println(instance.id() + " did not answer: " + e.getCause());
         exitStatus = ExitCode.SOFTWARE;
       }
     }
@@ -82,41 +87,90 @@ final class CacheCommand extends AdminCommand {
     }
     instanceCountsByState.forEach(
         (state, count) -> System.out.printf("%s (instances: %d)%n", state, count));
-    List<ChangeResult> results = listResults(responses);
-    if (!results.isEmpty() && results.stream().noneMatch(ChangeResult::isSaved)) {
-      System.err.println(
-          "The change applies, but no instance could save it beside its cluster file, so it ends"
-              + " when all of them stop. Make that directory writable, or set the mode in the file.");
-      return ExitCode.SOFTWARE;
+    boolean hasStore = config.store().shardCount() > 0;
+    // Without a store, a restart returns to the cluster file, as a reset does.
+    if (isDurable || (!hasStore && action == Action.RESET)) {
+      return exitStatus;
     }
-    return exitStatus;
+    System.err.println(
+        hasStore
+            ? "The change applies at the instances that answered, but is not durable yet: the store"
+                + " has not confirmed it. They keep trying to save it; repeat the command to check."
+            : "The change applies at the instances that answered, but is not durable: without a"
+                + " store, an instance that starts uses the cluster file. Set caching or"
+                + " cache_modes there.");
+    return ExitCode.SOFTWARE;
   }
 
-  private List<CompletableFuture<EndpointStates>> sendRequests(
-      AdminClient client, List<InstanceConfig> instances, long timeMs) {
-    return instances.stream().map(instance -> sendRequest(client, instance, timeMs)).toList();
+  /**
+   * Returns instances that can save a change while all those of the target are down. The previous
+   * release keeps its backups of the overrides at the same ones.
+   */
+  private static Stream<InstanceConfig> listFallbackWriters(ClusterConfig config) {
+    return config.services().values().stream()
+        .flatMap(service -> service.instances().stream().limit(1))
+        .sorted(Comparator.comparing(InstanceConfig::id))
+        .limit(FALLBACK_WRITER_COUNT);
   }
 
-  /** Waits for the responses. An instance of an earlier release reports no result. */
-  private static List<ChangeResult> listResults(List<CompletableFuture<EndpointStates>> responses) {
-    return responses.stream()
-        .map(
-            response ->
-                response.thenApply(EndpointStates::changeResult).exceptionally(_ -> null).join())
-        .filter(Objects::nonNull)
-        .toList();
-  }
-
-  private CompletableFuture<EndpointStates> sendRequest(
-      AdminClient client, InstanceConfig instance, long timeMs) {
-    if (action == Action.STATUS) {
-      return client.getJson(instance.adminAddress(), CacheRoutes.MODES_PATH, EndpointStates.class);
+  /**
+   * Applies the change at all {@code recipients}, which needs no store, and then has one of them
+   * save it. Fills {@code responses}, and returns whether the change is durable.
+   */
+  private boolean sendChange(
+      AdminClient client,
+      List<InstanceConfig> recipients,
+      Map<InstanceConfig, CompletableFuture<EndpointStates>> responses) {
+    long timeMs = System.currentTimeMillis();
+    for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
+      for (InstanceConfig instance : recipients) {
+        responses.put(instance, postChange(client, instance, timeMs, /* defersSave= */ true));
+      }
+      List<ChangeResult> results = new ArrayList<>();
+      InstanceConfig writer = null;
+      for (var entry : responses.entrySet()) {
+        ChangeResult result = awaitResult(entry.getValue());
+        if (result != null) {
+          results.add(result);
+          if (writer == null && result.savesInStore() != null) {
+            writer = entry.getKey();
+          }
+        }
+      }
+      boolean isDurable = results.stream().anyMatch(ChangeResult::isSaved);
+      if (writer != null && getPreviousTimeMs(results) < timeMs) {
+        ChangeResult result =
+            awaitResult(postChange(client, writer, timeMs, /* defersSave= */ false));
+        isDurable = result != null && result.isSaved();
+        if (result != null) {
+          results.add(result);
+        }
+      }
+      if (getPreviousTimeMs(results) < timeMs) {
+        return isDurable;
+      }
+      // A clock that is ahead of this one has stamped an earlier change.
+      timeMs = Math.max(getPreviousTimeMs(results) + 1, System.currentTimeMillis());
     }
-    var change =
-        new CacheRoutes.ModeChange(
-            target, action == Action.RESET ? null : CacheMode.valueOf(action.name()), timeMs);
+    return false;
+  }
+
+  private static long getPreviousTimeMs(List<ChangeResult> results) {
+    return results.stream().mapToLong(ChangeResult::previousTimeMs).max().orElse(0);
+  }
+
+  private static @Nullable ChangeResult awaitResult(CompletableFuture<EndpointStates> response) {
+    return response.thenApply(EndpointStates::changeResult).exceptionally(_ -> null).join();
+  }
+
+  private CompletableFuture<EndpointStates> postChange(
+      AdminClient client, InstanceConfig instance, long timeMs, boolean defersSave) {
+    CacheMode mode = action == Action.RESET ? null : CacheMode.valueOf(action.name());
     return client.postJson(
-        instance.adminAddress(), CacheRoutes.MODES_PATH, change, EndpointStates.class);
+        instance.adminAddress(),
+        CacheRoutes.MODES_PATH,
+        new CacheRoutes.ModeChange(target, mode, timeMs, defersSave),
+        EndpointStates.class);
   }
 
   private void countStates(EndpointStates states, Map<String, Integer> instanceCountsByState) {

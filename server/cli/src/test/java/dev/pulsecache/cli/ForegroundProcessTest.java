@@ -146,7 +146,7 @@ final class ForegroundProcessTest {
   }
 
   @Test
-  void failsAResetThatABackupHasNotReceived() throws Exception {
+  void resetNeedsNoInstanceOfAnotherService() throws Exception {
     startProcess(createRunCommand());
     writeClusterFile(
         "tool.yaml",
@@ -155,19 +155,19 @@ final class ForegroundProcessTest {
             .formatted(PortAllocator.allocateAddress(), PortAllocator.allocateAddress()));
 
     assertThat(pulse.runCommand("cache", "reset", "echo", "--config", "tool.yaml").exitStatus())
-        .isOne();
+        .isZero();
   }
 
   @Test
-  void failsAnOverrideThatNoInstanceCanSave() throws Exception {
-    Files.createFile(directory.resolve("cluster.yaml.cache-state"));
+  void reportsThatAnOverrideWithoutAStoreIsNotDurable() throws Exception {
     startProcess(createRunCommand());
 
     PulseCli.Result result = pulse.runCommand("cache", "off", "--config", "cluster.yaml");
 
     assertThat(result.exitStatus()).isOne();
     assertThat(result.output()).contains("echo.get_text: off");
-    assertThat(result.errorOutput()).contains("no instance could save it");
+    assertThat(result.errorOutput()).contains("not durable", "cluster file");
+    assertThat(directory.resolve("cluster.yaml.cache-state")).doesNotExist();
     assertThat(pulse.getOutput("cache", "reset", "--config", "cluster.yaml"))
         .contains("echo.get_text: on");
   }
@@ -176,12 +176,12 @@ final class ForegroundProcessTest {
   void overrideReplacesOneFromAClockThatIsAhead() throws Exception {
     startProcess(createRunCommand());
     long futureTimeMs = System.currentTimeMillis() + Duration.ofDays(1).toMillis();
-    var earlier = new CacheRoutes.ModeChange("echo", CacheMode.ON, futureTimeMs);
+    var earlier = new CacheRoutes.ModeChange("echo", CacheMode.ON, futureTimeMs, false);
     try (var client =
         new AdminClient(ClusterFile.read(directory.resolve("cluster.yaml")).getConfig(), TIMEOUT)) {
       client.postJson(admin, CacheRoutes.MODES_PATH, earlier, Object.class).join();
 
-      assertThat(pulse.getOutput("cache", "off", "--config", "cluster.yaml"))
+      assertThat(pulse.runCommand("cache", "off", "--config", "cluster.yaml").output())
           .contains("echo.get_text: off");
 
       client.postJson(admin, CacheRoutes.MODES_PATH, earlier, Object.class).join();

@@ -8,6 +8,7 @@ import dev.pulsecache.config.InstanceConfig;
 import dev.pulsecache.config.ProcessConfig;
 import dev.pulsecache.config.ReplicaConfig;
 import dev.pulsecache.http.AdminServer;
+import dev.pulsecache.http.CacheStateSynchronizer;
 import dev.pulsecache.http.ProcessHost;
 import dev.pulsecache.launcher.local.ReplicaHistory;
 import dev.pulsecache.replication.ReplicatedLog;
@@ -36,6 +37,9 @@ public final class PulseProcess implements AutoCloseable {
   private final AdminServer adminServer;
   private final @Nullable ReplicaHistory history;
   private volatile boolean serving;
+
+  /** Null in a store replica. */
+  private volatile @Nullable CacheStateSynchronizer cacheState;
 
   private PulseProcess(
       ProcessHost host, ProcessRole role, Address adminAddress, @Nullable ReplicaHistory history)
@@ -77,7 +81,7 @@ public final class PulseProcess implements AutoCloseable {
       if (processConfig instanceof InstanceConfig) {
         WriteWarmUp.linkCode(warmUpOptions);
       }
-      // An instance caches nothing until it has its peers' overrides and audit failures.
+      // An instance caches nothing until it has the overrides and audit failures.
       ClusterConfig uncachedConfig = config.withCacheModes(CacheModes.ALL_OFF);
       ProcessRole role =
           switch (processConfig) {
@@ -114,7 +118,8 @@ public final class PulseProcess implements AutoCloseable {
       var process = new PulseProcess(host, role, processConfig.adminAddress(), history);
       if (processConfig instanceof InstanceConfig instance) {
         ServiceNode node = process.findServiceNode().orElseThrow();
-        host.replicateCacheState(process.adminServer, node, instance, clusterFile);
+        process.cacheState =
+            host.synchronizeCacheState(process.adminServer, node, instance, clusterFile);
         node.updateConfig(config);
         loop.submit(() -> true).join();
       }
@@ -122,7 +127,13 @@ public final class PulseProcess implements AutoCloseable {
       long pid = ProcessHandle.current().pid();
       process.adminServer.addQuery(
           ProcessReport.PATH,
-          _ -> new ProcessReport(processConfig.id(), pid, process.isReady(), role.isLeader()));
+          _ ->
+              new ProcessReport(
+                  processConfig.id(),
+                  pid,
+                  process.isReady(),
+                  role.isLeader(),
+                  process.isWaitingForCacheState()));
       process.serving = true;
       return process;
     } catch (IOException | RuntimeException e) {
@@ -168,11 +179,17 @@ public final class PulseProcess implements AutoCloseable {
   }
 
   public boolean isReady() {
-    boolean isReady = serving && role.isReady();
+    // Clients that wait for readiness then find a cache, unless the store is down.
+    boolean isReady =
+        serving && role.isReady() && (cacheState == null || cacheState.getStartup().isDone());
     if (isReady && history != null) {
       history.recordReady();
     }
     return isReady;
+  }
+
+  boolean isWaitingForCacheState() {
+    return cacheState != null && cacheState.isWaitingForRow();
   }
 
   /** Applies each change of the cluster file. */

@@ -1,247 +1,220 @@
 package dev.pulsecache.launcher;
 
+import static dev.pulsecache.launcher.UntrackedCluster.INNER;
+import static dev.pulsecache.launcher.UntrackedCluster.OUTER;
+import static dev.pulsecache.launcher.UntrackedCluster.UNTRACKED;
+import static dev.pulsecache.launcher.UntrackedCluster.isCached;
+import static dev.pulsecache.launcher.UntrackedCluster.readValue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pulsecache.config.CacheMode;
 import dev.pulsecache.config.CacheModes;
 import dev.pulsecache.config.InvalidInputException;
-import dev.pulsecache.http.AdminClient;
 import dev.pulsecache.http.CacheRoutes;
+import dev.pulsecache.http.CacheRoutes.ChangeResult;
+import dev.pulsecache.http.CacheRoutes.EndpointStates;
 import dev.pulsecache.http.CacheRoutes.ModeChange;
 import dev.pulsecache.runtime.ServiceNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
-/** An audit failure or an override reaches every instance of a service, and survives restarts. */
+/** An audit failure or an override reaches every instance, and survives restarts. */
 class CacheStateTest {
-  private static final String ENDPOINT = UntrackedCluster.UNTRACKED.getName();
-  private static final Map<String, Integer> FIVE_SERVICES =
-      Map.of("admin", 1, "basket", 1, "catalog", 1, "delivery", 1, "shop", 1);
+  private static final String ENDPOINT = UNTRACKED.getName();
 
   @TempDir private Path directory;
-  @AutoClose private UntrackedCluster cluster = new UntrackedCluster(2);
+  @AutoClose private UntrackedCluster cluster;
+
+  @BeforeEach
+  void startStore() throws IOException {
+    cluster = new UntrackedCluster(directory);
+    cluster.startStore();
+  }
 
   @Test
   void auditFailureRevokesResultsOfOtherAndRestartedInstances() throws IOException {
     ServiceNode first = cluster.startInstance("shop-0");
     ServiceNode second = cluster.startInstance("shop-1");
-    int cached = UntrackedCluster.readValue(second);
+    int cached = readValue(second, UNTRACKED);
 
-    await()
-        .atMost(Duration.ofSeconds(60))
-        .until(
-            () -> {
-              var _ = UntrackedCluster.readValue(first);
-              return second.hasFailedAudit(ENDPOINT);
-            });
+    waitUntil(
+        () -> {
+          readValue(first, UNTRACKED);
+          return second.hasFailedAudit(ENDPOINT);
+        });
 
-    await().until(() -> UntrackedCluster.readValue(second) != cached);
+    await().until(() -> readValue(second, UNTRACKED) != cached);
+    cluster.stopProcess("shop-1");
     assertThat(cluster.startInstance("shop-0").hasFailedAudit(ENDPOINT)).isTrue();
+
+    setMode("shop-0", "shop", null);
+    assertThat(cluster.startInstance("shop-1").hasFailedAudit(ENDPOINT)).isFalse();
   }
 
   @Test
-  void overrideSurvivesStopOfAllInstances() throws IOException {
-    cluster = new UntrackedCluster(2, directory.resolve("cluster.yaml"));
-    cluster.startInstance("shop-0").overrideCacheMode("shop", CacheMode.OFF).join();
-    cluster.stopInstance("shop-0");
-    cluster.startInstance("admin-0");
-
-    ServiceNode restarted = cluster.startInstance("shop-0");
-    assertThat(restarted.findEndpoint(ENDPOINT).getMode()).isEqualTo(CacheMode.OFF);
-
-    cluster.stopInstance("admin-0");
-    restarted.overrideCacheMode("shop", null).join();
-    assertThat(cluster.startInstance("shop-0").findEndpoint(ENDPOINT).getMode())
-        .isEqualTo(CacheMode.ON);
-  }
-
-  @Test
-  void auditFailureSurvivesStopOfAllInstances() throws IOException {
-    cluster = new UntrackedCluster(2, directory.resolve("cluster.yaml"));
-    ServiceNode node = cluster.startInstance("shop-0");
-    await()
-        .atMost(Duration.ofSeconds(60))
-        .until(
-            () -> {
-              var _ = UntrackedCluster.readValue(node);
-              return Files.exists(directory.resolve("cluster.yaml.cache-state/shop-0.json"));
-            });
-
-    assertThat(cluster.startInstance("shop-0").hasFailedAudit(ENDPOINT)).isTrue();
-  }
-
-  @Test
-  void resetReplacesTheSavedStateOfAStoppedInstance() throws IOException {
-    cluster = new UntrackedCluster(2, directory.resolve("cluster.yaml"));
-    cluster.startInstance("shop-0").overrideCacheMode("shop", CacheMode.OFF).join();
-    ServiceNode peer = cluster.startInstance("shop-1");
-    cluster.stopInstance("shop-0");
-
-    peer.overrideCacheMode("shop", null).join();
-
-    assertThat(cluster.startInstance("shop-0").findEndpoint(ENDPOINT).getMode())
-        .isEqualTo(CacheMode.ON);
-  }
-
-  @Test
-  void backupThatMissedAResetDoesNotSwitchCachingOn() throws IOException {
-    cluster = new UntrackedCluster(2, directory.resolve("cluster.yaml"));
-    cluster.startInstance("admin-0").overrideCacheMode("shop", CacheMode.ON).join();
-    ServiceNode node = cluster.startInstance("shop-0");
-    assertThat(node.getCacheState().overrides().findMode(ENDPOINT)).isEqualTo(CacheMode.ON);
-
-    node.overrideCacheMode("shop", null).join();
-
-    assertThat(cluster.startInstance("shop-0").getCacheState().overrides().findMode(ENDPOINT))
-        .isNull();
-  }
-
-  @Test
-  void commandForAnotherServiceKeepsASavedOverride() throws IOException {
-    cluster = new UntrackedCluster(2, directory.resolve("cluster.yaml"));
-    cluster.startInstance("admin-0").overrideCacheMode("admin", CacheMode.OFF).join();
-    cluster.stopInstance("admin-0");
-    cluster.startInstance("shop-0").overrideCacheMode("shop", CacheMode.ON).join();
-
-    assertThat(cluster.startInstance("admin-0").findEndpoint("admin.get").getMode())
-        .isEqualTo(CacheMode.OFF);
-  }
-
-  @Test
-  void savedOverrideReachesANewInstanceThatStartedFirst() throws IOException {
-    cluster = new UntrackedCluster(2, directory.resolve("cluster.yaml"));
-    cluster.startInstance("shop-0").overrideCacheMode("shop", CacheMode.OFF).join();
-    cluster.stopInstance("shop-0");
-    ServiceNode added = cluster.startInstance("shop-1");
-
+  void overrideSurvivesStopOfAllInstancesThatCannotWriteAFile() throws IOException {
+    // Unlike a permission, a file in place of the directory also stops root.
+    Files.createFile(directory.resolve("cluster.yaml.cache-state"));
     cluster.startInstance("shop-0");
 
-    await()
-        .atMost(Duration.ofSeconds(60))
-        .until(() -> added.findEndpoint(ENDPOINT).getMode() == CacheMode.OFF);
-  }
+    assertThat(setMode("shop-0", "shop", CacheMode.OFF).isSaved()).isTrue();
 
-  @ParameterizedTest
-  @ValueSource(strings = {"shop-0", "admin-0"})
-  void overrideAppliesToANewInstanceThatStartsFirst(String earlierId) throws IOException {
-    cluster = new UntrackedCluster(2, directory.resolve("cluster.yaml"));
-    cluster.startInstance(earlierId).overrideCacheMode("", CacheMode.OFF).join();
-    cluster.stopInstance(earlierId);
-    Files.writeString(directory.resolve("cluster.yaml.cache-state/damaged.json"), "{");
-
-    assertThat(cluster.startInstance("shop-1").findEndpoint(ENDPOINT).getMode())
-        .isEqualTo(CacheMode.OFF);
-  }
-
-  /** Only the first three services have a backup. */
-  @ParameterizedTest
-  @ValueSource(strings = {"admin-0", "delivery-0"})
-  void savedOverrideReachesANewServiceOnAnotherHost(String earlierId) throws IOException {
-    cluster = new UntrackedCluster(FIVE_SERVICES, null);
-    Path clusterFile = directory.resolve("cluster.yaml");
-    cluster.startInstance(earlierId, clusterFile).overrideCacheMode("", CacheMode.OFF).join();
-    cluster.stopInstance(earlierId);
-    cluster.startInstance("basket-0");
-    ServiceNode added = cluster.startInstance("shop-0");
-
-    cluster.startInstance(earlierId, clusterFile);
-
-    await()
-        .atMost(Duration.ofSeconds(60))
-        .until(() -> added.findEndpoint(ENDPOINT).getMode() == CacheMode.OFF);
+    assertThat(getMode(cluster.startInstance("shop-0"))).isEqualTo(CacheMode.OFF);
+    setMode("shop-0", "shop", null);
+    assertThat(getMode(cluster.startInstance("shop-0"))).isEqualTo(CacheMode.ON);
   }
 
   @Test
-  void newServiceCopiesOverrideWhileTheBackupsAreDown() throws IOException {
-    cluster = new UntrackedCluster(FIVE_SERVICES, null);
-    cluster.startInstance("delivery-0").overrideCacheMode("", CacheMode.OFF).join();
+  void overrideAppliesOnANewHostThatStartsFirst() throws IOException {
+    cluster.startInstance("admin-0");
+    setMode("admin-0", CacheModes.CLUSTER, CacheMode.OFF);
+    setMode("admin-0", "admin", CacheMode.ON);
+    cluster.stopProcess("admin-0");
+    cluster.stopStore();
+    assertThat(directory.resolve("cluster.yaml.cache-state")).doesNotExist();
 
-    assertThat(cluster.startInstance("shop-0").findEndpoint(ENDPOINT).getMode())
-        .isEqualTo(CacheMode.OFF);
+    PulseProcess added = cluster.startProcess("shop-1");
+    ServiceNode node = added.findServiceNode().orElseThrow();
+    assertThat(getMode(node)).isEqualTo(CacheMode.OFF);
+    cluster.startStore();
+    waitUntil(() -> !added.isWaitingForCacheState());
+
+    assertThat(getMode(node)).isEqualTo(CacheMode.OFF);
+    assertThat(cluster.startInstance("admin-0").findEndpoint(INNER.getName()).getMode())
+        .isEqualTo(CacheMode.ON);
+  }
+
+  @Test
+  void servesWithoutCachingUntilTheStoreAnswers() throws IOException {
+    cluster.stopStore();
+    PulseProcess process = cluster.startProcess("admin-0");
+    ServiceNode node = process.findServiceNode().orElseThrow();
+    waitUntil(process::isReady);
+    readValue(node, INNER);
+    assertThat(isCached(node, INNER)).isFalse();
+
+    cluster.startStore();
+    waitUntil(() -> !process.isWaitingForCacheState());
+
+    readValue(node, INNER);
+    assertThat(isCached(node, INNER)).isTrue();
+  }
+
+  @Test
+  void outageOfTheStoreKeepsHitsAndDelaysOnlyTheSave() throws IOException {
+    cluster.startInstance("admin-0");
+    ServiceNode shop = cluster.startInstance("shop-0");
+    readValue(shop, OUTER);
+
+    cluster.stopStore();
+
+    Duration lease = Duration.ofNanos(shop.getConfig().lease().leaseDurationNs());
+    await()
+        .during(lease.plusSeconds(2))
+        .atMost(Duration.ofSeconds(60))
+        .failFast(() -> !isCached(shop, OUTER))
+        .until(() -> true);
+    assertThat(setMode("admin-0", "admin", CacheMode.OFF).isSaved()).isFalse();
+    assertThat(isCached(shop, OUTER)).isFalse();
+
+    cluster.startStore();
+    waitUntil(() -> shop.getCacheState().overrides().findMode("admin.get") == CacheMode.OFF);
   }
 
   @Test
   void delayedCommandDoesNotUndoALaterOne() throws IOException {
-    ServiceNode paused = cluster.startInstance("admin-0");
+    cluster.startInstance("admin-0");
     ServiceNode shop = cluster.startInstance("shop-0");
-    var earlier = new ModeChange(CacheModes.CLUSTER, CacheMode.ON, 1L);
-    sendChange(shop, "shop-0", new ModeChange("shop", CacheMode.OFF, 2L));
+    var earlier = new ModeChange(CacheModes.CLUSTER, CacheMode.ON, 1L, false);
+    sendChange("shop-0", new ModeChange("shop", CacheMode.OFF, 2L, false));
 
-    sendChange(shop, "shop-0", earlier);
-    sendChange(paused, "admin-0", earlier);
+    sendChange("shop-0", earlier);
+    assertThat(sendChange("admin-0", earlier).previousTimeMs()).isEqualTo(2);
 
-    assertThat(shop.findEndpoint(ENDPOINT).getMode()).isEqualTo(CacheMode.OFF);
-    assertThat(cluster.startInstance("shop-1").findEndpoint(ENDPOINT).getMode())
-        .isEqualTo(CacheMode.OFF);
+    assertThat(getMode(shop)).isEqualTo(CacheMode.OFF);
+    assertThat(getMode(cluster.startInstance("shop-1"))).isEqualTo(CacheMode.OFF);
   }
 
-  private static void sendChange(ServiceNode node, String id, ModeChange change) {
-    try (var client = new AdminClient(node.getConfig(), Duration.ofMinutes(1))) {
-      client
-          .postJson(
-              node.getConfig().getProcess(id).adminAddress(),
-              CacheRoutes.MODES_PATH,
-              change,
-              Object.class)
-          .join();
-    }
+  @Test
+  void movesTheFilesOfThePreviousReleaseIntoTheStore() throws IOException {
+    writeSavedState("damaged", "{");
+    writeSavedState(
+        "shop-1",
+        """
+        {"changes":[{"kind":"OFF","target":"shop","timeMs":5},\
+        {"kind":"AUDIT_FAILURE","target":"shop.get","timeMs":6}]}\
+        """);
+    ServiceNode node = cluster.startInstance("shop-0");
+    assertThat(getMode(node)).isEqualTo(CacheMode.OFF);
+
+    Path savedDirectory = directory.resolve("cluster.yaml.cache-state");
+    Path movedDirectory = Files.move(savedDirectory, directory.resolve("moved"));
+    ServiceNode other = cluster.startInstance("shop-1");
+    waitUntil(() -> other.hasFailedAudit(ENDPOINT) && getMode(other) == CacheMode.OFF);
+
+    Files.move(movedDirectory, savedDirectory);
+    setMode("shop-0", "shop", null);
+    ServiceNode restarted = cluster.startInstance("shop-1");
+    assertThat(getMode(restarted)).isEqualTo(CacheMode.ON);
+    assertThat(restarted.hasFailedAudit(ENDPOINT)).isFalse();
+  }
+
+  @Test
+  void storesAnAuditFailureThatThePreviousReleaseReports() throws IOException {
+    cluster.startInstance("admin-0");
+    ServiceNode shop = cluster.startInstance("shop-0");
+    var change = Map.of("kind", "AUDIT_FAILURE", "target", ENDPOINT, "timeMs", 1);
+    var report = Map.of("changes", List.of(change));
+
+    assertThat(cluster.postJson("admin-0", "/cache/state", report, Object.class)).isEqualTo(report);
+
+    waitUntil(() -> shop.hasFailedAudit(ENDPOINT));
   }
 
   @Test
   void refusesDamagedSavedState() throws IOException {
-    cluster = new UntrackedCluster(2, directory.resolve("cluster.yaml"));
-    Path stateDirectory = Files.createDirectory(directory.resolve("cluster.yaml.cache-state"));
-    Path file = Files.writeString(stateDirectory.resolve("shop-0.json"), "{}");
+    Path file = writeSavedState("shop-0", "{}");
 
     assertThatThrownBy(() -> cluster.startInstance("shop-0"))
         .isInstanceOf(InvalidInputException.class)
         .hasMessageContaining(file.toString());
   }
 
-  @Test
-  void copiesOverrideFromTheOnlyRunningInstance() throws IOException {
-    cluster = new UntrackedCluster(40);
-    cluster.startInstance("shop-39").overrideCacheMode("", CacheMode.OFF).join();
-
-    for (int startCount = 0; startCount < 3; startCount++) {
-      assertThat(cluster.startInstance("shop-0").findEndpoint(ENDPOINT).getMode())
-          .isEqualTo(CacheMode.OFF);
-    }
+  @CanIgnoreReturnValue
+  private Path writeSavedState(String id, String json) throws IOException {
+    Path stateDirectory = Files.createDirectories(directory.resolve("cluster.yaml.cache-state"));
+    return Files.writeString(stateDirectory.resolve(id + ".json"), json);
   }
 
-  @Test
-  void restartedBackupKeepsAnotherServicesException() throws IOException {
-    ServiceNode backup = cluster.startInstance("admin-0");
-    cluster.startInstance("shop-1").overrideCacheMode("", CacheMode.OFF).join();
-    backup.overrideCacheMode("", CacheMode.OFF).join();
-    backup.overrideCacheMode("admin", CacheMode.ON).join();
-
-    CacheModes overrides = cluster.startInstance("shop-0").getCacheState().overrides();
-
-    assertThat(overrides.findMode("admin.get")).isEqualTo(CacheMode.ON);
+  @CanIgnoreReturnValue
+  private ChangeResult setMode(String id, String target, CacheMode mode) {
+    return sendChange(id, new ModeChange(target, mode));
   }
 
-  @Test
-  void overrideSurvivesRestartOfItsOnlyInstance() throws IOException {
-    ServiceNode backup = cluster.startInstance("admin-0");
-    backup.overrideCacheMode("shop", CacheMode.OFF).join();
+  @CanIgnoreReturnValue
+  private ChangeResult sendChange(String id, ModeChange change) {
+    return cluster
+        .postJson(id, CacheRoutes.MODES_PATH, change, EndpointStates.class)
+        .changeResult();
+  }
 
-    assertThat(cluster.startInstance("shop-0").findEndpoint(ENDPOINT).getMode())
-        .isEqualTo(CacheMode.OFF);
+  private static CacheMode getMode(ServiceNode node) {
+    return node.findEndpoint(ENDPOINT).getMode();
+  }
 
-    backup.overrideCacheMode("shop", null).join();
-
-    assertThat(cluster.startInstance("shop-0").findEndpoint(ENDPOINT).getMode())
-        .isEqualTo(CacheMode.ON);
+  private static void waitUntil(Callable<Boolean> condition) {
+    await().atMost(Duration.ofSeconds(60)).until(condition);
   }
 }

@@ -1,16 +1,22 @@
 package dev.pulsecache.launcher;
 
+import static org.awaitility.Awaitility.await;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pulsecache.api.Application;
 import dev.pulsecache.api.ReadEndpoint;
 import dev.pulsecache.api.Registry;
 import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.config.ClusterFile;
+import dev.pulsecache.http.AdminClient;
 import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.runtime.ServiceNode;
 import dev.pulsecache.runtime.handler.HostedEndpoint;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,25 +24,29 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
-/** Processes in this JVM, without a store, of a service whose handler has an untracked input. */
+/** Processes in this JVM: one shard, and a service whose handler has an untracked input. */
 final class UntrackedCluster implements AutoCloseable {
   static final ReadEndpoint<Integer, Integer> UNTRACKED =
       ReadEndpoint.of("shop.get", Integer.class, Integer.class);
+
+  static final ReadEndpoint<Integer, Integer> INNER =
+      ReadEndpoint.of("admin.get", Integer.class, Integer.class);
+  static final ReadEndpoint<Integer, Integer> OUTER =
+      ReadEndpoint.of("shop.get_outer", Integer.class, Integer.class);
 
   public static final class CounterApplication implements Application {
     @Override
     public void register(Registry registry) {
       var counter = new AtomicInteger();
       registry.addRead(UNTRACKED, (_, _) -> counter.incrementAndGet());
-      for (String service : List.of("admin", "basket", "catalog", "delivery")) {
-        registry.addRead(
-            ReadEndpoint.of(service + ".get", Integer.class, Integer.class), (_, key) -> key);
-      }
+      registry.addRead(INNER, (_, key) -> key);
+      registry.addRead(OUTER, (context, key) -> context.call(INNER, key));
     }
   }
+
+  private static final int FIRST_PORT = 20_900;
+  private static final List<String> REPLICA_IDS = List.of("store-0-0", "store-0-1", "store-0-2");
 
   /** A random loopback address, on which fixed ports are free. */
   private final String host =
@@ -48,66 +58,70 @@ final class UntrackedCluster implements AutoCloseable {
   private final ClusterConfig config;
   private final Map<String, PulseProcess> processes = new HashMap<>();
 
-  private final @Nullable Path clusterFile;
+  private final Path clusterFile;
 
-  UntrackedCluster(int shopInstanceCount) {
-    this(shopInstanceCount, null);
-  }
-
-  /** The instances save their cache state beside {@code clusterFile}, which they do not read. */
-  UntrackedCluster(int shopInstanceCount, @Nullable Path clusterFile) {
-    this(Map.of("admin", 1, "shop", shopInstanceCount), clusterFile);
-  }
-
-  UntrackedCluster(Map<String, Integer> instanceCountsByService, @Nullable Path clusterFile) {
-    this.clusterFile = clusterFile;
-    Map<String, Object> services = new HashMap<>();
-    var nextIndex = new AtomicInteger();
-    instanceCountsByService.forEach(
-        (name, count) ->
-            services.put(
-                name,
-                Map.of(
-                    "instances",
-                    IntStream.range(0, count)
-                        .mapToObj(
-                            index ->
-                                createInstance(name + "-" + index, nextIndex.getAndIncrement()))
-                        .toList())));
+  /** The cluster file is in {@code directory}, but the instances do not read it. */
+  UntrackedCluster(Path directory) {
+    clusterFile = directory.resolve("cluster.yaml");
+    List<Map<String, String>> replicas = new ArrayList<>();
+    for (String id : REPLICA_IDS) {
+      Map<String, String> replica = new HashMap<>(createInstance(id, 3 + replicas.size()));
+      replica.put("raft", host + ":" + (FIRST_PORT + 20 + replicas.size()));
+      replica.put("data_directory", directory.resolve(id).toString());
+      replicas.add(replica);
+    }
     config =
         ClusterFile.of(
                 Map.of(
                     "application",
                     Map.of("class", CounterApplication.class.getName()),
                     "store",
-                    Map.of("shards", 0),
+                    Map.of("shards", List.of(Map.of("replicas", replicas))),
                     "audit_sample_rate",
                     1,
                     "services",
-                    services))
+                    Map.of(
+                        "admin", Map.of("instances", List.of(createInstance("admin-0", 0))),
+                        "shop",
+                            Map.of(
+                                "instances",
+                                List.of(
+                                    createInstance("shop-0", 1), createInstance("shop-1", 2))))))
             .getConfig();
   }
 
   private Map<String, String> createInstance(String id, int index) {
-    int port = 21_900 + 2 * index;
+    int port = FIRST_PORT + 2 * index;
     return Map.of("id", id, "link", host + ":" + port, "admin", host + ":" + (port + 1));
   }
 
-  void stopInstance(String id) {
+  void startStore() throws IOException {
+    for (String id : REPLICA_IDS) {
+      startProcess(id);
+    }
+  }
+
+  void stopStore() {
+    REPLICA_IDS.forEach(this::stopProcess);
+  }
+
+  void stopProcess(String id) {
     PulseProcess previous = processes.remove(id);
     if (previous != null) {
       previous.close();
     }
   }
 
-  /** Starts or restarts an instance. */
+  /** Starts or restarts an instance, and waits until it has read the overrides. */
   ServiceNode startInstance(String id) throws IOException {
-    return startInstance(id, clusterFile);
+    PulseProcess process = startProcess(id);
+    await().atMost(Duration.ofSeconds(60)).until(() -> !process.isWaitingForCacheState());
+    return process.findServiceNode().orElseThrow();
   }
 
-  /** Starts an instance on a host whose copy of the cluster file is {@code clusterFile}. */
-  ServiceNode startInstance(String id, @Nullable Path clusterFile) throws IOException {
-    stopInstance(id);
+  @CanIgnoreReturnValue
+  PulseProcess startProcess(String id) throws IOException {
+    stopProcess(id);
     var process =
         PulseProcess.start(
             config,
@@ -116,19 +130,34 @@ final class UntrackedCluster implements AutoCloseable {
             clusterFile,
             /* history= */ null);
     processes.put(id, process);
-    return process.findServiceNode().orElseThrow();
+    return process;
   }
 
-  static int readValue(ServiceNode node) {
-    HostedEndpoint endpoint = node.findEndpoint(UNTRACKED.getName());
-    var key = new CallKey(UNTRACKED.getName(), UNTRACKED.getRequestCodec().encode(0));
+  <T> T postJson(String id, String path, Object body, Class<T> responseType) {
+    try (var client = new AdminClient(config, Duration.ofMinutes(1))) {
+      return client.postJson(config.getProcess(id).adminAddress(), path, body, responseType).join();
+    }
+  }
+
+  static boolean isCached(ServiceNode node, ReadEndpoint<Integer, Integer> endpoint) {
+    return node.findHit(node.findEndpoint(endpoint.getName()), createKey(endpoint)) != null;
+  }
+
+  private static CallKey createKey(ReadEndpoint<Integer, Integer> endpoint) {
+    return new CallKey(endpoint.getName(), endpoint.getRequestCodec().encode(0));
+  }
+
+  @CanIgnoreReturnValue
+  static int readValue(ServiceNode node, ReadEndpoint<Integer, Integer> declaration) {
+    HostedEndpoint endpoint = node.findEndpoint(declaration.getName());
+    CallKey key = createKey(declaration);
     Outcome outcome = node.findHit(endpoint, key);
     if (outcome == null) {
       var response = new CompletableFuture<Outcome>();
       node.invoke(endpoint, key, TimeUnit.MINUTES.toNanos(1), null, response::complete);
       outcome = response.join();
     }
-    return UNTRACKED.getResponseCodec().decode(outcome.body());
+    return declaration.getResponseCodec().decode(outcome.body());
   }
 
   @Override

@@ -28,6 +28,7 @@ import java.util.function.Supplier;
 /** Starts, probes and stops the processes of one state directory. Thread-safe. */
 final class ProcessController {
   static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration CACHE_STATE_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration PROBE_INTERVAL = Duration.ofMillis(100);
   private static final Duration READY_TIMEOUT = Duration.ofMinutes(3);
   private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(30);
@@ -103,10 +104,33 @@ final class ProcessController {
                           || !waitsForPeers
                           || Sidecar.isSidecar(config, startup.process)
                           || !listStoppedPeerIds(config, startup.process).isEmpty()));
+      if (isStoreRunning(config)) {
+        waitForCacheState(startups);
+      }
     } catch (IOException | InterruptedException | RuntimeException e) {
       killAll(startedIds);
       throw e;
     }
+  }
+
+  private boolean isStoreRunning(ClusterConfig config) {
+    return config.store().shards().stream()
+        .flatMap(shard -> shard.replicas().stream())
+        .allMatch(
+            replica -> options.isLocal(replica) && state.findProcess(replica.id()).isPresent());
+  }
+
+  /** An instance that became ready before the store caches only after its next read of it. */
+  private void waitForCacheState(List<Startup> startups) throws IOException, InterruptedException {
+    long startNs = System.nanoTime();
+    ConcurrentTasks.runAll(
+        startups,
+        startup ->
+            waitForReport(
+                startup,
+                report ->
+                    !Boolean.TRUE.equals(report.waitingForCacheState())
+                        || System.nanoTime() - startNs > CACHE_STATE_TIMEOUT.toNanos()));
   }
 
   /** Returns the replicas of this machine that must start before {@code process} can be ready. */
