@@ -9,6 +9,7 @@ import static java.lang.constant.ConstantDescs.CLASS_INIT_NAME;
 import static java.lang.constant.ConstantDescs.INIT_NAME;
 import static java.lang.constant.ConstantDescs.MTD_void;
 
+import dev.pulsecache.determinism.allowlist.LogGuards;
 import java.lang.classfile.Attributes;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.CodeBuilder;
@@ -32,6 +33,7 @@ import java.lang.constant.DirectMethodHandleDesc;
 import java.lang.constant.DynamicCallSiteDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.lang.reflect.AccessFlag;
+import java.util.BitSet;
 import java.util.List;
 import java.util.regex.Pattern;
 
@@ -67,6 +69,7 @@ final class HookInserter implements CodeTransform {
   private final MethodModel method;
   private final CodeModel body;
   private final List<Instruction> instructions;
+  private final BitSet logGuardIndexes;
   private final int captureCount;
   private int index = -1;
 
@@ -79,6 +82,7 @@ final class HookInserter implements CodeTransform {
     this.model = model;
     this.method = method;
     this.body = body;
+    this.logGuardIndexes = LogGuards.findGuardIndexes(body);
     this.instructions =
         body.elementStream()
             .filter(Instruction.class::isInstance)
@@ -146,7 +150,7 @@ final class HookInserter implements CodeTransform {
   }
 
   private void instrumentCall(CodeBuilder code, InvokeInstruction call) {
-    if (!isDiscardedIncrement(index)) {
+    if (!isDiscardedIncrement(index) && !logGuardIndexes.get(index)) {
       insertCallHook(code, call.method());
     }
     code.with(call);

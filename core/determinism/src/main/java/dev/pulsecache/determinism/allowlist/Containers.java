@@ -100,7 +100,8 @@ final class Containers {
           protected @Nullable Object replaceObject(Object object) {
             boolean wasRoot = isRoot;
             isRoot = false;
-            if (object instanceof SerializedLambda lambda && wasRoot) {
+            if (object instanceof SerializedLambda lambda
+                && lambda.getCapturingClass().startsWith("java/util/")) {
               IntStream.range(0, lambda.getCapturedArgCount())
                   .forEach(index -> parts.add(lambda.getCapturedArg(index)));
             } else if (wasRoot) {

@@ -48,7 +48,7 @@ final class EntryFiles {
     return text.isBlank() ? List.of() : List.of(text.strip().split("\\s+"));
   }
 
-  private static List<String> readLogicalLines(String resourceName) {
+  static List<String> readLogicalLines(String resourceName) {
     try (InputStream file = EntryFiles.class.getResourceAsStream(resourceName)) {
       return new String(requireNonNull(file, resourceName).readAllBytes(), UTF_8)
           .replaceAll("#.*", "")
