@@ -37,6 +37,10 @@ public final class AdminClient implements AutoCloseable {
       this.statusCode = response.statusCode();
     }
 
+    public boolean isNotFound() {
+      return statusCode == 404;
+    }
+
     public boolean isClientError() {
       return statusCode / 100 == 4;
     }

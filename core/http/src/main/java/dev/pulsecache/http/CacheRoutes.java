@@ -82,6 +82,7 @@ public final class CacheRoutes {
   private CacheRoutes() {}
 
   public static void addRoutes(AdminServer server, ServiceNode node) {
+    VersionRoutes.addRoutes(server, node::getClusterVersion, node::raiseClusterVersion);
     server.addQuery(MODES_PATH, _ -> getStates(node, null));
     server.addAction(
         EXPLAIN_PATH, request -> explainCall(node, request.decodeBody(ExplainRequest.class)));

@@ -14,6 +14,7 @@ import dev.pulsecache.config.ServiceConfig;
 import dev.pulsecache.protocol.CacheManager;
 import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Clock;
+import dev.pulsecache.protocol.ClusterVersion;
 import dev.pulsecache.protocol.Frame;
 import dev.pulsecache.protocol.Manager;
 import dev.pulsecache.protocol.ManagerStats;
@@ -273,6 +274,16 @@ public final class ServiceNode implements MeterBinder, AutoCloseable {
   public NodeStore getStore() {
     return store.orElseThrow(
         () -> new IllegalStateException("pulse-store-client is not on the class path"));
+  }
+
+  /** Returns the version whose formats this process may write. */
+  public ClusterVersion getClusterVersion() {
+    return caller.getClusterVersion();
+  }
+
+  /** See {@link Transport#raiseClusterVersion}. */
+  public CompletableFuture<Void> raiseClusterVersion(ClusterVersion version) {
+    return caller.raiseClusterVersion(version);
   }
 
   public ClusterConfig getConfig() {

@@ -1,6 +1,8 @@
 package dev.pulsecache.cli;
 
 import dev.pulsecache.config.InvalidInputException;
+import dev.pulsecache.http.BuildInfo;
+import dev.pulsecache.protocol.ClusterVersion;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -35,6 +37,7 @@ public final class PulseCommand {
           ExplainCommand.class,
           DashboardCommand.class,
           StoreCommand.class,
+          UpgradeCommand.class,
           PostgresCommand.class,
           CertificatesCommand.class);
 
@@ -83,7 +86,13 @@ public final class PulseCommand {
   static final class ManifestVersion implements CommandLine.IVersionProvider {
     @Override
     public String[] getVersion() {
-      return new String[] {"pulse " + PulseCommand.class.getPackage().getImplementationVersion()};
+      return new String[] {
+        "pulse %s (commit %s, cluster version %d)"
+            .formatted(
+                PulseCommand.class.getPackage().getImplementationVersion(),
+                BuildInfo.readCommit(),
+                ClusterVersion.LATEST.getNumber())
+      };
     }
   }
 }

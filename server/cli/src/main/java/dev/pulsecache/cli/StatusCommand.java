@@ -1,12 +1,17 @@
 package dev.pulsecache.cli;
 
 import dev.pulsecache.config.InstanceConfig;
+import dev.pulsecache.config.ProcessConfig;
 import dev.pulsecache.config.ReplicaConfig;
 import dev.pulsecache.config.SecurityConfig;
+import dev.pulsecache.http.VersionRoutes;
 import dev.pulsecache.launcher.local.LocalCluster;
 import dev.pulsecache.launcher.local.ProcessStatus;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import tools.jackson.databind.node.JsonNodeFactory;
@@ -20,8 +25,23 @@ final class StatusCommand extends ClusterCommand {
   @Override
   void execute(LocalCluster cluster) throws IOException, InterruptedException {
     SecurityConfig security = cluster.getConfig().security();
+    Map<String, CompletableFuture<VersionRoutes.Report>> versionsById = new HashMap<>();
+    for (ProcessConfig process : cluster.getConfig().getProcesses()) {
+      versionsById.put(
+          process.id(),
+          VersionRoutes.fetchReport(cluster.getAdminClient(), process.adminAddress()));
+    }
     List<ObjectNode> rows =
         cluster.getStatus().stream().map(status -> describeProcess(status, security)).toList();
+    for (ObjectNode row : rows) {
+      row.putNull("commit").putNull("cluster_version");
+      var response = versionsById.get(row.path("id").asString());
+      VersionRoutes.Report report =
+          response == null ? null : response.exceptionally(_ -> null).join();
+      if (report != null) {
+        row.put("commit", report.commit()).put("cluster_version", report.clusterVersion());
+      }
+    }
     if (json) {
       ObjectNode document = JsonNodeFactory.instance.objectNode();
       document.putArray("instances").addAll(rows);
@@ -57,8 +77,9 @@ final class StatusCommand extends ClusterCommand {
 
   private static void printTable(List<ObjectNode> rows) {
     int idWidth = rows.stream().mapToInt(row -> row.path("id").asString().length()).max().orElse(2);
-    String format = "%-" + idWidth + "s  %7s  %-13s  %-22s  %s";
-    System.out.println(format.formatted("ID", "PID", "STATE", "ADMIN", "HTTP"));
+    String format = "%-" + idWidth + "s  %7s  %-13s  %-14s  %-7s  %-22s  %s";
+    System.out.println(
+        format.formatted("ID", "PID", "STATE", "COMMIT", "VERSION", "ADMIN", "HTTP"));
     for (ObjectNode row : rows) {
       String state = row.hasNonNull("pid") ? "not ready" : "stopped";
       if (row.path("ready").asBoolean()) {
@@ -72,6 +93,8 @@ final class StatusCommand extends ClusterCommand {
               row.path("id").asString(),
               row.hasNonNull("pid") ? row.path("pid") : "-",
               state,
+              row.hasNonNull("commit") ? row.path("commit").asString() : "-",
+              row.hasNonNull("cluster_version") ? row.path("cluster_version") : "-",
               row.path("admin_url").asString(),
               row.path("http_url").asString(""));
       System.out.println(line.stripTrailing());

@@ -10,6 +10,7 @@ import dev.pulsecache.config.ReplicaConfig;
 import dev.pulsecache.http.AdminServer;
 import dev.pulsecache.http.CacheStateSynchronizer;
 import dev.pulsecache.http.ProcessHost;
+import dev.pulsecache.http.VersionRoutes;
 import dev.pulsecache.launcher.local.ReplicaHistory;
 import dev.pulsecache.replication.ReplicatedLog;
 import dev.pulsecache.runtime.ApplicationRegistry;
@@ -51,6 +52,9 @@ public final class PulseProcess implements AutoCloseable {
     role.bindTo(host.getMeterRegistry());
     this.adminServer = host.startAdminServer(adminAddress, this::isReady);
     role.addAdminRoutes(adminServer);
+    if (role instanceof ReplicaRole(StoreNode node)) {
+      VersionRoutes.addRoutes(adminServer, node::getClusterVersion, node::raiseClusterVersion);
+    }
   }
 
   /**
