@@ -62,12 +62,14 @@ final class MembershipCodec {
     int shardCount =
         shardsNode.isList() ? shards.size() : shardsNode.orDefault(1).asInt(0, MAX_SHARD_COUNT);
     YamlNode initialNode = node.get("initial_shards");
+    YamlNode recordNode = node.get("sync_record_directory");
     return new StoreConfig(
         shardCount,
         initialNode.isPresent() ? initialNode.asInt(1, MAX_SHARD_COUNT) : shardCount,
         initialNode.isPresent(),
         shards,
-        decodeCreation(node.get("allow_creation")));
+        decodeCreation(node.get("allow_creation")),
+        recordNode.isPresent() ? recordNode.asPath() : null);
   }
 
   private static ShardCreation decodeCreation(YamlNode node) {

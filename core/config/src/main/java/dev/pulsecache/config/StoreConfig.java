@@ -1,6 +1,8 @@
 package dev.pulsecache.config;
 
+import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The replicated key-value store.
@@ -10,13 +12,15 @@ import java.util.List;
  * @param mayBeResharded whether the file states {@code initial_shards}, as it must for a reshard
  * @param shards empty if the file gives only a count; the local launcher replaces each count by a
  *     list before it starts a process
+ * @param syncRecordDirectory where each replica records its last sync; null for the default
  */
 public record StoreConfig(
     int shardCount,
     int initialShardCount,
     boolean mayBeResharded,
     List<ShardConfig> shards,
-    ShardCreation creation) {
+    ShardCreation creation,
+    @Nullable Path syncRecordDirectory) {
   /**
    * What creates a shard, other than {@code pulse store init}, if it is not known to have existed.
    */

@@ -10,6 +10,7 @@ import dev.pulsecache.config.InstanceConfig;
 import dev.pulsecache.config.InvalidInputException;
 import dev.pulsecache.config.ProcessConfig;
 import dev.pulsecache.config.ServiceConfig;
+import dev.pulsecache.config.ShardConfig;
 import dev.pulsecache.http.AdminClient;
 import dev.pulsecache.launcher.local.LocalCluster;
 import java.io.IOException;
@@ -78,6 +79,16 @@ abstract class AdminCommand implements Callable<Integer> {
         cluster.resizeStore(shardCount);
         cluster.getNotices().forEach(System.out::println);
       }
+    }
+  }
+
+  /** Calls {@link LocalCluster#trustStoppedShard}. Returns false if a cluster file was given. */
+  final boolean trustStoppedLocalShard(ShardConfig shard) throws IOException {
+    if (configFile != null) {
+      return false;
+    }
+    try (LocalCluster cluster = LocalCluster.open(stateDirectory.path)) {
+      return cluster.trustStoppedShard(shard);
     }
   }
 

@@ -5,6 +5,7 @@ import dev.pulsecache.config.InvalidInputException;
 import dev.pulsecache.config.ShardConfig;
 import dev.pulsecache.config.StoreConfig;
 import dev.pulsecache.http.AdminClient;
+import dev.pulsecache.launcher.AcceptLossRoute;
 import dev.pulsecache.launcher.BackupRoutes;
 import dev.pulsecache.launcher.InitRoute;
 import dev.pulsecache.launcher.UsageRoute;
@@ -39,6 +40,7 @@ import picocli.CommandLine.Parameters;
         "Initializes, backs up, restores or reshards the built-in store of a running cluster.",
     subcommands = {
       StoreCommand.InitCommand.class,
+      StoreCommand.AcceptLossCommand.class,
       StoreCommand.BackupCommand.class,
       StoreCommand.RestoreCommand.class,
       StoreCommand.ReshardCommand.class
@@ -89,6 +91,40 @@ final class StoreCommand {
             InitRoute.createShard(client, shard)
                 ? "Created shard %d, with no rows.".formatted(shard.index())
                 : "Shard %d exists, and is unchanged.".formatted(shard.index()));
+      }
+      return ExitCode.OK;
+    }
+  }
+
+  @Command(
+      name = "accept-loss",
+      description =
+          "Continues a shard with its most advanced disk, when too few disks are trusted. Its latest writes may be missing.")
+  static final class AcceptLossCommand extends AdminCommand {
+    @Option(
+        names = "--shard",
+        required = true,
+        paramLabel = "N",
+        description = "The shard's index.")
+    private int shardIndex;
+
+    @Override
+    int execute(ClusterConfig config, AdminClient client) throws IOException, InterruptedException {
+      List<ShardConfig> shards = getShards(config);
+      if (shardIndex < 0 || shardIndex >= shards.size()) {
+        throw new InvalidInputException(
+            "--shard is %d, expected 0 to %d".formatted(shardIndex, shards.size() - 1));
+      }
+      ShardConfig shard = shards.get(shardIndex);
+      if (trustStoppedLocalShard(shard)) {
+        System.out.printf(
+            "The next start of shard %d uses its data directories as they are.%n", shardIndex);
+      } else if (AcceptLossRoute.acceptLoss(client, shard)) {
+        System.out.printf("Shard %d continues with its most advanced disk.%n", shardIndex);
+      } else {
+        throw new IOException(
+            "Shard %d does not wait because of lost disks, and is unchanged."
+                .formatted(shardIndex));
       }
       return ExitCode.OK;
     }

@@ -87,6 +87,26 @@ final class StoreInitTest {
   }
 
   @Test
+  void shardWithoutItsSyncRecordsWaitsUntilTheLossIsAccepted() throws Exception {
+    writeClusterFile("sync_record_directory: records, ");
+    startReplicas();
+    assertInitCreatesShard();
+    killReplicas();
+    moveDirectory("records", "relocated");
+    startReplicas();
+    assertShardRefuses("pulse store accept-loss");
+
+    String[] command = {"store", "accept-loss", "--shard", "0", "--config", "cluster.yaml"};
+    assertThat(new PulseCli(directory).getOutput(command)).contains("Shard 0 continues");
+    waitUntilReady();
+
+    assertThat(new PulseCli(directory).runCommand(command).toString()).contains("is unchanged");
+    killReplicas();
+    startReplicas();
+    waitUntilReady();
+  }
+
+  @Test
   void initWaitsForReplicasThatAreStarting() throws Exception {
     writeClusterFile("");
     startReplicas();

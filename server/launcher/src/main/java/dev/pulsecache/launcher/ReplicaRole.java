@@ -21,6 +21,7 @@ record ReplicaRole(StoreNode node) implements ProcessRole {
   public void addAdminRoutes(AdminServer server) {
     BackupRoutes.addRoutes(server, node);
     InitRoute.addRoute(server, node);
+    AcceptLossRoute.addRoute(server, node);
     UsageRoute.addRoute(server, node);
     server.addQuery(CacheRoutes.AWAITED_HOLDERS_PATH, _ -> node.listAwaitedHolders().join());
     server.addQuery(CacheRoutes.HOT_KEYS_PATH, _ -> listHotKeys());

@@ -59,10 +59,21 @@ public interface ReplicatedLog extends AutoCloseable {
   default void permitCreation() {}
 
   /**
+   * Trusts the local disk, if the group waits because a majority of its disks are lost. Once a
+   * majority is trusted, it continues with the most advanced log of all members. Thread-safe.
+   *
+   * @return whether the group was waiting for that
+   */
+  default CompletableFuture<Boolean> acceptLoss() {
+    return CompletableFuture.completedFuture(false);
+  }
+
+  /**
    * Appends {@code data}, which must not be empty, nor be modified afterwards. An entry has a fixed
    * cost far above that of its bytes, so batch writes into entries. Proposals are logged in call
-   * order, and are never forwarded to another replica or retried. A large one waits while the log
-   * outgrows a running snapshot.
+   * order, and are never forwarded to another replica or retried. Callers need not wait for one
+   * before the next: it waits, and delays all later ones, while too many entries are uncommitted,
+   * the leadership is being transferred, or the log outgrows a running snapshot.
    *
    * @return completes after this replica has applied the entry. {@link NotLeaderException} means
    *     that the entry was not logged. After any other failure the outcome is unknown, and {@link

@@ -2,6 +2,7 @@ package dev.pulsecache.replication;
 
 import static dev.pulsecache.replication.TestGroup.TIMEOUT;
 import static dev.pulsecache.replication.TestGroup.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -13,6 +14,8 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -23,6 +26,25 @@ class ReplicatedLogTest extends GroupTestBase {
     String largeValue = "x".repeat(3 << 20);
     group.writeValues("first", largeValue, "third");
     group.waitForValues("first", largeValue, "third");
+  }
+
+  @Test
+  void logsMoreProposalsThanMayBeUncommittedInCallOrder() throws IOException {
+    group.startAll();
+    group.makeLeader("a");
+    TestReplica leader = group.getReplica("a");
+    String[] values = IntStream.range(0, 20_000).mapToObj(Integer::toString).toArray(String[]::new);
+
+    leader
+        .callLog(
+            log ->
+                CompletableFuture.allOf(
+                    Stream.of(values)
+                        .map(value -> log.proposeEntry(value.getBytes(UTF_8)))
+                        .toArray(CompletableFuture[]::new)))
+        .join();
+
+    assertThat(leader.stateMachine.getValues()).isEqualTo(List.of(values));
   }
 
   @Test

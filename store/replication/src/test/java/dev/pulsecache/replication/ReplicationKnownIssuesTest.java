@@ -5,33 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReplicationKnownIssuesTest extends GroupTestBase {
-  @Test
-  @ExpectedToFail(
-      value = "Without their sync records, two old disks can lose writes undetected",
-      withExceptions = AssertionError.class)
-  void servesNoStateThatLacksAnAcknowledgedWrite() throws IOException {
-    group.startAll();
-    group.makeLeader("a");
-    group.stopReplica("c");
-    group.writeValues("first");
-    Path backupA = group.backUpDisk("a");
-    Path backupB = group.backUpDisk("b");
-    group.writeValues("acknowledged");
-    group.stopAll();
-
-    group.restoreDisk("a", backupA);
-    group.restoreDisk("b", backupB);
-    group.startAll();
-
-    assertThat(group.waitForLeader().stateMachine.getValues()).contains("acknowledged");
-  }
-
   @Test
   @ExpectedToFail(
       value = "With one replica down, the restart of a second stops the shard",

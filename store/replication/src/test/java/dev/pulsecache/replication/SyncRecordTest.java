@@ -1,6 +1,7 @@
 package dev.pulsecache.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -36,21 +37,13 @@ class SyncRecordTest extends GroupTestBase {
 
   @Test
   void refusesTwoCopiesFromAnOutageOfTheThirdReplica() throws IOException {
-    group.startAll();
-    group.makeLeader("a");
-    group.stopReplica("c");
-    group.writeValues("first");
-    Map<String, Path> oldDisks = backUpDisks(List.of("a", "b"));
-    group.writeValues("second");
-    group.stopAll();
-    Map<String, Path> currentDisks = backUpDisks(List.of("a", "b"));
+    Map<String, Path> currentDisks = rollBackTwoDisksAfterAnOutageOfTheThird();
 
-    restoreDisks(oldDisks);
     group.assertRefusalToRun();
 
     restoreDisks(currentDisks);
     group.startAll();
-    group.waitForValues("first", "second");
+    group.waitForValues("first", "acknowledged");
   }
 
   @ParameterizedTest
@@ -174,7 +167,7 @@ class SyncRecordTest extends GroupTestBase {
   }
 
   @Test
-  void ignoresTheRecordsOfAnotherGroup() throws IOException {
+  void recordsOfAnotherGroupCountAsMissing() throws IOException {
     group.groupId = "first";
     group.startAll();
     group.writeValues("first");
@@ -187,6 +180,8 @@ class SyncRecordTest extends GroupTestBase {
     restoreDisks(disks);
     group.groupId = "first";
 
+    group.assertRefusalToRun();
+    acceptLoss();
     assertRestartKeeps("first");
   }
 
@@ -244,13 +239,117 @@ class SyncRecordTest extends GroupTestBase {
   }
 
   @Test
-  void servesWhereNoRecordCanBeWritten() throws IOException {
+  void refusesToStartWhereNoRecordCanBeWritten() throws IOException {
     // Unlike a permission, a file in place of the directory also stops root.
     Files.createFile(group.getSyncRecordFile("a").getParent());
+
+    assertThatThrownBy(() -> group.startReplica("a"))
+        .hasMessageContaining("store.sync_record_directory");
+  }
+
+  @Test
+  void servesNoStateThatLacksAnAcknowledgedWrite() throws IOException {
+    Map<String, Path> currentDisks = rollBackTwoDisksAfterAnOutageOfTheThird();
+    Path recordDirectory = group.getSyncRecordFile("a").getParent();
+    Path relocated = Files.move(recordDirectory, recordDirectory.resolveSibling("relocated"));
+
+    group.assertRefusalToRun();
+    group.stopAll();
+    group.assertRefusalToRun();
+
+    restoreDisks(currentDisks);
+    for (String id : IDS) {
+      Files.copy(relocated.resolve(id), group.getSyncRecordFile(id));
+    }
+    group.startAll();
+    group.waitForValues("first", "acknowledged");
+  }
+
+  /** Only if every copy that knew a write is rolled back with its record, nothing can tell. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void currentDiskOrTwoCurrentRecordsExposeARollback(boolean keepsDisk) throws IOException {
     group.startAll();
     group.writeValues("first");
+    group.waitForValues("first");
+    Map<String, Path> oldDisks = backUpDisks(keepsDisk ? List.of("a", "b") : IDS);
+    Map<String, byte[]> oldRecords = new HashMap<>();
+    for (String id : keepsDisk ? List.of("a", "b") : List.of("a")) {
+      oldRecords.put(id, Files.readAllBytes(group.getSyncRecordFile(id)));
+    }
+    group.writeValues("acknowledged");
+    group.waitForValues("first", "acknowledged");
+    restoreDisks(oldDisks);
+    for (String id : oldRecords.keySet()) {
+      Files.write(group.getSyncRecordFile(id), oldRecords.get(id));
+    }
+
+    group.startReplicas();
+
+    group.assertNeverTrue(
+        () ->
+            group.getReplicas().stream()
+                .anyMatch(
+                    replica ->
+                        replica.isLeader()
+                            && !replica.stateMachine.getValues().contains("acknowledged")));
+  }
+
+  @Test
+  void replicasWithoutRecordsRestartOneAtATime() throws IOException {
+    group.startAll();
+    group.writeValues("first");
+    for (String id : IDS) {
+      group.stopReplica(id);
+      Files.delete(group.getSyncRecordFile(id));
+      group.startAll();
+      assertThat(group.getReplica(id).log.acceptLoss().join()).isFalse();
+    }
 
     assertRestartKeeps("first");
+  }
+
+  @Test
+  void acceptedLossContinuesWithTheMostAdvancedDisk() throws IOException {
+    group.startAll();
+    group.stopReplica("a");
+    group.writeValues("first");
+    group.stopAll();
+    for (String id : IDS) {
+      Files.delete(group.getSyncRecordFile(id));
+    }
+    group.assertRefusalToRun();
+
+    acceptLoss();
+
+    assertRestartKeeps("first");
+  }
+
+  @Test
+  void dataOfAReleaseWithoutRecordsNeedsNone() throws IOException {
+    writeWithoutRecords("first");
+
+    assertRestartKeeps("first");
+  }
+
+  /** Returns the current disks of the two replicas. */
+  private Map<String, Path> rollBackTwoDisksAfterAnOutageOfTheThird() throws IOException {
+    group.startAll();
+    group.makeLeader("a");
+    group.stopReplica("c");
+    group.writeValues("first");
+    Map<String, Path> oldDisks = backUpDisks(List.of("a", "b"));
+    group.writeValues("acknowledged");
+    group.stopAll();
+    Map<String, Path> currentDisks = backUpDisks(List.of("a", "b"));
+    restoreDisks(oldDisks);
+    return currentDisks;
+  }
+
+  private void acceptLoss() throws IOException {
+    assertThat(group.getReplicas().stream().map(replica -> replica.log.acceptLoss().join()))
+        .contains(true);
+    group.startAll();
   }
 
   /** Runs the stopped replicas as with a cluster file at another path. */

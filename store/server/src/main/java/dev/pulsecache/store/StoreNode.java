@@ -186,6 +186,11 @@ public final class StoreNode implements MeterBinder, AutoCloseable {
     return log.createGroup();
   }
 
+  /** See {@link ReplicatedLog#acceptLoss}. */
+  public CompletableFuture<Boolean> acceptLoss() {
+    return log.acceptLoss();
+  }
+
   /** See {@link ReplicatedLog#permitCreation}. */
   public void permitCreation() {
     log.permitCreation();

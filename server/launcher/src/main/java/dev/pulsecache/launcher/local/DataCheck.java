@@ -75,7 +75,10 @@ final class DataCheck {
       }
       checkReplicaIds(shard);
       List<Problem> problems =
-          stopped.stream().map(this::findProblem).filter(Objects::nonNull).toList();
+          stopped.stream()
+              .map(replica -> findProblem(config, replica))
+              .filter(Objects::nonNull)
+              .toList();
       if (problems.size() == shard.replicas().size()
           || (problems.size() > 1 && !problems.stream().allMatch(Problem::isEmpty))) {
         throw createRefusal(shard, problems);
@@ -96,8 +99,8 @@ final class DataCheck {
   }
 
   /** Returns whether the directory of {@code replica} has data, but not its latest. */
-  boolean isSuperseded(ReplicaConfig replica) {
-    Problem problem = findProblem(replica);
+  boolean isSuperseded(ClusterConfig config, ReplicaConfig replica) {
+    Problem problem = findProblem(config, replica);
     return DataDirectory.isInitialized(replica.dataDirectory())
         && problem != null
         && !problem.isEmpty();
@@ -116,7 +119,27 @@ final class DataCheck {
     }
   }
 
-  private @Nullable Problem findProblem(ReplicaConfig replica) {
+  private @Nullable Problem findProblem(ClusterConfig config, ReplicaConfig replica) {
+    Problem problem = findLocationProblem(replica);
+    if (problem != null) {
+      return problem;
+    }
+    Path recordFile = SyncRecordLocation.getFile(config, replica, state);
+    try {
+      return switch (SyncRecord.compareWithData(recordFile, replica.dataDirectory())) {
+        case CONSISTENT -> null;
+        case RECORD_MISSING -> new Problem(replica, "lacks its sync record " + recordFile, false);
+        case DATA_BEHIND, DATA_FORKED ->
+            locations.findEntry(replica.id()) == null
+                ? null
+                : new Problem(replica, "is a copy from before the last write", false);
+      };
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private @Nullable Problem findLocationProblem(ReplicaConfig replica) {
     Path directory = replica.dataDirectory();
     DataLocations.Entry entry = locations.findEntry(replica.id());
     List<Path> history = entry == null ? List.of() : entry.paths();
@@ -150,18 +173,7 @@ final class DataCheck {
     if (entry != null && entry.hasEarlierStart(directory)) {
       return new Problem(replica, "is a copy from before the last start", false);
     }
-    if (entry != null && lacksLastSync(replica)) {
-      return new Problem(replica, "is a copy from before the last write", false);
-    }
     return null;
-  }
-
-  private boolean lacksLastSync(ReplicaConfig replica) {
-    try {
-      return SyncRecord.isAheadOf(state.getSyncRecordFile(replica.id()), replica.dataDirectory());
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 
   private static String describe(Problem problem) {
@@ -176,8 +188,9 @@ final class DataCheck {
         Shard %d would start without its latest data:
         %s
         Restore or mount the directories, or correct data_directory. To use them as they are, and \
-        accept the loss of any newer data, list them in %s and remove these replicas from %s and from \
-        any directory FILE.replicas beside the cluster file.\
+        accept the loss of any newer data, list them in %s, remove these replicas from any directory \
+        FILE.replicas beside the cluster file, and run pulse store accept-loss --shard %1$d --state-dir \
+        %s. To start with no data, remove them from %s instead of running that command.\
         """
             .formatted(
                 shard.index(),
@@ -185,6 +198,7 @@ final class DataCheck {
                     .map(problem -> "  " + describe(problem))
                     .collect(Collectors.joining("\n")),
                 state.getClusterFile(),
+                state.root(),
                 state.getDataLocationsFile()));
   }
 }

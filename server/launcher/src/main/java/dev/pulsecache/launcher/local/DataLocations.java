@@ -158,11 +158,23 @@ final class DataLocations {
     for (ReplicaConfig replica : listReplicas(file.getConfig())) {
       if (source != null && Files.exists(ReplicaHistory.getMarker(source, replica))) {
         addListedDirectory(replica);
+        Path target = SyncRecordLocation.getFile(file.getConfig(), replica, state);
         SyncRecord.copyIfLater(
-            ReplicaHistory.getSyncRecordFile(source, replica.id()),
-            state.getSyncRecordFile(replica.id()),
+            SyncRecordLocation.getFile(file.getConfig(), replica, /* state= */ null),
+            target,
             replica.dataDirectory());
+        SyncRecordLocation.importEarlierRecord(source, target, replica);
       }
+    }
+  }
+
+  /** Makes the directory of a stopped replica its current one, whatever is known against it. */
+  void trustDirectory(ClusterConfig config, ReplicaConfig replica) throws IOException {
+    SyncRecord.deleteRecord(
+        SyncRecordLocation.getFile(config, replica, state), replica.dataDirectory());
+    if (DataDirectory.isInitialized(replica.dataDirectory())) {
+      DataDirectory.trustData(replica.dataDirectory());
+      recordDirectory(replica, /* isCreated= */ true);
     }
   }
 

@@ -9,6 +9,7 @@ import dev.pulsecache.config.InvalidInputException;
 import dev.pulsecache.config.ProcessConfig;
 import dev.pulsecache.config.ReplicaConfig;
 import dev.pulsecache.config.ServiceConfig;
+import dev.pulsecache.config.ShardConfig;
 import dev.pulsecache.config.StoreConfig;
 import dev.pulsecache.http.AdminClient;
 import dev.pulsecache.launcher.ProcessReport;
@@ -245,6 +246,28 @@ public final class LocalCluster implements AutoCloseable {
       throws IOException, InterruptedException {
     List<ProcessConfig> processes = prepareStart(selection);
     controller.startAll(config, processes);
+  }
+
+  /**
+   * Lets the next start use the data directories of {@code shard} as they are. Returns false, and
+   * changes nothing, if one of its replicas is running.
+   */
+  public boolean trustStoppedShard(ShardConfig shard) throws IOException {
+    return state.runLocked(
+        _ -> {
+          if (shard.replicas().stream()
+              .anyMatch(replica -> state.findProcess(replica.id()).isPresent())) {
+            return false;
+          }
+          DataLocations locations = DataLocations.load(state);
+          config = ClusterFile.read(state.getClusterFile()).getConfig();
+          for (ReplicaConfig replica : config.store().shards().get(shard.index()).replicas()) {
+            if (options.isLocal(replica)) {
+              locations.trustDirectory(config, replica);
+            }
+          }
+          return true;
+        });
   }
 
   /** Reads the cluster file again, and checks the data directories before anything starts. */

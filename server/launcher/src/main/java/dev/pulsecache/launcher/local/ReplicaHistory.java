@@ -6,6 +6,7 @@ import dev.pulsecache.config.ReplicaConfig;
 import dev.pulsecache.replication.ReplicaSettings;
 import dev.pulsecache.replication.disk.DataDirectory;
 import dev.pulsecache.replication.disk.StoredState;
+import dev.pulsecache.replication.disk.SyncRecord;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,6 +26,7 @@ public final class ReplicaHistory {
   private final ReplicaConfig replica;
   private final Path clusterFile;
   private final @Nullable StateDirectory state;
+  private final Path syncRecordFile;
   private final boolean mayCreateShard;
   private final boolean hadCompleteData;
   private final boolean isSuperseded;
@@ -41,6 +43,7 @@ public final class ReplicaHistory {
     this.clusterFile = clusterFile;
     var parent = new StateDirectory(clusterFile.toRealPath().resolveSibling(""));
     state = parent.containsCluster() ? parent : null;
+    syncRecordFile = SyncRecordLocation.getFile(config, replica, state);
     hadCompleteData = DataDirectory.hasCompleteData(replica.dataDirectory());
     RecordedState recorded =
         state == null
@@ -67,14 +70,8 @@ public final class ReplicaHistory {
     return Path.of(clusterFile + ".replicas", replica.id());
   }
 
-  static Path getSyncRecordFile(Path clusterFile, String replicaId) {
-    return Path.of(clusterFile + ".replicas", replicaId + ".synced");
-  }
-
   public Path getSyncRecordFile() {
-    return state == null
-        ? getSyncRecordFile(clusterFile, replica.id())
-        : state.getSyncRecordFile(replica.id());
+    return syncRecordFile;
   }
 
   /** Returns whether the replica may create its shard if all three data directories are empty. */
@@ -82,8 +79,13 @@ public final class ReplicaHistory {
     return mayCreateShard;
   }
 
-  /** Makes a superseded directory count as lost, if it is this replica's and is not in use. */
+  /**
+   * Adopts an earlier release's sync record, and makes a superseded directory count as lost, if it
+   * is this replica's and is not in use.
+   */
   public void prepareDirectory(ReplicaSettings settings) throws IOException {
+    SyncRecordLocation.importEarlierRecord(
+        state == null ? clusterFile : state.getClusterFile(), syncRecordFile, replica);
     if (isSuperseded) {
       // Other hosts may have such a directory too. The replicas count them, and refuse two.
       try (var directory =
@@ -161,10 +163,12 @@ public final class ReplicaHistory {
     var check = new DataCheck(state, locations, state.readLaunchOptions(), null);
     var _ = check.checkStart(config, List.of(replica));
     DataLocations.Entry entry = locations.findEntry(replica.id());
-    if (entry == null) {
+    Path ownRecord = SyncRecordLocation.getFileBeside(state.getClusterFile(), replica);
+    if (entry == null && Files.exists(ownRecord)) {
       // By removing the entry, an operator accepts the directory as it is.
-      Files.deleteIfExists(state.getSyncRecordFile(replica.id()));
+      SyncRecord.deleteRecord(ownRecord, replica.dataDirectory());
     }
-    return new RecordedState(entry != null && entry.isCreated(), check.isSuperseded(replica));
+    return new RecordedState(
+        entry != null && entry.isCreated(), check.isSuperseded(config, replica));
   }
 }

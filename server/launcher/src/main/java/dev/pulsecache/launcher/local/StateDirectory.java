@@ -54,10 +54,6 @@ record StateDirectory(Path root) {
     return root.resolve("data.yaml");
   }
 
-  Path getSyncRecordFile(String id) {
-    return ReplicaHistory.getSyncRecordFile(getClusterFile(), id);
-  }
-
   Path getLogFile(String id) {
     return root.resolve("logs", id + ".log");
   }

@@ -122,6 +122,22 @@ final class StateDirectoryTest {
   }
 
   @Test
+  void refusesDataWithoutItsSyncRecordsUntilTheLossIsAccepted() throws Exception {
+    Path file = writeProject(directory);
+    runProject(file);
+    Files.move(directory.resolve(".pulse/cluster.yaml.replicas"), directory.resolve("relocated"));
+
+    assertThatThrownBy(() -> runProject(file))
+        .hasMessageContainingAll("lacks its sync record", "pulse store accept-loss --shard 0");
+
+    try (var cluster = LocalCluster.open(directory.resolve(".pulse"))) {
+      assertThat(cluster.trustStoppedShard(cluster.getConfig().store().shards().getFirst()))
+          .isTrue();
+    }
+    runProject(file);
+  }
+
+  @Test
   void addsARemovedShardWithItsListedDirectories() throws Exception {
     ClusterFile counts = ClusterFile.parse("store: {shards: 2}");
     ClusterFile listed = LocalCluster.resolveCounts(directory.resolve("volume"), counts);
@@ -145,6 +161,7 @@ final class StateDirectoryTest {
     Path file = writeProject(directory);
     if (hasStateDirectory) {
       runProject(file);
+      copyDirectory(directory.resolve(".pulse/cluster.yaml.replicas"), Path.of(file + ".replicas"));
     }
     Path volume = directory.resolve("volume");
     for (String copyName : List.of("old", "current")) {

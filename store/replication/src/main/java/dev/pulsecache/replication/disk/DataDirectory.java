@@ -115,8 +115,13 @@ public final class DataDirectory implements Closeable {
     syncPath(path);
   }
 
+  /** Makes the data of the stopped replica in {@code path} count as complete. */
+  public static void trustData(Path path) throws IOException {
+    Files.deleteIfExists(path.resolve(INCOMPLETE_FILE_NAME));
+  }
+
   /** Returns the file whose presence says that this replica has lost its data or never had any. */
-  public Path getIncompleteMarker() {
+  private Path getIncompleteMarker() {
     return resolveFile(INCOMPLETE_FILE_NAME);
   }
 
@@ -364,7 +369,7 @@ public final class DataDirectory implements Closeable {
     return text + CHECKSUM_KEY + Long.toHexString(checksum.getValue()) + "\n";
   }
 
-  private static void createDirectoryDurably(Path directory) throws IOException {
+  static void createDirectoryDurably(Path directory) throws IOException {
     Path parent = directory.getParent();
     if (parent != null && !Files.isDirectory(directory)) {
       createDirectoryDurably(parent);
@@ -373,7 +378,7 @@ public final class DataDirectory implements Closeable {
     }
   }
 
-  private static void syncPath(Path fileOrDirectory) throws IOException {
+  static void syncPath(Path fileOrDirectory) throws IOException {
     try (FileChannel channel = FileChannel.open(fileOrDirectory)) {
       channel.force(true);
     }

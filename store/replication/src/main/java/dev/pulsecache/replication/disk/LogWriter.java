@@ -134,7 +134,8 @@ public final class LogWriter implements Closeable {
   }
 
   /**
-   * Updates the {@link StartHistory} after the start ids have changed from {@code previousIds}.
+   * Updates the {@link StartHistory} and the {@link SyncRecord} after the start ids have changed
+   * from {@code previousIds}.
    *
    * @param isDataLost whether the replica has to copy its earlier syncs from its peers, so that
    *     this start skips none of them
@@ -144,6 +145,7 @@ public final class LogWriter implements Closeable {
     var start =
         new StartHistory.Start(directory.getStartIds().getStartNumber(), getPosition(previousIds));
     StartHistory.updateStarts(directory, isDataLost ? null : start, syncRecord.readPosition());
+    syncRecord.recordStart(getPosition(directory.getStartIds()), directory);
   }
 
   @Override

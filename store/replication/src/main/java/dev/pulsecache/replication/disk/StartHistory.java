@@ -43,7 +43,7 @@ final class StartHistory {
 
   /**
    * Adds {@code newStart}, and removes the starts that skip {@code recordedPosition}. The recovery
-   * has handled that record, so it must not count again if it cannot be overwritten.
+   * has handled that record, so it must not count again after a crash.
    */
   static void updateStarts(
       DataDirectory directory, @Nullable Start newStart, @Nullable SyncPosition recordedPosition)

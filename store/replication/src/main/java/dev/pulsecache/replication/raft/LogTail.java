@@ -42,10 +42,10 @@ record LogTail(LogPosition base, List<Long> fingerprints) {
    * Judges this log. The most advanced log will replace the others, so it must continue one of
    * them. If it does not, either it or the others may be outdated, and the operator must decide.
    */
-  Registration.Verdict compareWith(List<LogTail> peerTails) {
+  DiskEvidence.Verdict compareWith(List<LogTail> peerTails) {
     List<LogTail> peers = peerTails.stream().filter(tail -> !tail.equals(EMPTY)).toList();
     if (equals(EMPTY) || peers.isEmpty()) {
-      return Registration.Verdict.CURRENT;
+      return DiskEvidence.Verdict.CURRENT;
     }
     List<LogTail> tails = Stream.concat(peers.stream(), Stream.of(this)).toList();
     LogPosition mostAdvanced =
@@ -58,13 +58,13 @@ record LogTail(LogPosition base, List<Long> fingerprints) {
       if (tail.getPosition(tail.getLastIndex()).equals(mostAdvanced)
           && tails.stream().filter(tail::continuesLog).count() > 1) {
         return tail.continuesLog(this)
-            ? Registration.Verdict.CURRENT
-            : Registration.Verdict.SUPERSEDED;
+            ? DiskEvidence.Verdict.CURRENT
+            : DiskEvidence.Verdict.SUPERSEDED;
       }
     }
     return peers.stream().anyMatch(peer -> peer.continuesLog(this) || continuesLog(peer))
-        ? Registration.Verdict.CURRENT
-        : Registration.Verdict.CONFLICTING;
+        ? DiskEvidence.Verdict.CURRENT
+        : DiskEvidence.Verdict.CONFLICTING;
   }
 
   void encode(ByteBuf output) {

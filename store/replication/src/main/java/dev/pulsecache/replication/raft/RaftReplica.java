@@ -1,7 +1,5 @@
 package dev.pulsecache.replication.raft;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.pulsecache.protocol.ClusterVersion;
 import dev.pulsecache.replication.ElectionPolicy;
 import dev.pulsecache.replication.Member;
@@ -20,7 +18,6 @@ import io.microraft.RaftConfig;
 import io.microraft.RaftEndpoint;
 import io.microraft.RaftNode;
 import io.microraft.RaftNodeStatus;
-import io.microraft.exception.CannotReplicateException;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.FollowerState;
 import io.microraft.impl.state.LeaderState;
@@ -28,7 +25,6 @@ import io.microraft.impl.statemachine.NoOp;
 import io.microraft.report.RaftNodeReport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
@@ -36,7 +32,6 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -70,7 +65,7 @@ public final class RaftReplica implements ReplicatedLog {
   private final Set<CompletableFuture<?>> pendingResults = new HashSet<>();
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
 
-  /** The proposals that wait until the log is not full, in call order. */
+  /** The proposals that wait for room in the log, in call order. */
   private final Queue<Proposal> proposals = new ArrayDeque<>();
 
   /** Replaced only before it has started. */
@@ -82,7 +77,7 @@ public final class RaftReplica implements ReplicatedLog {
   private volatile boolean hasQuorum;
 
   @SuppressWarnings("ArrayRecordComponent") // Proposals are neither copied nor compared.
-  private record Proposal(int term, byte[] data, CompletableFuture<Boolean> isAdmitted) {}
+  private record Proposal(int term, byte[] data, CompletableFuture<Void> result) {}
 
   private RaftReplica(
       ReplicaSettings settings,
@@ -97,7 +92,6 @@ public final class RaftReplica implements ReplicatedLog {
     this.directory = directory;
     this.syncRecord = syncRecord;
     StoredState state = StoredState.loadFrom(directory);
-    checkSyncRecord();
     if (state.snapshot() != null) {
       state.snapshot().previewIn(stateMachine);
     }
@@ -127,14 +121,6 @@ public final class RaftReplica implements ReplicatedLog {
             this::resetData,
             stateMachine::onClusterVersionRaised);
     node = createNode(state);
-  }
-
-  private void checkSyncRecord() throws IOException {
-    Path file = settings.syncRecordFile();
-    if (file != null && SyncRecord.isAheadOf(file, settings.dataDirectory())) {
-      logger.warn("{} is an old copy: it lacks the sync that {} records", directory, file);
-      directory.markIncomplete();
-    }
   }
 
   private void resetData() throws IOException {
@@ -183,6 +169,7 @@ public final class RaftReplica implements ReplicatedLog {
             settings.getMemberIds());
     var syncRecord = new SyncRecord(settings.syncRecordFile(), settings.groupId());
     try {
+      syncRecord.checkWritable();
       var replica =
           new RaftReplica(settings, loop, channelFactory, stateMachine, directory, syncRecord);
       replica.start();
@@ -200,6 +187,18 @@ public final class RaftReplica implements ReplicatedLog {
     var result = new CompletableFuture<Boolean>();
     loop.execute(() -> transport.getGate().createGroup(result));
     return result;
+  }
+
+  @Override
+  public CompletableFuture<Boolean> acceptLoss() {
+    return loop.submit(
+        () -> {
+          try {
+            return transport.getGate().acceptLoss();
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        });
   }
 
   @Override
@@ -399,20 +398,33 @@ public final class RaftReplica implements ReplicatedLog {
     var proposal = new Proposal(driver.getLeadershipTerm(), data, new CompletableFuture<>());
     proposals.add(proposal);
     admitProposals();
-    return proposal.isAdmitted.thenCompose(
-        isAdmitted ->
-            isAdmitted
-                ? node.replicate(data)
-                : CompletableFuture.failedFuture(node.newCannotReplicateException()));
+    return proposal.result;
   }
 
+  /** MicroRaft would refuse a proposal for which it has no room, and then accept a later one. */
   private void admitProposals() {
     while (!proposals.isEmpty()) {
-      boolean isCurrent = proposals.element().term == driver.getLeadershipTerm();
-      if (isCurrent && compactor.isFull(proposals.element().data.length)) {
+      Proposal proposal = proposals.element();
+      if (proposal.term != driver.getLeadershipTerm()) {
+        proposals.remove().result.completeExceptionally(createNotLeaderException());
+      } else if (compactor.isFull(proposal.data.length)
+          || !node.canReplicateNewOperation(proposal.data)) {
         return;
+      } else {
+        node.replicate(proposals.remove().data)
+            .whenComplete((_, cause) -> finishProposal(proposal, cause));
       }
-      proposals.remove().isAdmitted.complete(isCurrent);
+    }
+  }
+
+  private void finishProposal(Proposal proposal, @Nullable Throwable cause) {
+    if (cause == null) {
+      proposal.result.complete(null);
+    } else {
+      proposal.result.completeExceptionally(cause);
+    }
+    if (!proposals.isEmpty()) {
+      loop.executeBeforeFlush(() -> runner.runTask(this::admitProposals));
     }
   }
 
@@ -457,13 +469,8 @@ public final class RaftReplica implements ReplicatedLog {
     return result;
   }
 
-  private Throwable handleProposalFailure(Throwable failure) {
-    Throwable cause =
-        failure instanceof CompletionException ? requireNonNull(failure.getCause()) : failure;
-    if (cause instanceof CannotReplicateException) {
-      return createNotLeaderException();
-    }
-    if (driver.getLeadershipTerm() != 0) {
+  private Throwable handleProposalFailure(Throwable cause) {
+    if (!(cause instanceof NotLeaderException) && driver.getLeadershipTerm() != 0) {
       // Only an internal error fails a logged proposal while the leadership lasts.
       runner.reportFailure(cause);
     }

@@ -35,6 +35,7 @@ final class RecoveryGate {
   private static final int WARNING_INTERVAL_TICKS = 100;
 
   private final String localId;
+  private final String groupId;
   private final Supplier<RaftNodeImpl> node;
   private final DataDirectory directory;
   private final RaftStorage storage;
@@ -42,6 +43,7 @@ final class RecoveryGate {
   private final BiConsumer<String, PeerMessage> sender;
   private final Supplier<String> members;
   private final Recovery recovery;
+  private final SyncRecord.Comparison syncRecord;
   private final Registration registration;
   private final TaskRunner.Task dataReset;
   private @Nullable LogTail logTail;
@@ -72,6 +74,7 @@ final class RecoveryGate {
       TaskRunner.Task dataReset)
       throws IOException {
     this.localId = settings.localId();
+    this.groupId = settings.groupId();
     this.node = node;
     this.directory = directory;
     this.storage = storage;
@@ -80,9 +83,21 @@ final class RecoveryGate {
     this.members = members;
     this.dataReset = dataReset;
     Path recordFile = settings.syncRecordFile();
-    boolean isForked =
-        recordFile != null && SyncRecord.isSkippedBy(recordFile, settings.dataDirectory());
-    registration = new Registration(localId, directory, isForked);
+    syncRecord =
+        recordFile == null
+            ? SyncRecord.Comparison.CONSISTENT
+            : SyncRecord.compareWithData(recordFile, settings.dataDirectory());
+    if (syncRecord != SyncRecord.Comparison.CONSISTENT) {
+      logger.warn(
+          "{} counts as lost until it has caught up, because {} its sync record {}",
+          directory,
+          syncRecord == SyncRecord.Comparison.RECORD_MISSING
+              ? "it may be an old copy without"
+              : "it is an old copy that lacks the sync in",
+          recordFile);
+    }
+    registration =
+        new Registration(localId, directory, syncRecord == SyncRecord.Comparison.DATA_FORKED);
     recovery = new Recovery(peerIds);
     quarantined = directory.hasQuarantinedFiles();
   }
@@ -114,6 +129,17 @@ final class RecoveryGate {
     } else {
       var _ = creation.thenAccept(result::complete);
     }
+  }
+
+  /** Implements {@link dev.pulsecache.replication.ReplicatedLog#acceptLoss}. */
+  boolean acceptLoss() throws IOException {
+    if (recovered || !recovery.isMajorityLost()) {
+      return false;
+    }
+    logger.warn(
+        "{} trusts {} as it is, because an operator has accepted the loss", localId, directory);
+    directory.markComplete();
+    return true;
   }
 
   /** Returns whether {@code message} may be sent or received. */
@@ -204,7 +230,7 @@ final class RecoveryGate {
   private void evaluateRound(List<ReplicaStatus> peers) throws IOException {
     List<Registration.State> states = peers.stream().map(ReplicaStatus::registration).toList();
     if (registration.getPhase() == Registration.Phase.UNVERIFIED) {
-      verifyLocalData(peers, states);
+      verifyLocalData(new DiskEvidence(getLocalStatus(), syncRecord, peers));
     }
     unverifiedIds =
         Stream.concat(states.stream(), Stream.of(registration.getState()))
@@ -230,52 +256,32 @@ final class RecoveryGate {
     }
   }
 
-  private void verifyLocalData(List<ReplicaStatus> peers, List<Registration.State> states)
-      throws IOException {
-    Registration.Verdict verdict;
-    if (getLastEntry().index() == 0) {
-      verdict = Registration.Verdict.CURRENT;
-    } else if (peers.stream()
-        .anyMatch(peer -> peer.complete() && registration.isForkedFrom(peer.registration()))) {
-      verdict = Registration.Verdict.SUPERSEDED;
-    } else if (registration.isUnknownTo(states)) {
-      verdict = getLogTail().compareWith(peers.stream().map(ReplicaStatus::logTail).toList());
-    } else {
-      verdict =
-          registration.checkLocalData(states, peers.stream().allMatch(ReplicaStatus::recovered));
-    }
-    if (verdict == Registration.Verdict.SUPERSEDED) {
-      logger.error(
-          "The data of {} in {} is not that of its latest run, or not part of its peers' log. Moved the files to {}; it will copy its state from its peers",
-          localId,
-          directory,
-          directory.quarantineSupersededFiles());
-      quarantined = true;
-      dataReset.run();
-      logTail = null;
-    } else if (verdict == Registration.Verdict.CURRENT) {
-      checkLogLength(peers);
-    }
-    if (verdict != Registration.Verdict.CONFLICTING) {
-      registration.markVerified();
-    }
-  }
-
-  /** Detects a copy of the disk that was made since the last start, and so has the current ids. */
-  private void checkLogLength(List<ReplicaStatus> peers) throws IOException {
-    for (ReplicaStatus peer : peers) {
-      long expectedIndex = peer.peerIndexes().getIndex(localId);
-      if (expectedIndex > getLastEntry().index() && registration.isWitness(peer.registration())) {
+  private void verifyLocalData(DiskEvidence evidence) throws IOException {
+    switch (evidence.decideVerdict()) {
+      case CURRENT -> {}
+      case INCOMPLETE -> {
         logger.warn(
-            "{} is an old copy: its log ends at index {}, but {} had synced index {}",
+            "{} may lack acknowledged entries: its log ends at index {}, and its peers have seen it sync index {}",
             directory,
             getLastEntry().index(),
-            localId,
-            expectedIndex);
+            evidence.getWitnessedIndex());
         directory.markIncomplete();
+      }
+      case SUPERSEDED -> {
+        logger.error(
+            "The data of {} in {} is not that of its latest run, or not part of its peers' log. Moved the files to {}; it will copy its state from its peers",
+            localId,
+            directory,
+            directory.quarantineSupersededFiles());
+        quarantined = true;
+        dataReset.run();
+        logTail = null;
+      }
+      case CONFLICTING -> {
         return;
       }
     }
+    registration.markVerified();
   }
 
   /** The log does not change until this replica knows a start id of every peer. */
@@ -317,10 +323,13 @@ final class RecoveryGate {
   }
 
   private ReplicaStatus getLocalStatus() {
+    boolean isSuspect =
+        syncRecord != SyncRecord.Comparison.CONSISTENT
+            && registration.getPhase() == Registration.Phase.UNVERIFIED;
     return new ReplicaStatus(
         node.get().state().term(),
         getLastEntry(),
-        recovered || directory.isComplete(),
+        recovered || (directory.isComplete() && !isSuspect),
         quarantined,
         recovered,
         getRecoveryEpoch(),
@@ -353,10 +362,10 @@ final class RecoveryGate {
           localId);
     } else if (recovery.isMajorityLost()) {
       logger.error(
-          "{} cannot recover: a majority of its shard's replicas have lost their data, so acknowledged writes may be missing."
-              + " Restore their data directories, or accept the loss by deleting {} and the same file of the other replicas while they run",
+          "{} cannot recover: a majority of the replicas of {} have lost their data or their sync records, so acknowledged writes may be missing."
+              + " Restore them, or continue with the most advanced disk by running pulse store accept-loss --shard N",
           localId,
-          directory.getIncompleteMarker());
+          groupId);
     } else {
       logger.warn(
           "{} cannot vote until {} are running, reachable and configured with the members {}{}",

@@ -20,10 +20,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A process takes part in Raft only after every peer has stored its start id, and after it has
  * stored theirs. Data that lacks the id which the peers know is therefore an earlier copy, a
  * replaced directory, or another group's, and a process with an earlier id has been replaced.
- *
- * <p>Each replica judges only its own data. It accepts a peer's evidence if the peer's data is
- * known to a second member, so one foreign directory never displaces another. The wall clock orders
- * unrelated ids, and decides only between discarding data and waiting for the operator.
+ * {@link DiskEvidence} decides that.
  */
 final class Registration {
   /** The progress of one process. */
@@ -37,14 +34,6 @@ final class Registration {
     REGISTERED
   }
 
-  /** What the peers' states show about the local data. */
-  enum Verdict {
-    CURRENT,
-    SUPERSEDED,
-    /** No peer knows the data, but it may be newer than theirs. */
-    CONFLICTING
-  }
-
   /** What a member reports about its registration. */
   record State(String memberId, Phase phase, StartIds startIds) {
     /** Returns the id of the running process, or null if it has announced none. */
@@ -54,16 +43,16 @@ final class Registration {
           : null;
     }
 
-    private @Nullable UUID findStartIdOf(State other) {
+    @Nullable UUID findStartIdOf(State other) {
       return startIds.peerIds().get(other.memberId);
     }
 
-    private boolean knowsDataOf(State other) {
+    boolean knowsDataOf(State other) {
       UUID id = findStartIdOf(other);
       return id != null && other.startIds.localIds().contains(id);
     }
 
-    private boolean knowsSuccessorOf(State other) {
+    boolean knowsSuccessorOf(State other) {
       UUID id = findStartIdOf(other);
       return id != null
           && other.startIds.localIds().stream().allMatch(otherId -> isBefore(otherId, id));
@@ -124,40 +113,6 @@ final class Registration {
     if (phase != Phase.UNVERIFIED && !isCurrent(peer.memberId) && !isReplaced(peer.memberId, id)) {
       directory.writeStartIds(directory.getStartIds().withPeerId(peer.memberId, id));
     }
-  }
-
-  /** Returns whether every peer is empty or has the data of a release without start ids. */
-  boolean isUnknownTo(List<State> peers) {
-    return peers.stream().allMatch(peer -> peer.findStartIdOf(getState()) == null);
-  }
-
-  /** Returns whether {@code peer} has seen the local data, and is not known to be outdated. */
-  boolean isWitness(State peer) {
-    return peer.knowsDataOf(getState()) && !getState().knowsSuccessorOf(peer);
-  }
-
-  /** Returns whether the local data is a fork in which {@code peer} had no part. */
-  boolean isForkedFrom(State peer) {
-    UUID knownId = peer.findStartIdOf(getState());
-    return isForked
-        && knownId != null
-        && knownId.getMostSignificantBits() != directory.getStartIds().getStartNumber();
-  }
-
-  /** Compares the local start ids with those that the peers know. */
-  Verdict checkLocalData(List<State> peers, boolean arePeersRecovered) {
-    State local = getState();
-    for (State peer : peers) {
-      if (peer.knowsSuccessorOf(local)
-          && (local.knowsDataOf(peer)
-              || peers.stream().anyMatch(other -> other.knowsDataOf(peer)))) {
-        return Verdict.SUPERSEDED;
-      }
-    }
-    if (peers.stream().anyMatch(peer -> peer.knowsDataOf(local))) {
-      return Verdict.CURRENT;
-    }
-    return arePeersRecovered ? Verdict.SUPERSEDED : Verdict.CONFLICTING;
   }
 
   void markVerified() {

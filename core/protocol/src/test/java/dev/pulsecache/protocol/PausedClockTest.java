@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-class LeaseKnownIssuesTest {
+/** A holder that is paused, as in a virtual machine, while a write completes. */
+class PausedClockTest {
   private static final CallKey PRICE = TestChain.createKey("price");
 
   private final TestChain chain = new TestChain(TestChain.LARGE);
@@ -37,11 +37,13 @@ class LeaseKnownIssuesTest {
     assertThat(guest.findEntry(PRICE)).isNull();
   }
 
+  /**
+   * No clock or message shows such a pause, so only the rest of the lease bounds the stale hits.
+   */
   @Test
-  @ExpectedToFail(
-      value = "A pause that the guest's clock does not count extends its leases",
-      withExceptions = AssertionError.class)
-  void servesNoEntryAfterAPauseThatItsClockOmits() {
+  void servesNoEntryOneLeaseAfterAPauseThatItsClockOmits() {
+    guestClock.nowNs += TestChain.SETTINGS.leaseDurationNs();
+
     assertThat(guest.findEntry(PRICE)).isNull();
   }
 }

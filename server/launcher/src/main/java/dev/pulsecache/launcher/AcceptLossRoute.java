@@ -1,0 +1,38 @@
+package dev.pulsecache.launcher;
+
+import dev.pulsecache.config.ReplicaConfig;
+import dev.pulsecache.config.ShardConfig;
+import dev.pulsecache.http.AdminClient;
+import dev.pulsecache.http.AdminServer;
+import dev.pulsecache.store.StoreNode;
+import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+
+/** Both ends of the request to {@linkplain StoreNode#acceptLoss run on untrusted disks}. */
+public final class AcceptLossRoute {
+  private static final String PATH = "/store/accept-loss";
+
+  private AcceptLossRoute() {}
+
+  static void addRoute(AdminServer server, StoreNode node) {
+    server.addAction(PATH, _ -> node.acceptLoss().join());
+  }
+
+  /** Returns false if no replica of {@code shard} was waiting for this decision. */
+  public static boolean acceptLoss(AdminClient client, ShardConfig shard)
+      throws IOException, InterruptedException {
+    boolean wasWaiting = false;
+    for (ReplicaConfig replica : shard.replicas()) {
+      try {
+        wasWaiting |= client.postJson(replica.adminAddress(), PATH, Map.of(), Boolean.class).get();
+      } catch (ExecutionException e) {
+        throw new IOException(
+            "all replicas of shard %d must be running, but the request to %s at %s failed: %s"
+                .formatted(shard.index(), replica.id(), replica.adminAddress(), e.getCause()),
+            e);
+      }
+    }
+    return wasWaiting;
+  }
+}
