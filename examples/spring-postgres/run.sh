@@ -59,7 +59,8 @@ echo "Starting PostgreSQL and the services..."
 "${as_postgres[@]}" initdb --pgdata=postgres --auth=trust --username=postgres --no-sync >postgres.log
 "${as_postgres[@]}" pg_ctl start --pgdata=postgres --options="-h $host -p 7432 -k ''" &>>postgres.log
 psql --quiet --no-psqlrc --set=ON_ERROR_STOP=1 "postgresql://postgres@$host:7432" \
-  --command='CREATE ROLE shop LOGIN; CREATE ROLE shop_owner LOGIN; GRANT CREATE ON SCHEMA public TO shop_owner'
+  --command='CREATE ROLE shop LOGIN; CREATE ROLE shop_owner LOGIN; GRANT CREATE ON SCHEMA public TO shop_owner' \
+  --command='ALTER DATABASE postgres SET pulse.trust_role_changes = on'
 database_url=jdbc:postgresql://$host:7432/postgres
 
 settings=(--server.address="$host" --spring.datasource.url="$database_url")

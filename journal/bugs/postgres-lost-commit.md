@@ -12,7 +12,7 @@ results before a promotion can complete.
 or for 2 s. Nothing reaches the instance in that time, so only a query for each hit could end them sooner. The same holds behind a pooler,
 and for a pool from which no unpooled connection can be obtained.
 
-**Tests.** `ConnectionTest.hitsEndBeforePromotionAlthoughThePoolIsExhausted`; the open part in `PostgresKnownIssuesTest`. The tester's
+**Tests.** `ConnectionTest.hitsEndBeforePromotionAlthoughThePoolIsExhausted`; the 2 s bound in `PromotionTest`. The tester's
 script ran with a plain `HikariDataSource`.
 
 **Cost.** One more connection, thread and query a second for each instance that caches. Terminating that session drops the instance's results.

@@ -10,7 +10,7 @@ the `search_path` have while the right to use the first depends on roles. A seco
 and types count too. A user whose role changes all pass the barrier can declare that
 with `pulse.trust_role_changes`.
 
-**Open.** A role that loses all access to a table gets hits with the table's current rows, instead of errors, until the poll. Every role can
+**Left open at first,** and since closed by [stricter rules](../postgres-closed-set.md). A role that loses all access to a table gets hits with the table's current rows, instead of errors, until the poll. Every role can
 lose its access in this way except through a direct grant, so the same rule would stop caching for superusers, owners and group roles,
 which is nearly every application.
 
@@ -30,8 +30,8 @@ hit is the answer of a session that has not handled it yet. Not caching what a r
 since `search_path` is one.
 
 **Tests.** `CatalogChangeTest.rowSecurityFollowsRoleChangeOnPlainConnection`, `searchPathFollowsRoleChangeOnPlainConnection` and
-`operatorFollowsRoleChangeOnPlainConnection`; the open
-part in `PostgresKnownIssuesTest`. The earlier tests of policies now make the declaration, and so do the testers' scripts for role changes
+`operatorFollowsRoleChangeOnPlainConnection`; the rest
+in `RoleDependenceTest`. The earlier tests of policies now make the declaration, and so do the testers' scripts for role changes
 and DDL that skipped the barrier, since they need hits.
 
 **Cost.** Those queries run uncached without the declaration. An analysis has one more catalog query. Speed was not measured.

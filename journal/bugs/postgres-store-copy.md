@@ -32,7 +32,7 @@ tester's script showed that. The check is now repeated whenever the store and th
 A fourth model tester found two regressions of availability: [a paused writer](postgres-paused-writer.md) and
 [a changed sequence](postgres-changed-sequence.md).
 
-**Open.** If a copy of a running store advances before the original's next advance, the original has hits until its next poll, and the copy
+**Left open at first,** and since closed by [a lease](../postgres-closed-set.md#copies-of-the-store). If a copy of a running store advances before the original's next advance, the original has hits until its next poll, and the copy
 can commit meanwhile. A copy serves only one lease after its start, so this takes an original that cannot advance for that long.
 
 The copy has no link to the original's caches, so it can only wait until their hits have ended: 2 s plus a lease after its advance. That was
@@ -42,7 +42,7 @@ since its timeout is 5 s. The change was discarded, because it fails writes in p
 
 Ending the original's hits whenever it cannot advance was not built. They would have to end at once to be exact, and so in every election.
 
-**Tests.** `StoreCopyTest`; the open part in `PostgresKnownIssuesTest`. The tester's script ran with a plain `HikariDataSource`.
+**Tests.** `StoreCopyTest` and `StoreLeaseTest`. The tester's script ran with a plain `HikariDataSource`.
 
 **Cost.** One store write and one database commit a second for each database, and one store read a second in each instance. A transaction
 reads a sequence. Each start of an instance adds a small store row, up to 65,536 for a database. A later start overwrites a given row with a

@@ -36,6 +36,7 @@ class Database:
         self.run_psql("application", f"--set=key_count={self.key_count}",
                       "--file", pathlib.Path(__file__).with_name("schema.sql"))
         self.run_pulse("install")
+        self.run_sql("ALTER DATABASE postgres SET pulse.trust_role_changes = on")
         for table in TRACKED_TABLES:
             self.run_pulse("track", table)
 

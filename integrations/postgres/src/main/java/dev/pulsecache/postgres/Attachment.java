@@ -99,6 +99,7 @@ public final class Attachment {
       enforceBarrier(
           connection,
           clusterId,
+          RecoveryEpoch.fetchIncarnation(store, deadlineNs),
           generation,
           isEnforced ? generation : guard.overtakeCopies(sourceId, generation, deadlineNs));
       if (!isAttached(connection, clusterId)) {
@@ -118,7 +119,7 @@ public final class Attachment {
 
   /** New commits wait behind the lock request, so each attempt is short. */
   private static void enforceBarrier(
-      Connection connection, long clusterId, Generation recorded, Generation next)
+      Connection connection, long clusterId, long incarnation, Generation recorded, Generation next)
       throws SQLException {
     for (int attempt = 1; ; attempt++) {
       try {
@@ -132,13 +133,14 @@ public final class Attachment {
               IF NOT EXISTS (SELECT FROM pulse.binding WHERE is_enforced AND cluster_id IS DISTINCT FROM '%1$d') THEN
                 UPDATE pulse.installation SET cluster_id = '%1$d', is_detached = false, schema_version = pg_current_xact_id();
                 PERFORM pulse.advance_generation('%2$d', '%3$d') FROM pulse.binding WHERE NOT is_enforced;
+                PERFORM setval(to_regclass('pulse.lease_holder'), '%4$d') FROM pulse.binding WHERE NOT is_enforced;
                 PERFORM pulse.require_durable_commit();
                 TRUNCATE pulse.binding;
                 INSERT INTO pulse.binding VALUES ('%1$d', true);
               END IF;
             END $$
             """
-                .formatted(clusterId, recorded.encode(), next.encode()));
+                .formatted(clusterId, recorded.encode(), next.encode(), incarnation));
         return;
       } catch (SQLException e) {
         if (!LOCK_TIMEOUT_STATE.equals(e.getSQLState()) || attempt == MAX_ATTEMPT_COUNT) {

@@ -150,46 +150,6 @@ final class Catalog {
       WHERE oid = ANY (?::oid[])
       """;
 
-  /**
-   * A role's attributes, memberships and ownerships select the policies of a table. They also
-   * decide whether a schema of the {@code search_path} is usable, and so which of two namesakes is
-   * used.
-   */
-  private static final String ROLE_DEPENDENCE_SQL =
-      """
-      WITH path AS (
-        SELECT pg_namespace.oid, position, entry[1] !~ '[$]user' AND EXISTS (
-            SELECT FROM aclexplode(nspacl) WHERE privilege_type = 'USAGE' AND grantee <> nspowner
-              AND (grantee = 0 OR pg_get_userbyid(grantee) = current_user)) AS is_granted
-        FROM regexp_matches(current_setting('search_path'), '(?:"[^"]*")+|[^,[:space:]]+', 'g')
-            WITH ORDINALITY AS entries(entry, position),
-          pg_catalog.pg_namespace
-        WHERE CASE WHEN entry[1] IN ('$user', '"$user"') THEN nspname = current_user
-          ELSE entry[1] = '"' || replace(nspname, '"', '""') || '"' OR lower(entry[1] COLLATE "C") = nspname END),
-        used AS (SELECT * FROM pg_catalog.pg_class WHERE oid = ANY (?::oid[]))
-      SELECT format(CASE WHEN relrowsecurity THEN 'table %s has row security'
-        ELSE 'privileges on a schema decide which relation named %s is read' END, relname)
-      FROM used WHERE relrowsecurity OR (
-        SELECT count(DISTINCT path.oid) > 1 AND NOT (array_agg(is_granted ORDER BY position))[1]
-        FROM path JOIN pg_catalog.pg_class namesake ON namesake.relnamespace = path.oid
-        WHERE namesake.relname = used.relname)
-      UNION ALL
-      SELECT format('privileges on schema %s decide which operator, function or type is used', oid::regnamespace)
-      FROM path revocable WHERE CASE WHEN NOT is_granted AND oid <> 'pg_catalog'::regnamespace
-          -- Without the schema of all its relations, the query fails.
-          AND (SELECT bool_and(relnamespace = revocable.oid) FROM used) IS NOT TRUE THEN EXISTS (
-        SELECT FROM (
-          SELECT tableoid, oprname, oprnamespace, oid = ANY (?::oid[]) FROM pg_catalog.pg_operator
-          UNION ALL SELECT tableoid, proname, pronamespace, oid = ANY (?::oid[]) FROM pg_catalog.pg_proc
-          UNION ALL SELECT tableoid, typname, typnamespace, oid = ANY (?::oid[]) FROM pg_catalog.pg_type
-          UNION ALL SELECT tableoid, collname, collnamespace, true FROM pg_catalog.pg_collation
-          UNION ALL SELECT tableoid, cfgname, cfgnamespace, true FROM pg_catalog.pg_ts_config
-          ) AS objects(class, name, namespace, is_used)
-        WHERE namespace = 'pg_catalog'::regnamespace OR namespace IN (SELECT oid FROM path)
-        GROUP BY class, name HAVING count(DISTINCT namespace) > 1
-          AND bool_or(namespace = revocable.oid AND (is_used OR NOT has_schema_privilege(namespace, 'USAGE')))) END
-      """;
-
   private final Map<Long, Relation> relations = new HashMap<>();
   private final Map<Long, Equality> equalities = new HashMap<>();
   private final Map<Long, Type> types = new HashMap<>();
@@ -208,22 +168,21 @@ final class Catalog {
                 EQUALITIES_SQL,
                 RELATIONS_SQL,
                 COLUMNS_SQL,
-                ROLE_DEPENDENCE_SQL)
+                RoleDependence.SQL)
             .map(sql -> queries.addSessionCheck(sql, session))
             .collect(Collectors.joining(";", DISABLE_JIT_SQL, "")),
-        List.of(
-            formatArray(inputs.functionIds.stream()),
-            operatorIds,
-            new Parameter.Literal(SETTING_DEPENDENT_FUNCTIONS),
-            new Parameter.Literal(PURE_EXTENSIONS),
-            formatArray(inputs.typeIds.stream()),
-            operatorIds,
-            relationIds,
-            relationIds,
-            formatArray(inputs.relationIds.stream()),
-            operatorIds,
-            formatArray(inputs.functionIds.stream()),
-            formatArray(inputs.typeIds.stream())),
+        Stream.concat(
+                Stream.of(
+                    formatArray(inputs.functionIds.stream()),
+                    operatorIds,
+                    new Parameter.Literal(SETTING_DEPENDENT_FUNCTIONS),
+                    new Parameter.Literal(PURE_EXTENSIONS),
+                    formatArray(inputs.typeIds.stream()),
+                    operatorIds,
+                    relationIds,
+                    relationIds),
+                RoleDependence.listParameters(inputs).stream())
+            .toList(),
         List.of(
             _ -> {},
             Catalog::rejectFunction,
@@ -234,7 +193,7 @@ final class Catalog {
             row -> roleDependence = row.getString(1)));
   }
 
-  private static Parameter formatArray(Stream<Long> ids) {
+  static Parameter formatArray(Stream<Long> ids) {
     return new Parameter.Literal(
         ids.map(String::valueOf).collect(Collectors.joining(",", "{", "}")));
   }
@@ -296,7 +255,7 @@ final class Catalog {
     getEntry(relations, row.getLong(1)).columnsByNumber().put(row.getLong(2), column);
   }
 
-  /** Returns how a change of roles could change the query's rows, or null. */
+  /** Returns how a change of roles could change the query's rows or make it fail, or null. */
   @Nullable String findRoleDependence() {
     return roleDependence;
   }

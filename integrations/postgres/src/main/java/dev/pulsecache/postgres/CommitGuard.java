@@ -3,6 +3,8 @@ package dev.pulsecache.postgres;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.pulsecache.api.ServiceException;
 import java.sql.SQLException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
 
@@ -54,7 +56,9 @@ final class CommitGuard {
     }
   }
 
-  /** Without an advance, the original of a copy would never learn of the commit. */
+  /**
+   * The advance waits for the {@link StoreLease} of the original, and then keeps it from caching.
+   */
   private synchronized void excludeCopies(
       GenerationSequence sequence,
       Generation recorded,
@@ -80,18 +84,39 @@ final class CommitGuard {
 
   private void overtakeCopies(GenerationSequence sequence, Generation recorded, long deadlineNs) {
     Generation next = guard.overtakeCopies(sequence.sourceId(), recorded, deadlineNs);
-    for (Generation current = recorded, previous = null; !current.equals(previous); ) {
+    for (Generation current = recorded; ; ) {
       guard.checkCovered(sequence.sourceId(), current, deadlineNs);
-      previous = current;
-      if (current.number() < next.number()) {
-        Generation expected = current;
-        current =
-            updateSequence(connection -> sequence.advanceGeneration(connection, expected, next));
+      if (current.number() >= next.number()) {
+        return;
+      }
+      Generation expected = current;
+      long incarnation = RecoveryEpoch.fetchIncarnation(store, deadlineNs);
+      GenerationSequence.Advance advance =
+          updateSequence(
+              connection -> sequence.advanceGeneration(connection, incarnation, expected, next));
+      current = advance.recorded();
+      if (current.equals(expected)) {
+        if (advance.delayMs() == 0) {
+          return; // The database is no longer attached to this cluster.
+        }
+        awaitLeaseEnd(advance.delayMs(), deadlineNs);
       }
     }
   }
 
-  private Generation updateSequence(SqlFunction<Generation> update) {
+  private void awaitLeaseEnd(long delayMs, long deadlineNs) {
+    long delayNs = TimeUnit.MILLISECONDS.toNanos(delayMs);
+    if (store.getMonotonicNs() + delayNs >= deadlineNs) {
+      throw new ServiceException(
+          ServiceException.Kind.UNAVAILABLE,
+          "an earlier run or another copy of this store may have cached results of the database; retry when its lease has ended, in "
+              + delayMs
+              + " ms");
+    }
+    StoreAccess.awaitCompletion(new CompletableFuture<>(), delayNs);
+  }
+
+  private <T> T updateSequence(SqlFunction<T> update) {
     try {
       return Connections.useSecondConnection(dataSource, update);
     } catch (SQLException e) {

@@ -30,7 +30,8 @@ import org.slf4j.LoggerFactory;
  * when it sees that the database was detached or replaced, when a poll fails, when the server
  * closes the connection of the {@link ServerWatcher}, and when no poll has succeeded for {@link
  * #POLL_TIMEOUT}. So {@code pulse postgres detach} needs no answer from the cluster. While the poll
- * waits for a connection, the borrowers of the pool's connections poll in its place.
+ * waits for a connection, the borrowers of the pool's connections poll in its place. The results
+ * are also dropped when the {@link StoreLease} expires.
  */
 final class DatabaseMonitor implements AutoCloseable {
   /** The longest time for which any release keeps results without a confirmation. */
@@ -57,6 +58,7 @@ final class DatabaseMonitor implements AutoCloseable {
   private final SourceRegistry registry;
   private final BlockResolver resolver;
   private final GenerationRenewer generationRenewer;
+  private final StoreLease storeLease;
   private final ServerWatcher watcher;
   private final ScheduledThreadPoolExecutor executor;
 
@@ -81,7 +83,6 @@ final class DatabaseMonitor implements AutoCloseable {
   private volatile @Nullable String attachmentProblem;
   private volatile long connectionRequestedAtNs = NOT_WAITING;
   private volatile long lockWaiterCount;
-  private volatile boolean hasExternalQueries;
 
   /** The server of the last admitted read, or 0. */
   private volatile long watchedStartId;
@@ -102,7 +103,14 @@ final class DatabaseMonitor implements AutoCloseable {
     this.registry = new SourceRegistry(store, id -> sourceId.compareAndSet(0, id));
     this.resolver = new BlockResolver(dataSource, store);
     var generationGuard = new GenerationGuard(store);
-    this.generationRenewer = new GenerationRenewer(dataSource, store, generationGuard);
+    this.storeLease = new StoreLease(store);
+    this.generationRenewer =
+        new GenerationRenewer(
+            dataSource,
+            store,
+            generationGuard,
+            storeLease,
+            () -> connectionRequestedAtNs < store.getMonotonicNs() - POLL_OVERDUE_NS);
     this.commitGuard = new CommitGuard(dataSource, store, generationGuard, generationRenewer);
     this.watcher = new ServerWatcher(dataSource, () -> watchedStartId, store::getMonotonicNs);
     this.blockWriter = new BlockWriter(store, registry, resolver, executor);
@@ -143,6 +151,7 @@ final class DatabaseMonitor implements AutoCloseable {
     }
     boolean isAdmitted =
         session.database().equals(confirmedDatabase)
+            && storeLease.isHeld()
             && !generationRenewer.hasCheckFailed()
             && sessions.hasCurrentDefaults(session);
     if (isAdmitted && watchedStartId != session.database().startId()) {
@@ -164,14 +173,6 @@ final class DatabaseMonitor implements AutoCloseable {
         && overduePollClaimedAtNs.compareAndSet(claimedAtNs, nowNs);
   }
 
-  /**
-   * Makes each reload of the server's configuration drop the results. The JDBC driver overrides
-   * settings, such as the time zone, that the sessions of another process inherit.
-   */
-  void recordExternalQuery() {
-    hasExternalQueries = true;
-  }
-
   /** Makes the next fetched session compare the store's record with the database again. */
   void invalidateRegistration() {
     registry.invalidateRecords();
@@ -188,6 +189,7 @@ final class DatabaseMonitor implements AutoCloseable {
       sourceId.compareAndSet(0, sessionSourceId);
       if (sessionSourceId == sourceId.get()) {
         if (confirmAttachment(session, startNs)) {
+          Session.checkSettingsArePinned(queries);
           sessions.initializePolledSettings(session);
           sessions.setSession(queries.physicalConnection, session);
           return session;
@@ -201,7 +203,7 @@ final class DatabaseMonitor implements AutoCloseable {
       if (hasPolled || !awaitPoll()) {
         throw new UncacheableException(
             UnsavedReason.DATABASE_DETACHED,
-            "the database is not yet attached to this cluster, or an earlier commit is still in progress");
+            "the database is not yet attached to this cluster, the store has no lease in it, or an earlier commit is still in progress");
       }
     }
   }
@@ -253,27 +255,25 @@ final class DatabaseMonitor implements AutoCloseable {
     }
     if (sessions.updateDefaults(session) && revokeResults()) {
       logger.info(
-          "Dropped the results derived from PostgreSQL, because the default settings or the privileges of role {} have changed",
+          "Dropped the results derived from PostgreSQL, because the default settings of role {} have changed",
           session.loginRole());
     }
     // The registration revokes them too, but only if the store answers and names another server.
     if (serverId.getAndSet(database.serverId()) != database.serverId()) {
       revokeConfirmation();
     }
-    if (sessions.updateConfigurationLoadTime(session) && hasExternalQueries) {
-      revokeResults();
-    }
     long clusterId = registerServer(database);
     if (database.clusterId() != 0 && database.clusterId() != clusterId) {
       throw reportDetached(SourceRecord.describeOtherCluster());
     }
+    storeLease.observeState(session.lease(), startNs);
     generationRenewer.observeGeneration(
         database.sourceId(), clusterId, session.generation(), startNs);
     if (generationRenewer.isRefused(database.sourceId())) {
       throw reportDetached(GenerationGuard.COPY_MESSAGE);
     }
     attachmentProblem = null;
-    if (!generationRenewer.hasExcludedCopies(database.sourceId())) {
+    if (!generationRenewer.hasExcludedCopies(database.sourceId()) || !storeLease.isHeld()) {
       revokeConfirmation();
       return false;
     }
@@ -435,6 +435,10 @@ final class DatabaseMonitor implements AutoCloseable {
       logger.warn(
           "Dropped the results derived from PostgreSQL, because no poll has succeeded for {}",
           POLL_TIMEOUT);
+    }
+    if (!storeLease.isHeld() && revokeResults()) {
+      logger.warn(
+          "Dropped the results derived from PostgreSQL, because the store's lease in it has expired");
     }
   }
 

@@ -6,14 +6,15 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Advances the {@link Generation} of one instance's database: before the instance caches anything,
- * and then so often that a copy of the running store is outdated before it has started.
- * Thread-safe.
+ * and then so often that a copy of the running store is outdated before it has started. Each
+ * advance renews the {@link StoreLease}. Thread-safe.
  */
 final class GenerationRenewer {
   /** For the instance that advanced last. The others wait twice as long, and so rarely compete. */
@@ -30,6 +31,8 @@ final class GenerationRenewer {
   private final DataSource dataSource;
   private final StoreAccess store;
   private final GenerationGuard guard;
+  private final StoreLease lease;
+  private final BooleanSupplier isPoolExhausted;
   private final AtomicReference<@Nullable Observation> pendingObservation = new AtomicReference<>();
 
   /** The database whose generation this instance has advanced, or 0. */
@@ -50,7 +53,14 @@ final class GenerationRenewer {
   @GuardedBy("this")
   private long dueAtNs;
 
-  GenerationRenewer(DataSource dataSource, StoreAccess store, GenerationGuard guard) {
+  GenerationRenewer(
+      DataSource dataSource,
+      StoreAccess store,
+      GenerationGuard guard,
+      StoreLease lease,
+      BooleanSupplier isPoolExhausted) {
+    this.lease = lease;
+    this.isPoolExhausted = isPoolExhausted;
     this.dataSource = dataSource;
     this.store = store;
     this.guard = guard;
@@ -100,14 +110,18 @@ final class GenerationRenewer {
       }
       dueAtNs = nowNs + 2 * INTERVAL_NS;
     }
+    if (lease.hasOtherHolder()) {
+      var _ = lease.fetchIncarnation(getDeadlineNs());
+    }
     long sourceId = observation.sourceId;
     if (hasExcludedCopies(sourceId) && nowNs < dueAtNs) {
       return;
     }
     RecoveryEpoch epoch = RecoveryEpoch.fetch(store, sourceId, getDeadlineNs());
     if (advancedSourceId != sourceId) {
-      if (epoch.isConfirmed() && hasDatabaseLostGenerations(sourceId)) {
-        epoch = epoch.revokeConfirmation(store, getDeadlineNs()); // A copy may match it again.
+      // From here on, a copy must get the lease before it commits.
+      if (epoch.isConfirmed() ? hasDatabaseLostGenerations(sourceId) : epoch.isFirst()) {
+        epoch = epoch.revokeConfirmation(store, getDeadlineNs());
       }
       // A copy that was made during an advance also has the next generation.
       for (int count = 0; count < 2; count++) {
@@ -147,12 +161,16 @@ final class GenerationRenewer {
     if (!checkRecorded(observation.sourceId, expected)) {
       return false;
     }
+    long incarnation = lease.fetchIncarnation(getDeadlineNs());
+    SqlFunction<GenerationSequence.Advance> advance =
+        connection ->
+            observation.getSequence().advanceGeneration(connection, incarnation, expected, stored);
     Generation recorded =
-        Connections.useConnectionWithTimeout(
-            dataSource,
-            DatabaseMonitor.POLL_TIMEOUT,
-            connection ->
-                observation.getSequence().advanceGeneration(connection, expected, stored));
+        (isPoolExhausted.getAsBoolean()
+                ? Connections.useSecondConnection(dataSource, advance)
+                : Connections.useConnectionWithTimeout(
+                    dataSource, DatabaseMonitor.POLL_TIMEOUT, advance))
+            .recorded();
     if (recorded.number() <= lastRecorded.number()
         || !checkRecorded(observation.sourceId, recorded)) {
       return false;

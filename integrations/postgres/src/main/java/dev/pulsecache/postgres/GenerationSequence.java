@@ -7,9 +7,23 @@ import java.sql.Statement;
 
 /** Writes the {@link Generation} of one database, while it is attached to one cluster. */
 record GenerationSequence(long sourceId, long clusterId) {
-  /** Returns the database's generation afterwards, or {@code expected} if it is not attached. */
-  Generation advanceGeneration(Connection connection, Generation expected, Generation next)
+  /**
+   * @param recorded the database's generation afterwards
+   * @param delayMs the time until the lease of another incarnation permits an advance, or 0
+   */
+  record Advance(Generation recorded, long delayMs) {}
+
+  /** Reports {@code expected} if the database is not attached. */
+  Advance advanceGeneration(
+      Connection connection, long incarnation, Generation expected, Generation next)
       throws SQLException {
+    // Services also commit on a schema without leases, on which they cache nothing.
+    String call =
+        Connections.queryBoolean(connection, "to_regproc('pulse.renew_lease') IS NOT NULL")
+            ? "pulse.renew_lease('%d', '%d', '%d') AS advance"
+                .formatted(incarnation, expected.encode(), next.encode())
+            : "(SELECT pulse.advance_generation('%d', '%d'), 0) AS advance"
+                .formatted(expected.encode(), next.encode());
     connection.setAutoCommit(false);
     // The pool's sessions may be read-only or serializable, and a synchronous standby may be down.
     Connections.executeSql(
@@ -18,10 +32,12 @@ record GenerationSequence(long sourceId, long clusterId) {
     try (Statement statement = connection.createStatement()) {
       // One round trip, so that a pause of this process cannot keep the lock of the advance.
       statement.execute(
-          "SELECT pulse.advance_generation('%d', '%d') FROM pulse.installation WHERE source_id = '%d' AND cluster_id = '%d';COMMIT"
-              .formatted(expected.encode(), next.encode(), sourceId, clusterId));
+          "SELECT * FROM %s WHERE EXISTS (SELECT FROM pulse.installation WHERE source_id = '%d' AND cluster_id = '%d');COMMIT"
+              .formatted(call, sourceId, clusterId));
       ResultSet row = statement.getResultSet();
-      return row.next() ? Generation.decode(row.getLong(1)) : expected;
+      return row.next()
+          ? new Advance(Generation.decode(row.getLong(1)), row.getLong(2))
+          : new Advance(expected, 0);
     }
   }
 }

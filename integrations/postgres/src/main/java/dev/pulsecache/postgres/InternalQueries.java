@@ -64,21 +64,15 @@ final class InternalQueries {
   String addTransactionCheck(String query, Session session) {
     return addOffset(
         query,
-        "CASE WHEN pg_is_in_recovery() OR pg_current_xact_id_if_assigned() IS NOT NULL OR "
-            + Session.MEMBERSHIP_COUNT_SQL
-            + " <> "
-            + session.membershipCount()
-            + " THEN "
+        "CASE WHEN pg_is_in_recovery() OR pg_current_xact_id_if_assigned() IS NOT NULL THEN "
             + formatCheck(session, "NULL")
             + " END");
   }
 
   private String formatCheck(Session session, String installation) {
     return "pulse.check_session('"
-        + (session.hash() ^ session.membershipCount())
-        + "'::bigint # "
-        + Session.MEMBERSHIP_COUNT_SQL
-        + ", "
+        + session.hash()
+        + "', "
         + isAutoCommit
         + ", "
         + installation

@@ -23,6 +23,8 @@ final class PostgresDriver {
   private record ConnectionClass(
       Class<?> type, Method stateGetter, Method readOnlyGetter, Method notificationGetter) {}
 
+  private static final String MESSAGE_CLASS_NAME = "org.postgresql.util.ServerErrorMessage";
+
   private static volatile @Nullable ConnectionClass lastUsedClass;
 
   private PostgresDriver() {}
@@ -83,7 +85,16 @@ final class PostgresDriver {
   static @Nullable String findDetail(SQLWarning warning) throws SQLException {
     Object message =
         callGetter(warning, "org.postgresql.util.PSQLWarning", "getServerErrorMessage");
-    return (String) callGetter(message, "org.postgresql.util.ServerErrorMessage", "getDetail");
+    return (String) callGetter(message, MESSAGE_CLASS_NAME, "getDetail");
+  }
+
+  /** Returns the message and the {@code HINT} of a server's error, without its context. */
+  static String formatMessage(SQLException error) throws SQLException {
+    Object message =
+        callGetter(error, "org.postgresql.util.PSQLException", "getServerErrorMessage");
+    Object text = callGetter(message, MESSAGE_CLASS_NAME, "getMessage");
+    Object hint = callGetter(message, MESSAGE_CLASS_NAME, "getHint");
+    return (text == null ? error.getMessage() : text) + (hint == null ? "" : "\n" + hint);
   }
 
   /**

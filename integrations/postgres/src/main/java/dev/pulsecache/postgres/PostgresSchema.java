@@ -10,14 +10,24 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 
 /** Installs the schema {@code pulse} and the triggers of tracked tables. */
 public final class PostgresSchema {
-  private static final int VERSION = 5;
+  private static final int VERSION = 6;
   private static final int MIN_USABLE_VERSION = 4;
+  private static final String INSUFFICIENT_PRIVILEGE_STATE = "42501";
   private static final List<String> SCRIPT_NAMES =
-      List.of("schema.sql", "catalog.sql", "writers.sql", "tracking.sql", "readers.sql", "ddl.sql");
+      List.of(
+          "schema.sql",
+          "lease.sql",
+          "catalog.sql",
+          "writers.sql",
+          "tracking.sql",
+          "settings.sql",
+          "readers.sql",
+          "ddl.sql");
 
   private PostgresSchema() {}
 
@@ -70,7 +80,7 @@ public final class PostgresSchema {
             WHEN binding.cluster_id IS NULL THEN 'The database attaches to the first cluster that uses it'
             ELSE 'The database is attached to cluster ' || to_hex(binding.cluster_id) END,
           'not cached: ' || (pulse.get_session(true)).problem,
-          CASE WHEN pulse.get_version() < ? THEN 'run "pulse postgres install" to upgrade the schema' END)
+          CASE WHEN pulse.get_version() < ? THEN 'not cached until "pulse postgres install" upgrades the schema' END)
         FROM pulse.installation, pulse.binding
         UNION ALL
         (SELECT concat(relation, ' (', array_to_string(column_names, ', '), ')',
@@ -80,13 +90,24 @@ public final class PostgresSchema {
         VERSION);
   }
 
+  /** Returns what to declare so that every role gets hits, unless that is declared already. */
+  public static Optional<String> findMissingDeclaration(Connection connection) throws SQLException {
+    return getVersion(connection) != VERSION
+        ? Optional.empty()
+        : Optional.ofNullable(
+            Connections.queryText(connection, "SELECT pulse.find_missing_role_declaration()"));
+  }
+
   private static void installIfOutdated(Connection connection) throws SQLException {
     if (!hasUsableVersion(connection)) {
       installSchema(connection);
     }
   }
 
-  /** Creates or upgrades the schema, which by itself tracks no table. Idempotent. */
+  /**
+   * Creates or upgrades the schema, which by itself tracks no table, and pins the settings on which
+   * results depend. Only later sessions get those. Idempotent.
+   */
   public static void installSchema(Connection connection) throws SQLException {
     int version = getVersion(connection);
     if (version > VERSION) {
@@ -100,7 +121,21 @@ public final class PostgresSchema {
     try (Statement statement = connection.createStatement()) {
       statement.setEscapeProcessing(false);
       statement.execute("DO $block$ BEGIN EXECUTE $script$" + script + "$script$; END $block$");
+    } catch (SQLException e) {
+      throw describeInstallationFailure(e);
     }
+  }
+
+  /** Omits the context of the server's message, which quotes the whole script. */
+  private static SQLException describeInstallationFailure(SQLException failure)
+      throws SQLException {
+    String message = PostgresDriver.formatMessage(failure);
+    if (INSUFFICIENT_PRIVILEGE_STATE.equals(failure.getSQLState())) {
+      message =
+          message.lines().findFirst().orElse("")
+              + ". Run \"pulse postgres install\" as a superuser, because event triggers track DDL. The owner of a table can then track it.";
+    }
+    return new SQLException("cannot install the schema pulse: " + message, failure.getSQLState());
   }
 
   /** Throws unless the schema is installed in a usable version. */

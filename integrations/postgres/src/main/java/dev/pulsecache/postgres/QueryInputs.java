@@ -47,8 +47,8 @@ final class QueryInputs {
   /** Each mention of a relation other than a view. */
   final List<TreeNode> occurrences = new ArrayList<>();
 
-  /** The tables and views. */
-  final Set<Long> relationIds = new HashSet<>();
+  /** Each check of the privileges on a table or view. */
+  final List<TreeNode> permissionChecks = new ArrayList<>();
 
   final List<QueryLevel> levels = new ArrayList<>();
   final Set<Long> functionIds = new HashSet<>();
@@ -100,7 +100,9 @@ final class QueryInputs {
     } else if (findParameterIndex(node) >= 0) {
       typeIdsByParameterIndex.put(findParameterIndex(node), node.getLong("paramtype"));
     }
-    collectIds(node, List.of("relid"), relationIds);
+    if (node.hasField("requiredPerms") && node.getLong("requiredPerms") != 0) {
+      permissionChecks.add(node);
+    }
     collectIds(node, FUNCTION_FIELDS, functionIds);
     collectIds(node, OPERATOR_FIELDS, operatorIds);
     collectIds(node, TYPE_FIELDS, typeIds);

@@ -64,9 +64,6 @@ final class QueryTracker {
   Session obtainGrants(boolean isExternal) throws UncacheableException {
     try {
       monitor.store.checkReadable();
-      if (isExternal) {
-        monitor.recordExternalQuery();
-      }
       return obtainGrantsInSession(isExternal);
     } catch (ServiceException | IllegalStateException e) { // The latter if the run has ended.
       throw new UncacheableException(
@@ -198,11 +195,10 @@ final class QueryTracker {
       throw new UncacheableException(
           UnsavedReason.UNTRACKED_FUNCTION, "the query may contain a relative time such as 'now'");
     }
-    if (plan.roleDependence() != null && !session.trustsRoleChanges()) {
+    if (plan.roleDependence() != null && session.missingRoleDeclaration() != null) {
       throw new UncacheableException(
           UnsavedReason.UNTRACKED_TABLE,
-          plan.roleDependence()
-              + ", and a change of roles can skip the write barrier; if none does, set pulse.trust_role_changes");
+          plan.roleDependence() + "; " + session.missingRoleDeclaration());
     }
     Map<Long, Supplier<String>> labelsByKey = new LinkedHashMap<>();
     plan.wholeTables().forEach(table -> addWholeTable(labelsByKey, table));

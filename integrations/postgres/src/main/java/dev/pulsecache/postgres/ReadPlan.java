@@ -20,7 +20,8 @@ sealed interface ReadPlan {
    * @param keyQueries by stage
    * @param hasTimeConstant whether a constant has a type that might accept {@code 'now'}
    * @param timeParameterIndexes the parameters of such types
-   * @param roleDependence how a change of roles could change the rows, or null
+   * @param roleDependence how a change of roles could change the rows or make the query fail, or
+   *     null
    */
   record Tracked(
       Set<TableKey> wholeTables,

@@ -1,8 +1,10 @@
 package dev.pulsecache.postgres;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.pulsecache.api.Batch;
+import dev.pulsecache.api.Key;
 import dev.pulsecache.api.StoreWriter;
 import dev.pulsecache.api.Table;
 import dev.pulsecache.store.client.ExternalKeys;
@@ -25,11 +27,27 @@ record RecoveryEpoch(long sourceId, @Nullable Long current, @Nullable Long confi
     StoreWriter reader = store.createStore(deadlineNs);
     return new RecoveryEpoch(
         sourceId,
-        store
-            .runCall(() -> reader.getAsync(ExternalKeys.RECOVERY_EPOCHS.getKey(sourceId)))
-            .map(bytes -> ByteBuffer.wrap(bytes).getLong())
-            .orElse(null),
+        fetchCurrent(store, ExternalKeys.RECOVERY_EPOCHS.getKey(sourceId), deadlineNs),
         store.runCall(() -> reader.getAsync(TABLE.getKey(sourceId))).orElse(null));
+  }
+
+  /** Identifies one run of one store by the epoch of shard 0, which a reshard does not change. */
+  static long fetchIncarnation(StoreAccess store, long deadlineNs) {
+    return requireNonNullElse(
+        fetchCurrent(store, store.findFirstShardKey(ExternalKeys.RECOVERY_EPOCHS), deadlineNs),
+        StoreLease.ANY_INCARNATION);
+  }
+
+  private static @Nullable Long fetchCurrent(StoreAccess store, Key<byte[]> key, long deadlineNs) {
+    return store
+        .runCall(() -> store.createStore(deadlineNs).getAsync(key))
+        .map(bytes -> ByteBuffer.wrap(bytes).getLong())
+        .orElse(null);
+  }
+
+  /** Returns whether no instance of any epoch has begun to advance the generation. */
+  boolean isFirst() {
+    return confirmed == null && current != null;
   }
 
   boolean isConfirmed() {

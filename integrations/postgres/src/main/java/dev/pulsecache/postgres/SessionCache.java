@@ -4,7 +4,6 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.pulsecache.protocol.UnsavedReason;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -27,9 +26,6 @@ final class SessionCache {
 
   @GuardedBy("this")
   private @Nullable String polledSettings;
-
-  @GuardedBy("this")
-  private @Nullable Instant configurationLoadTime;
 
   SessionCache(Set<String> poolSettings) {
     this.poolSettings = poolSettings;
@@ -92,16 +88,6 @@ final class SessionCache {
     polledSettings = session.settings();
     return !poolSettings.containsAll(session.changedSettings())
         || (previous != null && !previous.equals(polledSettings));
-  }
-
-  /** Returns whether the server has reloaded its configuration since every earlier session. */
-  synchronized boolean updateConfigurationLoadTime(Session session) {
-    Instant previous = configurationLoadTime;
-    if (previous != null && !session.configurationLoadTime().isAfter(previous)) {
-      return false;
-    }
-    configurationLoadTime = session.configurationLoadTime();
-    return previous != null;
   }
 
   synchronized long getDefaultsChangeCount() {

@@ -3,8 +3,10 @@ package dev.pulsecache.postgres;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pulsecache.api.Batch;
 import dev.pulsecache.api.CallFuture;
+import dev.pulsecache.api.Key;
 import dev.pulsecache.api.ServiceException;
 import dev.pulsecache.api.StoreWriter;
+import dev.pulsecache.api.Table;
 import dev.pulsecache.runtime.integration.ExternalReads;
 import dev.pulsecache.store.client.StoreClient;
 import java.util.List;
@@ -74,6 +76,16 @@ final class StoreAccess {
 
   StoreWriter createStore(long deadlineNs) {
     return client.createDetachedStore(deadlineNs - getMonotonicNs());
+  }
+
+  /** Returns a key of {@code table} on shard 0, as far as this instance knows the partitions. */
+  <V> Key<V> findFirstShardKey(Table<V> table) {
+    for (long id = 0; ; id++) {
+      Key<V> key = table.getKey(id);
+      if (client.findShardIndex(key.toBytes(), /* partCount= */ 1) == 0) {
+        return key;
+      }
+    }
   }
 
   StoreWriter createBackgroundStore() {

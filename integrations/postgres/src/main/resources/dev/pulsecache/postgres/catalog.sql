@@ -1,4 +1,4 @@
--- Part 2 of 6: catalog changes that fire no event trigger: those of roles, default settings and
+-- Catalog changes that fire no event trigger: those of roles, default settings and
 -- event triggers, REASSIGN OWNED, and EXPLAIN ANALYZE CREATE TABLE AS.
 
 -- The tracked tables, their partitions, and the permanent views.
@@ -17,8 +17,7 @@ LANGUAGE sql STABLE AS $$
     AND relpersistence <> 't' AND oid NOT IN (SELECT id FROM cacheable)
 $$;
 
--- Hashes row versions, so a change that was undone shows too. Only a membership that was granted and
--- revoked leaves no trace, so each tracked query counts the memberships.
+-- Hashes row versions, so a change that was undone shows too, unless it was a new membership.
 CREATE OR REPLACE FUNCTION pulse.hash_catalog() RETURNS bigint LANGUAGE plpgsql STABLE
 SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 DECLARE

@@ -1,4 +1,4 @@
--- Part 6 of 6: DDL that can change a cached result or its dependencies must pass the barrier. DDL
+-- DDL that can change a cached result or its dependencies must pass the barrier. DDL
 -- counts as such unless a rule here shows that it cannot. A cached query reads only tracked tables
 -- and views, and calls only built-in functions and C functions of extensions.
 
@@ -107,6 +107,9 @@ BEGIN
   END IF;
   IF is_change THEN
     PERFORM pulse.mark_schema_changed();
+  ELSIF TG_TAG = 'GRANT' THEN
+    -- Statements are analyzed again, since the grant can make them cacheable.
+    UPDATE pulse.installation SET schema_version = pg_current_xact_id() WHERE schema_version <> pg_current_xact_id();
   END IF;
   PERFORM set_config('pulse.is_installing', '', true), set_config('pulse.has_dropped', '', true);
 END $$;
@@ -169,10 +172,6 @@ BEGIN
       ) AS objects(name, owner_id) WHERE pg_get_userbyid(owner_id) <> current_user LOOP
     EXECUTE format('ALTER %s OWNER TO CURRENT_USER', command);
   END LOOP;
-EXCEPTION WHEN insufficient_privilege THEN
-  RAISE EXCEPTION 'role % cannot create the event triggers that track DDL', current_user
-    USING ERRCODE = 'insufficient_privilege',
-      HINT = 'Run "pulse postgres install" as a superuser. The owner of a table can then track it.';
 END $$;
 
 SELECT pulse.refresh_tables();
@@ -184,8 +183,12 @@ SELECT pulse.refresh_columns(relation, pulse.list_indexed_columns(relation)) FRO
 UPDATE pulse.installation SET schema_version = pg_current_xact_id();
 
 GRANT USAGE ON SCHEMA pulse TO PUBLIC;
-GRANT SELECT ON pulse.installation, pulse.binding, pulse.generation, pulse.tracked_tables TO PUBLIC;
+GRANT SELECT ON pulse.installation, pulse.binding, pulse.tracked_tables,
+  pulse.generation, pulse.lease_holder, pulse.lease_start TO PUBLIC;
 GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA pulse TO PUBLIC;
+
+SET LOCAL search_path TO DEFAULT;
+SELECT pulse.pin_settings();
 
 SET LOCAL pulse.is_installing = '';
 SELECT set_config('search_path', current_setting('pulse.caller_path'), true);

@@ -1,4 +1,4 @@
--- Part 5 of 6: whether grants protect the queries of a session.
+-- Whether grants protect the queries of a session.
 
 -- In version 2, get_session had fewer results.
 DO $$
@@ -6,20 +6,6 @@ BEGIN
   IF to_regproc('pulse.verify_session') IS NOT NULL THEN
     DROP FUNCTION pulse.get_session, pulse.verify_session;
   END IF;
-END $$;
-
--- The settings on which a result can depend. A query over the names would cost several times as much.
-DO $$
-DECLARE
-  names CONSTANT text[] := '{role, search_path, row_security, transform_null_equals, array_nulls,
-    standard_conforming_strings, timezone, datestyle, intervalstyle, bytea_output, lc_monetary,
-    lc_numeric, lc_time, default_text_search_config}';
-BEGIN
-  EXECUTE format(
-    'CREATE OR REPLACE FUNCTION pulse.list_setting_names() RETURNS text[] LANGUAGE sql IMMUTABLE RETURN %L::text[];'
-    'CREATE OR REPLACE FUNCTION pulse.list_settings() RETURNS text[] LANGUAGE sql STABLE '
-    'RETURN ARRAY[current_user::text COLLATE "default", %s]',
-    names, (SELECT string_agg(format('current_setting(%L)', name), ', ') FROM unnest(names[2:]) AS name));
 END $$;
 
 -- Changes with the server, the attachment, the schema and the settings.
@@ -79,54 +65,6 @@ BEGIN
       THEN 'the commit check is disabled; run "pulse postgres install" as a superuser'
     WHEN NOT EXISTS (SELECT FROM pulse.tracked_tables) THEN 'no table is tracked; run "pulse postgres track"'
     END);
-END $$;
-
--- defaults has "NAME=VALUE" for each setting as RESET would leave it, and for that role's privileges.
-CREATE OR REPLACE FUNCTION pulse.get_defaults(OUT changed_settings text[], OUT defaults text[])
-LANGUAGE plpgsql AS $$
-DECLARE
-  settings text[] := pulse.list_settings();
-BEGIN
-  -- pg_settings is slow, and omits the role. The exception undoes the reset.
-  PERFORM set_config(name, NULL, true)
-    FROM unnest('{session_authorization}' || pulse.list_setting_names()) AS name;
-  SELECT coalesce(array_agg(name) FILTER (WHERE setting <> default_setting), '{}'),
-      array_agg(name || '=' || default_setting)
-    INTO changed_settings, defaults
-    FROM unnest(pulse.list_setting_names(), settings, pulse.list_settings())
-      AS entry(name, setting, default_setting);
-  defaults := defaults || ('privileges=' || CASE WHEN current_setting('is_superuser') = 'on' THEN 0
-    ELSE (SELECT sum(hashoid(oid)) FROM pg_roles WHERE pg_has_role(oid, 'USAGE')) END);
-  RAISE SQLSTATE 'PC001';
-EXCEPTION WHEN SQLSTATE 'PC001' THEN
-  RETURN;
-END $$;
-
--- Names a setting that a new session would get otherwise from ALTER ROLE or ALTER DATABASE, or returns
--- NULL. A result of this session would outlast the last session that gives it.
-CREATE OR REPLACE FUNCTION pulse.find_outdated_default() RETURNS text LANGUAGE plpgsql AS $$
-DECLARE
-  default_sources CONSTANT text[] := '{global, database, user, database user}';
-  entry record;
-  problem text;
-BEGIN
-  FOR entry IN SELECT name, setting, source, (
-        SELECT substr(assignment, length(name) + 2) FROM pg_catalog.pg_db_role_setting, unnest(setconfig) AS assignment
-        WHERE setdatabase IN (0, (SELECT oid FROM pg_catalog.pg_database WHERE datname = current_database()))
-          AND (setrole = 0 OR pg_get_userbyid(setrole) = session_user) AND starts_with(assignment, name || '=')
-        ORDER BY setrole = 0, setdatabase = 0 LIMIT 1) AS new_value
-      FROM pg_catalog.pg_settings
-      WHERE lower(name COLLATE "C") = ANY (pulse.list_setting_names()) AND source NOT IN ('client', 'session') LOOP
-    -- set_config returns the canonical spelling. The exception undoes it.
-    IF (CASE WHEN entry.new_value IS NULL THEN entry.source = ANY (default_sources)
-        ELSE set_config(entry.name, entry.new_value, true) <> entry.setting END) THEN
-      problem := format('the default of %s has changed since the session began', entry.name);
-    END IF;
-  END LOOP;
-  RAISE SQLSTATE 'PC001';
-EXCEPTION
-  WHEN SQLSTATE 'PC001' THEN RETURN problem;
-  WHEN invalid_parameter_value THEN RETURN SQLERRM;
 END $$;
 
 -- The OFFSET of a tracked query, which is always 0. It is part of the query, because a pooler may

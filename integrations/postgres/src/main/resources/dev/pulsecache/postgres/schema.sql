@@ -1,5 +1,5 @@
--- The database side of Pulse Cache, part 1 of 6: tables. The parts run in one transaction, are
--- idempotent, and upgrade versions 1 to 4. They require PostgreSQL 14 or later.
+-- The tables of the database side of Pulse Cache. The scripts run in one transaction, are
+-- idempotent, and upgrade versions 1 to 5. They require PostgreSQL 14 or later.
 --
 -- A key is a 64-bit hash, so a collision can only invalidate too much.
 --   0               blocked by DDL that can change the meaning of a query; read with every query
@@ -79,24 +79,6 @@ BEGIN
   END IF;
 END $$;
 
--- NUMBER * 2^31 + TOKEN. The cluster advances it, so a copy of the cluster's store falls behind.
--- Unlike a row, a sequence shows its latest value to every snapshot.
-CREATE SEQUENCE IF NOT EXISTS pulse.generation START 2147483649;
-
-CREATE OR REPLACE FUNCTION pulse.get_generation() RETURNS bigint LANGUAGE plpgsql AS $$
-BEGIN
-  RETURN (SELECT last_value FROM pulse.generation);
-END $$;
-
-CREATE OR REPLACE FUNCTION pulse.advance_generation(expected bigint, new_generation bigint) RETURNS bigint
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
-BEGIN
-  PERFORM pg_advisory_xact_lock(hashtextextended('pulse.generation', 0));
-  PERFORM setval('pulse.generation', new_generation)
-    WHERE pulse.get_generation() = expected AND new_generation > expected;
-  RETURN pulse.get_generation();
-END $$;
-
 -- A crash must not undo a commit on which a cached result relies.
 CREATE OR REPLACE FUNCTION pulse.require_durable_commit() RETURNS text LANGUAGE sql
 RETURN CASE WHEN current_setting('synchronous_commit') = 'off' THEN set_config('synchronous_commit', 'on', true) END;
@@ -105,7 +87,7 @@ RETURN CASE WHEN current_setting('synchronous_commit') = 'off' THEN set_config('
 -- Only versions 1 and 2 read the column.
 CREATE UNLOGGED TABLE IF NOT EXISTS pulse.commit_guard (guard_id text NOT NULL);
 
-CREATE OR REPLACE FUNCTION pulse.get_version() RETURNS int LANGUAGE sql RETURN 5;
+CREATE OR REPLACE FUNCTION pulse.get_version() RETURNS int LANGUAGE sql RETURN 6;
 
 -- Binds the database to the first cluster that uses it.
 CREATE OR REPLACE FUNCTION pulse.bind_cluster(id bigint, instance_lease_ms bigint) RETURNS void

@@ -1,4 +1,4 @@
--- Part 4 of 6: tracked tables, their key columns and their triggers.
+-- Tracked tables, their key columns and their triggers.
 
 CREATE OR REPLACE FUNCTION pulse.get_tracked_table(target regclass) RETURNS pulse.tracked_tables
 LANGUAGE plpgsql AS $$

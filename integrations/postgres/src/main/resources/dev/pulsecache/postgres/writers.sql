@@ -1,4 +1,4 @@
--- Part 3 of 6: collects the changes of a transaction, and refuses a commit that skips the barrier.
+-- Collects the changes of a transaction, and refuses a commit that skips the barrier.
 --
 -- A transaction's state is in transaction-local settings, which follow savepoints and, unlike a
 -- shared table, cause no serialization failures:

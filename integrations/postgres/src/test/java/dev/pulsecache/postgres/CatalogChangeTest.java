@@ -10,7 +10,6 @@ import com.zaxxer.hikari.HikariDataSource;
 import dev.pulsecache.protocol.UnsavedReason;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -165,24 +164,6 @@ final class CatalogChangeTest extends TrackerTestBase {
     assertDropped(script);
   }
 
-  /** No poll sees a membership that is granted and revoked between two of them. */
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void queryChecksMemberships(boolean isFirstQuery) throws Exception {
-    var queries = new InternalQueries(connection, 0);
-    Session session = Session.fetch(queries);
-    String sql =
-        isFirstQuery
-            ? queries.addSessionCheck(COUNT_SQL, session)
-            : queries.addTransactionCheck(COUNT_SQL, session);
-    queries.execute(sql, List.of(), List.of());
-
-    executeSql(connection, "GRANT table_owner TO reader");
-
-    assertThatThrownBy(() -> queries.execute(sql, List.of(), List.of()))
-        .isInstanceOf(UncacheableException.class);
-  }
-
   @ParameterizedTest
   @ValueSource(
       strings = {
@@ -306,18 +287,20 @@ final class CatalogChangeTest extends TrackerTestBase {
   @ParameterizedTest
   @ValueSource(strings = {"DATABASE postgres", "ROLE postgres", "ROLE ALL"})
   void sessionQueryReportsSessionWithEarlierDefaults(String target) throws Exception {
-    String resetSql = "ALTER " + target + " RESET ALL";
-    try (AutoCloseable _ = () -> executeSql(connection, resetSql)) {
+    String earlierSql = "ALTER " + target + " SET IntervalStyle = postgres";
+    executeSql(connection, "ALTER DATABASE postgres RESET IntervalStyle;" + earlierSql);
+    try (AutoCloseable _ = () -> executeSql(connection, "ALTER " + target + " RESET ALL");
+        Connection oldSession = server.openConnection()) {
       executeSql(connection, "ALTER " + target + " SET IntervalStyle = 'ISO_8601'");
       executeSql(connection, "ALTER " + target + " SET timezone = 'America/New_York'");
       try (Connection newSession = server.openConnection()) {
-        assertThat(executeSql(connection, SESSION_QUERY)).contains("IntervalStyle");
+        assertThat(executeSql(oldSession, SESSION_QUERY)).contains("IntervalStyle");
         assertThat(executeSql(newSession, SESSION_QUERY)).matches("-?\\d+");
-        assertThat(executeSql(connection, "SHOW IntervalStyle")).isEqualTo("postgres");
+        assertThat(executeSql(oldSession, "SHOW IntervalStyle")).isEqualTo("postgres");
 
-        executeSql(connection, resetSql);
+        executeSql(connection, earlierSql);
 
-        assertThat(executeSql(connection, SESSION_QUERY)).matches("-?\\d+");
+        assertThat(executeSql(oldSession, SESSION_QUERY)).matches("-?\\d+");
         assertThat(executeSql(newSession, SESSION_QUERY)).contains("IntervalStyle");
       }
     }

@@ -4,10 +4,7 @@ import static dev.pulsecache.postgres.TestSql.executeSql;
 import static dev.pulsecache.store.StoreCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.UnsavedReason;
-import dev.pulsecache.runtime.NodeDiagnostics;
-import dev.pulsecache.runtime.ServiceNode;
 import dev.pulsecache.runtime.diagnostics.CallExplanation;
 import java.sql.SQLException;
 import java.util.List;
@@ -176,7 +173,7 @@ final class DerivationTest extends TrackerTestBase {
     commitSql(
         "CREATE SCHEMA IF NOT EXISTS tenant; CREATE TABLE tenant.prices AS SELECT 1 AS id, 7 AS cents");
     Query query = createPriceQuery(1).withSetup("SET search_path = tenant");
-    cacheQuery(createPriceQuery(1));
+    cacheQuery(createPriceQuery(1).withSetup("SET search_path = public"));
     assertUncacheable(query, "7", UnsavedReason.UNTRACKED_TABLE);
     commitSql("SELECT pulse.track_table('tenant.prices', '{id}')");
     assertFresh(
@@ -184,6 +181,7 @@ final class DerivationTest extends TrackerTestBase {
         "7",
         "DROP TABLE tenant.prices; CREATE VIEW tenant.prices AS TABLE public.prices",
         "100");
+    commitSql("DROP SCHEMA tenant CASCADE");
   }
 
   @ParameterizedTest
@@ -391,16 +389,10 @@ final class DerivationTest extends TrackerTestBase {
     var query = new Query("SELECT name FROM offers WHERE id = 11");
     cacheQuery(new Query(query.sql() + " LIMIT 1")); // The second query finds its grants cached.
     cacheQuery(query);
-    assertThat(explainQuery(query).dependencies())
+    assertThat(explainCall(QUERY, query).dependencies())
         .extracting(CallExplanation.Dependency::label)
         .contains("table products, id = 11", "table brands, id = 21", "PostgreSQL schema");
-    assertThat(explainQuery(new Query("SELECT random()")).state())
+    assertThat(explainCall(QUERY, new Query("SELECT random()")).state())
         .contains("not cached", "function random()");
-  }
-
-  private static CallExplanation explainQuery(Query query) {
-    ServiceNode node = cluster.getInstance(READER);
-    var key = new CallKey(QUERY.getName(), QUERY.getRequestCodec().encode(query));
-    return new NodeDiagnostics(node).explainCall(node.findEndpoint(QUERY.getName()), key);
   }
 }

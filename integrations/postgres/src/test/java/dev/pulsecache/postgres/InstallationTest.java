@@ -12,6 +12,8 @@ import java.io.InputStream;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Installing the schema, and upgrading each released version of it. */
 final class InstallationTest extends TrackerTestBase {
@@ -99,12 +101,19 @@ final class InstallationTest extends TrackerTestBase {
     assertFresh(query, "7", "UPDATE prices SET cents = 5 WHERE id = 1", "5");
   }
 
-  @Test
-  void usesSchemaVersion4AndUpgradesIt() throws Exception {
-    installVersion(4);
+  @ParameterizedTest
+  @ValueSource(ints = {4, 5})
+  void commitsOnSchemaWithoutLeaseAndUpgradesIt(int version) throws Exception {
+    installVersion(version);
     PostgresSchema.trackTable(connection, "prices", List.of());
     assertThat(PostgresSchema.describeTracking(connection).getFirst()).contains("upgrade");
-    assertFresh(createPriceQuery(1), "100", "UPDATE prices SET cents = 7", "7");
+    commitSql("UPDATE prices SET cents = 7");
+    assertUncacheable(createPriceQuery(1), "7", UnsavedReason.DATABASE_DETACHED);
+    new GenerationSequence(
+            Connections.queryLong(connection, "SELECT source_id FROM pulse.installation"), 0)
+        .advanceGeneration(connection, 0, Generation.INITIAL, new Generation(2, 2));
+    connection.setAutoCommit(true);
+    assertThat(Generation.fetch(connection)).isEqualTo(Generation.INITIAL);
     String identitySql = "SELECT (source_id, binding) FROM pulse.installation, pulse.binding";
     String identity = executeSql(connection, identitySql);
     long generation = Generation.fetch(connection).encode();
@@ -168,7 +177,8 @@ final class InstallationTest extends TrackerTestBase {
         "DROP SCHEMA pulse CASCADE; CREATE ROLE owner; GRANT CREATE ON DATABASE postgres TO owner; SET ROLE owner");
 
     assertThatThrownBy(() -> PostgresSchema.installSchema(connection))
-        .hasMessageContainingAll("role owner", "superuser");
+        .hasMessageContainingAll("permission denied", "as a superuser")
+        .hasMessageNotContaining("\n");
 
     assertThat(executeSql(connection, "SELECT to_regnamespace('pulse')")).isEqualTo("null");
   }
@@ -179,7 +189,8 @@ final class InstallationTest extends TrackerTestBase {
         connection, "DROP SCHEMA pulse CASCADE; CREATE PUBLICATION everything FOR ALL TABLES");
     try (AutoCloseable _ = () -> executeSql(connection, "DROP PUBLICATION everything")) {
       assertThatThrownBy(() -> PostgresSchema.installSchema(connection))
-          .hasMessageContainingAll("publication everything", "pulse.allow_publication");
+          .hasMessageContainingAll("publication everything", "pulse.allow_publication")
+          .hasMessageNotContaining("CREATE SCHEMA");
       assertThat(executeSql(connection, "SELECT to_regnamespace('pulse')")).isEqualTo("null");
 
       executeSql(connection, "SET pulse.allow_publication = on");
@@ -190,7 +201,9 @@ final class InstallationTest extends TrackerTestBase {
   }
 
   private void installVersion(int version) throws IOException, SQLException {
-    executeSql(connection, "DROP SCHEMA pulse CASCADE");
+    executeSql(connection, "DROP SCHEMA pulse CASCADE; ALTER DATABASE postgres RESET ALL");
+    connection.close();
+    connection = server.openConnection(); // Earlier versions pinned no setting.
     try (InputStream script =
         getClass().getResourceAsStream("/schema-version-" + version + ".sql")) {
       executeSql(connection, new String(script.readAllBytes(), UTF_8));

@@ -1,10 +1,8 @@
 package dev.pulsecache.postgres;
 
-import static dev.pulsecache.postgres.TestSql.executeSql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pulsecache.protocol.UnsavedReason;
-import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -63,17 +61,6 @@ final class ParameterTest extends TrackerTestBase {
     commitSql("INSERT INTO fees VALUES ('" + day + "')");
 
     assertThat(cluster.isCached(READER, SCRIPT, script)).isFalse();
-  }
-
-  @Test
-  void dropsExternalResultsWhenServerTimeZoneChanges() throws SQLException {
-    int script = addDeclaration("SELECT FROM prices WHERE id = $1", "1");
-    cluster.callUntilCached(READER, SCRIPT, script);
-
-    executeSql(connection, "ALTER SYSTEM SET timezone = 'Asia/Tokyo'");
-    executeSql(connection, "SELECT pg_reload_conf()");
-
-    assertDropped(script);
   }
 
   @Test

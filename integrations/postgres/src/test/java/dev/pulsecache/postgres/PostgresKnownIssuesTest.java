@@ -4,122 +4,21 @@ import static dev.pulsecache.postgres.TestSql.executeSql;
 import static dev.pulsecache.store.StoreCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.zaxxer.hikari.HikariDataSource;
 import dev.pulsecache.runtime.ServiceNode;
 import dev.pulsecache.store.StoreCluster;
-import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import javax.sql.DataSource;
-import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Open bugs. Where a poll can hide one by chance, the test alternates between two states. */
+/** Open bugs. */
 final class PostgresKnownIssuesTest extends TrackerTestBase {
   private static final String SUM_SQL = "SELECT sum(cents) FROM prices";
-  private static final int CHANGE_COUNT = 20;
-
-  private final TestDataSource pool = new TestDataSource(server.getUrl());
-
-  @AutoClose
-  private final PostgresTracker readerTracker =
-      PostgresTracker.createForTrustedPool(pool, Set.of("role"));
-
-  @Test
-  @ExpectedToFail(
-      value = "A role that psql denies all access gets hits, not errors, until the next poll",
-      withExceptions = AssertionError.class)
-  void readFailsAfterRoleChangeOnPlainConnection() throws SQLException {
-    commitSql(
-        "CREATE ROLE staff; CREATE ROLE reader; GRANT USAGE ON SCHEMA public TO reader; GRANT SELECT ON prices TO staff");
-    pool.setupSql = "SET ROLE reader";
-    int script = addQueryScript(readerTracker, SUM_SQL);
-
-    for (int index = 0; index < CHANGE_COUNT; index++) {
-      executeSql(connection, "GRANT staff TO reader");
-      cluster.callUntilCached(READER, SCRIPT, script);
-      executeSql(connection, "REVOKE staff FROM reader");
-      assertThatThrownBy(() -> cluster.call(READER, SCRIPT, script));
-    }
-  }
-
-  @Test
-  @ExpectedToFail(
-      value =
-          "While the old primary runs, a commit that a promoted standby lacks stays a hit until the next poll",
-      withExceptions = AssertionError.class)
-  void readIsFreshAfterPromotionOfLaggingStandby() throws Exception {
-    cacheQuery(createPriceQuery(1));
-    try (PostgresServer standby = server.startStandby()) {
-      standby.promote();
-      commitSql("DELETE FROM prices");
-
-      int script = addQueryScript(readerTracker, SUM_SQL);
-      for (int index = 0; index < CHANGE_COUNT; index++) {
-        String previous = cluster.callUntilCached(READER, SCRIPT, script);
-        pool.setUrl((index % 2 == 0 ? standby : server).getUrl());
-        assertThat(cluster.call(READER, SCRIPT, script)).isNotEqualTo(previous);
-      }
-    }
-  }
-
-  @Test
-  @ExpectedToFail(
-      value =
-          "If a copy of a running store advances first, the original has hits until the next poll",
-      withExceptions = AssertionError.class)
-  void readIsFreshAfterCopyOfRunningStoreAdvancesFirst(@TempDir Path directory)
-      throws SQLException {
-    try (var copy =
-        new StoreCluster(
-            directory, 1, Map.of("app", 1), Map.of(), TrackerTestBase::registerHandlers)) {
-      for (int index = 0; index < CHANGE_COUNT; index++) {
-        cacheQuery(createPriceQuery(1));
-        // The lock delays the next advance of the original.
-        executeSql(connection, "BEGIN; SELECT pulse.advance_generation(0, 0)");
-        waitUntil(
-            () ->
-                Connections.queryBoolean(
-                    connection, "EXISTS (SELECT FROM pg_locks WHERE NOT granted)"));
-        long sourceId =
-            Connections.queryLong(connection, "SELECT source_id FROM pulse.installation");
-        long number = StoreCopyTest.copyRows(copy, sourceId).number();
-        StoreCopyTest.restoreGeneration(
-            connection, StoreCopyTest.advanceStore(copy, sourceId, number));
-        try (var writer = new PostgresTracker(createDataSource(server.getUrl()))) {
-          writer.runTransaction(
-              copy.getInstance(READER), session -> executeSql(session, "DELETE FROM prices"));
-        }
-
-        assertThat(readPrice(1)).isEqualTo("none");
-        connection.close();
-        createTable();
-      }
-    }
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "A reload of the configuration leaves hits in the old format until the next poll",
-      withExceptions = AssertionError.class)
-  void readIsFreshAfterReloadOfConfiguration() throws Exception {
-    int script = addQueryScript(readerTracker, "SELECT id::text::bytea FROM prices WHERE id = 1");
-    try (AutoCloseable _ = () -> setByteaOutput("hex")) {
-      for (int index = 0; index < CHANGE_COUNT; index++) {
-        String previous = cluster.callUntilCached(READER, SCRIPT, script);
-        setByteaOutput(index % 2 == 0 ? "escape" : "hex");
-        assertThat(cluster.call(READER, SCRIPT, script)).isNotEqualTo(previous);
-      }
-    }
-  }
 
   @Test
   @ExpectedToFail(
@@ -241,11 +140,5 @@ final class PostgresKnownIssuesTest extends TrackerTestBase {
       Attachment.attachDatabase(session, cluster.getInstance(WRITER));
     }
     return dataSource;
-  }
-
-  private void setByteaOutput(String format) throws SQLException {
-    executeSql(connection, "ALTER SYSTEM SET bytea_output = " + format);
-    executeSql(connection, "SELECT pg_reload_conf()");
-    waitUntil(() -> executeSql(connection, "SHOW bytea_output").equals(format));
   }
 }

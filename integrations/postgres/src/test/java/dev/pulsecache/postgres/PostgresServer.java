@@ -45,8 +45,21 @@ public final class PostgresServer implements AutoCloseable {
     }
   }
 
-  /** Skips the test if PostgreSQL is not installed, except in CI. */
+  /** Like {@link #startWithDefaults}, with the declaration under which every role gets hits. */
   public static PostgresServer start() throws IOException {
+    PostgresServer server = startWithDefaults();
+    try (Connection connection = server.openConnection()) {
+      Connections.executeSql(
+          connection, "ALTER DATABASE postgres SET pulse.trust_role_changes = on");
+    } catch (SQLException e) {
+      server.close();
+      throw new IOException(e);
+    }
+    return server;
+  }
+
+  /** Skips the test if PostgreSQL is not installed, except in CI. */
+  public static PostgresServer startWithDefaults() throws IOException {
     Assumptions.assumeTrue(
         findProgram("initdb").isPresent() || "true".equals(System.getenv("CI")),
         "PostgreSQL is not installed");

@@ -194,7 +194,11 @@ final class SchemaMigrationTest extends TrackerTestBase {
       executeSql(migrator, "ALTER TABLE shops ALTER id TYPE bigint; INSERT INTO shops VALUES (1)");
       migrator.commit();
     }
-    assertFresh(new Query("SELECT id FROM shops WHERE id = 1"), "1", "DELETE FROM shops", "none");
+    assertFresh(
+        new Query("SELECT id FROM shops WHERE id = 1").withSetup(TRUST_ROLE_CHANGES),
+        "1",
+        "DELETE FROM shops",
+        "none");
   }
 
   @Test

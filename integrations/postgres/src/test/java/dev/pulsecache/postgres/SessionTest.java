@@ -41,7 +41,9 @@ final class SessionTest extends TrackerTestBase {
   void configurePool() throws SQLException {
     executeSql(
         connection, "GRANT USAGE ON SCHEMA public TO PUBLIC; GRANT ALL ON prices TO readers");
-    pool.setJdbcUrl(server.getUrl().replace("user=postgres", "user=app"));
+    pool.setJdbcUrl(
+        server.getUrl().replace("user=postgres", "user=app")
+            + "&options=-c%20pulse.trust_role_changes=on");
     pool.setMaximumPoolSize(3);
   }
 
@@ -135,7 +137,7 @@ final class SessionTest extends TrackerTestBase {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"SYSTEM", "ROLE app", "DATABASE postgres"})
+  @ValueSource(strings = {"ROLE app", "DATABASE postgres"})
   void dropsResultsWhenDefaultsChange(String target) throws Exception {
     int script = addPoolScript(INTERVAL_SQL);
     waitUntil(() -> cluster.callUntilCached(READER, SCRIPT, script).equals("100 days"));
@@ -203,7 +205,6 @@ final class SessionTest extends TrackerTestBase {
 
   private void changeDefaults(String sql) throws SQLException {
     executeSql(connection, sql);
-    executeSql(connection, "SELECT pg_reload_conf()");
     pool.getHikariPoolMXBean().softEvictConnections();
   }
 

@@ -51,7 +51,7 @@ final class StoreCopyTest extends TrackerTestBase {
     return copyRow(copy, Generation.TABLE.getKey(sourceId));
   }
 
-  private static <V> V copyRow(StoreCluster copy, Key<V> key) {
+  static <V> V copyRow(StoreCluster copy, Key<V> key) {
     V value = cluster.evaluate(WRITER, context -> context.getStore().get(key).orElseThrow());
     copy.evaluate(
         READER, context -> context.getStore().commitAsync(new Batch().put(key, value)).join());
@@ -91,6 +91,9 @@ final class StoreCopyTest extends TrackerTestBase {
     executeSql(connection, "CREATE DATABASE %s_clone TEMPLATE %1$s".formatted(name));
     PGSimpleDataSource clone = createDataSource(server.getUrl());
     clone.setDatabaseName(name + "_clone");
+    try (Connection session = clone.getConnection()) {
+      executeSql(session, "SELECT pulse.pin_settings()"); // A clone lacks the database's defaults.
+    }
     return List.of(original, clone);
   }
 
@@ -177,7 +180,9 @@ final class StoreCopyTest extends TrackerTestBase {
     Generation copied = copyRows(copy, sourceId);
     var store = new StoreAccess(StoreClient.fromNode(copy.getInstance(READER)));
     var guard = new GenerationGuard(store);
-    var renewer = new GenerationRenewer(createDataSource(server.getUrl()), store, guard);
+    var renewer =
+        new GenerationRenewer(
+            createDataSource(server.getUrl()), store, guard, new StoreLease(store), () -> false);
     guard.checkCovered(sourceId, copied, store.getMonotonicNs() + StoreCluster.TIMEOUT.toNanos());
     store
         .createBackgroundStore()
@@ -379,10 +384,11 @@ final class StoreCopyTest extends TrackerTestBase {
       }
       var _ = copyRows(copy, outletId);
       var _ = copyRow(copy, RecoveryEpoch.TABLE.getKey(outletId));
-      List<String> replicaIds = List.of("store-0-0", "store-0-1", "store-0-2");
-      replicaIds.forEach(copy::stopProcess);
-      replicaIds.forEach(copy::startProcess);
-      waitUntil(() -> catchThrowable(() -> fetchEpoch(copy, outletId)) == null);
+      restartStore(copy);
+      waitUntil(
+          () ->
+              Connections.queryLong(session, "SELECT delay_ms FROM pulse.renew_lease(1, 0, 0)")
+                  == 0);
 
       executeSql(session, "BEGIN; " + UPDATE);
       try (var writer = new PostgresTracker(dataSource)) {
@@ -398,7 +404,15 @@ final class StoreCopyTest extends TrackerTestBase {
     }
   }
 
-  private static RecoveryEpoch fetchEpoch(StoreCluster target, long sourceId) {
+  /** Starts the replicas of shard 0 from their disks, and waits until they serve. */
+  static void restartStore(StoreCluster target) {
+    List<String> replicaIds = List.of("store-0-0", "store-0-1", "store-0-2");
+    replicaIds.forEach(target::stopProcess);
+    replicaIds.forEach(target::startProcess);
+    waitUntil(() -> catchThrowable(() -> fetchEpoch(target, 0)) == null);
+  }
+
+  static RecoveryEpoch fetchEpoch(StoreCluster target, long sourceId) {
     var store = new StoreAccess(StoreClient.fromNode(target.getInstance(READER)));
     return RecoveryEpoch.fetch(
         store, sourceId, store.getMonotonicNs() + StoreCluster.TIMEOUT.toNanos());

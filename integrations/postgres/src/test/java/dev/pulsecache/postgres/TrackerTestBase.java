@@ -12,8 +12,12 @@ import dev.pulsecache.api.Registry;
 import dev.pulsecache.api.Row;
 import dev.pulsecache.api.StoreWriter;
 import dev.pulsecache.api.WriteEndpoint;
+import dev.pulsecache.protocol.CallKey;
 import dev.pulsecache.protocol.Outcome;
 import dev.pulsecache.protocol.UnsavedReason;
+import dev.pulsecache.runtime.NodeDiagnostics;
+import dev.pulsecache.runtime.ServiceNode;
+import dev.pulsecache.runtime.diagnostics.CallExplanation;
 import dev.pulsecache.store.StoreCluster;
 import dev.pulsecache.store.client.StoreClient;
 import java.io.IOException;
@@ -26,6 +30,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -86,7 +91,7 @@ abstract class TrackerTestBase {
 
   @BeforeAll
   static void startServers(@TempDir Path directory) throws IOException {
-    server = PostgresServer.start();
+    server = PostgresServer.startWithDefaults();
     tracker =
         new PostgresTracker(
             createDataSource(server.getUrl()),
@@ -125,16 +130,18 @@ abstract class TrackerTestBase {
   @BeforeEach
   void createTable() throws SQLException {
     cluster.getInstance(READER).clearCache(_ -> true).join();
-    connection = server.openConnection();
-    executeSql(
-        connection,
-        """
+    try (Connection installer = server.openConnection()) {
+      executeSql(
+          installer,
+          """
         DROP SCHEMA IF EXISTS pulse, public CASCADE;
         CREATE SCHEMA public;
         CREATE TABLE prices (id int PRIMARY KEY, category text, cents int);
         INSERT INTO prices VALUES (1, 'fruit', 100), (2, 'dairy', 200)
         """);
-    PostgresSchema.trackTable(connection, "prices", List.of("id", "category"));
+      PostgresSchema.trackTable(installer, "prices", List.of("id", "category"));
+    }
+    connection = server.openConnection(); // Only a later session has the pinned settings.
   }
 
   static Query createPriceQuery(int id) {
@@ -185,6 +192,18 @@ abstract class TrackerTestBase {
           assertThat(outcome.status().isCacheable()).as(new String(outcome.body(), UTF_8)).isTrue();
           return ((Outcome.Unsaved) outcome).reason() == reason;
         });
+  }
+
+  /** Waits until {@code script} misses with a message that has {@code fragments}. */
+  static void assertMissMessage(int script, String... fragments) {
+    waitUntil(() -> Stream.of(fragments).allMatch(explainCall(SCRIPT, script).state()::contains));
+    assertThat(cluster.isCached(READER, SCRIPT, script)).isFalse();
+  }
+
+  static <Q> CallExplanation explainCall(ReadEndpoint<Q, String> endpoint, Q request) {
+    ServiceNode node = cluster.getInstance(READER);
+    var key = new CallKey(endpoint.getName(), endpoint.getRequestCodec().encode(request));
+    return new NodeDiagnostics(node).explainCall(node.findEndpoint(endpoint.getName()), key);
   }
 
   static void assertUncacheable(Query query, String expected, UnsavedReason reason) {

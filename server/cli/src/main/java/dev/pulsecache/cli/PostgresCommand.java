@@ -29,6 +29,13 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "postgres", description = "Tracks PostgreSQL tables, and changes them safely.")
 final class PostgresCommand {
+  private static final String ROLE_NOTE =
+      """
+
+      Most roles, such as the owner of a table, get no hits yet, because a change of roles could take
+      their access away unseen. To cache for them too:
+      """;
+
   static final class DatabaseOption {
     @Option(
         names = "--url",
@@ -50,11 +57,28 @@ final class PostgresCommand {
       }
       return dataSource;
     }
+
+    /**
+     * Runs {@code task}, and then prints the declaration that most applications need, if it is
+     * missing.
+     */
+    private void useSchema(SqlTask<Connection> task) throws IOException {
+      PGSimpleDataSource dataSource = createDataSource();
+      // An installation can pin the server's time zone only if its session has that zone.
+      var _ = TimeZoneSocketFactory.tryConfigureDataSource(dataSource);
+      try (Connection connection = dataSource.getConnection()) {
+        task.run(connection);
+        PostgresSchema.findMissingDeclaration(connection)
+            .ifPresent(remedy -> System.out.println(ROLE_NOTE + "  " + remedy));
+      } catch (SQLException e) {
+        throw new IOException(e.getMessage(), e);
+      }
+    }
   }
 
   @FunctionalInterface
-  private interface NodeTask {
-    void run(ServiceNode node) throws SQLException, IOException;
+  private interface SqlTask<T> {
+    void run(T resource) throws SQLException, IOException;
   }
 
   static final class ClusterOption {
@@ -67,7 +91,7 @@ final class PostgresCommand {
     @Nullable Path configFile;
 
     /** Joins the cluster as a client while {@code task} runs. */
-    private void useNode(NodeTask task) throws IOException {
+    private void useNode(SqlTask<ServiceNode> task) throws IOException {
       ClusterConfig config = readConfig();
       NodeOptions options =
           NodeOptions.DEFAULT.withChannelFactory(
@@ -99,14 +123,15 @@ final class PostgresCommand {
 
   @Command(
       name = "install",
-      description = "Creates or upgrades the schema pulse, but tracks no table.")
+      description =
+          "Creates or upgrades the schema pulse, and makes the settings on which results depend defaults of the database. It tracks no table.")
   void installSchema(@Mixin DatabaseOption database) throws IOException {
-    try (Connection connection = database.createDataSource().getConnection()) {
-      PostgresSchema.installSchema(connection);
-    } catch (SQLException e) {
-      throw new IOException(e.getMessage(), e);
-    }
-    System.out.println("Installed the schema pulse.");
+    database.useSchema(
+        connection -> {
+          PostgresSchema.installSchema(connection);
+          System.out.println(
+              "Installed the schema pulse, and pinned the settings for new connections.");
+        });
   }
 
   @Command(
@@ -125,12 +150,11 @@ final class PostgresCommand {
               description = "Columns by which reads select rows, besides the indexed ones.")
           @Nullable List<String> columns)
       throws IOException {
-    try (Connection connection = database.createDataSource().getConnection()) {
-      PostgresSchema.trackTable(connection, table, columns == null ? List.of() : columns);
-    } catch (SQLException e) {
-      throw new IOException(e.getMessage(), e);
-    }
-    System.out.println("Tracking " + table + ".");
+    database.useSchema(
+        connection -> {
+          PostgresSchema.trackTable(connection, table, columns == null ? List.of() : columns);
+          System.out.println("Tracking " + table + ".");
+        });
   }
 
   @Command(
@@ -141,24 +165,20 @@ final class PostgresCommand {
       @Parameters(paramLabel = "SCHEMA", description = "The schema, as SQL spells it.")
           String schema)
       throws IOException {
-    try (Connection connection = database.createDataSource().getConnection()) {
-      for (String table : PostgresSchema.trackSchema(connection, schema)) {
-        System.out.println("Tracking " + table + ".");
-      }
-    } catch (SQLException e) {
-      throw new IOException(e.getMessage(), e);
-    }
+    database.useSchema(
+        connection -> {
+          for (String table : PostgresSchema.trackSchema(connection, schema)) {
+            System.out.println("Tracking " + table + ".");
+          }
+        });
   }
 
   @Command(
       name = "status",
       description = "Shows whether the database is attached, and its tracked tables.")
   void printStatus(@Mixin DatabaseOption database) throws IOException {
-    try (Connection connection = database.createDataSource().getConnection()) {
-      PostgresSchema.describeTracking(connection).forEach(System.out::println);
-    } catch (SQLException e) {
-      throw new IOException(e.getMessage(), e);
-    }
+    database.useSchema(
+        connection -> PostgresSchema.describeTracking(connection).forEach(System.out::println));
   }
 
   @Command(

@@ -34,16 +34,24 @@ public final class TimeZoneSocketFactory extends SSLSocketFactory {
 
   /** Makes the sessions of {@code dataSource} begin in the same time zone as those of psql. */
   static void configureDataSource(PGSimpleDataSource dataSource) {
-    if (dataSource.getSocketFactory() == null
-        && !dataSource.getGssEncMode().matches("(?i)prefer|require")) {
-      dataSource.setSocketFactoryArg(dataSource.getSslfactory());
-      dataSource.setSocketFactory(TimeZoneSocketFactory.class.getName());
-      dataSource.setSslfactory(TimeZoneSocketFactory.class.getName());
-    } else if (!TimeZoneFilter.findRequestedTimeZone()
-        .equals(Optional.of(TimeZone.getDefault().getID()))) {
+    if (!tryConfigureDataSource(dataSource)
+        && !TimeZoneFilter.findRequestedTimeZone()
+            .equals(Optional.of(TimeZone.getDefault().getID()))) {
       throw new InvalidInputException(
           "--url: with gssEncMode or socketFactory, the server's time zone is unknown; set TZ and PGTZ to the same zone, such as UTC");
     }
+  }
+
+  /** Like {@link #configureDataSource}, but returns false if the URL prevents that. */
+  static boolean tryConfigureDataSource(PGSimpleDataSource dataSource) {
+    if (dataSource.getSocketFactory() != null
+        || dataSource.getGssEncMode().matches("(?i)prefer|require")) {
+      return false;
+    }
+    dataSource.setSocketFactoryArg(dataSource.getSslfactory());
+    dataSource.setSocketFactory(TimeZoneSocketFactory.class.getName());
+    dataSource.setSslfactory(TimeZoneSocketFactory.class.getName());
+    return true;
   }
 
   @Override

@@ -114,12 +114,20 @@ final class PostgresCommandTest {
     Files.writeString(directory.resolve("cluster.yaml"), "store: {shards: 1}");
     Files.writeString(
         directory.resolve("job.sql"), "\uFEFFINSERT INTO prices VALUES (7);\r\nTABLE prices;\r\n");
-    try (var server = PostgresServer.start();
+    try (var server = PostgresServer.startWithDefaults();
         var connection = server.openConnection();
         var statement = connection.createStatement();
         AutoCloseable _ = () -> cli.runCommand("down")) {
       statement.execute("CREATE TABLE prices (id int)");
-      cli.getOutput("postgres", "install", "--url", server.getUrl());
+      statement.execute("ALTER SYSTEM SET timezone = 'Pacific/Marquesas'");
+      statement.execute("SELECT pg_reload_conf()");
+      String declaration = "ALTER DATABASE postgres SET pulse.trust_role_changes = on";
+      assertThat(cli.getOutput("postgres", "install", "--url", server.getUrl()))
+          .contains(declaration);
+      var defaults = statement.executeQuery("SELECT setconfig::text FROM pg_db_role_setting");
+      defaults.next();
+      assertThat(defaults.getString(1)).contains("TimeZone=Pacific/Marquesas", "DateStyle=ISO");
+      statement.execute(declaration);
       cli.getOutput("postgres", "track", "--url", server.getUrl(), "prices", "id");
       assertThatThrownBy(() -> statement.execute("INSERT INTO prices VALUES (1)"))
           .hasMessageContaining("pulse postgres exec");

@@ -130,6 +130,11 @@ public final class StoreClient implements NodeStore {
         .toList();
   }
 
+  /** Returns the last known shard of an encoded key, given its table's partition part count. */
+  public int findShardIndex(byte[] key, int partCount) {
+    return map.findShardIndex(key, partCount);
+  }
+
   PartitionMap getMap() {
     return map;
   }

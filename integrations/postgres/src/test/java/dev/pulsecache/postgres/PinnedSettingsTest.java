@@ -1,0 +1,77 @@
+package dev.pulsecache.postgres;
+
+import static dev.pulsecache.postgres.ExternalDeclaration.SESSION_QUERY;
+import static dev.pulsecache.postgres.TestSql.executeSql;
+import static dev.pulsecache.store.StoreCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** A reload of the server's configuration changes no cached result. */
+final class PinnedSettingsTest extends TrackerTestBase {
+  private static final String BYTES_SQL = "SELECT id::text::bytea::text FROM prices WHERE id = 1";
+
+  @AfterEach
+  void resetConfiguration() throws SQLException {
+    setByteaOutput("hex");
+    executeSql(connection, "ALTER DATABASE postgres RESET ALL");
+  }
+
+  private void setByteaOutput(String format) throws SQLException {
+    String loadTime = executeSql(connection, "SELECT pg_conf_load_time()");
+    executeSql(connection, "ALTER SYSTEM SET bytea_output = " + format);
+    executeSql(connection, "SELECT pg_reload_conf()");
+    waitUntil(() -> !executeSql(connection, "SELECT pg_conf_load_time()").equals(loadTime));
+  }
+
+  @Test
+  void hitEqualsUncachedReadAfterReloadOfConfiguration() throws SQLException {
+    int script = addQueryScript(tracker, BYTES_SQL);
+    for (String format : new String[] {"escape", "hex", "escape"}) {
+      cluster.callUntilCached(READER, SCRIPT, script);
+
+      setByteaOutput(format);
+
+      try (Connection newSession = server.openConnection()) {
+        assertThat(cluster.call(READER, SCRIPT, script))
+            .isEqualTo(executeSql(connection, BYTES_SQL))
+            .isEqualTo(executeSql(newSession, BYTES_SQL));
+      }
+    }
+  }
+
+  @Test
+  void doesNotCacheUntilSettingIsPinned() throws SQLException {
+    executeSql(connection, "ALTER DATABASE postgres RESET bytea_output");
+    int script = addQueryScript(tracker, BYTES_SQL);
+    try (Connection earlierSession = server.openConnection()) {
+      assertMissMessage(script, "bytea_output", "pulse postgres install");
+      setByteaOutput("escape");
+      assertThat(cluster.call(READER, SCRIPT, script)).isEqualTo("1");
+
+      PostgresSchema.installSchema(earlierSession);
+
+      assertThat(cluster.callUntilCached(READER, SCRIPT, script)).isEqualTo("1");
+      assertThat(executeSql(earlierSession, SESSION_QUERY)).contains("open new connections");
+    }
+  }
+
+  @Test
+  void installationKeepsDefaultsOfTheDatabaseAndIgnoresThoseOfItsSession() throws SQLException {
+    executeSql(connection, "ALTER DATABASE postgres RESET ALL");
+    try (Connection installer =
+        DriverManager.getConnection(server.getUrl() + "&currentSchema=other")) {
+      executeSql(connection, "ALTER DATABASE postgres SET bytea_output = escape");
+
+      PostgresSchema.installSchema(installer);
+    }
+
+    assertThat(executeSql(connection, "SELECT setconfig FROM pg_db_role_setting"))
+        .contains("bytea_output=escape", "array_nulls=on")
+        .doesNotContain("search_path", "TimeZone");
+  }
+}
