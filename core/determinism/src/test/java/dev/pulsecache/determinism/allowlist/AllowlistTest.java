@@ -40,6 +40,8 @@ class AllowlistTest {
         "java/lang/StringBuilder length ()I",
         "java/util/LinkedHashMap get (Ljava/lang/Object;)Ljava/lang/Object;",
         "java/util/List hashCode ()I",
+        "java/util/Date compareTo (Ljava/util/Date;)I",
+        "java/util/EnumMap put (Ljava/lang/Enum;Ljava/lang/Object;)Ljava/lang/Object;",
         "java/util/stream/IntStream iterator ()Ljava/util/PrimitiveIterator$OfInt;",
         "java/lang/IllegalStateException getMessage ()Ljava/lang/String;",
         "java/math/RoundingMode HALF_UP Ljava/math/RoundingMode;",
