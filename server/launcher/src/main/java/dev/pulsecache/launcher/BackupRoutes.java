@@ -8,6 +8,7 @@ import dev.pulsecache.config.ReplicaConfig;
 import dev.pulsecache.http.AdminClient;
 import dev.pulsecache.http.AdminServer;
 import dev.pulsecache.http.server.ProblemException;
+import dev.pulsecache.protocol.ClusterVersion;
 import dev.pulsecache.store.BackupSource;
 import dev.pulsecache.store.StoreNode;
 import dev.pulsecache.store.client.KeyValue;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
 
 /** Both ends of a {@link BackupSource} on a replica's admin address. */
 public final class BackupRoutes {
@@ -33,8 +35,15 @@ public final class BackupRoutes {
     READ_ROWS
   }
 
+  /** {@code supportedVersion} is the sender's latest cluster version. The first one omits it. */
   @SuppressWarnings("ArrayRecordComponent") // Only encoded.
-  record Request(String target, long storeId, Action action, long viewId, byte[] afterKey) {}
+  record Request(
+      String target,
+      long storeId,
+      Action action,
+      long viewId,
+      byte[] afterKey,
+      @Nullable Integer supportedVersion) {}
 
   @SuppressWarnings("ArrayRecordComponent") // Only encoded.
   record Response(long viewId, byte[] rows) {}
@@ -64,6 +73,13 @@ public final class BackupRoutes {
     }
     if (request.storeId != 0 && request.storeId != node.getStoreId()) {
       throw new ProblemException(409, "the replica is of another store");
+    }
+    int version = node.getClusterVersion().getNumber();
+    if (version > requireNonNullElse(request.supportedVersion, ClusterVersion.V1.getNumber())) {
+      throw new ProblemException(
+          409,
+          "the cluster version is %d; use the pulse command of the replicas' release"
+              .formatted(version));
     }
     BackupSource source = node.getBackupSource();
     return switch (request.action) {
@@ -157,7 +173,11 @@ public final class BackupRoutes {
         Action action, long viewId, byte[] afterKey, Class<T> responseClass) {
       return client
           .postJson(
-              address, PATH, new Request(target, storeId, action, viewId, afterKey), responseClass)
+              address,
+              PATH,
+              new Request(
+                  target, storeId, action, viewId, afterKey, ClusterVersion.LATEST.getNumber()),
+              responseClass)
           .exceptionallyCompose(
               failure ->
                   CompletableFuture.failedFuture(
