@@ -15,7 +15,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Runs {@code bin/pulse} in a working directory, as a user does. */
-record PulseCli(Path workingDirectory) {
+record PulseCli(Path workingDirectory, Path checkout) {
   static final Path PROJECT_ROOT = Path.of("../..").toAbsolutePath().normalize();
   static final String GROCERY_CLUSTER =
       PROJECT_ROOT.resolve("examples/grocery/cluster.yaml").toString();
@@ -24,9 +24,21 @@ record PulseCli(Path workingDirectory) {
 
   record Result(int exitStatus, String output, String errorOutput) {}
 
+  PulseCli(Path workingDirectory) {
+    this(workingDirectory, PROJECT_ROOT);
+  }
+
+  /** Returns the standard output of a script that must succeed, without its line break. */
+  static String runScript(Path script) throws Exception {
+    Process process = new ProcessBuilder(script.toString()).start();
+    String output = process.inputReader().readAllAsString().strip();
+    assertThat(process.waitFor()).as(process.errorReader().readAllAsString()).isZero();
+    return output;
+  }
+
   ProcessBuilder createCommand(String... arguments) {
     List<String> command = new ArrayList<>(List.of(arguments));
-    command.addFirst(PROJECT_ROOT.resolve("bin/pulse").toString());
+    command.addFirst(checkout.resolve("bin/pulse").toString());
     return new ProcessBuilder(command).directory(workingDirectory.toFile());
   }
 
