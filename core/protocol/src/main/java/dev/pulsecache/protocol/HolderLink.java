@@ -2,7 +2,6 @@ package dev.pulsecache.protocol;
 
 import static dev.pulsecache.protocol.StampedTable.SUSPENDED_BY_INPUT;
 import static dev.pulsecache.protocol.StampedTable.SUSPENDED_BY_LINK;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.pulsecache.protocol.HolderLease.State;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -201,14 +200,6 @@ public final class HolderLink extends ProtocolLink {
   }
 
   private Outcome tryInstall(CallKey key, long routingHash, Frame.Response response) {
-    if (group.leaderRead != null && !hasWireVersion(3)) {
-      // Such a store takes the routing header for a part of the key, and reports the row as absent.
-      discard(response);
-      return new Outcome.Unsaved(
-          Status.UNAVAILABLE,
-          "the store has wire version 2; upgrade it before the services".getBytes(UTF_8),
-          UnsavedReason.ERROR);
-    }
     if (response.status().isCacheable()) {
       confirmPeer();
     }

@@ -46,7 +46,6 @@ final class LayoutQuery {
   private final Shard shard;
   private final Supplier<List<KeyValue>> requestRows;
   private final Consumer<ShardLayout> layoutListener;
-  private final Runnable mismatchListener;
   private final Runnable unconfirmedListener;
   private final List<ReplicaQuery> queries;
   private ClusterVersion initialVersion = ClusterVersion.OLDEST;
@@ -59,10 +58,8 @@ final class LayoutQuery {
       List<ReplicaConfig> replicas,
       Supplier<List<KeyValue>> requestRows,
       Consumer<ShardLayout> layoutListener,
-      Runnable mismatchListener,
       Runnable unconfirmedListener) {
     this.unconfirmedListener = unconfirmedListener;
-    this.mismatchListener = mismatchListener;
     this.transport = transport;
     this.shard = shard;
     this.requestRows = requestRows;
@@ -169,7 +166,6 @@ final class LayoutQuery {
         unconfirmedListener.run();
       } else if (response.status() == Status.UNKNOWN_ENDPOINT) {
         logMismatch();
-        mismatchListener.run();
       }
     }
 
@@ -177,7 +173,7 @@ final class LayoutQuery {
       if (!hasLoggedMismatch) {
         hasLoggedMismatch = true;
         logger.warn(
-            "{} does not answer for {}: it runs an earlier release, or has another store.initial_shards, by default the shard count",
+            "{} does not answer for {}: it has another store.initial_shards, by default the shard count",
             replica.id(),
             shard);
       }

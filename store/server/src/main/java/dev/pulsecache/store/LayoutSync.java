@@ -56,7 +56,6 @@ final class LayoutSync {
   /** The shards that have answered since this replica was elected. */
   private final Set<Integer> answeredIndexes = new HashSet<>();
 
-  private final Set<Integer> earlierReleaseIndexes = new HashSet<>();
   private StoreConfig config;
   private Supplier<ClusterVersion> supportedVersion = () -> ClusterVersion.OLDEST;
   private Runnable changeListener = () -> {};
@@ -90,7 +89,6 @@ final class LayoutSync {
     List<Integer> indexes = List.copyOf(queries.keySet());
     closeQueries();
     peerLayouts.keySet().removeIf(index -> index >= next.shards().size());
-    earlierReleaseIndexes.removeIf(index -> index >= next.shards().size());
     indexes.forEach(this::startQuery);
     changeListener.run();
   }
@@ -188,7 +186,6 @@ final class LayoutSync {
   void updateTerm(LeaderTerm current) {
     term = current;
     ShardLayout own = current.ownership.layout;
-    current.ownership.setEarlierReleasePeer(!earlierReleaseIndexes.isEmpty());
     if (own.getStoreId() == 0 && ownEvidence != null && listMissingIndexes().isEmpty()) {
       if (shard.getIndex() == 0 && requireNonNull(rows).isEmpty()) {
         transport.raiseClusterVersion(findInitialVersion());
@@ -362,7 +359,6 @@ final class LayoutSync {
               config.shards().get(index).replicas(),
               this::createRequestRows,
               this::handleLayout,
-              () -> handleEarlierRelease(index),
               () -> {
                 if (isAwaitingPeers) {
                   changeListener.run();
@@ -382,18 +378,7 @@ final class LayoutSync {
     return request;
   }
 
-  private void handleEarlierRelease(int index) {
-    answeredIndexes.add(index);
-    earlierReleaseIndexes.add(index);
-    changeListener.run();
-  }
-
   private void handleLayout(ShardLayout peer) {
-    if (earlierReleaseIndexes.remove(peer.shardIndex)
-        && rows != null
-        && ShardLayout.readStoreId(rows) == 0) {
-      peerLayouts.clear(); // The other shards have recorded counts of their own meanwhile.
-    }
     answeredIndexes.add(peer.shardIndex);
     peerLayouts.put(peer.shardIndex, peer);
     initialVersions.put(

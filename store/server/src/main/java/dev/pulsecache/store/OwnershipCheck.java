@@ -37,14 +37,6 @@ final class OwnershipCheck {
   private static final WriteReply RESTORING =
       WriteReply.createError(Status.UNAVAILABLE, Restore.UNFINISHED_MESSAGE);
 
-  /** Stands for a call without a header. No ownership hash is negative. */
-  private static final CallExtent UNROUTED_EXTENT = new WholeShard(-1);
-
-  private static final WriteReply UNROUTED =
-      WriteReply.createError(
-          Status.UNAVAILABLE,
-          "the store was resharded or repartitioned; upgrade this service to wire version 3");
-
   /** The number of rows that are checked against the first count declared for their table. */
   private static final int SAMPLED_ROW_COUNT = 64;
 
@@ -68,7 +60,6 @@ final class OwnershipCheck {
   private final Set<String> recordingTables = new HashSet<>();
   private Freeze freeze = Freeze.NONE;
   private boolean isRestoring;
-  private boolean hasEarlierReleasePeer;
 
   OwnershipCheck(
       Shard shard,
@@ -114,13 +105,8 @@ final class OwnershipCheck {
         && Arrays.equals(refusal.body(), createRetryRequest().body());
   }
 
-  /** A call of wire version 2 assumes the initial placement of every row. */
   RoutedArgument decodeArgument(Frame.Request request) {
-    return RoutedArgument.decode(request.key().getArgument(), UNROUTED_EXTENT);
-  }
-
-  void setEarlierReleasePeer(boolean exists) {
-    hasEarlierReleasePeer = exists;
+    return RoutedArgument.decode(request.key().getArgument());
   }
 
   void setFreeze(Freeze next) {
@@ -145,11 +131,6 @@ final class OwnershipCheck {
     if (call.argument().length == 0 && !layout.getMap().listOwners().contains(layout.shardIndex)) {
       // A grant for a client's leader search would make it wait for this shard after its removal.
       return WriteReply.createError(Status.REJECTED, "the shard owns no partition");
-    }
-    if (isScan && key.length == 0 && call.extent().equals(UNROUTED_EXTENT)) {
-      // Only a restore of wire version 2 scans all tables. It would fail after some of its writes.
-      return WriteReply.createError(
-          Status.FAILED, "the store was upgraded; use pulse store restore of its release");
     }
     if (isRestoring && isApplicationCall(call.extent(), key)) {
       return RESTORING;
@@ -229,11 +210,7 @@ final class OwnershipCheck {
   }
 
   private @Nullable WriteReply checkExtent(CallExtent extent, int rangeVersion, boolean isWrite) {
-    if (extent.equals(UNROUTED_EXTENT)) {
-      if (layout.mayHaveMovedRows()) {
-        return UNROUTED;
-      }
-    } else if (extent instanceof WholeShard(long hash)
+    if (extent instanceof WholeShard(long hash)
         && hash != layout.getMap().getOwnershipHash(layout.shardIndex)) {
       return createRedirect();
     }
@@ -256,13 +233,10 @@ final class OwnershipCheck {
   }
 
   /**
-   * Returns whether another shard could record another count. That of a reserved table is constant,
-   * and no id can be adopted while a shard runs an earlier release.
+   * Returns whether another shard could record another count. That of a reserved table is constant.
    */
   private boolean needsStoreWideCount(String table) {
-    return (layout.getStoreId() != 0 || !hasEarlierReleasePeer)
-        && !ReservedTables.isReserved(table)
-        && !layout.getMap().isOwnedByFirstShard();
+    return !ReservedTables.isReserved(table) && !layout.getMap().isOwnedByFirstShard();
   }
 
   /** The rows of an earlier release, which recorded no counts, may disprove {@code declared}. */

@@ -5,7 +5,9 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 
-/** Keeps the tools from writing layout rows that stop the leaders of an earlier release. */
+/**
+ * Keeps the tools from changing the layout of a new or migrated store before it has adopted one.
+ */
 public final class ReleaseCheck {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
@@ -14,12 +16,12 @@ public final class ReleaseCheck {
 
   private ReleaseCheck() {}
 
-  /** Throws unless shard 0 has a store id, which it adopts once every shard runs this release. */
+  /** Throws unless shard 0 has a store id, which it adopts once every shard has answered. */
   public static void checkStore(ShardClient firstShard) throws IOException {
     for (int pollCount = 0; ShardLayout.fetchLayout(firstShard).getStoreId() == 0; pollCount++) {
       if (pollCount == MAX_POLL_COUNT) {
         throw new IOException(
-            "the store has no id, so a shard runs an earlier release or has not started; upgrade every replica, or use the command of that release");
+            "the store has no id, so a shard has not started yet; start every replica");
       }
       LockSupport.parkNanos(POLL_INTERVAL.toNanos());
     }

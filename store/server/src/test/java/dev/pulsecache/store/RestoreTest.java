@@ -7,7 +7,6 @@ import static dev.pulsecache.store.TestApplication.GET;
 import static dev.pulsecache.store.TestApplication.INCREMENT;
 import static dev.pulsecache.store.TestApplication.READER;
 import static dev.pulsecache.store.TestApplication.WRITER;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -16,12 +15,10 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import dev.pulsecache.api.Key;
 import dev.pulsecache.api.Table;
 import dev.pulsecache.protocol.Frame;
-import dev.pulsecache.protocol.KeyRange;
 import dev.pulsecache.protocol.RequestKind;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.store.client.ExternalKeys;
 import dev.pulsecache.store.client.KeyValue;
-import dev.pulsecache.store.client.ScanRequest;
 import dev.pulsecache.store.client.Shard;
 import dev.pulsecache.store.client.ShardClient;
 import dev.pulsecache.store.client.WriteOperation;
@@ -73,32 +70,6 @@ final class RestoreTest extends StoreScenario {
                     != null));
 
     assertThat(isRefused).isCompletedWithValue(true);
-  }
-
-  @Test
-  void refusesTheFirstScanOfARestoreOfWireVersion2() {
-    startCluster(1);
-    var request =
-        new Frame.Request(
-            1,
-            RequestKind.READ,
-            new Shard(0, 1).createScanCall(new ScanRequest(KeyRange.ALL, 2000, false)),
-            0,
-            null);
-    var answer = new CompletableFuture<byte[]>();
-
-    runOnLeader(
-        0,
-        term ->
-            answer.complete(
-                new RangeScan(
-                        term.ownership.decodeArgument(request),
-                        term.ownership,
-                        term.getRows(),
-                        Runnable::run)
-                    .readBody()));
-
-    assertThat(answer.join()).asString(UTF_8).contains("pulse store restore");
   }
 
   @Test
@@ -349,13 +320,13 @@ final class RestoreTest extends StoreScenario {
     startCluster(1);
     putRows(KEYS, 7);
     Path backup = writeBackup("backup");
-    // As in a store of an earlier release, whose leaders cannot decode a marker.
+    // As in a store whose shards have not all started since their data was migrated.
     runOnLeader(
         0,
         term -> term.getRows().setRow(new KeyValue(ShardLayout.createIdentityRow(1).key(), null)));
 
     assertThatThrownBy(() -> restoreBackup(WRITER, backup, Map.of()))
-        .hasMessageContaining("earlier release");
+        .hasMessageContaining("the store has no id");
 
     assertThat(getRows(READER, KEYS)).containsOnly(Optional.of(7L));
   }

@@ -15,11 +15,10 @@ public record RoutedArgument(CallExtent extent, int rangeVersion, byte[] argumen
 
   static final int HEADER_BYTES = 1 + Long.BYTES + Integer.BYTES;
 
-  /** An argument of wire version 2 has no header, and gets {@code defaultExtent}. */
-  public static RoutedArgument decode(byte[] bytes, CallExtent defaultExtent) {
+  /** The argument of a probe has no header. */
+  public static RoutedArgument decode(byte[] bytes) {
     if (bytes.length < HEADER_BYTES || bytes[0] != MARKER) {
-      return new RoutedArgument(
-          bytes.length == 0 ? new CallExtent.Unchecked() : defaultExtent, 0, bytes);
+      return new RoutedArgument(new CallExtent.Unchecked(), 0, bytes);
     }
     ByteBuffer header = ByteBuffer.wrap(bytes).position(1);
     return new RoutedArgument(
