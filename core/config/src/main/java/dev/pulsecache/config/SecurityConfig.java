@@ -14,13 +14,13 @@ import org.jspecify.annotations.Nullable;
 public record SecurityConfig(@Nullable TlsConfig tls, boolean allowPlaintext) {
   /** Returns the URL scheme of admin addresses. */
   public String getAdminScheme() {
-    return tls == null ? "http" : "https";
+    return tls != null && tls.connectsWithTls() ? "https" : "http";
   }
 
   /** Returns the URL scheme of gateway addresses. */
   public String getGatewayScheme() {
-    return tls == null || tls.gatewayMode() == TlsConfig.GatewayTlsMode.PLAINTEXT
+    return tls != null && tls.gatewayMode() == TlsConfig.GatewayTlsMode.PLAINTEXT
         ? "http"
-        : "https";
+        : getAdminScheme();
   }
 }

@@ -36,6 +36,7 @@ import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -335,7 +336,7 @@ public final class ChannelFactory implements TransportFactory {
               @Override
               protected void initChannel(Channel channel) {
                 configureChannel(channel);
-                if (credentials != null) {
+                if (credentials != null && credentials.getConfig().connectsWithTls()) {
                   channel
                       .pipeline()
                       .addLast(credentials.getClientContext().newHandler(channel.alloc()));
@@ -350,12 +351,16 @@ public final class ChannelFactory implements TransportFactory {
         address.isUnresolved()
             ? SystemResolver.resolveHost(address.getHostString())
             : address.getAddress();
-    if (credentials == null && !allowPlaintext && !host.isLoopbackAddress()) {
+    if (acceptsPlaintext() && !allowPlaintext && !host.isLoopbackAddress()) {
       throw new IOException(
           NetUtil.toSocketAddressString(address)
-              + " is not a loopback address: set security.tls or security.allow_plaintext");
+              + " is not a loopback address: set security.tls with the mode require, or security.allow_plaintext");
     }
     return new InetSocketAddress(host, address.getPort());
+  }
+
+  private boolean acceptsPlaintext() {
+    return credentials == null || credentials.getConfig().acceptsPlaintext();
   }
 
   private static long readDescriptorLimit() {
@@ -428,13 +433,20 @@ public final class ChannelFactory implements TransportFactory {
               });
       configureChannel(channel);
       if (credentials != null) {
-        SslHandler tls = credentials.getServerContext(clientAuth).newHandler(channel.alloc());
-        if (!acceptsPeers) {
-          tls.setHandshakeTimeoutMillis(0);
-        }
-        channel.pipeline().addLast(tls);
+        Supplier<SslHandler> tls = () -> createTlsHandler(credentials, channel);
+        channel
+            .pipeline()
+            .addLast(acceptsPlaintext() ? new TlsDetector(tls, acceptsPeers) : tls.get());
       }
       initializer.accept(channel);
+    }
+
+    private SslHandler createTlsHandler(TlsCredentials serverCredentials, Channel channel) {
+      SslHandler tls = serverCredentials.getServerContext(clientAuth).newHandler(channel.alloc());
+      if (!acceptsPeers) {
+        tls.setHandshakeTimeoutMillis(0);
+      }
+      return tls;
     }
   }
 }

@@ -50,6 +50,12 @@ final class HandshakeProbe extends ByteToMessageDecoder {
     return probe.answer;
   }
 
+  /** A listener with a {@link TlsDetector} waits for a byte. This one starts every handshake. */
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    context.writeAndFlush(context.alloc().buffer(1).writeByte('P'));
+  }
+
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused) {
     Handshake handshake = Handshake.decode(input);

@@ -10,15 +10,19 @@ import dev.pulsecache.protocol.Frame;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class TlsTest {
@@ -56,6 +60,54 @@ class TlsTest {
       inbound.sendFrames(takeNext(inbound.frames));
       assertThat(takeNext(outbound.frames)).isEqualTo(SAMPLE);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    ",ALLOW",
+    "ALLOW,",
+    "ALLOW,ALLOW",
+    "ALLOW,PREFER",
+    "PREFER,ALLOW",
+    "PREFER,REQUIRE",
+    "REQUIRE,PREFER"
+  })
+  void adjacentModesLinkAndAnswerProbes(TlsConfig.Mode clientMode, TlsConfig.Mode serverMode)
+      throws Exception {
+    try (var server = new TestProcess(createModeFactory(serverMode), "stock-0");
+        var client = new TestProcess(createModeFactory(clientMode), "cart-0")) {
+      var outbound = client.connect(server.address, "stock-0", SAMPLE);
+      var inbound = takeNext(server.acceptedLinks);
+      inbound.sendFrames(takeNext(inbound.frames));
+      assertThat(takeNext(outbound.frames)).isEqualTo(SAMPLE);
+
+      var answer = new CompletableFuture<Boolean>();
+      client.loop.execute(
+          () ->
+              client.transport.probeAddress(
+                  server.address, "stock-0", () -> answer.complete(true)));
+      assertThat(answer).succeedsWithin(Duration.ofSeconds(30));
+    }
+  }
+
+  @Test
+  void intermediateModeNeedsPermissionForPlaintextOffLoopback() throws Exception {
+    try (var server = new TestProcess(createModeFactory(TlsConfig.Mode.PREFER), "stock-0")) {
+      assertThatThrownBy(() -> server.transport.listen(new InetSocketAddress(0), _ -> null))
+          .hasMessageContaining("security.allow_plaintext");
+    }
+  }
+
+  private static ChannelFactory createModeFactory(TlsConfig.Mode mode) {
+    return mode == null
+        ? ChannelFactory.LOOPBACK
+        : createFactory(
+            new TlsConfig(
+                member.certificateFile(),
+                member.privateKeyFile(),
+                member.trustedCertificatesFile(),
+                member.gatewayMode(),
+                mode));
   }
 
   static List<ChannelFactory> createNonMemberFactories() throws Exception {
