@@ -23,8 +23,10 @@ import dev.pulsecache.protocol.WriteBarrier;
 import dev.pulsecache.runtime.ApplicationRegistry;
 import dev.pulsecache.runtime.NodeOptions;
 import dev.pulsecache.runtime.admission.CongestionSource;
+import dev.pulsecache.store.client.CallExtent;
 import dev.pulsecache.store.client.ExternalKeys;
 import dev.pulsecache.store.client.KeyValue;
+import dev.pulsecache.store.client.RoutedArgument;
 import dev.pulsecache.store.client.ScanRequest;
 import dev.pulsecache.store.client.Shard;
 import dev.pulsecache.transport.EpollLoop;
@@ -199,9 +201,13 @@ final class LargeScanTest implements Link {
     loop.runUnlessStopped(
         () -> {
           for (Key<?> prefix : prefixes) {
-            CallKey call =
+            CallKey scan =
                 SHARD.createScanCall(
                     new ScanRequest(KeyRange.ofPrefix(prefix.toBytes()), 10, false));
+            var extent = new CallExtent.WholeShard(SHARD.createInitialMap().getOwnershipHash(0));
+            var call =
+                new CallKey(
+                    scan.getEndpoint(), new RoutedArgument(extent, 0, scan.getArgument()).encode());
             listener.onFrame(
                 new Frame.Request(
                     requestCount++, RequestKind.READ_UNSAVED, call, TIMEOUT_NS, null));

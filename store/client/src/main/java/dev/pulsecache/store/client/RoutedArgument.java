@@ -15,10 +15,11 @@ public record RoutedArgument(CallExtent extent, int rangeVersion, byte[] argumen
 
   static final int HEADER_BYTES = 1 + Long.BYTES + Integer.BYTES;
 
-  /** The argument of a probe has no header. */
+  /** Only a probe, which is empty, lacks the header. No shard has the ownership hash -1. */
   public static RoutedArgument decode(byte[] bytes) {
     if (bytes.length < HEADER_BYTES || bytes[0] != MARKER) {
-      return new RoutedArgument(new CallExtent.Unchecked(), 0, bytes);
+      return new RoutedArgument(
+          bytes.length == 0 ? new CallExtent.Unchecked() : new CallExtent.WholeShard(-1), 0, bytes);
     }
     ByteBuffer header = ByteBuffer.wrap(bytes).position(1);
     return new RoutedArgument(
