@@ -1,7 +1,9 @@
 package dev.pulsecache.api;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.pulsecache.api.internal.EncodedUpdates;
 import dev.pulsecache.api.internal.JsonCodec;
+import dev.pulsecache.api.internal.RowWriter;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -21,10 +23,21 @@ public final class Batch {
   public record Expect(Key<?> key, byte @Nullable [] value) implements Operation {}
 
   /** Replaces or deletes the row. */
-  public record Put(Key<?> key, byte @Nullable [] value) implements Operation {}
+  public record Put(Key<?> key, byte @Nullable [] value, RowWriter writer) implements Operation {
+    /** Creates a put that describes no type, as a delete needs none. */
+    public Put(Key<?> key, byte @Nullable [] value) {
+      this(key, value, key.getTable().getRowType().createDeleter());
+    }
+  }
 
   /** Runs an update function on the row. */
-  public record Apply(Key<?> key, String functionName, byte[] argument) implements Operation {}
+  public record Apply(Key<?> key, String functionName, byte[] argument, long argumentFingerprint)
+      implements Operation {
+    /** Creates an update that describes no type. */
+    public Apply(Key<?> key, String functionName, byte[] argument) {
+      this(key, functionName, argument, EncodedUpdates.NO_FINGERPRINT);
+    }
+  }
 
   private final List<Operation> operations = new ArrayList<>();
 
@@ -37,7 +50,8 @@ public final class Batch {
 
   @CanIgnoreReturnValue
   public <V> Batch put(Key<V> key, V value) {
-    return add(new Put(key, JsonCodec.encodeRow(key.getTable().getCodec(), value)));
+    byte[] encoded = JsonCodec.encodeRow(key.getTable().getCodec(), value);
+    return add(new Put(key, encoded, key.getTable().getRowType().createWriter(value)));
   }
 
   @CanIgnoreReturnValue
@@ -48,9 +62,13 @@ public final class Batch {
   /** Runs {@code function} on {@code key} and discards its result. */
   @CanIgnoreReturnValue
   public <V, A> Batch update(Key<V> key, UpdateFunction<V, A, ?> function, A argument) {
+    Codec<A> codec = function.argumentCodec();
     return add(
         new Apply(
-            key, function.name(), JsonCodec.encodeArgument(function.argumentCodec(), argument)));
+            key,
+            function.name(),
+            JsonCodec.encodeArgument(codec, argument),
+            EncodedUpdates.computeArgumentFingerprint(codec, argument)));
   }
 
   public List<Operation> getOperations() {

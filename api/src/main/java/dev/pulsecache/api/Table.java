@@ -1,6 +1,7 @@
 package dev.pulsecache.api;
 
-import dev.pulsecache.api.internal.JsonCodec;
+import dev.pulsecache.api.internal.RowStamp;
+import dev.pulsecache.api.internal.RowType;
 import java.util.regex.Pattern;
 
 /** A named set of store rows with one value type. Immutable: declare each one as a constant. */
@@ -8,17 +9,16 @@ public final class Table<V> {
   private static final Pattern NAME = Pattern.compile("[\\w.-]{1,100}");
 
   private final String name;
-  private final Codec<V> codec;
-
+  private final RowType<V> rowType;
   private final int partitionPartCount;
 
-  private Table(String name, Codec<V> codec, int partitionPartCount) {
+  private Table(String name, RowType<V> rowType, int partitionPartCount) {
     if (!NAME.matcher(name).matches()) {
       throw new IllegalArgumentException(
           "table name must have 1 to 100 letters, digits, '_', '.' or '-': " + name);
     }
     this.name = name;
-    this.codec = codec;
+    this.rowType = rowType;
     this.partitionPartCount = partitionPartCount;
   }
 
@@ -27,9 +27,35 @@ public final class Table<V> {
     return of(name, Codec.json(valueType));
   }
 
+  /**
+   * Returns a table whose values use {@code codec}. The store identifies their type by the type
+   * argument that the codec's class declares or, if that class is generic, by each value's class.
+   */
   public static <V> Table<V> of(String name, Codec<V> codec) {
-    JsonCodec.checkStateIsEncoded(codec);
-    return new Table<>(name, codec, Integer.MAX_VALUE);
+    return new Table<>(name, RowType.create(name, codec, null), Integer.MAX_VALUE);
+  }
+
+  /**
+   * Returns a table with a generic custom codec, whose values do not show their type.
+   *
+   * @param valueClass the common supertype of the values, or of the elements of collections
+   */
+  public static <V> Table<V> of(String name, Class<?> valueClass, Codec<V> codec) {
+    return new Table<>(name, RowType.create(name, codec, valueClass), Integer.MAX_VALUE);
+  }
+
+  /**
+   * Returns a copy with another version of the value type; the default is 1. A row keeps the
+   * version that last wrote it. The store refuses a write by a lower version, and one by another
+   * type with the same version, unless it can merge the two. So raise the version with each change
+   * of the type or its format, except when a plain record gains or loses a component.
+   */
+  public Table<V> withVersion(int version) {
+    if (version < RowStamp.FIRST_VERSION) {
+      throw new IllegalArgumentException(
+          "the version of table %s must be at least 1: %d".formatted(name, version));
+    }
+    return new Table<>(name, rowType.withVersion(version), partitionPartCount);
   }
 
   /**
@@ -42,7 +68,7 @@ public final class Table<V> {
     if (partCount < 0) {
       throw new IllegalArgumentException("partCount must not be negative: " + partCount);
     }
-    return new Table<>(name, codec, partCount);
+    return new Table<>(name, rowType, partCount);
   }
 
   /** Returns a key or a scan prefix. Each part is a string, an integer, an enum or a UUID. */
@@ -60,7 +86,17 @@ public final class Table<V> {
   }
 
   public Codec<V> getCodec() {
-    return codec;
+    return rowType.getCodec();
+  }
+
+  /** Returns the argument of {@link #withVersion}, or else 1. */
+  public int getVersion() {
+    return rowType.getVersion();
+  }
+
+  /** For Pulse Cache's store only. */
+  public RowType<V> getRowType() {
+    return rowType;
   }
 
   @Override

@@ -1,9 +1,8 @@
 package dev.pulsecache.api;
 
-import dev.pulsecache.api.internal.CustomFields;
+import dev.pulsecache.api.internal.EncodedUpdates;
 import dev.pulsecache.api.internal.JsonCodec;
-import dev.pulsecache.api.internal.MissingArgumentFields;
-import dev.pulsecache.api.internal.RowSchema;
+import dev.pulsecache.api.internal.RowStamp;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
@@ -41,37 +40,15 @@ public record UpdateFunction<V, A, R>(
 
   /**
    * Runs the function on encoded values. A null value stands for an absent row. Fields of the row
-   * that this version of the table's type does not declare are preserved.
+   * that this version of the table's type does not declare are preserved. Unlike the store, it
+   * compares no versions or fingerprints.
    *
    * @throws IllegalStateException if a field of the row or of {@code argument} would be lost
    */
   public Update<byte[], byte[]> applyEncoded(byte @Nullable [] currentValue, byte[] argument) {
-    RowSchema argumentSchema = JsonCodec.findSchema(argumentCodec);
-    if (argumentSchema != null) {
-      String description = "the argument of update function " + name;
-      argumentSchema.checkNoUnknownField(argument, description);
-      if (argumentSchema.hasCustomMapping()) {
-        CustomFields.checkNoIgnoredField(argumentSchema, argumentCodec, argument, description);
-      }
-    }
-    Codec<V> codec = table.getCodec();
-    Update<V, R> update =
-        body.apply(
-            Optional.ofNullable(currentValue).map(codec::decode), argumentCodec.decode(argument));
-    V value = update.value();
-    byte[] encoded = value == null ? null : JsonCodec.encodeRow(codec, value);
-    RowSchema schema = JsonCodec.findSchema(codec);
-    if (schema != null && encoded != null && currentValue != null) {
-      if (schema.hasCustomMapping()) {
-        String description = "the row of table " + table;
-        schema = CustomFields.permitRemovals(schema, codec, currentValue, encoded, description);
-      }
-      encoded = schema.mergeUnknownFields(currentValue, encoded);
-    }
-    if (argumentSchema != null && currentValue != null) {
-      MissingArgumentFields.checkNoValueErased(
-          name, argumentCodec, argument, currentValue, encoded);
-    }
-    return new Update<>(encoded, resultCodec.encode(update.result()));
+    EncodedUpdates.Outcome outcome =
+        EncodedUpdates.applyFunction(
+            this, RowStamp.NONE, currentValue, argument, EncodedUpdates.NO_FINGERPRINT);
+    return new Update<>(outcome.value(), outcome.result());
   }
 }

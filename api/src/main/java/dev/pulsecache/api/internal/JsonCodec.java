@@ -46,7 +46,9 @@ public final class JsonCodec<T> implements Codec<T> {
   private final Set<Class<?>> observedClasses = new HashSet<>();
 
   private volatile @Nullable RowSchema schema;
-  private final boolean isMapType;
+  private final boolean hasUnlistedSubtypes;
+  private final Set<Class<?>> declaredClasses;
+  private final long fingerprint;
   private final @Nullable FlatRecordEncoder flatEncoder;
   private final Map<String, RecordComponent> components = new LinkedHashMap<>();
 
@@ -54,13 +56,14 @@ public final class JsonCodec<T> implements Codec<T> {
   public JsonCodec(Class<T> type) {
     var inspector = new TypeInspector(type, Set.of());
     schema = inspector.createSchema();
-    isMapType = inspector.isMapType();
-    classListener =
-        inspector.hasUnlistedSubtypes() ? observed -> addObservedClass(type, observed) : _ -> {};
+    hasUnlistedSubtypes = inspector.hasUnlistedSubtypes();
+    classListener = hasUnlistedSubtypes ? observed -> addObservedClass(type, observed) : _ -> {};
     reader = CanonicalJson.MAPPER.readerFor(type);
     strictReader = MAPPER.readerFor(type);
     writer = CanonicalJson.MAPPER.writerFor(type);
-    argumentWriter = AllFieldsJson.OPTIONAL_MAPPER.writerFor(type);
+    argumentWriter = ArgumentJson.MAPPER.writerFor(type);
+    declaredClasses = TypeGraph.listClasses(getType());
+    fingerprint = Fingerprints.computeFingerprint(getType(), /* isJson= */ true);
     plainFacts = PlainTypes.findFacts(getType());
     flatEncoder = plainFacts == null ? null : FlatRecordEncoder.tryCreate(type);
     if (type.isRecord()) {
@@ -86,17 +89,40 @@ public final class JsonCodec<T> implements Codec<T> {
     }
   }
 
-  /** Returns whether {@code codec} encodes a type whose {@code @JsonValue} is a map of names. */
-  public static boolean isMapType(Codec<?> codec) {
-    return codec instanceof JsonCodec<?> json && json.isMapType;
+  /** Returns the fields that {@code codec} knows, or null if a write replaces all of its value. */
+  static @Nullable RowSchema findSchema(Codec<?> codec) {
+    return codec instanceof JsonCodec<?> json ? json.schema : null;
   }
 
-  /** Returns the fields that {@code codec} knows, or null if a write replaces all of its value. */
-  public static @Nullable RowSchema findSchema(Codec<?> codec) {
-    if (codec instanceof JsonCodec<?> json) {
-      return json.schema;
-    }
-    return codec.equals(Codec.bytes()) ? null : RowSchema.CUSTOM;
+  boolean isPlain() {
+    return plainFacts != null;
+  }
+
+  /**
+   * Returns the text of the type's {@link RowShape}, or null unless it is plain and has no map. The
+   * store could not tell a map's removed entry from a field of the record that has replaced it.
+   */
+  @Nullable String findShape() {
+    return plainFacts == null || plainFacts.containsMap()
+        ? null
+        : RowShape.create(plainFacts.type()).format();
+  }
+
+  long getFingerprint() {
+    return fingerprint;
+  }
+
+  /**
+   * Returns a fingerprint that also covers the classes in {@code value} that no declaration lists.
+   */
+  long computeFingerprintWithSubtypes(T value) {
+    Set<Class<?>> classes = new HashSet<>();
+    var _ = new ValueComparator(classes::add).findDifference(value, value, getType());
+    classes.removeAll(declaredClasses);
+    return classes.isEmpty()
+        ? fingerprint
+        : Fingerprints.combineFingerprints(
+            fingerprint, classes.stream().map(CustomCodecTypes::getFingerprint).toList());
   }
 
   /**
@@ -105,7 +131,7 @@ public final class JsonCodec<T> implements Codec<T> {
    */
   public static void checkStateIsEncoded(Codec<?> codec) {
     if (codec instanceof JsonCodec<?> json && json.plainFacts == null) {
-      TypeGraph.listClasses(json.getType()).forEach(json::checkClass);
+      json.declaredClasses.forEach(json::checkClass);
     }
   }
 
@@ -130,9 +156,13 @@ public final class JsonCodec<T> implements Codec<T> {
     }
     Encoding encoding;
     try {
-      encoding = encodeState(argumentWriter, value);
+      encoding = encodeState(argumentWriter, value, this::checkClass);
     } catch (RoundTripException e) {
-      encoding = encodeState(writer, value); // A type may refuse the explicit nulls that it omits.
+      encoding =
+          encodeState(
+              writer,
+              value,
+              this::checkClass); // A type may refuse the explicit nulls that it omits.
       if (!encoding.isExact()) {
         throw e;
       }
@@ -143,25 +173,25 @@ public final class JsonCodec<T> implements Codec<T> {
   /** Encodes the value of a row. Unlike {@link #encode}, it checks the classes of open subtypes. */
   public static <V> byte[] encodeRow(Codec<V> codec, V value) {
     return codec instanceof JsonCodec<V> json && json.plainFacts == null
-        ? json.encodeState(json.writer, value).bytes()
+        ? json.encodeState(json.writer, value, json::checkRowClass).bytes()
         : codec.encode(value);
   }
 
-  private Encoding encodeState(ObjectWriter valueWriter, T value) {
-    var comparator = new ValueComparator(classListener.andThen(this::checkClass));
-    byte[] json = encodeChecked(valueWriter, value, comparator);
-    return new Encoding(json, !comparator.hasChangedOptionalField());
+  /** The fingerprint covers the declared classes, and the schema those with a class name as id. */
+  private void checkRowClass(Class<?> type) {
+    checkClass(type);
+    if (!hasUnlistedSubtypes && !declaredClasses.contains(type)) {
+      throw new IllegalArgumentException(
+          ("a row of %s contains %s, which its declaration does not list, so the store could not"
+                  + " protect its fields; make its supertype sealed, or list it in @JsonSubTypes")
+              .formatted(getTypeName(), type.getName()));
+    }
   }
 
-  static <A> byte[] encodeWithoutOmissions(Codec<A> codec, A value) {
-    if (codec instanceof JsonCodec<A> json && json.plainFacts == null) {
-      try {
-        return json.encodeState(AllFieldsJson.MAPPER.writerFor(json.getType()), value).bytes();
-      } catch (IllegalArgumentException | JacksonException e) {
-        // The type refuses an explicit null, or the value is invalid.
-      }
-    }
-    return codec.encode(value);
+  private Encoding encodeState(ObjectWriter valueWriter, T value, Consumer<Class<?>> classCheck) {
+    var comparator = new ValueComparator(classListener.andThen(classCheck));
+    byte[] json = encodeChecked(valueWriter, value, comparator);
+    return new Encoding(json, !comparator.hasChangedOptionalField());
   }
 
   @Override

@@ -28,6 +28,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The classes that a {@link PlainType} may have as leaves, besides enums. The set is part of the
@@ -84,6 +85,10 @@ final class PlainScalars {
 
   static boolean isScalarClass(Class<?> type) {
     return type.equals(CLASSES_BY_NAME.get(type.getSimpleName()));
+  }
+
+  static @Nullable Class<?> findClass(String simpleName) {
+    return CLASSES_BY_NAME.get(simpleName);
   }
 
   /** Returns whether {@code value} certainly reads back as it was written. */

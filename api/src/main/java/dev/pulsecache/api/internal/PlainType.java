@@ -32,7 +32,7 @@ sealed interface PlainType {
     public boolean isLossless(@Nullable Object value) {
       // A null OptionalInt reads back as empty.
       return value == null
-          ? !AllFieldsJson.OPTIONAL_TYPES.contains(type)
+          ? !ArgumentJson.OPTIONAL_TYPES.contains(type)
           : type.isInstance(value) && PlainScalars.isLossless(value);
     }
   }

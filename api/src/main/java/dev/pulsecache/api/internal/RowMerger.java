@@ -43,7 +43,7 @@ final class RowMerger {
     this.schema = schema;
   }
 
-  /** Throws {@link UnknownFieldException} if a field may be lost or misplaced. */
+  /** Throws {@link TypeConflictException} if a field may be lost or misplaced. */
   Object mergeRow(int rootIndex, Object stored, Object replacement) {
     Object merged = mergeValues(rootIndex, resolveAliases(rootIndex, stored), replacement);
     addedNodeIndexes.forEach(index -> refuseIfPresent(removedFieldsByNodeIndex.get(index)));
@@ -278,7 +278,7 @@ final class RowMerger {
 
   private static void refuseIfPresent(@Nullable String unknownField) {
     if (unknownField != null) {
-      throw new UnknownFieldException("a changed or moved object of the row", unknownField);
+      throw new TypeConflictException("a changed or moved object of the row", unknownField);
     }
   }
 }

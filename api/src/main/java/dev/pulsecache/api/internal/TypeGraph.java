@@ -1,16 +1,17 @@
 package dev.pulsecache.api.internal;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
-import dev.pulsecache.api.Derived;
 import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.Field;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import tools.jackson.databind.JavaType;
+import tools.jackson.databind.annotation.JsonDeserialize;
 
 /**
  * Lists the application's classes that a value of a type can contain, as far as declarations show:
- * through fields, type arguments, arrays, sealed types and {@link JsonSubTypes}.
+ * through fields, type arguments, arrays, sealed types, {@link JsonSubTypes} and {@link
+ * JsonDeserialize}.
  */
 final class TypeGraph {
   private final Set<Class<?>> classes = new LinkedHashSet<>();
@@ -45,11 +46,9 @@ final class TypeGraph {
       return;
     }
     JavaType javaType = CanonicalJson.MAPPER.constructType(type);
-    for (Field field : ComparedField.listInstanceFields(type)) {
-      if (!field.isAnnotationPresent(Derived.class)) {
-        visitType(ComparedField.resolveType(field, javaType));
-        visitListedSubtypes(field);
-      }
+    for (Field field : Fingerprints.listStateFields(type)) {
+      visitType(ComparedField.resolveType(field, javaType));
+      visitListedSubtypes(field);
     }
     if (javaType.isContainerType()) {
       visitType(javaType.getContentType());
@@ -68,6 +67,12 @@ final class TypeGraph {
       for (JsonSubTypes.Type subtype : subtypes.value()) {
         visitClass(subtype.value());
       }
+    }
+    JsonDeserialize mapping = element.getAnnotation(JsonDeserialize.class);
+    if (mapping != null) {
+      visitClass(mapping.as());
+      visitClass(mapping.keyAs());
+      visitClass(mapping.contentAs());
     }
   }
 }

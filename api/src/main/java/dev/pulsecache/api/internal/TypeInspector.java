@@ -22,11 +22,9 @@ import tools.jackson.databind.AnnotationIntrospector;
 import tools.jackson.databind.BeanDescription;
 import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.JavaType;
-import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.SerializationContext;
 import tools.jackson.databind.ValueDeserializer;
 import tools.jackson.databind.ValueSerializer;
-import tools.jackson.databind.annotation.JsonSerialize;
 import tools.jackson.databind.deser.AbstractDeserializer;
 import tools.jackson.databind.deser.SettableBeanProperty;
 import tools.jackson.databind.deser.bean.BeanDeserializerBase;
@@ -58,8 +56,6 @@ final class TypeInspector {
 
   private final Set<Class<?>> observedClasses;
   private boolean hasUnlistedSubtypes;
-  private boolean hasCustomMapping;
-  private boolean isMapType;
 
   /** {@code observedClasses} are the candidates for subtypes whose id is their class name. */
   TypeInspector(Class<?> rootType, Set<Class<?>> observedClasses) {
@@ -68,16 +64,14 @@ final class TypeInspector {
   }
 
   /**
-   * Returns the schema of the root type, or null if it contains no record, bean or custom mapping.
+   * Returns the schema of the root type, or null if it contains no record or bean.
    *
    * @throws IllegalArgumentException if the type is unusable
    */
   @Nullable RowSchema createSchema() {
     try {
       int rootIndex = visitType(CanonicalJson.MAPPER.constructType(rootType), null, null);
-      return rootIndex == RowSchema.OPAQUE && !hasCustomMapping
-          ? null
-          : new RowSchema(rootIndex, nodes, hasCustomMapping ? Set.of() : null);
+      return rootIndex == RowSchema.OPAQUE ? null : new RowSchema(rootIndex, nodes);
     } catch (JacksonException e) {
       throw createError(e.getOriginalMessage());
     }
@@ -88,18 +82,13 @@ final class TypeInspector {
     return hasUnlistedSubtypes;
   }
 
-  /** Implements {@link JsonCodec#isMapType}, after {@link #createSchema}. */
-  boolean isMapType() {
-    return isMapType;
-  }
-
   /** Returns the index of the type's node, or {@link RowSchema#OPAQUE}. */
   private int visitType(
       JavaType type,
       @Nullable AnnotatedMember member,
       @Nullable TypeDeserializer declaredSubtypes) {
     if (type.getValueHandler() != null) {
-      return visitCustomMapping();
+      return RowSchema.OPAQUE;
     }
     TypeDeserializer subtypes =
         declaredSubtypes != null ? declaredSubtypes : decoding.findTypeDeserializer(type);
@@ -126,10 +115,7 @@ final class TypeInspector {
           : index;
     }
     JavaType content = findContentType(type);
-    if (hasCustomDeserializer(type)) {
-      return visitCustomMapping();
-    }
-    if (content == null) {
+    if (content == null || hasCustomDeserializer(type)) {
       return RowSchema.OPAQUE;
     }
     if (type.isMapLikeType()) {
@@ -160,11 +146,6 @@ final class TypeInspector {
     return names;
   }
 
-  private int visitCustomMapping() {
-    hasCustomMapping = true;
-    return RowSchema.OPAQUE;
-  }
-
   private int visitSubtypes(JavaType type, @Nullable AnnotatedMember member, TypeDeserializer ids) {
     boolean hasProperty =
         ids.getTypeInclusion() != null && PROPERTY_INCLUSIONS.contains(ids.getTypeInclusion());
@@ -173,8 +154,6 @@ final class TypeInspector {
     JsonTypeInfo.Id mechanism = ids.getTypeIdResolver().getMechanism();
     boolean isDeduced =
         ids.getTypeInclusion() == null || ids instanceof AsDeductionTypeDeserializer;
-    // The application's resolver may select subtypes that no declaration lists.
-    hasCustomMapping |= mechanism == JsonTypeInfo.Id.CUSTOM;
     List<NamedType> subtypes =
         new ArrayList<>(
             decoding
@@ -259,21 +238,11 @@ final class TypeInspector {
     BeanDescription description = encoding.introspectBeanDescription(key.type());
     ValueSerializer<?> serializer = encoding.findValueSerializer(key.type());
     if (hasCustomSerializer(description)) {
-      return visitCustomMapping();
+      return RowSchema.OPAQUE;
     }
     AnnotatedMember valueAccessor = description.findJsonValueAccessor();
     if (valueAccessor != null) {
       JavaType valueType = valueAccessor.getType();
-      isMapType |=
-          type == rootType
-              && valueType.hasRawClass(Map.class)
-              && valueType.getKeyType().hasRawClass(String.class)
-              && !valueAccessor.hasAnnotation(JsonSerialize.class);
-      // The accessor may build its map or tree from a fixed set of fields.
-      hasCustomMapping |=
-          valueType.isContainerType()
-              || valueType.isJavaLangObject()
-              || valueType.isTypeOrSubTypeOf(JsonNode.class);
       beanIndexes.put(key, RowSchema.OPAQUE); // Ends a recursion.
       int valueIndex = visitType(valueType, valueAccessor, null);
       beanIndexes.put(key, valueIndex);
@@ -282,7 +251,7 @@ final class TypeInspector {
     if (instantiator.canCreateUsingDelegate()
         && instantiator.getDelegateCreator() instanceof AnnotatedMethod
         && !Modifier.isFinal(type.getModifiers())) {
-      hasCustomMapping = true; // The factory may return any subclass.
+      // The factory may return any subclass.
       Map<String, Integer> droppedFields = new TreeMap<>();
       listDroppedNames(key.type()).forEach(name -> droppedFields.put(name, RowSchema.OPAQUE));
       return addNode(new Node.OpenBean(droppedFields));
@@ -291,7 +260,6 @@ final class TypeInspector {
     if (!serializer.properties().hasNext() && !hasAnyGetter && hasInstanceFields(type)) {
       throw createError(type.getName() + " has fields, but no getter or public field to encode");
     }
-    hasCustomMapping |= hasAnyGetter;
     Map<String, Integer> fields = new TreeMap<>();
     Map<String, String> namesByAlias = new TreeMap<>();
     int index =
@@ -331,7 +299,6 @@ final class TypeInspector {
                   (name, child) ->
                       fields.put(unwrapped.prefix() + name + unwrapped.suffix(), child));
         } else {
-          hasCustomMapping = true;
           nodes.set(index, new Node.OpenBean(fields));
         }
       }
@@ -353,7 +320,7 @@ final class TypeInspector {
     if (ids != null && ids.getTypeInclusion() == JsonTypeInfo.As.EXTERNAL_PROPERTY) {
       fields.putIfAbsent(ids.getPropertyName(), RowSchema.OPAQUE);
       // No node selects a subtype by a sibling, and subtypes may share the names of their fields.
-      fields.put(property.getName(), visitCustomMapping());
+      fields.put(property.getName(), RowSchema.OPAQUE);
     }
   }
 
@@ -372,7 +339,6 @@ final class TypeInspector {
             || annotations.findDeserializationConverter(config, member) != null
             || annotations.findDeserializationContentConverter(config, member) != null;
     member.annotations().forEach(annotation -> checkJacksonVersion(annotation.annotationType()));
-    hasCustomMapping |= isCustom;
     String outerLocation = location;
     location = member.getDeclaringClass().getSimpleName() + "." + property.getName();
     fields.put(

@@ -69,7 +69,7 @@ class RowSchemaTest {
           """)
   void refusesWriteThatMayLoseFieldOfListElement(String stored, String replacement) {
     assertThatThrownBy(() -> merge(stored, replacement))
-        .isInstanceOf(UnknownFieldException.class)
+        .isInstanceOf(TypeConflictException.class)
         .hasMessageContaining("field 'x'");
   }
 }

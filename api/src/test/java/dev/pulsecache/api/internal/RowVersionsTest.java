@@ -153,7 +153,7 @@ class RowVersionsTest {
   void refusesToReplaceUnknownSubtypeByDefault() {
     assertThatThrownBy(
             () -> mergeRows(Codec.json(Defaulted.class), "{\"t\":\"New\"}", "{\"t\":\"Other\"}"))
-        .isInstanceOf(UnknownFieldException.class);
+        .isInstanceOf(TypeConflictException.class);
   }
 
   @ParameterizedTest
@@ -170,7 +170,7 @@ class RowVersionsTest {
           """)
   void refusesMoveOfObjectWithUndeclaredField(String stored, String replacement) {
     assertThatThrownBy(() -> mergeRows(Codec.json(Lists.class), stored, replacement))
-        .isInstanceOf(UnknownFieldException.class)
+        .isInstanceOf(TypeConflictException.class)
         .hasMessageContaining("field 'x'");
   }
 
@@ -197,38 +197,6 @@ class RowVersionsTest {
   @Test
   void removesExternalTypeIdWithItsValue() {
     assertMerge(Purchase.class, "{'payment':{'cents':1},'t':'Cash','x':7}", "{}", "{'x':7}");
-  }
-
-  record Coupons(List<Item> parts) implements Payment {}
-
-  record Installments(List<DeducedName> parts) implements Payment {}
-
-  private static String replacePayment(String stored, Payment payment) {
-    var purchase = new Purchase();
-    purchase.payment = payment;
-    return UpdateVersionsTest.applyUpdate(
-        Codec.json(Purchase.class),
-        stored.replace('\'', '"'),
-        Codec.json(Integer.class),
-        "0",
-        (_, _) -> purchase);
-  }
-
-  @Test
-  void refusesToDropOnlyUndeclaredFieldBesideExternalTypeId() {
-    assertThat(
-            replacePayment(
-                "{'payment':{'parts':[{'id':1}]},'t':'Coupons'}",
-                new Coupons(List.of(new Item(2)))))
-        .contains(":2");
-    assertThat(
-            replacePayment(
-                "{'payment':{'parts':[{'name':'may'}]},'t':'Installments'}",
-                new Installments(List.of(new DeducedName("june")))))
-        .contains("june");
-    assertThatThrownBy(
-            () -> replacePayment("{'payment':{'cents':1,'x':7},'t':'Cash'}", new Cash(2)))
-        .hasMessageContaining("/payment/x");
   }
 
   record Stock(int count, @JsonIgnore int total) {
@@ -283,12 +251,13 @@ class RowVersionsTest {
     assertThatThrownBy(
             () ->
                 assertMerge(Method.class, "{'t':'gift','cents':1,'x':7}", replacement, replacement))
-        .isInstanceOf(UnknownFieldException.class);
+        .isInstanceOf(TypeConflictException.class);
   }
 
   record Promotion(Discount discount) {}
 
   @JsonIgnoreProperties("tax")
+  @JsonSubTypes(@JsonSubTypes.Type(NoDiscount.class))
   abstract static class Discount {
     public int revision;
 
@@ -311,6 +280,14 @@ class RowVersionsTest {
     PercentDiscount(int percent) {
       this.percent = percent;
     }
+  }
+
+  @Test
+  void refusesSubclassThatNoDeclarationLists() {
+    Codec<Promotion> codec = Codec.json(Promotion.class);
+
+    assertThatThrownBy(() -> JsonCodec.encodeRow(codec, new Promotion(new PercentDiscount(5))))
+        .hasMessageContainingAll("PercentDiscount", "@JsonSubTypes");
   }
 
   @Test

@@ -1,413 +1,179 @@
 package dev.pulsecache.api.internal;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.fasterxml.jackson.annotation.JsonAlias;
-import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
-import com.fasterxml.jackson.annotation.JsonValue;
+import dev.pulsecache.api.Batch;
 import dev.pulsecache.api.Codec;
 import dev.pulsecache.api.Table;
 import dev.pulsecache.api.Update;
 import dev.pulsecache.api.UpdateFunction;
-import java.lang.management.ManagementFactory;
+import dev.pulsecache.api.internal.RowStampTest.WrappedCodec;
 import java.util.List;
-import java.util.Map;
+import java.util.Optional;
 import java.util.function.BiFunction;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
-import tools.jackson.core.JsonParser;
-import tools.jackson.databind.DatabindContext;
-import tools.jackson.databind.DeserializationContext;
-import tools.jackson.databind.JavaType;
-import tools.jackson.databind.ValueDeserializer;
-import tools.jackson.databind.annotation.JsonDeserialize;
-import tools.jackson.databind.annotation.JsonTypeIdResolver;
-import tools.jackson.databind.jsontype.impl.TypeIdResolverBase;
 
-/** An update function loses no field, whichever of its caller, itself and the row is older. */
+/** An update function runs only on an argument of its own type. */
 class UpdateVersionsTest {
+  record OldProduct(String name) {}
+
   record Product(String name, @Nullable String allergens) {}
 
-  record Change(String name, @Nullable String warning) {}
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  record SparseProduct(String name, @Nullable String allergens) {}
 
-  record Label(String name, String allergens) {
-    Label {
-      allergens = allergens == null ? "unknown" : allergens;
-    }
-  }
+  @JsonTypeInfo(use = JsonTypeInfo.Id.CLASS)
+  interface Open {}
 
-  record Shelf(List<Product> products) {}
+  record OpenProduct(String name) implements Open {}
 
-  record Price(@JsonAlias("amount") int cents) {}
+  record OtherOpenProduct(String name, @Nullable String allergens) implements Open {}
 
-  record MappedPrice(int cents) {
-    @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
-    static MappedPrice parseFields(Map<String, Integer> fields) {
-      return new MappedPrice(fields.getOrDefault("cents", 0));
-    }
-
-    @JsonValue
-    Map<String, Integer> formatFields() {
-      return Map.of("cents", cents);
-    }
-  }
-
-  @JsonDeserialize(using = PriceDeserializer.class)
-  record ParsedPrice(int cents) {}
-
-  static final class PriceDeserializer extends ValueDeserializer<ParsedPrice> {
-    @Override
-    public ParsedPrice deserialize(JsonParser parser, DeserializationContext context) {
-      return new ParsedPrice(context.readTree(parser).path("cents").asInt());
-    }
-  }
-
-  record Offer(ParsedPrice price) {}
-
-  @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "t")
-  sealed interface Line {}
-
-  record Gift(String note) implements Line {}
-
-  record Food() implements Line {}
-
-  record Order(List<Line> lines) {}
-
-  record Basket(List<Line> lines, List<Line> saved) {}
-
-  record Counts(Map<Integer, Integer> byId) {}
-
-  /** A custom codec, whose fields the store cannot list. */
-  record WrappedCodec<T>(Codec<T> delegate) implements Codec<T> {
-    @Override
-    public byte[] encode(T value) {
-      return delegate.encode(value);
-    }
-
-    @Override
-    public T decode(byte[] bytes) {
-      return delegate.decode(bytes);
-    }
-  }
-
+  private static final Table<Product> PRODUCTS = Table.of("products", Product.class);
   private static final String CAKE = "{\"name\":\"cake\",\"allergens\":\"nuts\"}";
-  private static final String OLD_ARGUMENT = "{\"name\":\"pie\"}";
 
+  /** Runs {@code body} on a row without a stamp, for a caller that sends no fingerprint. */
   static <V, A> String applyUpdate(
       Codec<V> codec,
       String stored,
       Codec<A> argumentCodec,
       String argument,
       BiFunction<V, A, V> body) {
-    var function =
-        new UpdateFunction<>(
-            "change",
-            Table.of("rows", codec),
-            argumentCodec,
-            Codec.json(Boolean.class),
-            (row, value) -> new Update<>(body.apply(row.orElseThrow(), value), true));
+    var function = createFunction(Table.of("rows", codec), argumentCodec, body);
     return new String(
         function.applyEncoded(stored.getBytes(UTF_8), argument.getBytes(UTF_8)).value(), UTF_8);
   }
 
-  private static <V> String rewriteRow(Codec<V> codec, String stored) {
-    return applyUpdate(codec, stored, Codec.json(Integer.class), "1", (row, _) -> row);
+  static <V, A> UpdateFunction<V, A, Boolean> createFunction(
+      Table<V> table, Codec<A> argumentCodec, BiFunction<V, A, V> body) {
+    return new UpdateFunction<>(
+        "change",
+        table,
+        argumentCodec,
+        Codec.json(Boolean.class),
+        (row, value) -> new Update<>(body.apply(row.orElseThrow(), value), true));
+  }
+
+  private static <C, S> String updateCake(
+      Codec<C> callerCodec, C argument, Codec<S> storeCodec, BiFunction<Product, S, Product> body) {
+    var batch =
+        new Batch()
+            .update(
+                PRODUCTS.getKey(1),
+                createFunction(PRODUCTS, callerCodec, (row, _) -> row),
+                argument);
+    var apply = (Batch.Apply) batch.getOperations().getFirst();
+    return new String(
+        EncodedUpdates.applyFunction(
+                createFunction(PRODUCTS, storeCodec, body),
+                RowStamp.FIRST_PLAIN,
+                CAKE.getBytes(UTF_8),
+                apply.argument(),
+                apply.argumentFingerprint())
+            .value(),
+        UTF_8);
+  }
+
+  static Stream<Arguments> listChangedArguments() {
+    Codec<OldProduct> old = Codec.json(OldProduct.class);
+    Codec<SparseProduct> sparse = Codec.json(SparseProduct.class);
+    var pie = new OldProduct("pie");
+    return Stream.of(
+        Arguments.of(old, pie, Codec.json(Product.class)),
+        Arguments.of(old, pie, sparse),
+        Arguments.of(new WrappedCodec<>(old), pie, new WrappedCodec<>(sparse)),
+        Arguments.of(Codec.json(Product.class), new Product("pie", "eggs"), old),
+        Arguments.of(Codec.json(Double.class), 1.5, Codec.json(Integer.class)),
+        Arguments.of(
+            new ListCodec<>(Codec.json(OldProduct[].class), new OldProduct[0]),
+            List.of(pie),
+            new ListCodec<>(Codec.json(Product[].class), new Product[0])));
+  }
+
+  record ListCodec<T>(Codec<T[]> delegate, Object emptyArray) implements Codec<List<T>> {
+    @Override
+    @SuppressWarnings("unchecked")
+    public byte[] encode(List<T> values) {
+      return delegate.encode(values.toArray((T[]) emptyArray));
+    }
+
+    @Override
+    public List<T> decode(byte[] bytes) {
+      return List.of(delegate.decode(bytes));
+    }
+  }
+
+  @ParameterizedTest(name = "{index}")
+  @MethodSource("listChangedArguments")
+  <C, S> void refusesArgumentOfAnotherType(Codec<C> callerCodec, C argument, Codec<S> storeCodec) {
+    assertThat(updateCake(callerCodec, argument, callerCodec, (row, _) -> row)).isEqualTo(CAKE);
+    assertThatThrownBy(() -> updateCake(callerCodec, argument, storeCodec, (row, _) -> row))
+        .isInstanceOf(TypeConflictException.class)
+        .hasMessageContainingAll("update function change", "a new name");
   }
 
   @Test
-  void refusesOldArgumentThatErasesField() {
-    Codec<Product> products = Codec.json(Product.class);
-    Codec<Change> changes = Codec.json(Change.class);
+  void fingerprintCoversOpenSubtypeOfArgument() {
+    Codec<Open> codec = Codec.json(Open.class);
 
-    assertThatThrownBy(
-            () -> applyUpdate(products, CAKE, products, OLD_ARGUMENT, (_, value) -> value))
-        .isInstanceOf(UnknownFieldException.class)
-        .hasMessageContainingAll("change", "/allergens");
-    assertThatThrownBy(
-            () ->
-                applyUpdate(
-                    products,
-                    CAKE,
-                    changes,
-                    OLD_ARGUMENT,
-                    (_, change) -> new Product(change.name(), change.warning())))
-        .hasMessageContainingAll("/warning", "/allergens");
-    assertThatThrownBy(
-            () ->
-                applyUpdate(
-                    Codec.json(Label.class),
-                    CAKE,
-                    products,
-                    OLD_ARGUMENT,
-                    (_, product) -> new Label(product.name(), product.allergens())))
-        .hasMessageContaining("/allergens");
+    assertThat(updateCake(codec, new OpenProduct("pie"), codec, (row, _) -> row)).isEqualTo(CAKE);
+    assertThat(EncodedUpdates.computeArgumentFingerprint(codec, new OpenProduct("pie")))
+        .isNotEqualTo(
+            EncodedUpdates.computeArgumentFingerprint(codec, new OtherOpenProduct("pie", null)));
   }
 
   @Test
-  void acceptsOldArgumentThatErasesNothing() {
-    Codec<Product> products = Codec.json(Product.class);
+  void refusesUnknownFieldOfArgumentWithoutFingerprint() {
+    Codec<OldProduct> codec = Codec.json(OldProduct.class);
 
-    assertThat(
-            applyUpdate(
-                products,
-                CAKE,
-                products,
-                OLD_ARGUMENT,
-                (row, value) -> new Product(value.name(), row.allergens())))
-        .isEqualTo(CAKE.replace("cake", "pie"));
-    assertThat(
-            applyUpdate(
-                Codec.json(Shelf.class),
-                "{\"products\":[" + CAKE + "]}",
-                products,
-                OLD_ARGUMENT,
-                (row, value) -> new Shelf(List.of(value, row.products().getFirst()))))
-        .contains("pie", CAKE);
+    assertThatThrownBy(() -> applyUpdate(codec, "{}", codec, CAKE, (_, value) -> value))
+        .hasMessageContainingAll("change", "'allergens'");
   }
 
   @Test
   void currentArgumentClearsField() {
-    Codec<Product> products = Codec.json(Product.class);
-    String argument = "{\"name\":\"pie\",\"allergens\":null}";
-
-    assertThat(applyUpdate(products, CAKE, products, argument, (_, value) -> value))
-        .isEqualTo(argument);
-  }
-
-  static Stream<Codec<?>> listCustomCodecs() {
-    return Stream.of(
-        new WrappedCodec<>(Codec.json(Price.class)),
-        Codec.json(MappedPrice.class),
-        Codec.json(ParsedPrice.class));
-  }
-
-  @ParameterizedTest
-  @MethodSource("listCustomCodecs")
-  void refusesRowOrArgumentWithFieldThatCustomCodecIgnores(Codec<?> codec) {
-    String newJson = "{\"cents\":1,\"discount\":30}";
-
-    assertThatThrownBy(() -> rewriteRow(codec, newJson))
-        .isInstanceOf(UnknownFieldException.class)
-        .hasMessageContainingAll("rows", "/discount");
-    assertThatThrownBy(() -> applyUpdate(Codec.json(Long.class), "1", codec, newJson, (_, _) -> 2L))
-        .hasMessageContainingAll("change", "/discount");
-    assertThat(rewriteRow(codec, "{\"cents\":1,\"discount\":null}")).isEqualTo("{\"cents\":1}");
-  }
-
-  @Test
-  void mergesFieldsBesideCustomDeserializer() {
-    Codec<Offer> codec = Codec.json(Offer.class);
-    String stored = "{\"price\":{\"cents\":1},\"x\":7}";
-
-    assertThat(rewriteRow(codec, stored)).isEqualTo(stored);
-    assertThatThrownBy(() -> rewriteRow(codec, "{\"price\":{\"cents\":1,\"x\":7}}"))
-        .hasMessageContaining("/price/x");
-  }
-
-  @Test
-  void refusesToReplaceRowThatStrictCodecCannotRead() {
-    Codec<Price> json = Codec.json(Price.class);
-    var strict =
-        new Codec<Price>() {
-          @Override
-          public byte[] encode(Price price) {
-            return json.encode(price);
-          }
-
-          @Override
-          public Price decode(byte[] bytes) {
-            return json.decodeRequestBody(bytes);
-          }
-        };
-    byte[] stored = "{\"cents\":1,\"discount\":30}".getBytes(UTF_8);
-
-    assertThatThrownBy(
-            () ->
-                CustomFields.permitRemovals(
-                    RowSchema.CUSTOM, strict, stored, json.encode(new Price(2)), "row"))
-        .hasMessageContaining("/discount");
-  }
-
-  @Test
-  void refusesToDropFieldThatOnlyAnotherElementDeclares() {
-    String stored = "{\"lines\":[{\"t\":\"Gift\",\"note\":\"a\"},{\"t\":\"Food\",\"note\":\"b\"}]}";
-
-    assertThatThrownBy(() -> rewriteRow(new WrappedCodec<>(Codec.json(Order.class)), stored))
-        .hasMessageContaining("/lines/note");
-  }
-
-  /** Replaces a row whose gift has a declared note, and whose food has an undeclared one. */
-  static void replaceBasket(Basket basket) {
-    var _ =
-        applyUpdate(
-            new WrappedCodec<>(Codec.json(Basket.class)),
-            """
-        {"lines":[{"t":"Gift","note":"a"},{"t":"Food","note":"b"}],"saved":[]}""",
-            Codec.json(Integer.class),
-            "1",
-            (_, _) -> basket);
-  }
-
-  @Test
-  void refusesToMoveElementWithFieldThatOnlyAnotherElementDeclares() {
-    List<Line> gifts = List.of(new Gift("a"));
-
-    assertThatThrownBy(() -> replaceBasket(new Basket(gifts, List.of(new Food()))))
-        .hasMessageContaining("/lines/note");
-    assertThatNoException().isThrownBy(() -> replaceBasket(new Basket(gifts, List.of())));
-  }
-
-  @Test
-  void onePermitCoversAllKeysOfMapButNoFieldBesideIt() {
-    var codec = new WrappedCodec<>(Codec.json(Counts.class));
-    byte[] empty = codec.encode(new Counts(Map.of()));
-
-    RowSchema schema =
-        CustomFields.permitRemovals(
-            RowSchema.CUSTOM, codec, codec.encode(new Counts(Map.of(1, 1))), empty, "row");
-
-    assertThat(schema.mergeUnknownFields(codec.encode(new Counts(Map.of(2, 1))), empty))
-        .isEqualTo(empty);
-    assertThatThrownBy(
-            () -> schema.mergeUnknownFields("{\"byId\":{},\"x\":1}".getBytes(UTF_8), empty))
-        .hasMessageContaining("/x");
-  }
-
-  @Test
-  void changedListElementNeedsNoPermit() {
-    byte[] replacement = "[{\"a\":2,\"b\":null},{\"a\":3,\"b\":1}]".getBytes(UTF_8);
+    Codec<SparseProduct> codec = Codec.json(SparseProduct.class);
 
     assertThat(
-            RowSchema.CUSTOM.mergeUnknownFields("[{\"a\":1,\"b\":1}]".getBytes(UTF_8), replacement))
-        .isEqualTo(replacement);
-  }
-
-  @Test
-  void checkOfRemovedFieldsAllocatesInProportionToTheRow() {
-    var threads = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
-    String members =
-        IntStream.range(0, 20_000).mapToObj("\"%d\":1"::formatted).collect(joining(","));
-    for (String json :
-        List.of(
-            "{\"%s\":{%s}}".formatted("x".repeat(2000), members),
-            "[" + "1,".repeat(500_000) + "1]")) {
-      byte[] row = json.getBytes(UTF_8);
-      assertThat(RowSchema.CUSTOM.mergeUnknownFields(row, row)).isSameAs(row);
-      long initialBytes = threads.getCurrentThreadAllocatedBytes();
-
-      var _ = RowSchema.CUSTOM.mergeUnknownFields(row, row);
-
-      assertThat(threads.getCurrentThreadAllocatedBytes() - initialBytes).isLessThan(20_000_000);
-    }
-  }
-
-  @Test
-  void customCodecRenamesFieldThatItReads() {
-    assertThat(rewriteRow(new WrappedCodec<>(Codec.json(Price.class)), "{\"amount\":0}"))
-        .isEqualTo("{\"cents\":0}");
+            updateCake(
+                codec,
+                new SparseProduct("pie", null),
+                codec,
+                (_, value) -> new Product(value.name(), value.allergens())))
+        .isEqualTo("{\"name\":\"pie\",\"allergens\":null}");
   }
 
   @JsonInclude(JsonInclude.Include.NON_NULL)
-  record SparseProduct(String name, @Nullable String allergens) {}
-
-  @Test
-  void refusesOldArgumentOfTypeThatOmitsNulls() {
-    Codec<SparseProduct> codec = Codec.json(SparseProduct.class);
-    String stored = "{\"name\":\"cake\",\"allergens\":\"nuts\"}";
-
-    assertThatThrownBy(
-            () -> applyUpdate(codec, stored, codec, "{\"name\":\"pie\"}", (_, value) -> value))
-        .isInstanceOf(UnknownFieldException.class);
+  @SuppressWarnings("NullableOptional") // Null keeps a value, and an empty Optional clears it.
+  static final class OptionalPatch {
+    public @Nullable Optional<String> name;
+    public @Nullable Optional<String> allergens;
   }
 
   @Test
-  void currentArgumentOfTypeThatOmitsNullsClearsField() {
-    Codec<SparseProduct> codec = Codec.json(SparseProduct.class);
-    var argument =
-        new String(JsonCodec.encodeArgument(codec, new SparseProduct("pie", null)), UTF_8);
+  void functionTellsOmittedFieldFromClearedOne() {
+    Codec<OptionalPatch> codec = Codec.json(OptionalPatch.class);
+    var clearing = new OptionalPatch();
+    clearing.allergens = Optional.empty();
 
-    assertThat(applyUpdate(codec, CAKE, codec, argument, (_, value) -> value))
-        .isEqualTo(OLD_ARGUMENT);
-  }
-
-  @Test
-  void permitsPutOfCustomCodecWhoseKeyOrderVaries() {
-    var codec = new WrappedCodec<>(Codec.json(Counts.class));
-    byte[] stored = "{\"byId\":{\"2\":1,\"1\":1}}".getBytes(UTF_8);
-    byte[] empty = codec.encode(new Counts(Map.of()));
-
-    assertThatNoException()
-        .isThrownBy(() -> CustomFields.checkNoForeignEntryRemoved(codec, stored, empty, "row"));
-  }
-
-  @JsonTypeInfo(use = JsonTypeInfo.Id.CUSTOM, property = "t")
-  @JsonTypeIdResolver(EventResolver.class)
-  interface Event {}
-
-  record Sale(int cents) implements Event {}
-
-  record Visit() implements Event {}
-
-  static final class EventResolver extends TypeIdResolverBase {
-    private static final long serialVersionUID = 1;
-
-    @Override
-    public String idFromValue(DatabindContext context, Object value) {
-      return value.getClass().getSimpleName();
-    }
-
-    @Override
-    public String idFromValueAndType(DatabindContext context, Object value, Class<?> type) {
-      return idFromValue(context, value);
-    }
-
-    @Override
-    public JavaType typeFromId(DatabindContext context, String id) {
-      return context.constructType(id.equals("Sale") ? Sale.class : Visit.class);
-    }
-
-    @Override
-    public JsonTypeInfo.Id getMechanism() {
-      return JsonTypeInfo.Id.CUSTOM;
-    }
-  }
-
-  @Test
-  void refusesToDropFieldOfSubtypeThatCustomResolverSelects() {
-    Codec<Event> codec = Codec.json(Event.class);
-    String sale = "{\"t\":\"Sale\",\"cents\":1}";
-
-    assertThatThrownBy(() -> rewriteRow(codec, sale.replace("}", ",\"x\":7}")))
-        .hasMessageContaining("/x");
-    assertThat(applyUpdate(codec, sale, Codec.json(Integer.class), "1", (_, _) -> new Visit()))
-        .isEqualTo("{\"t\":\"Visit\"}");
-  }
-
-  record Offers(List<Offer> open, List<Offer> closed) {}
-
-  private static String closeOffers(String price) {
-    return applyUpdate(
-        Codec.json(Offers.class),
-        "{\"open\":[{\"price\":" + price + "}],\"closed\":[]}",
-        Codec.json(Integer.class),
-        "1",
-        (row, _) -> new Offers(List.of(), row.open()));
-  }
-
-  @Test
-  void refusesToMoveRecordWhoseCustomValueHasUndeclaredField() {
-    assertThatThrownBy(() -> closeOffers("{\"cents\":1,\"x\":7}")).hasMessageContaining("/price/x");
-    assertThat(closeOffers("{\"cents\":1}"))
-        .isEqualTo("{\"open\":[],\"closed\":[{\"price\":{\"cents\":1}}]}");
+    assertThat(
+            updateCake(
+                codec,
+                clearing,
+                codec,
+                (row, patch) ->
+                    new Product(
+                        patch.name == null ? row.name() : patch.name.orElse(""),
+                        patch.allergens == null ? row.allergens() : patch.allergens.orElse(null))))
+        .isEqualTo("{\"name\":\"cake\",\"allergens\":null}");
   }
 }

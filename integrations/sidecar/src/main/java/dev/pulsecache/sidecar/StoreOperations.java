@@ -43,6 +43,8 @@ record StoreOperations(Map<String, Integer> partitionPartCounts) {
 
   private static final byte[] ABSENT_VALUE = "null".getBytes(UTF_8);
 
+  private static final String DEFAULT_VERSION = "1";
+  private static final Set<String> WRITE_PARAMETERS = Set.of("key", "version");
   private static final Set<String> PAGE_PARAMETERS =
       Set.of("limit", "cursor", "start", "end", "order");
 
@@ -70,9 +72,9 @@ record StoreOperations(Map<String, Integer> partitionPartCounts) {
                   context,
                   new Batch()
                       .put(
-                          parseKey(table, target, "key"),
+                          parseWrittenKey(table, target),
                           encodeValue(MAPPER.readTree(exchange.getRequestBody()))));
-          case "DELETE" -> commitBatch(context, new Batch().delete(parseKey(table, target, "key")));
+          case "DELETE" -> commitBatch(context, new Batch().delete(parseWrittenKey(table, target)));
           case "POST" ->
               commitBatch(context, parseBatch(MAPPER.readTree(exchange.getRequestBody())));
           default ->
@@ -186,7 +188,13 @@ record StoreOperations(Map<String, Integer> partitionPartCounts) {
     Map<Key<byte[]>, JsonNode> writtenValues = new HashMap<>();
     for (JsonNode operation : operations) {
       String table = operation.required("table").asString();
-      Key<byte[]> key = createKey(table, operation.required("key"));
+      JsonNode version = operation.get("version");
+      Key<byte[]> key =
+          createKey(
+              table,
+              operation.required("key"),
+              Codec.bytes(),
+              parseVersion(version == null ? DEFAULT_VERSION : version.toString()));
       JsonNode value = operation.path("value");
       String name = operation.required("op").asString();
       switch (name) {
@@ -203,7 +211,7 @@ record StoreOperations(Map<String, Integer> partitionPartCounts) {
             batch.expect(key, encodeValue(written)); // Within a batch, the store compares bytes.
           } else {
             batch.expect(
-                createKey(table, operation.get("key"), JsonValueCodec.INSTANCE),
+                createKey(table, operation.get("key"), JsonValueCodec.INSTANCE, 1),
                 operation.required("value"));
           }
         }
@@ -230,11 +238,34 @@ record StoreOperations(Map<String, Integer> partitionPartCounts) {
     return createKey(table, MAPPER.readTree(values.getFirst()));
   }
 
-  private Key<byte[]> createKey(String tableName, JsonNode parts) {
-    return createKey(tableName, parts, Codec.bytes());
+  private Key<byte[]> parseWrittenKey(String table, RequestTarget target) {
+    Map<String, List<String>> parameters = target.parameters();
+    if (!parameters.containsKey("key")
+        || !WRITE_PARAMETERS.containsAll(parameters.keySet())
+        || parameters.values().stream().anyMatch(values -> values.size() != 1)) {
+      throw new IllegalArgumentException(
+          "Expected only the query parameter key and optionally version, each once");
+    }
+    return createKey(
+        table,
+        MAPPER.readTree(getParameter(target, "key", "")),
+        Codec.bytes(),
+        parseVersion(getParameter(target, "version", DEFAULT_VERSION)));
   }
 
-  private <V> Key<V> createKey(String tableName, JsonNode parts, Codec<V> codec) {
+  private static int parseVersion(String text) {
+    if (!text.matches("[1-9]\\d{0,8}")) {
+      throw new IllegalArgumentException(
+          "The version of a row must be an integer from 1 to 999999999, not " + text);
+    }
+    return Integer.parseInt(text);
+  }
+
+  private Key<byte[]> createKey(String tableName, JsonNode parts) {
+    return createKey(tableName, parts, Codec.bytes(), 1);
+  }
+
+  private <V> Key<V> createKey(String tableName, JsonNode parts, Codec<V> codec, int version) {
     if (tableName.startsWith("pulse.")) {
       throw new IllegalArgumentException("The table name " + tableName + " is reserved");
     }
@@ -243,7 +274,7 @@ record StoreOperations(Map<String, Integer> partitionPartCounts) {
       throw new IllegalArgumentException(
           "A key must be a JSON array of strings and integers, not " + parts);
     }
-    Table<V> table = Table.of(tableName, codec);
+    Table<V> table = Table.of(tableName, codec).withVersion(version);
     Integer partCount = partitionPartCounts.get(tableName);
     return (partCount == null ? table : table.withPartitionParts(partCount))
         .getKey(

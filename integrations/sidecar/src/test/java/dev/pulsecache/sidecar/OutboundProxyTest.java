@@ -74,8 +74,28 @@ class OutboundProxyTest extends SidecarTestBase {
     assertThat(shop.sendInbound("GET /cached/cart").body()).isEqualTo("200 []");
   }
 
+  @Test
+  void refusesAWriteOfAnOlderVersion() throws Exception {
+    String batch = "[{\"op\": \"put\", \"table\": \"offer\", \"key\": [1], \"value\": 3%s}]";
+    shop.sendOutbound("PUT /store/offer?key=[1]", "1", "none");
+    shop.sendOutbound("PUT /store/offer?key=[1]&version=2", "2", "none");
+
+    for (var response :
+        List.of(
+            shop.sendOutbound("PUT /store/offer?key=[1]", "3", "none"),
+            shop.sendOutbound("DELETE /store/offer?key=[1]&version=1", "", "none"),
+            shop.sendOutbound("POST /store", batch.formatted(""), "none"))) {
+      assertThat(response.statusCode()).isEqualTo(503);
+      assertThat(response.body()).contains("has version 2");
+    }
+    assertThat(shop.sendOutbound("GET /store/offer?key=[1]", "", "none").body()).isEqualTo("2");
+    assertThat(shop.sendOutbound("POST /store", batch.formatted(", \"version\": 2"), "none").body())
+        .isEqualTo("{\"committed\":true}");
+  }
+
   @ParameterizedTest
   @CsvSource({
+    "PUT /store/cart?key=[1]&version=0, 1, 400, version",
     "GET /store/cart?key=[1.5], '', 400, strings and integers",
     "GET /store/cart?key=[99999999999999999999], '', 400, long",
     "GET /store/cart, '', 400, parameter key",

@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.pulsecache.api.Key;
+import dev.pulsecache.api.internal.RowStamp;
 import dev.pulsecache.config.ClusterConfig;
 import dev.pulsecache.config.InvalidInputException;
 import dev.pulsecache.store.BackupManifest.ShardFile;
@@ -21,6 +22,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
@@ -94,6 +96,7 @@ public final class Backup {
           IntStream.range(0, shardCount)
               .mapToObj(index -> new ShardLayout(new Shard(index, initialShardCount)))
               .toList();
+      var hasStamps = new AtomicBoolean();
       List<ShardFile> files =
           ShardTasks.runAll(
               shardCount,
@@ -101,11 +104,16 @@ public final class Backup {
                   copyView(
                       views.get(index),
                       layouts.get(index),
-                      BackupManifest.getShardPath(directory, index)));
+                      BackupManifest.getShardPath(directory, index),
+                      hasStamps));
       Restore.checkNoRestore(layouts);
       if (isEveryPartitionOwned(layouts)) {
         return new BackupManifest(
-            BackupManifest.FORMAT_VERSION, config.name(), time, initialShardCount, files);
+            hasStamps.get() ? BackupManifest.STAMPED_FORMAT_VERSION : BackupManifest.FORMAT_VERSION,
+            config.name(),
+            time,
+            initialShardCount,
+            files);
       }
       if (attempt == MAX_ATTEMPT_COUNT) {
         throw new IOException("partitions are still passing between two shards; try again");
@@ -177,7 +185,8 @@ public final class Backup {
   }
 
   /** The layout rows come first, and tell which other rows the shard owns. */
-  private static ShardFile copyView(View view, ShardLayout layout, Path file) throws IOException {
+  private static ShardFile copyView(
+      View view, ShardLayout layout, Path file, AtomicBoolean hasStamps) throws IOException {
     try (var channel = FileChannel.open(file, CREATE_NEW, WRITE)) {
       var output = new CheckedOutputStream(Channels.newOutputStream(channel), new CRC32C());
       var writer = new SnapshotFormat.Writer(output);
@@ -190,6 +199,9 @@ public final class Backup {
           if (!ReservedTables.isReserved(Key.decodeTableName(row.key()))
               && !layout.isMovedCopy(row.key())) {
             writer.writeCommand(new Command.SetRow(row));
+            if (!row.stamp().equals(RowStamp.NONE)) {
+              hasStamps.set(true);
+            }
             rowCount += ShardLayout.isLayoutKey(row.key()) ? 0 : 1;
           }
         }

@@ -29,7 +29,10 @@ public record BackupManifest(
   /** Repeats the initial shard count, which no checksum covers. Earlier releases omit the file. */
   static final String INITIAL_COUNT_FILE_NAME = "initial-shards";
 
+  /** The format of a backup in which no row has a stamp, as before an upgrade is finalized. */
   static final int FORMAT_VERSION = 3;
+
+  static final int STAMPED_FORMAT_VERSION = 4;
 
   /** The number of rows in a shard's file, and the CRC-32C of the whole file. */
   public record ShardFile(long rowCount, long checksum) {}
@@ -58,7 +61,7 @@ public record BackupManifest(
   }
 
   private static BackupManifest decode(YamlNode root) {
-    int version = root.get("format").asInt(1, FORMAT_VERSION);
+    int version = root.get("format").asInt(1, STAMPED_FORMAT_VERSION);
     List<ShardFile> shards =
         root.get("shards")
             .asList(

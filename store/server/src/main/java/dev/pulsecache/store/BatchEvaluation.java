@@ -57,7 +57,12 @@ final class BatchEvaluation implements FunctionRunner.Task {
     this.reservation = pendingRows.new Reservation();
     this.evaluator =
         new BatchEvaluator(
-            state, context.registry(), RowTable.MAX_HEAP_BYTES, reservation, this::enterFunction);
+            state,
+            context.registry(),
+            context.getClusterVersion(),
+            RowTable.MAX_HEAP_BYTES,
+            reservation,
+            this::enterFunction);
     long nowNs = context.clock().getMonotonicNs();
     for (PendingWrite write : writes) {
       WriteReply reply = findReply(write, nowNs);

@@ -2,9 +2,13 @@ package dev.pulsecache.store;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.pulsecache.api.Update;
+import dev.pulsecache.api.Key;
+import dev.pulsecache.api.Table;
 import dev.pulsecache.api.UpdateFunction;
-import dev.pulsecache.api.internal.RowSchema;
+import dev.pulsecache.api.internal.EncodedUpdates;
+import dev.pulsecache.api.internal.RowStamp;
+import dev.pulsecache.api.internal.RowWriter;
+import dev.pulsecache.protocol.ClusterVersion;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.runtime.ApplicationRegistry;
 import dev.pulsecache.runtime.InitialValueFunction;
@@ -36,12 +40,12 @@ final class BatchEvaluator {
 
   private final ShardState state;
   private final ApplicationRegistry registry;
+  private final boolean keepsStamps;
   private final long maxRowHeapBytes;
   private final PendingRows.Reservation reservation;
   private final BiConsumer<String, RowKey> functionListener;
   private final Map<RowKey, KeyValue> batchRows = new HashMap<>();
   private final Map<WriteId, WriteReply> replies = new LinkedHashMap<>();
-  private final Map<String, RowSchema> schemas = new HashMap<>();
   private long evaluatedBytes;
 
   /**
@@ -50,6 +54,7 @@ final class BatchEvaluator {
   BatchEvaluator(
       ShardState state,
       ApplicationRegistry registry,
+      ClusterVersion clusterVersion,
       long maxRowHeapBytes,
       PendingRows.Reservation reservation,
       BiConsumer<String, RowKey> functionListener) {
@@ -58,6 +63,7 @@ final class BatchEvaluator {
     this.maxRowHeapBytes = maxRowHeapBytes;
     this.state = state;
     this.registry = registry;
+    this.keepsStamps = clusterVersion.isAtLeast(ClusterVersion.V2);
   }
 
   /** Returns the reply to a write that must not be evaluated again, or null. Event loop only. */
@@ -124,21 +130,27 @@ final class BatchEvaluator {
               "update function %s is not registered; see Registry.addUpdateFunction"
                   .formatted(apply.functionName()));
         }
+        Table<?> table = function.table();
+        if (!keepsStamps && table.getVersion() > RowStamp.FIRST_VERSION) {
+          return WriteReply.createError(
+              Status.UNAVAILABLE,
+              RowStamp.describeUnfinalizedStore(table.getName(), table.getVersion()));
+        }
         byte[] current = readValue(key, writeRows);
         functionListener.accept(function.name(), key);
-        Update<byte[], byte[]> update =
-            function.applyEncoded(current, requireNonNull(row.value(), "argument"));
-        row = new KeyValue(row.key(), update.value());
+        EncodedUpdates.Outcome update =
+            EncodedUpdates.applyFunction(
+                function,
+                readStamp(key, writeRows),
+                current,
+                requireNonNull(row.value(), "argument"),
+                apply.argumentFingerprint());
+        row = new KeyValue(row.key(), update.value(), keepsStamps ? update.stamp() : RowStamp.NONE);
         result = update.result();
         StoreLimits.checkSize("result length in bytes", result.length, StoreLimits.MAX_VALUE_BYTES);
       }
-      if (operation instanceof WriteOperation.Put put
-          && put.schema() != null
-          && row.value() != null) {
-        RowSchema schema = schemas.computeIfAbsent(put.schema(), RowSchema::parse);
-        row =
-            new KeyValue(
-                row.key(), schema.mergeUnknownFields(readValue(key, writeRows), row.value()));
+      if (operation instanceof WriteOperation.Put(_, RowWriter writer) && writer != null) {
+        row = applyPut(row, writer, writeRows);
       }
       var _ = ExternalBlocks.getBlockedKeys(row); // Rejects a malformed block.
       long rowGrowthBytes = state.rows.computeGrowthBytes(row);
@@ -162,15 +174,42 @@ final class BatchEvaluator {
     return new WriteReply(Status.OK, result);
   }
 
-  /** Returns whether the evaluation of {@code operation} needs the row's current value. */
+  private KeyValue applyPut(KeyValue row, RowWriter writer, Map<RowKey, KeyValue> writeRows) {
+    var key = new RowKey(row.key());
+    byte[] stored = null;
+    if (mergesFields(row, writer)) {
+      stored = readValue(key, writeRows);
+    } else if (writer.shape() != null) {
+      stored = readStoredValue(key, writeRows);
+    }
+    byte[] value =
+        writer.replaceValue(
+            Key.decodeTableName(row.key()), readStamp(key, writeRows), stored, row.value());
+    return new KeyValue(row.key(), value, writer.stamp());
+  }
+
+  private static boolean mergesFields(KeyValue row, @Nullable RowWriter writer) {
+    return row.value() != null && writer != null && writer.schema() != null;
+  }
+
+  /** Returns whether the evaluation of {@code operation} needs an absent row's initial value. */
   static boolean readsRow(WriteOperation operation) {
     return !(operation instanceof WriteOperation.Put put)
-        || (put.schema() != null && put.operand().value() != null);
+        || mergesFields(put.operand(), put.writer());
+  }
+
+  private RowStamp readStamp(RowKey key, Map<RowKey, KeyValue> writeRows) {
+    KeyValue written = writeRows.getOrDefault(key, batchRows.get(key));
+    return written != null ? written.stamp() : state.rows.getStamp(key.bytes());
+  }
+
+  private byte @Nullable [] readStoredValue(RowKey key, Map<RowKey, KeyValue> writeRows) {
+    KeyValue written = writeRows.getOrDefault(key, batchRows.get(key));
+    return written != null ? written.value() : state.rows.getValue(key.bytes());
   }
 
   private byte @Nullable [] readValue(RowKey key, Map<RowKey, KeyValue> writeRows) {
-    KeyValue written = writeRows.getOrDefault(key, batchRows.get(key));
-    byte[] value = written != null ? written.value() : state.rows.getValue(key.bytes());
+    byte[] value = readStoredValue(key, writeRows);
     if (value != null) {
       return value;
     }
@@ -190,7 +229,7 @@ final class BatchEvaluator {
   /** Returns the final value of each row that differs from the applied state. */
   List<KeyValue> getChangedRows() {
     return batchRows.values().stream()
-        .filter(row -> !Arrays.equals(row.value(), state.rows.getValue(row.key())))
+        .filter(row -> !row.hasContentOf(state.rows.getRow(row.key())))
         .toList();
   }
 

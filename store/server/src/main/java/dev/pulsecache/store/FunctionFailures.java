@@ -1,7 +1,7 @@
 package dev.pulsecache.store;
 
 import dev.pulsecache.api.ServiceException;
-import dev.pulsecache.api.internal.UnknownFieldException;
+import dev.pulsecache.api.internal.TypeConflictException;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.runtime.call.Failures;
 import dev.pulsecache.runtime.call.LimitExceededException;
@@ -47,7 +47,7 @@ final class FunctionFailures {
     Status status =
         switch (exception) {
           case LimitExceededException _ -> Status.LIMIT_EXCEEDED;
-          case UnknownFieldException _ -> Status.UNAVAILABLE;
+          case TypeConflictException _ -> Status.UNAVAILABLE;
           // A store client reads NOT_FOUND as an absent row or as a failed expectation.
           case ServiceException failure when Failures.isRefusal(Failures.toStatus(failure)) ->
               Failures.toStatus(failure);

@@ -157,7 +157,7 @@ final class LeaderTerm {
     if (ShardLayout.isLayoutKey(operation.operand().key())) {
       switch (operation) {
         case WriteOperation.Expect _ -> {}
-        case WriteOperation.Put put when put.schema() == null ->
+        case WriteOperation.Put put when put.writer() == null ->
             ShardLayout.checkClientRow(context.shard(), put.operand());
         default -> throw new IllegalArgumentException("a layout row can only be replaced");
       }

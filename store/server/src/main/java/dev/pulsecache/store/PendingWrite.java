@@ -4,6 +4,7 @@ import dev.pulsecache.store.client.CallExtent;
 import dev.pulsecache.store.client.WriteOperation;
 import dev.pulsecache.store.client.WriteRequest;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -48,19 +49,21 @@ final class PendingWrite {
                 .mapToLong(
                     operation -> OPERATION_OVERHEAD_BYTES + operation.operand().getEncodedBytes())
                 .sum()
-            + countSchemaBytes(request);
+            + countWriterBytes(request);
     this.deadlineNs = deadlineNs;
     this.responder = responder;
   }
 
-  /** The puts of one request share each schema. */
-  private static long countSchemaBytes(WriteRequest request) {
+  /** The puts of one request share each writer. */
+  private static long countWriterBytes(WriteRequest request) {
     return request.operations().stream()
         .flatMap(
             operation ->
                 Stream.ofNullable(
-                    operation instanceof WriteOperation.Put put ? put.schema() : null))
+                    operation instanceof WriteOperation.Put put ? put.writer() : null))
         .distinct()
+        .flatMap(writer -> Stream.of(writer.schema(), writer.shape()))
+        .filter(Objects::nonNull)
         .mapToLong(String::length)
         .sum();
   }

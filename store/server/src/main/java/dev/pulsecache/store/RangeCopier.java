@@ -106,7 +106,7 @@ final class RangeCopier {
     keys.forEach(
         key -> {
           copyPartCount(key);
-          var row = new KeyValue(key, rows.getValue(key));
+          var row = rows.getRow(key);
           client.raiseClusterVersion(sourceVersion.get());
           writer.writeRow(row);
         });

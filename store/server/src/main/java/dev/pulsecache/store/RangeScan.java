@@ -96,7 +96,9 @@ final class RangeScan implements RangeRead {
             .filter(row -> !isHidden.test(row.key()))
             .iterator();
     while (!isTruncated && scan.hasNext()) {
-      rows.add(scan.next());
+      // Only the store's own tools scan without a check of ownership, and they copy stamps.
+      rows.add(
+          call.extent() instanceof CallExtent.Unchecked ? scan.next() : scan.next().withoutStamp());
       scanBytes += rows.getLast().getEncodedBytes();
       StoreLimits.checkSize(
           "scan length in bytes",

@@ -7,6 +7,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pulsecache.api.Key;
 import dev.pulsecache.api.ServiceException;
 import dev.pulsecache.config.InvalidInputException;
+import dev.pulsecache.protocol.ClusterVersion;
 import dev.pulsecache.store.client.KeyValue;
 import dev.pulsecache.store.client.PartitionMap;
 import dev.pulsecache.store.client.ReservedTables;
@@ -75,6 +76,13 @@ public final class Restore {
     this.backup = new BackupReader(directory, options.initialShardCount);
     List<ShardLayout> allLayouts = ShardLayout.fetchLayouts(shards);
     ReleaseCheck.checkStore(shards.getFirst());
+    if (backup.manifest.formatVersion() >= BackupManifest.STAMPED_FORMAT_VERSION
+        && !shards.getFirst().getClusterVersion().isAtLeast(ClusterVersion.V2)) {
+      throw new InvalidInputException(
+          ("%s has format %d, whose rows have versions, but the store's upgrade is not finalized;"
+                  + " upgrade every process, and run pulse upgrade finalize")
+              .formatted(directory, backup.manifest.formatVersion()));
+    }
     this.map = ShardLayout.mergeMaps(allLayouts);
     int shardCount = shards.size();
     // A reshard may be about to stop the last shards.
@@ -277,18 +285,19 @@ public final class Restore {
   /** Merges a shard's rows with those of the backup, so that a row in both is never absent. */
   private record ShardMerge(RowScan storedRows, BulkWriter writer, boolean mayGrow) {
     void mergeRow(KeyValue row) {
-      byte[] storedValue = null;
+      var previous = new KeyValue(row.key(), null);
       while (storedRows.hasNext() && Arrays.compareUnsigned(storedRows.peekKey(), row.key()) <= 0) {
         KeyValue stored = storedRows.takeRow();
         if (Arrays.equals(stored.key(), row.key())) {
-          storedValue = stored.value();
+          previous = stored;
         } else {
           writer.writeRow(new KeyValue(stored.key(), null));
         }
       }
       byte[] value = requireNonNull(row.value());
+      byte[] storedValue = previous.value();
       if (mayGrow
-          ? !Arrays.equals(value, storedValue)
+          ? !row.hasContentOf(previous)
           : storedValue != null && value.length < storedValue.length) {
         writer.writeRow(row);
       }

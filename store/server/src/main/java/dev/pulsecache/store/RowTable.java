@@ -3,10 +3,12 @@ package dev.pulsecache.store;
 import static dev.pulsecache.store.StoredValues.unpackValue;
 import static java.util.Objects.requireNonNull;
 
+import dev.pulsecache.api.internal.RowStamp;
 import dev.pulsecache.protocol.KeyRange;
 import dev.pulsecache.store.client.KeyValue;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -36,6 +38,7 @@ final class RowTable {
   private final ConcurrentNavigableMap<byte[], Object> values =
       new ConcurrentSkipListMap<>(Arrays::compareUnsigned);
 
+  private final Map<RowStamp, RowStamp> internedStamps = new HashMap<>();
   private final List<Snapshot> openSnapshots = new ArrayList<>();
 
   private long dataBytes;
@@ -115,6 +118,14 @@ final class RowTable {
     return unpackValue(values.get(key));
   }
 
+  KeyValue getRow(byte[] key) {
+    return unpackRow(key, values.get(key));
+  }
+
+  RowStamp getStamp(byte[] key) {
+    return StoredValues.getStamp(values.get(key));
+  }
+
   /** Returns the heap bytes that storing {@code row} would add, or 0. Thread-safe. */
   long computeGrowthBytes(KeyValue row) {
     byte[] value = row.value();
@@ -169,7 +180,11 @@ final class RowTable {
       // Before the change, so that a thread that sees the change also sees its undo record.
       snapshot.saveUndoRecord(key);
     }
-    Object stored = value == null ? null : StoredValues.packValue(value);
+    Object stored =
+        value == null
+            ? null
+            : StoredValues.packValue(
+                value, internedStamps.computeIfAbsent(row.stamp(), stamp -> stamp));
     Object previous = stored == null ? values.remove(key) : values.put(key, stored);
     dataBytes += getSizeBytes(key, stored) - getSizeBytes(key, previous);
   }
@@ -204,11 +219,15 @@ final class RowTable {
   }
 
   private static KeyValue unpackRow(Map.Entry<byte[], Object> row) {
-    return new KeyValue(row.getKey(), unpackValue(row.getValue()));
+    return unpackRow(row.getKey(), row.getValue());
+  }
+
+  private static KeyValue unpackRow(byte[] key, @Nullable Object stored) {
+    return new KeyValue(key, unpackValue(stored), StoredValues.getStamp(stored));
   }
 
   private static KeyValue unpackUndoRecord(Map.Entry<byte[], Optional<Object>> row) {
-    return new KeyValue(row.getKey(), unpackValue(row.getValue().orElse(null)));
+    return unpackRow(row.getKey(), row.getValue().orElse(null));
   }
 
   private static long getUndoBytes(byte[] key, Optional<Object> stored) {

@@ -20,7 +20,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Puts that the store refuses at first, because they remove a map key through a custom codec. */
+/** Puts that remove a map key through a custom codec. */
 final class CustomCodecCommitTest extends StoreScenario {
   record Cart(Map<String, Integer> quantities) {}
 
@@ -59,7 +59,7 @@ final class CustomCodecCommitTest extends StoreScenario {
   }
 
   @Test
-  void parallelPutsAreRetriedInParallel() {
+  void putsRunInParallel() {
     int cartCount = 2000;
     putCarts(cartCount, MILK);
     // Two round trips per cart would take twice the timeout.

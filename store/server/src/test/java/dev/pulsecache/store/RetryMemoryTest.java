@@ -3,6 +3,7 @@ package dev.pulsecache.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pulsecache.api.Application;
+import dev.pulsecache.api.Batch;
 import dev.pulsecache.api.Codec;
 import dev.pulsecache.api.Table;
 import dev.pulsecache.store.RowEvolutionTest.WrappedCodec;
@@ -12,7 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Puts that are sent twice, in a JVM in which one handler run may hold 32 MiB. */
+/** Puts through a custom codec, in a JVM in which one handler run may hold 32 MiB. */
 @Timeout(180)
 final class RetryMemoryTest {
   record Document(Map<String, String> sections) {}
@@ -22,9 +23,36 @@ final class RetryMemoryTest {
   static final String TEXT = "x".repeat(200_000);
 
   @Test
-  void retriedPutsCountOnce(@TempDir Path directory) throws Exception {
+  void putsOfOneRowCountOnce(@TempDir Path directory) throws Exception {
     assertThat(PagedMemoryTest.runInSmallHeap(RetryMemoryTest.class, directory, 100))
         .contains("stored [section100]");
+  }
+
+  @Test
+  void smallBatchReplacesRowsAboveTheMemoryLimit(@TempDir Path directory) throws Exception {
+    assertThat(PagedMemoryTest.runInSmallHeap(SmallBatch.class, directory, 180))
+        .doesNotContain("1/8 of the heap")
+        .contains("committed true");
+  }
+
+  static final class SmallBatch {
+    private SmallBatch() {}
+
+    public static void main(String[] arguments) {
+      var stored = new Document(Map.of("section", TEXT));
+      var batch = new Batch();
+      for (int index = 0; index < Integer.parseInt(arguments[1]); index++) {
+        batch.put(DOCUMENTS.getKey(0, index), new Document(Map.of()));
+      }
+      try (var cluster =
+          startCluster(
+              arguments[0], registry -> registry.addInitialValues(DOCUMENTS, _ -> stored))) {
+        System.out.println(
+            "committed "
+                + cluster.evaluate(
+                    TestApplication.WRITER, context -> context.getStore().commit(batch)));
+      }
+    }
   }
 
   public static void main(String[] arguments) {

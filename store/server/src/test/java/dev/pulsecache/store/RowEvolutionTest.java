@@ -119,9 +119,9 @@ final class RowEvolutionTest {
               .isInstanceOfSatisfying(
                   ServiceException.class,
                   e -> assertThat(e.getKind()).isEqualTo(ServiceException.Kind.UNAVAILABLE))
-              .hasMessageContainingAll("users", "/email");
+              .hasMessageContainingAll("users", "withVersion(2)");
           assertThatThrownBy(() -> store.compareAndSet(oldKey, new OldUser(1), new OldUser(2)))
-              .hasMessageContaining("/email");
+              .hasMessageContaining("withVersion(2)");
           assertThat(store.get(newKey)).hasValue(new NewUser(1, "a@example.com"));
           store.commit(new Batch().delete(oldKey).put(oldKey, new OldUser(6)));
           assertThat(store.get(newKey)).hasValue(new NewUser(6, "none"));
@@ -129,7 +129,7 @@ final class RowEvolutionTest {
   }
 
   @Test
-  void mapTypeRemovesFieldOfRecordOnlyAfterReadingIt() {
+  void mapTypeAndRecordNeedDifferentVersions() {
     Key<UserMap> mapKey = Table.of("users", UserMap.class).getKey("map");
     Key<NewUser> newKey = NEW_USERS.getKey("map");
     var visits = new UserMap(Map.of("visits", 2));
@@ -137,11 +137,12 @@ final class RowEvolutionTest {
         store -> {
           store.put(mapKey, new UserMap(Map.of("visits", 1, "email", "a")));
           store.put(mapKey, visits);
-          store.put(newKey, new NewUser(1, "a"));
-          assertThatThrownBy(() -> store.put(mapKey, visits)).hasMessageContaining("/email");
+          assertThatThrownBy(() -> store.put(newKey, new NewUser(1, "a")))
+              .hasMessageContaining("withVersion(2)");
+          store.put(NEW_USERS.withVersion(2).getKey("map"), new NewUser(1, "a"));
           assertThat(store.get(mapKey).orElseThrow().fields()).containsKey("email");
-          store.put(mapKey, visits);
-          assertThat(store.get(newKey)).hasValue(new NewUser(2, "none"));
+          assertThatThrownBy(() -> store.put(mapKey, visits)).hasMessageContaining("version 2");
+          assertThat(store.get(newKey)).hasValue(new NewUser(1, "a"));
         });
   }
 
@@ -191,7 +192,7 @@ final class RowEvolutionTest {
 
   @Test
   void comparesRowWithUnsortedMap() {
-    Key<Prices> key = Table.of("prices", Prices.class).getKey(1);
+    Key<Prices> key = Table.of("prices", Prices.class).withVersion(2).getKey(1);
     byte[] unsorted = "{\"cents\":{\"USD\":1,\"EUR\":2}}".getBytes(UTF_8);
     runWithStore(
         store -> {
@@ -217,7 +218,7 @@ final class RowEvolutionTest {
                 .isInstanceOfSatisfying(
                     ServiceException.class,
                     e -> assertThat(e.getKind()).isEqualTo(ServiceException.Kind.UNAVAILABLE))
-                .hasMessageContaining("field 'email'"));
+                .hasMessageContainingAll("add_visits", "a new name"));
   }
 
   @Test

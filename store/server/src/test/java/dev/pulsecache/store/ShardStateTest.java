@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.pulsecache.protocol.ClusterVersion;
 import dev.pulsecache.protocol.OriginRecord;
 import dev.pulsecache.protocol.Status;
 import dev.pulsecache.protocol.StorePosition;
@@ -181,7 +182,12 @@ final class ShardStateTest {
   private WriteReply commitIncrements(WriteId... ids) {
     var evaluator =
         new BatchEvaluator(
-            state, registry, maxRowHeapBytes, new PendingRows().new Reservation(), (_, _) -> {});
+            state,
+            registry,
+            ClusterVersion.LATEST,
+            maxRowHeapBytes,
+            new PendingRows().new Reservation(),
+            (_, _) -> {});
     var increment = new WriteOperation.Apply(new KeyValue(KEY, "1".getBytes(UTF_8)), "add");
     WriteReply reply = null;
     for (WriteId id : ids) {

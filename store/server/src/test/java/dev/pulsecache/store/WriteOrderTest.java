@@ -29,7 +29,8 @@ final class WriteOrderTest extends StoreScenario {
   record NewCart(Map<String, Integer> quantities, String owner) {}
 
   private static final int BATCH_COUNT = 2000;
-  private static final Table<Cart> CARTS = Table.of("carts", Cart.class).withPartitionParts(1);
+  private static final Table<Cart> CARTS =
+      Table.of("carts", Cart.class).withVersion(2).withPartitionParts(1);
   private static final Table<NewCart> NEW_CARTS =
       Table.of("carts", NewCart.class).withPartitionParts(1);
   private static final Table<Cart> CUSTOM_CARTS =
@@ -74,7 +75,7 @@ final class WriteOrderTest extends StoreScenario {
 
   @Test
   void batchesThatPutOneKeyRunInParallelAndInOrder() {
-    // Only the puts of the first half remove a field.
+    // Only the puts of the first half replace a row.
     commitAll(
         IntStream.range(0, BATCH_COUNT / 2)
             .mapToObj(index -> new Batch().put(CUSTOM_CARTS.getKey(0, index), createCart(0)))
@@ -172,7 +173,6 @@ final class WriteOrderTest extends StoreScenario {
     return isApplied;
   }
 
-  /** A put of another version removes a JSON field. */
   private static Cart createCart(int version) {
     return new Cart(Map.of("product" + version, 1));
   }

@@ -2,6 +2,8 @@ package dev.pulsecache.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pulsecache.api.internal.RowStamp;
+import dev.pulsecache.api.internal.RowWriter;
 import dev.pulsecache.store.client.CallExtent;
 import dev.pulsecache.store.client.KeyValue;
 import dev.pulsecache.store.client.SessionId;
@@ -68,7 +70,10 @@ final class WriteQueuesTest {
 
   @Test
   void countsEachSchemaOfAWriteOnce() {
-    var put = new WriteOperation.Put(new KeyValue(new byte[1], new byte[2]), "a".repeat(50_000));
+    var put =
+        new WriteOperation.Put(
+            new KeyValue(new byte[1], new byte[2]),
+            new RowWriter(RowStamp.FIRST_PLAIN, "a".repeat(30_000), "b".repeat(20_000)));
 
     assertThat(queues.offerWrite(createWrite(List.of(put, put)))).isTrue();
 

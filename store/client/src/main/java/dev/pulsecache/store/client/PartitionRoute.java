@@ -1,8 +1,12 @@
 package dev.pulsecache.store.client;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.pulsecache.protocol.CallKey;
+import dev.pulsecache.protocol.ClusterVersion;
 import dev.pulsecache.protocol.RequestKind;
 import dev.pulsecache.protocol.Status;
+import dev.pulsecache.runtime.call.Failures;
 import dev.pulsecache.runtime.call.Peer;
 import dev.pulsecache.runtime.call.Route;
 import dev.pulsecache.store.client.StoreClient.ShardTarget;
@@ -33,6 +37,11 @@ final class PartitionRoute implements Route {
   private boolean isWriteInDoubt;
   private boolean isOwnerListed = true;
   private long retryDelayNs;
+
+  /** See {@link UnstampedWrite#refusal}; null unless the last attempt had one. */
+  private @Nullable String stampRefusal;
+
+  private boolean isRefused;
 
   PartitionRoute(
       StoreClient client,
@@ -66,13 +75,31 @@ final class PartitionRoute implements Route {
     byte[] argument =
         isProbe
             ? key.getArgument()
-            : new RoutedArgument(extent, rangeVersion, key.getArgument()).encode();
+            : new RoutedArgument(extent, rangeVersion, selectFormat(key.getArgument())).encode();
     return route.prepareAttempt(
         new CallKey(endpoint.apply(target.shard()), argument), isEarlierAttemptInDoubt);
   }
 
+  private byte[] selectFormat(byte[] argument) {
+    stampRefusal = null;
+    if (kind != RequestKind.WRITE || keepsStamps()) {
+      return argument;
+    }
+    UnstampedWrite write = UnstampedWrite.convertMessage(argument);
+    stampRefusal = write.refusal();
+    return write.message();
+  }
+
+  private boolean keepsStamps() {
+    return client.getClusterVersion().isAtLeast(ClusterVersion.V2);
+  }
+
   @Override
   public long handleFailedResponse(Peer peer, Status status, byte[] body) {
+    if (stampRefusal != null && status == Status.INVALID_REQUEST) {
+      isRefused = !keepsStamps();
+      return 0;
+    }
     long delayNs = route.handleFailedResponse(peer, status, body);
     if (status != Status.WRONG_SHARD) {
       return delayNs;
@@ -106,6 +133,10 @@ final class PartitionRoute implements Route {
 
   @Override
   public boolean tryDeferAttempt(DeferredCall call) {
+    if (isRefused) {
+      call.complete(Failures.create(Status.UNAVAILABLE, requireNonNull(stampRefusal)));
+      return true;
+    }
     return route.tryDeferAttempt(call);
   }
 

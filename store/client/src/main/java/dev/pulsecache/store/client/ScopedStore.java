@@ -11,32 +11,21 @@ import dev.pulsecache.api.ServiceException;
 import dev.pulsecache.api.StoreWriter;
 import dev.pulsecache.api.Table;
 import dev.pulsecache.api.UpdateFunction;
-import dev.pulsecache.api.internal.CustomFields;
-import dev.pulsecache.api.internal.JsonCodec;
-import dev.pulsecache.api.internal.RowSchema;
 import dev.pulsecache.runtime.call.CallScope;
 import dev.pulsecache.runtime.call.ResponseDecoder;
 import dev.pulsecache.store.client.StoreClient.ShardTarget;
 import dev.pulsecache.transport.WireLimits;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
-import org.jspecify.annotations.Nullable;
 
 /** Translates one handler run's store operations into calls of its scope. Thread-safe. */
 final class ScopedStore implements StoreWriter {
   final StoreClient client;
-
-  /** The encoded keys of the rows of map types that this write handler has read. */
-  private final Set<ByteBuffer> readKeys = ConcurrentHashMap.newKeySet();
-
   private final CallScope scope;
   private final WriteSequencer sequencer;
 
@@ -48,18 +37,7 @@ final class ScopedStore implements StoreWriter {
 
   @Override
   public <V> CallFuture<Optional<V>> getAsync(Key<V> key) {
-    recordRead(key);
     return startGet(key, new ValueDecoder<>(key.getTable().getCodec()));
-  }
-
-  void recordRead(Key<?> key) {
-    if (scope.allowsWrites() && JsonCodec.isMapType(key.getTable().getCodec())) {
-      readKeys.add(ByteBuffer.wrap(key.toBytes()));
-    }
-  }
-
-  boolean hasRead(Key<?> key) {
-    return readKeys.contains(ByteBuffer.wrap(key.toBytes()));
   }
 
   private <V> CallFuture<Optional<V>> startGet(Key<?> key, ResponseDecoder<Optional<V>> decoder) {
@@ -111,7 +89,6 @@ final class ScopedStore implements StoreWriter {
     return () -> {
       List<ScanAnswer> shardAnswers = answers.join();
       Page<V> page = Scans.mergeAnswers(prefix, request, shardAnswers);
-      page.rows().forEach(row -> recordRead(row.key()));
       if (!isCharged.get()) {
         scope.chargePage(prefix.getTable().getName(), page, WireLimits.MAX_PAYLOAD_BYTES);
       }
@@ -155,14 +132,10 @@ final class ScopedStore implements StoreWriter {
   @Override
   public <V, A, R> CallFuture<R> updateAsync(
       Key<V> key, UpdateFunction<V, A, R> function, A argument) {
-    var apply =
-        new Batch.Apply(
-            key, function.name(), JsonCodec.encodeArgument(function.argumentCodec(), argument));
-    List<WriteOperation> encoded = List.of(encodeOperation(apply, Map.of()));
+    List<Batch.Operation> operations = new Batch().update(key, function, argument).getOperations();
+    List<WriteOperation> encoded = List.of(encodeOperation(operations.getFirst()));
     return sequencer.startWrite(
-        List.of(apply),
-        () -> startWrite(key, encoded, Map.of(), function.resultCodec()::decode),
-        null);
+        operations, () -> startWrite(key, encoded, Map.of(), function.resultCodec()::decode), null);
   }
 
   @Override
@@ -171,16 +144,14 @@ final class ScopedStore implements StoreWriter {
     if (operations.isEmpty()) {
       return () -> true;
     }
-    if (operations.stream().noneMatch(RetriedCommit::mayCauseRetry)) {
-      return sequencer.startWrite(operations, () -> sendCommit(operations, Map.of()), null);
+    if (operations.stream().noneMatch(ValueExpectations::expectsValue)) {
+      return sequencer.startWrite(operations, () -> sendCommit(operations), null);
     }
     var commit = new RetriedCommit(this, operations);
     return sequencer.startWrite(operations, commit::sendAttempt, commit);
   }
 
-  /** {@code schemas} replace those that their codecs have by default. */
-  CallFuture<Boolean> sendCommit(
-      List<Batch.Operation> operations, Map<Codec<?>, RowSchema> schemas) {
+  CallFuture<Boolean> sendCommit(List<Batch.Operation> operations) {
     Key<?> firstKey = operations.getFirst().key();
     Map<String, Integer> partCounts = new HashMap<>();
     for (Batch.Operation operation : operations) {
@@ -191,7 +162,7 @@ final class ScopedStore implements StoreWriter {
     }
     return startWrite(
         firstKey,
-        operations.stream().map(operation -> encodeOperation(operation, schemas)).toList(),
+        operations.stream().map(ScopedStore::encodeOperation).toList(),
         partCounts,
         new CommitDecoder());
   }
@@ -222,29 +193,17 @@ final class ScopedStore implements StoreWriter {
         new CommitDecoder());
   }
 
-  /** Returns null if {@code put} replaces the row entirely. */
-  static @Nullable RowSchema findSchema(Batch.Put put) {
-    return put.value() != null && CustomFields.mayHaveFields(put.value())
-        ? JsonCodec.findSchema(put.key().getTable().getCodec())
-        : null;
-  }
-
-  private static WriteOperation encodeOperation(
-      Batch.Operation operation, Map<Codec<?>, RowSchema> schemas) {
+  private static WriteOperation encodeOperation(Batch.Operation operation) {
     checkTableName(operation);
     byte[] key = operation.key().toBytes();
     return switch (operation) {
       case Batch.Expect expect -> new WriteOperation.Expect(new KeyValue(key, expect.value()));
-      case Batch.Put put -> {
-        RowSchema schema = findSchema(put);
-        if (schema != null) {
-          schema = schemas.getOrDefault(put.key().getTable().getCodec(), schema);
-        }
-        yield new WriteOperation.Put(
-            new KeyValue(key, put.value()), schema == null ? null : schema.toString());
-      }
+      case Batch.Put put -> new WriteOperation.Put(new KeyValue(key, put.value()), put.writer());
       case Batch.Apply apply ->
-          new WriteOperation.Apply(new KeyValue(key, apply.argument()), apply.functionName());
+          new WriteOperation.Apply(
+              new KeyValue(key, apply.argument()),
+              apply.functionName(),
+              apply.argumentFingerprint());
     };
   }
 

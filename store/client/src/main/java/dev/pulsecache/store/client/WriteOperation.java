@@ -1,5 +1,11 @@
 package dev.pulsecache.store.client;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.pulsecache.api.internal.EncodedUpdates;
+import dev.pulsecache.api.internal.RowStamp;
+import dev.pulsecache.api.internal.RowWriter;
 import dev.pulsecache.transport.FieldCodec;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
@@ -12,6 +18,10 @@ public sealed interface WriteOperation {
   byte APPLY_TYPE = 3;
   byte PUT_WITH_SCHEMA_TYPE = 4;
 
+  // These two need cluster version 2.
+  byte PUT_WITH_STAMP_TYPE = 5;
+  byte APPLY_WITH_FINGERPRINT_TYPE = 6;
+
   /** Returns the key, with the expected value, the new value or the function's argument. */
   KeyValue operand();
 
@@ -21,51 +31,93 @@ public sealed interface WriteOperation {
   /**
    * Replaces or deletes the value.
    *
-   * @param schema the text of the writer's {@code RowSchema}, or null to replace every field
+   * @param writer null to store {@code operand} as it is, with its stamp, as a copy of a row does
    */
-  record Put(KeyValue operand, @Nullable String schema) implements WriteOperation {
+  record Put(KeyValue operand, @Nullable RowWriter writer) implements WriteOperation {
     public Put(KeyValue operand) {
       this(operand, null);
     }
   }
 
   /** Runs a named update function at the leader. */
-  record Apply(KeyValue operand, String functionName) implements WriteOperation {}
+  record Apply(KeyValue operand, String functionName, long argumentFingerprint)
+      implements WriteOperation {
+    public Apply(KeyValue operand, String functionName) {
+      this(operand, functionName, EncodedUpdates.NO_FINGERPRINT);
+    }
+  }
 
-  /** The list {@code schemas} holds those that occurred earlier in the message. */
-  static WriteOperation readFrom(ByteBuf input, List<String> schemas) {
+  /** Returns the form of cluster version 1, which tells no version or fingerprint of the writer. */
+  default WriteOperation withoutWriterStamp() {
+    return switch (this) {
+      case Put(KeyValue operand, RowWriter writer) when writer != null ->
+          new Put(
+              operand,
+              writer.schema() == null ? null : new RowWriter(RowStamp.NONE, writer.schema(), null));
+      case Apply apply -> new Apply(apply.operand, apply.functionName);
+      default -> this;
+    };
+  }
+
+  /** The list {@code writers} holds those that occurred earlier in the message. */
+  static WriteOperation readFrom(ByteBuf input, List<RowWriter> writers) {
     KeyValue operand = KeyValue.readFrom(input);
     byte type = input.readByte();
     return switch (type) {
       case EXPECT_TYPE -> new Expect(operand);
       case PUT_TYPE -> new Put(operand);
-      case PUT_WITH_SCHEMA_TYPE -> {
+      case PUT_WITH_SCHEMA_TYPE, PUT_WITH_STAMP_TYPE -> {
         int index = input.readUnsignedShort();
-        if (index == schemas.size()) {
-          schemas.add(FieldCodec.readString(input));
+        if (index == writers.size()) {
+          writers.add(
+              type == PUT_WITH_SCHEMA_TYPE
+                  ? new RowWriter(RowStamp.NONE, FieldCodec.readString(input), null)
+                  : new RowWriter(KeyValue.readStamp(input), readText(input), readText(input)));
         }
-        yield new Put(operand, schemas.get(index));
+        yield new Put(operand, writers.get(index));
       }
       case APPLY_TYPE -> new Apply(operand, FieldCodec.readString(input));
+      case APPLY_WITH_FINGERPRINT_TYPE ->
+          new Apply(operand, FieldCodec.readString(input), input.readLong());
       default -> throw new IllegalArgumentException("unknown write operation type " + type);
     };
   }
 
-  default void writeTo(ByteBuf output, List<String> schemas) {
+  private static @Nullable String readText(ByteBuf input) {
+    String text = FieldCodec.readString(input);
+    return text.isEmpty() ? null : text;
+  }
+
+  default void writeTo(ByteBuf output, List<RowWriter> writers) {
     operand().writeTo(output);
     switch (this) {
       case Expect _ -> output.writeByte(EXPECT_TYPE);
-      case Put(_, String schema) when schema != null -> {
-        int index = schemas.indexOf(schema);
-        output.writeByte(PUT_WITH_SCHEMA_TYPE).writeShort(index < 0 ? schemas.size() : index);
-        if (index < 0) {
-          schemas.add(schema);
-          FieldCodec.writeString(output, schema);
-        }
-      }
+      case Put(_, RowWriter writer) when writer != null -> writeWriter(output, writer, writers);
       case Put _ -> output.writeByte(PUT_TYPE);
-      case Apply apply ->
-          FieldCodec.writeString(output.writeByte(APPLY_TYPE), apply.functionName());
+      case Apply apply when apply.argumentFingerprint == EncodedUpdates.NO_FINGERPRINT ->
+          FieldCodec.writeString(output.writeByte(APPLY_TYPE), apply.functionName);
+      case Apply apply -> {
+        FieldCodec.writeString(output.writeByte(APPLY_WITH_FINGERPRINT_TYPE), apply.functionName);
+        output.writeLong(apply.argumentFingerprint);
+      }
+    }
+  }
+
+  private static void writeWriter(ByteBuf output, RowWriter writer, List<RowWriter> writers) {
+    boolean hasStamp = !writer.stamp().equals(RowStamp.NONE);
+    int index = writers.indexOf(writer);
+    output.writeByte(hasStamp ? PUT_WITH_STAMP_TYPE : PUT_WITH_SCHEMA_TYPE);
+    output.writeShort(index < 0 ? writers.size() : index);
+    if (index >= 0) {
+      return;
+    }
+    writers.add(writer);
+    if (hasStamp) {
+      KeyValue.writeStamp(output, writer.stamp());
+      FieldCodec.writeString(output, requireNonNullElse(writer.schema(), ""));
+      FieldCodec.writeString(output, requireNonNullElse(writer.shape(), ""));
+    } else {
+      FieldCodec.writeString(output, requireNonNull(writer.schema()));
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.pulsecache.store.client;
 
+import dev.pulsecache.api.internal.RowWriter;
 import dev.pulsecache.transport.FieldCodec;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
@@ -7,6 +8,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 
 /**
  * The argument of a call to a shard's write endpoint: operations that apply in order, atomically.
@@ -30,9 +32,9 @@ public record WriteRequest(
     return FieldCodec.decodeMessage(
         message,
         input -> {
-          List<String> schemas = new ArrayList<>();
+          List<RowWriter> writers = new ArrayList<>();
           List<WriteOperation> operations =
-              FieldCodec.readList(input, _ -> WriteOperation.readFrom(input, schemas));
+              FieldCodec.readList(input, _ -> WriteOperation.readFrom(input, writers));
           Map<String, Integer> partCounts = new HashMap<>();
           while (input.readableBytes() > WriteId.ENCODED_BYTES) {
             partCounts.put(FieldCodec.readString(input), input.readInt());
@@ -41,15 +43,20 @@ public record WriteRequest(
         });
   }
 
+  /** Decodes the result of {@link #encodeOperations}. The id is a placeholder. */
+  static WriteRequest decodeOperations(byte[] message) {
+    return decode(appendId(message, new WriteId(new SessionId(new UUID(0, 0), 0), 0, 0)));
+  }
+
   /** Encodes all but the id, which is assigned later, on the event loop. */
   static byte[] encodeOperations(List<WriteOperation> operations, Map<String, Integer> partCounts) {
     checkOperationCount(operations);
-    List<String> schemas = new ArrayList<>();
+    List<RowWriter> writers = new ArrayList<>();
     byte[] message =
         FieldCodec.encodeMessage(
             output -> {
               FieldCodec.writeList(
-                  output, operations, (operation, _) -> operation.writeTo(output, schemas));
+                  output, operations, (operation, _) -> operation.writeTo(output, writers));
               partCounts.forEach(
                   (table, partCount) -> {
                     FieldCodec.writeString(output, table);

@@ -1,0 +1,135 @@
+package dev.pulsecache.api.internal;
+
+import static java.util.Objects.requireNonNull;
+
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+
+/**
+ * The types of the fields of a plain row type without maps. Such types share a fingerprint, so this
+ * is how the store notices that another version has changed the type of a field: a writer must be
+ * able to hold the stored value of each field that it declares.
+ *
+ * <p>A type is described as the simple name of one of the {@link PlainScalars}, as {@code [} and
+ * the type of the elements, or as {@code #} and an index in {@code records}.
+ *
+ * @param records for each record, the types of its components by name
+ */
+record RowShape(String root, List<Map<String, String>> records) {
+  static RowShape create(PlainType type) {
+    List<PlainType.RecordOf> types = new ArrayList<>();
+    String root = describeType(type, types);
+    List<Map<String, String>> records = new ArrayList<>();
+    while (records.size() < types.size()) {
+      Map<String, String> components = new TreeMap<>();
+      for (PlainType.Component component : types.get(records.size()).components) {
+        components.put(component.field().getName(), describeType(component.type(), types));
+      }
+      records.add(components);
+    }
+    return new RowShape(root, records);
+  }
+
+  /** Appends a record that {@code types} lacks. */
+  private static String describeType(PlainType type, List<PlainType.RecordOf> types) {
+    return switch (type) {
+      case PlainType.Scalar(Class<?> scalar) -> scalar.isEnum() ? "String" : scalar.getSimpleName();
+      case PlainType.OptionalOf(PlainType content) -> describeType(content, types);
+      case PlainType.CollectionOf(PlainType element, _) -> "[" + describeType(element, types);
+      case PlainType.MapOf _ -> throw new IllegalArgumentException("a map has no row shape");
+      case PlainType.RecordOf record -> {
+        if (!types.contains(record)) {
+          types.add(record);
+        }
+        yield "#" + types.indexOf(record);
+      }
+    };
+  }
+
+  static RowShape parse(String text) {
+    return CanonicalJson.MAPPER.readValue(text, RowShape.class);
+  }
+
+  String format() {
+    return CanonicalJson.MAPPER.writeValueAsString(this);
+  }
+
+  /** Describes a value of the row {@code json} that its field cannot hold, or returns null. */
+  @Nullable String findMismatch(byte[] json) {
+    try (JsonParser parser = CanonicalJson.MAPPER.createParser(json)) {
+      parser.nextToken();
+      return findMismatch(null, root, parser);
+    }
+  }
+
+  /** Consumes the value at the parser's current token, unless it finds a mismatch. */
+  private @Nullable String findMismatch(@Nullable String name, String type, JsonParser parser) {
+    String mismatch = null;
+    if (type.charAt(0) == '#' && parser.isExpectedStartObjectToken()) {
+      Map<String, String> components = records.get(Integer.parseInt(type, 1, type.length(), 10));
+      while (mismatch == null && parser.nextName() != null) {
+        String componentName = parser.currentName();
+        String componentType = components.get(componentName);
+        parser.nextToken();
+        if (componentType == null) {
+          parser.skipChildren();
+        } else {
+          mismatch = findMismatch(componentName, componentType, parser);
+        }
+      }
+    } else if (type.charAt(0) == '[' && parser.isExpectedStartArrayToken()) {
+      String elementType = type.substring(1);
+      while (mismatch == null && parser.nextToken() != JsonToken.END_ARRAY) {
+        mismatch = findMismatch(name, elementType, parser);
+      }
+    } else if (!parser.hasToken(JsonToken.VALUE_NULL) && !holdsScalar(type, parser)) {
+      // The value itself may be private data.
+      mismatch =
+          "%s does not fit this writer's %s"
+              .formatted(
+                  name == null ? "its value" : "its field '" + name + "'",
+                  switch (type.charAt(0)) {
+                    case '#' -> "record";
+                    case '[' -> "collection";
+                    default -> type;
+                  });
+    }
+    return mismatch;
+  }
+
+  /** Returns whether decoding the current token as {@code type} and encoding it preserves it. */
+  private static boolean holdsScalar(String type, JsonParser parser) {
+    JsonToken token = parser.currentToken();
+    Class<?> scalarClass = PlainScalars.findClass(type);
+    if (scalarClass == null || !token.isScalarValue()) {
+      return false;
+    }
+    if (scalarClass == String.class || scalarClass == Boolean.class) {
+      return scalarClass == String.class ? token == JsonToken.VALUE_STRING : token.isBoolean();
+    }
+    if ((scalarClass == Integer.class || scalarClass == Long.class) && token.isNumeric()) {
+      JsonParser.NumberType storedType = parser.getNumberType();
+      return storedType == JsonParser.NumberType.INT
+          || (storedType == JsonParser.NumberType.LONG && scalarClass == Long.class);
+    }
+    Object stored = JsonTrees.readValue(parser);
+    try {
+      Object decoded = CanonicalJson.MAPPER.readValue(JsonTrees.formatTree(stored), scalarClass);
+      Object rewritten = JsonTrees.parseTree(CanonicalJson.MAPPER.writeValueAsBytes(decoded));
+      return stored.equals(rewritten)
+          || (token.isNumeric()
+              && rewritten instanceof JsonTrees.Literal(String text)
+              && new BigDecimal(text).compareTo(new BigDecimal(requireNonNull(parser.getString())))
+                  == 0);
+    } catch (JacksonException | NumberFormatException e) {
+      return false;
+    }
+  }
+}

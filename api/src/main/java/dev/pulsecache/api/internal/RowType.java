@@ -1,0 +1,99 @@
+package dev.pulsecache.api.internal;
+
+import dev.pulsecache.api.Codec;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/** The codec and version of a table, from which each write gets its {@link RowWriter}. */
+public final class RowType<V> {
+  private final String tableName;
+  private final Codec<V> codec;
+  private final int version;
+
+  /** Empty if only a value shows the type. */
+  private final OptionalLong fingerprint;
+
+  private final @Nullable String shape;
+
+  private RowType(
+      String tableName,
+      Codec<V> codec,
+      int version,
+      OptionalLong fingerprint,
+      @Nullable String shape) {
+    this.tableName = tableName;
+    this.codec = codec;
+    this.version = version;
+    this.fingerprint = fingerprint;
+    this.shape = shape;
+  }
+
+  /**
+   * Returns the first version. A {@code valueClass} overrides what a custom codec's class shows.
+   *
+   * @throws IllegalArgumentException if a field of the type is not encoded
+   */
+  public static <V> RowType<V> create(
+      String tableName, Codec<V> codec, @Nullable Class<?> valueClass) {
+    JsonCodec.checkStateIsEncoded(codec);
+    String shape = codec instanceof JsonCodec<V> json ? json.findShape() : null;
+    OptionalLong fingerprint;
+    if (codec instanceof JsonCodec<V> json) {
+      fingerprint =
+          OptionalLong.of(shape == null ? json.getFingerprint() : RowStamp.PLAIN_FINGERPRINT);
+    } else if (valueClass != null) {
+      fingerprint = OptionalLong.of(CustomCodecTypes.getFingerprint(valueClass));
+    } else {
+      fingerprint = CustomCodecTypes.findFingerprint(codec);
+    }
+    return new RowType<>(tableName, codec, RowStamp.FIRST_VERSION, fingerprint, shape);
+  }
+
+  public RowType<V> withVersion(int newVersion) {
+    return new RowType<>(tableName, codec, newVersion, fingerprint, shape);
+  }
+
+  public Codec<V> getCodec() {
+    return codec;
+  }
+
+  public int getVersion() {
+    return version;
+  }
+
+  /**
+   * Returns the writer of a put of {@code value}. Call it after encoding the value, which adds its
+   * subtypes to the schema.
+   *
+   * @throws IllegalArgumentException if neither the codec nor the value shows the type
+   */
+  public RowWriter createWriter(V value) {
+    RowSchema schema = JsonCodec.findSchema(codec);
+    return new RowWriter(
+        new RowStamp(version, fingerprint.orElseGet(() -> computeFingerprint(value))),
+        schema == null ? null : schema.toString(),
+        shape);
+  }
+
+  /** Returns the writer of a delete, of which only the version counts. */
+  public RowWriter createDeleter() {
+    return new RowWriter(new RowStamp(version, RowStamp.PLAIN_FINGERPRINT), null, null);
+  }
+
+  /** Makes the checks of a write that need no new value, before the stored one is decoded. */
+  void checkRow(RowStamp storedStamp, byte @Nullable [] stored) {
+    var stamp = new RowStamp(version, fingerprint.orElse(storedStamp.fingerprint()));
+    new RowWriter(stamp, null, shape).checkRow(tableName, storedStamp, stored);
+  }
+
+  private long computeFingerprint(@Nullable V value) {
+    if (value == null || CustomCodecTypes.streamContent(value) != null) {
+      throw new IllegalArgumentException(
+          ("the row type of table %s is unknown, because its codec %s is generic and the value is"
+                  + " null or a container; declare the table with Table.of(name, valueClass, codec),"
+                  + " with the class of the container's elements")
+              .formatted(tableName, codec.getClass().getName()));
+    }
+    return CustomCodecTypes.getFingerprint(value.getClass());
+  }
+}

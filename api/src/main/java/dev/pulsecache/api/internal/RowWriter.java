@@ -1,0 +1,62 @@
+package dev.pulsecache.api.internal;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a put tells the store about its Java type, so that the store can refuse it or complete it
+ * without the application's classes. See journal/row-stamps.md.
+ *
+ * @param stamp {@link RowStamp#NONE} if the writer sends none, which skips the checks
+ * @param schema the text of a {@link RowSchema}, or null if the put replaces all fields
+ * @param shape the text of a {@link RowShape}, or null unless the fingerprint is the plain one
+ */
+public record RowWriter(RowStamp stamp, @Nullable String schema, @Nullable String shape) {
+  private static final ParseCache<RowSchema> SCHEMAS = new ParseCache<>(RowSchema::parse);
+  private static final ParseCache<RowShape> SHAPES = new ParseCache<>(RowShape::parse);
+
+  /**
+   * Returns the value to store in place of {@code stored}, or null to delete the row. A delete
+   * needs only a version that is not older.
+   *
+   * @param stored null if the row is absent, or if this writer has no schema and no shape
+   * @throws TypeConflictException if the write could lose data
+   */
+  public byte @Nullable [] replaceValue(
+      String tableName,
+      RowStamp storedStamp,
+      byte @Nullable [] stored,
+      byte @Nullable [] replacement) {
+    if (replacement == null) {
+      if (!stamp.equals(RowStamp.NONE)) {
+        stamp.checkVersion(storedStamp, tableName);
+      }
+      return null;
+    }
+    if (!Arrays.equals(stored, replacement) || !stamp.equals(storedStamp)) {
+      checkRow(tableName, storedStamp, stored);
+    }
+    return mergeUnknownFields(stored, replacement);
+  }
+
+  /** Throws {@link TypeConflictException} unless this writer may replace the stored row. */
+  void checkRow(String tableName, RowStamp storedStamp, byte @Nullable [] stored) {
+    if (stamp.equals(RowStamp.NONE)) {
+      return;
+    }
+    stamp.checkType(storedStamp, tableName);
+    String mismatch =
+        shape != null && stored != null && stamp.equals(storedStamp)
+            ? SHAPES.getParsed(shape).findMismatch(stored)
+            : null;
+    if (mismatch != null) {
+      throw stamp.createConflict(tableName, mismatch);
+    }
+  }
+
+  byte[] mergeUnknownFields(byte @Nullable [] stored, byte[] replacement) {
+    return schema == null
+        ? replacement
+        : SCHEMAS.getParsed(schema).mergeUnknownFields(stored, replacement);
+  }
+}

@@ -1,0 +1,340 @@
+package dev.pulsecache.api.internal;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.annotation.JsonAlias;
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonValue;
+import dev.pulsecache.api.Batch;
+import dev.pulsecache.api.Codec;
+import dev.pulsecache.api.Table;
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import tools.jackson.core.JsonParser;
+import tools.jackson.databind.DeserializationContext;
+import tools.jackson.databind.ValueDeserializer;
+import tools.jackson.databind.annotation.JsonDeserialize;
+
+/** An old version's write of a new version's row loses nothing, whatever the change of the type. */
+class RowStampTest {
+  /** A custom codec whose class does not show its type. */
+  record WrappedCodec<T>(Codec<T> delegate) implements Codec<T> {
+    @Override
+    public byte[] encode(T value) {
+      return delegate.encode(value);
+    }
+
+    @Override
+    public T decode(byte[] bytes) {
+      return delegate.decode(bytes);
+    }
+  }
+
+  /** Reads the first of the comma-separated fields. */
+  static final class NameCodec implements Codec<String> {
+    @Override
+    public byte[] encode(String name) {
+      return name.getBytes(UTF_8);
+    }
+
+    @Override
+    public String decode(byte[] bytes) {
+      return new String(bytes, UTF_8).split(",", -1)[0];
+    }
+  }
+
+  record Product(String name, String allergens) {}
+
+  static final class ProductCodec implements Codec<Product> {
+    @Override
+    public byte[] encode(Product product) {
+      return (product.name() + "," + product.allergens()).getBytes(UTF_8);
+    }
+
+    @Override
+    public Product decode(byte[] bytes) {
+      String[] fields = (new String(bytes, UTF_8) + ",").split(",", -1);
+      return new Product(fields[0], fields[1]);
+    }
+  }
+
+  record OldStock(int count) {
+    public boolean isListed() {
+      return count > 0;
+    }
+  }
+
+  record Stock(int count, boolean listed) {}
+
+  record PriceMap(@JsonValue Map<String, Object> fields) {
+    @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+    PriceMap {}
+  }
+
+  record Price(int cents, int discount) {}
+
+  record MapOffer(Map<String, Integer> price) {}
+
+  record Offer(Price price) {}
+
+  @JsonDeserialize(using = PriceDeserializer.class)
+  record ParsedPrice(int cents) {}
+
+  static final class PriceDeserializer extends ValueDeserializer<ParsedPrice> {
+    @Override
+    public ParsedPrice deserialize(JsonParser parser, DeserializationContext context) {
+      return new ParsedPrice(context.readTree(parser).path("cents").asInt());
+    }
+  }
+
+  record ParsedOffer(ParsedPrice price) {}
+
+  record OldAddress(String city) {}
+
+  record Address(String city, int zip) {}
+
+  record OldCustomer(@JsonAlias("address") OldAddress home) {}
+
+  record Customer(Address address) {}
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+  sealed interface OldLine {
+    record Gift(String note) implements OldLine {}
+
+    record Food() implements OldLine {}
+  }
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+  sealed interface Line {
+    record Gift(String note) implements Line {}
+
+    record Food(String note) implements Line {}
+  }
+
+  record OldBasket(List<OldLine> lines, List<OldLine> saved) {}
+
+  record Basket(List<Line> lines, List<Line> saved) {}
+
+  record Weights<T>(List<Optional<T>> kilograms) {}
+
+  record IntParcel(Weights<Integer> weights) {}
+
+  record DoubleParcel(Weights<Double> weights) {}
+
+  record Writer<V>(Table<V> table, V value) {
+    Writer<V> withVersion(int version) {
+      return new Writer<>(table.withVersion(version), value);
+    }
+  }
+
+  @SuppressWarnings("unchecked")
+  private static <V> Writer<V> createJsonWriter(V value) {
+    return new Writer<>(Table.of("rows", (Class<V>) value.getClass()), value);
+  }
+
+  private static <V> Writer<V> createCustomWriter(V value) {
+    Codec<V> json = createJsonWriter(value).table().getCodec();
+    return new Writer<>(Table.of("rows", new WrappedCodec<>(json)), value);
+  }
+
+  record Change(Writer<?> older, Writer<?> newer) {
+    static Change ofJson(Object older, Object newer) {
+      return new Change(createJsonWriter(older), createJsonWriter(newer));
+    }
+
+    static Change ofCustom(Object older, Object newer) {
+      return new Change(createCustomWriter(older), createCustomWriter(newer));
+    }
+
+    @Override
+    public String toString() {
+      return older.value() + " to " + newer.value();
+    }
+  }
+
+  static Stream<Change> listChanges() {
+    var price = new Price(100, 30);
+    return Stream.of(
+        new Change(
+            new Writer<>(Table.of("rows", new NameCodec()), "pie"),
+            new Writer<>(Table.of("rows", new ProductCodec()), new Product("cake", "nuts"))),
+        new Change(
+            new Writer<>(Table.of("rows", Codec.bytes()), "{}".getBytes(UTF_8)),
+            createJsonWriter(price)),
+        Change.ofJson(new OldStock(0), new Stock(5, true)),
+        Change.ofJson(new PriceMap(Map.of("cents", 200)), price),
+        Change.ofJson(new MapOffer(Map.of("cents", 200)), new Offer(price)),
+        Change.ofJson(new Offer(price), new MapOffer(Map.of("cents", 200, "tax", 1))),
+        Change.ofJson(new ParsedOffer(new ParsedPrice(200)), new Offer(price)),
+        Change.ofCustom(new OldCustomer(new OldAddress("a")), new Customer(new Address("a", 17))),
+        Change.ofCustom(
+            new OldBasket(
+                List.of(new OldLine.Gift("a"), new OldLine.Gift("c")), List.of(new OldLine.Food())),
+            new Basket(List.of(new Line.Gift("a"), new Line.Food("ripe")), List.of())),
+        Change.ofCustom(new OldLine.Food(), new Line.Food("ripe")),
+        Change.ofJson(
+            new IntParcel(new Weights<>(List.of(Optional.of(1)))),
+            new DoubleParcel(new Weights<>(List.of(Optional.empty(), Optional.of(1.5))))),
+        Change.ofJson(1, 1L << 40),
+        Change.ofJson(0.1, new BigDecimal("0.10000000000000000001")),
+        Change.ofJson(7, "007"),
+        Change.ofJson(Instant.EPOCH, OffsetDateTime.parse("2030-01-01T00:00+02:00")),
+        Change.ofJson(100, price));
+  }
+
+  private byte @Nullable [] stored;
+  private RowStamp storedStamp = RowStamp.NONE;
+
+  private <V> void putRow(Writer<V> writer) {
+    applyPut(new Batch().put(writer.table().getKey(1), writer.value()));
+  }
+
+  private void applyPut(Batch batch) {
+    var put = (Batch.Put) batch.getOperations().getFirst();
+    stored = put.writer().replaceValue("rows", storedStamp, stored, put.value());
+    storedStamp = stored == null ? RowStamp.NONE : put.writer().stamp();
+  }
+
+  private <V> void updateRow(Writer<V> writer) {
+    var function =
+        UpdateVersionsTest.createFunction(
+            writer.table(), Codec.json(Integer.class), (_, _) -> writer.value());
+    var outcome =
+        EncodedUpdates.applyFunction(
+            function, storedStamp, stored, "1".getBytes(UTF_8), EncodedUpdates.NO_FINGERPRINT);
+    stored = outcome.value();
+    storedStamp = outcome.stamp();
+  }
+
+  private void assertRefused(Writer<?> writer, String message) {
+    for (ThrowingCallable write :
+        List.<ThrowingCallable>of(() -> putRow(writer), () -> updateRow(writer))) {
+      assertThatThrownBy(write)
+          .isInstanceOf(TypeConflictException.class)
+          .hasMessageContainingAll("table rows", message);
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("listChanges")
+  void refusesOlderTypeWithTheSameVersion(Change change) {
+    putRow(change.newer());
+    updateRow(change.newer());
+
+    assertRefused(change.older(), "withVersion(2)");
+  }
+
+  @ParameterizedTest
+  @MethodSource("listChanges")
+  void higherVersionDeploysAndRollsBack(Change change) {
+    putRow(change.older());
+    putRow(change.newer().withVersion(2));
+    assertThat(change.newer().table().getCodec().decode(stored)).isEqualTo(change.newer().value());
+
+    assertRefused(change.older(), "has version 2, and this writer has version 1");
+    assertThatThrownBy(() -> applyPut(new Batch().delete(change.older().table().getKey(1))))
+        .hasMessageContaining("withVersion(3)");
+
+    putRow(change.older().withVersion(3));
+    assertThat(change.older().table().getCodec().decode(stored)).isEqualTo(change.older().value());
+  }
+
+  @ParameterizedTest
+  @MethodSource("listChanges")
+  void anyTypeReplacesRowWithoutStamp(Change change) {
+    putRow(change.older());
+    storedStamp = RowStamp.NONE;
+
+    putRow(change.newer());
+
+    assertRefused(change.older(), "withVersion(2)");
+  }
+
+  @Test
+  void plainRecordsShareAVersionAndKeepEachOthersFields() {
+    putRow(createJsonWriter(new Address("a", 17)));
+    putRow(createJsonWriter(new OldAddress("b")));
+    updateRow(createJsonWriter(new OldAddress("c")));
+
+    assertThat(stored).asString(UTF_8).isEqualTo("{\"city\":\"c\",\"zip\":17}");
+    assertThat(storedStamp).isEqualTo(RowStamp.FIRST_PLAIN);
+  }
+
+  @Test
+  void widerTypeReplacesValuesOfTheNarrowerOne() {
+    for (Object value : List.of(1, 2L, 0.1f, 0.25, BigDecimal.TEN, Double.NaN, 1.0)) {
+      putRow(createJsonWriter(value));
+    }
+
+    assertThat(stored).asString(UTF_8).isEqualTo("1.0");
+  }
+
+  @Test
+  void subtypesOfOneSealedTypeReplaceEachOther() {
+    Table<Line> table = Table.of("rows", new WrappedCodec<>(Codec.json(Line.class)));
+
+    putRow(new Writer<>(table, new Line.Gift("a")));
+    putRow(new Writer<>(table, new Line.Food("b")));
+
+    assertThat(table.getCodec().decode(stored)).isEqualTo(new Line.Food("b"));
+  }
+
+  @Test
+  void genericCodecOfContainerNeedsTheClassOfItsElements() {
+    var codec = new UpdateVersionsTest.ListCodec<Price>(Codec.json(Price[].class), new Price[0]);
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> putRow(new Writer<>(Table.of("rows", codec), List.of())))
+        .withMessageContainingAll("table rows", "Table.of(name, valueClass, codec)");
+    putRow(new Writer<>(Table.of("rows", Price.class, codec), List.of()));
+    assertRefused(
+        new Writer<>(Table.of("rows", OldAddress.class, codec), List.of()), "withVersion(2)");
+  }
+
+  @Test
+  void refusesVersionBelowOne() {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> Table.of("rows", Long.class).withVersion(0))
+        .withMessageContainingAll("rows", "at least 1: 0");
+  }
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+  sealed interface RenamedLine {
+    record Food(String note) implements RenamedLine {}
+
+    record Gift(String note) implements RenamedLine {}
+  }
+
+  record RenamedBasket(List<RenamedLine> saved, List<RenamedLine> lines) {}
+
+  /** Rows hold these numbers, so no release may compute others. */
+  @Test
+  void fingerprintDependsOnNoNameOfAClassAndNoOrder() {
+    assertThat(getFingerprint(createJsonWriter(new Basket(null, null))))
+        .isEqualTo(getFingerprint(createJsonWriter(new RenamedBasket(null, null))))
+        .isEqualTo(7631016819183504189L);
+    assertThat(getFingerprint(new Writer<>(Table.of("rows", new ProductCodec()), null)))
+        .isEqualTo(getFingerprint(createCustomWriter(new Product("", ""))))
+        .isEqualTo(-8157992659529569467L);
+    assertThat(getFingerprint(new Writer<>(Table.of("rows", Codec.bytes()), null)))
+        .isEqualTo(-3839049245826617033L);
+  }
+
+  private static <V> long getFingerprint(Writer<V> writer) {
+    return writer.table().getRowType().createWriter(writer.value()).stamp().fingerprint();
+  }
+}
