@@ -33,6 +33,20 @@ public final class JsonCodec<T> implements Codec<T> {
   @SuppressWarnings("ArrayRecordComponent") // Never modified.
   private record Encoding(byte[] bytes, boolean isExact) {}
 
+  private record Declaration(Set<Class<?>> classes, long fingerprint) {}
+
+  /** Never computed for a response, whose ignored fields may lead to any class. */
+  private static final ClassValue<Declaration> DECLARATIONS =
+      new ClassValue<>() {
+        @Override
+        protected Declaration computeValue(Class<?> type) {
+          JavaType javaType = CanonicalJson.MAPPER.constructType(type);
+          return new Declaration(
+              TypeGraph.listClasses(javaType),
+              Fingerprints.computeFingerprint(javaType, /* isJson= */ true));
+        }
+      };
+
   private static final JsonMapper MAPPER = StrictJson.MAPPER;
 
   private final ObjectReader reader;
@@ -47,8 +61,6 @@ public final class JsonCodec<T> implements Codec<T> {
 
   private volatile @Nullable RowSchema schema;
   private final boolean hasUnlistedSubtypes;
-  private final Set<Class<?>> declaredClasses;
-  private final long fingerprint;
   private final @Nullable FlatRecordEncoder flatEncoder;
   private final Map<String, RecordComponent> components = new LinkedHashMap<>();
 
@@ -62,8 +74,6 @@ public final class JsonCodec<T> implements Codec<T> {
     strictReader = MAPPER.readerFor(type);
     writer = CanonicalJson.MAPPER.writerFor(type);
     argumentWriter = ArgumentJson.MAPPER.writerFor(type);
-    declaredClasses = TypeGraph.listClasses(getType());
-    fingerprint = Fingerprints.computeFingerprint(getType(), /* isJson= */ true);
     plainFacts = PlainTypes.findFacts(getType());
     flatEncoder = plainFacts == null ? null : FlatRecordEncoder.tryCreate(type);
     if (type.isRecord()) {
@@ -109,7 +119,11 @@ public final class JsonCodec<T> implements Codec<T> {
   }
 
   long getFingerprint() {
-    return fingerprint;
+    return DECLARATIONS.get(getType().getRawClass()).fingerprint();
+  }
+
+  private Set<Class<?>> getDeclaredClasses() {
+    return DECLARATIONS.get(getType().getRawClass()).classes();
   }
 
   /**
@@ -118,11 +132,11 @@ public final class JsonCodec<T> implements Codec<T> {
   long computeFingerprintWithSubtypes(T value) {
     Set<Class<?>> classes = new HashSet<>();
     var _ = new ValueComparator(classes::add).findDifference(value, value, getType());
-    classes.removeAll(declaredClasses);
+    classes.removeAll(getDeclaredClasses());
     return classes.isEmpty()
-        ? fingerprint
+        ? getFingerprint()
         : Fingerprints.combineFingerprints(
-            fingerprint, classes.stream().map(CustomCodecTypes::getFingerprint).toList());
+            getFingerprint(), classes.stream().map(CustomCodecTypes::getFingerprint).toList());
   }
 
   /**
@@ -131,7 +145,7 @@ public final class JsonCodec<T> implements Codec<T> {
    */
   public static void checkStateIsEncoded(Codec<?> codec) {
     if (codec instanceof JsonCodec<?> json && json.plainFacts == null) {
-      json.declaredClasses.forEach(json::checkClass);
+      json.getDeclaredClasses().forEach(json::checkClass);
     }
   }
 
@@ -180,7 +194,7 @@ public final class JsonCodec<T> implements Codec<T> {
   /** The fingerprint covers the declared classes, and the schema those with a class name as id. */
   private void checkRowClass(Class<?> type) {
     checkClass(type);
-    if (!hasUnlistedSubtypes && !declaredClasses.contains(type)) {
+    if (!hasUnlistedSubtypes && !getDeclaredClasses().contains(type)) {
       throw new IllegalArgumentException(
           ("a row of %s contains %s, which its declaration does not list, so the store could not"
                   + " protect its fields; make its supertype sealed, or list it in @JsonSubTypes")

@@ -3,10 +3,15 @@ package dev.pulsecache.api.internal;
 import static java.util.Objects.requireNonNull;
 
 import java.math.BigDecimal;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -23,6 +28,15 @@ import tools.jackson.core.JsonToken;
  * @param records for each record, the types of its components by name
  */
 record RowShape(String root, List<Map<String, String>> records) {
+  /** The JSON of these common classes is their {@code toString}, which is faster than Jackson. */
+  private static final Map<Class<?>, Function<String, ?>> PARSERS =
+      Map.of(
+          Double.class, Double::valueOf,
+          BigDecimal.class, BigDecimal::new,
+          UUID.class, UUID::fromString,
+          Instant.class, Instant::parse,
+          LocalDate.class, LocalDate::parse);
+
   static RowShape create(PlainType type) {
     List<PlainType.RecordOf> types = new ArrayList<>();
     String root = describeType(type, types);
@@ -120,15 +134,21 @@ record RowShape(String root, List<Map<String, String>> records) {
           || (storedType == JsonParser.NumberType.LONG && scalarClass == Long.class);
     }
     Object stored = JsonTrees.readValue(parser);
+    String storedText = requireNonNull(parser.getString());
+    Function<String, ?> textParser = PARSERS.get(scalarClass);
     try {
+      if (textParser != null
+          && token.isNumeric() == Number.class.isAssignableFrom(scalarClass)
+          && textParser.apply(storedText).toString().equals(storedText)) {
+        return true;
+      }
       Object decoded = CanonicalJson.MAPPER.readValue(JsonTrees.formatTree(stored), scalarClass);
       Object rewritten = JsonTrees.parseTree(CanonicalJson.MAPPER.writeValueAsBytes(decoded));
       return stored.equals(rewritten)
           || (token.isNumeric()
               && rewritten instanceof JsonTrees.Literal(String text)
-              && new BigDecimal(text).compareTo(new BigDecimal(requireNonNull(parser.getString())))
-                  == 0);
-    } catch (JacksonException | NumberFormatException e) {
+              && new BigDecimal(text).compareTo(new BigDecimal(storedText)) == 0);
+    } catch (JacksonException | IllegalArgumentException | DateTimeException e) {
       return false;
     }
   }

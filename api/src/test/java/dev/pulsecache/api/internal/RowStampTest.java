@@ -13,11 +13,18 @@ import dev.pulsecache.api.Batch;
 import dev.pulsecache.api.Codec;
 import dev.pulsecache.api.Table;
 import java.math.BigDecimal;
+import java.time.DayOfWeek;
+import java.time.Duration;
 import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalTime;
 import java.time.OffsetDateTime;
+import java.time.ZonedDateTime;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.jspecify.annotations.Nullable;
@@ -281,6 +288,36 @@ class RowStampTest {
     }
 
     assertThat(stored).asString(UTF_8).isEqualTo("1.0");
+  }
+
+  @Test
+  void everyScalarReplacesAValueOfItsOwnType() {
+    for (Object value :
+        List.of(
+            Instant.MAX,
+            Instant.MIN,
+            LocalDate.MIN,
+            LocalTime.NOON,
+            Duration.ofSeconds(-1, 5),
+            ZonedDateTime.parse("2030-10-27T02:30+01:00[Europe/Berlin]"),
+            new UUID(-1, 1),
+            new BigDecimal("1E+30"),
+            Double.NEGATIVE_INFINITY,
+            Float.NaN,
+            Float.MIN_VALUE,
+            Byte.MIN_VALUE,
+            'x',
+            OptionalLong.of(1),
+            DayOfWeek.MONDAY,
+            new byte[] {1})) {
+      Writer<Object> writer = createJsonWriter(value);
+      stored = writer.table().getCodec().encode(value);
+      storedStamp = RowStamp.FIRST_PLAIN;
+
+      updateRow(writer); // Unlike a put of the same bytes, it checks the stored value.
+
+      assertThat(writer.table().getCodec().decode(stored)).isEqualTo(value);
+    }
   }
 
   @Test

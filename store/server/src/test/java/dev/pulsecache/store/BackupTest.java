@@ -180,7 +180,7 @@ final class BackupTest {
         manifest,
         truncated.stream()
             .filter(line -> !line.matches("(shard_count|initial_shards).*"))
-            .map(line -> line.replace("format: 4", "format: 1"))
+            .map(line -> line.replace("format: 3", "format: 1"))
             .toList());
     assertThatThrownBy(() -> restoreBackup(backup, true))
         .hasMessageContainingAll("does not list", "shard-1");

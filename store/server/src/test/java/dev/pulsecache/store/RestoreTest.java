@@ -255,8 +255,8 @@ final class RestoreTest extends StoreScenario {
     Path manifest = backup.resolve(BackupManifest.FILE_NAME);
     String damaged = Files.readString(manifest).replace("initial_shards: 1", "initial_shards: 2");
 
-    for (String format : List.of("format: 3", "format: 2")) {
-      Files.writeString(manifest, damaged.replace("format: 3", format));
+    for (String format : List.of("format: 4", "format: 3", "format: 2")) {
+      Files.writeString(manifest, damaged.replace("format: 4", format));
       assertThatThrownBy(() -> restoreBackup(WRITER, backup, Map.of()))
           .hasMessageContainingAll("is damaged", "initial_shards");
     }
@@ -275,7 +275,7 @@ final class RestoreTest extends StoreScenario {
     Files.writeString(
         manifest,
         Files.readString(manifest)
-            .replace("format: 3", "format: 2")
+            .replace("format: 4", "format: 2")
             .replace("rows: 0", "rows: 1")
             .replace("initial_shards: 1", "initial_shards: 2"));
 
