@@ -24,4 +24,5 @@ a newly listed second one and a damaged manifest. A checksum in the manifest wou
 
 ## Cost
 
-A cross-shard scan hashes each row also in a store that was never resharded, and a restore reads its files twice more. Neither was measured. A reshard still deletes unrouted rows without an export.
+A cross-shard scan hashes each row also in a store that was never resharded, and a restore reads its files twice more. Moves delete unrouted rows, so the first reshard of a store with several shards
+reads all rows once to export them. None of this was measured.

@@ -16,6 +16,7 @@ import dev.pulsecache.store.BackupManifest;
 import dev.pulsecache.store.ReleaseCheck;
 import dev.pulsecache.store.Reshard;
 import dev.pulsecache.store.Restore;
+import dev.pulsecache.store.RowExport;
 import dev.pulsecache.store.ShardUsage;
 import dev.pulsecache.store.client.StoreClient;
 import dev.pulsecache.transport.ChannelCustomizer;
@@ -205,9 +206,8 @@ final class StoreCommand {
             "Restored %,d rows of cluster %s as of %s%n",
             result.restoredRowCount(), result.manifest().clusterName(), result.manifest().time());
         if (result.exportedRowCount() > 0) {
-          System.out.printf(
-              "Exported %,d rows to %s instead, because their table's partition part count does not route them to the shard that held them. They may have been deleted or overwritten; write those that you need through the application.%n",
-              result.exportedRowCount(), result.exportFile());
+          System.out.println(
+              RowExport.describeExport(result.exportedRowCount(), result.exportFile()));
         }
       }
       return ExitCode.OK;
@@ -226,6 +226,13 @@ final class StoreCommand {
         description =
             "The new count. A local cluster starts or stops replicas to match. With --config, every shard must be listed and running.")
     private int shardCount;
+
+    @Option(
+        names = "--export-file",
+        paramLabel = "FILE",
+        description =
+            "Receives the rows that an earlier release left on the wrong shard. Default: unrouted-TIME.jsonl.")
+    private Path exportFile = Path.of("unrouted-" + System.currentTimeMillis() + ".jsonl");
 
     @Mixin private PartCountOption partCounts = new PartCountOption();
 
@@ -257,7 +264,7 @@ final class StoreCommand {
       }
       try (var loop = new EpollLoop("pulse-reshard");
           var node = startClient(loop, config)) {
-        new Reshard(StoreClient.fromNode(node).listShardClients(), System.out::println)
+        new Reshard(StoreClient.fromNode(node).listShardClients(), exportFile, System.out::println)
             .spreadPartitions(shardCount, UsageRoute.fetchUsages(client, shards), declaredCounts);
       }
       resizeLocalStore(shardCount);

@@ -57,13 +57,14 @@ final class BackupReader {
    */
   private void verifyInitialCount(int initialCount, boolean isDeclared) throws IOException {
     var savedRowCount = new LongAdder();
+    var routedRowCount = new LongAdder();
     var hiddenRowCount = new LongAdder();
     var nonEmptyShards = new BitSet();
     readAllRows(
         (row, shardIndex) -> {
           ShardLayout layout = layouts.get(shardIndex);
           savedRowCount.add(layout.isMovedCopy(row.key()) ? 0 : 1);
-          hiddenRowCount.add(layout.isHidden(row.key()) ? 1 : 0);
+          (layout.isHidden(row.key()) ? hiddenRowCount : routedRowCount).increment();
           nonEmptyShards.set(shardIndex);
         });
     // Before the first move, only initial shards have rows.
@@ -79,14 +80,14 @@ final class BackupReader {
     if ((manifest.formatVersion() != 2 && savedRowCount.sum() != manifest.getRowCount())
         || (hiddenRowCount.sum() > 0 && !possibleCounts.contains(initialCount))) {
       throw new InvalidInputException(
-          "%s: it lists %d rows, but with initial_shards %d the shards hold %d"
+          "%s: it lists %d rows, but with initial_shards %d the shards own %d"
               .formatted(
                   isDeclared
                       ? "--initial-shards is wrong, or " + file + " is damaged"
                       : file + " is damaged",
                   manifest.getRowCount(),
                   initialCount,
-                  savedRowCount.sum()));
+                  routedRowCount.sum()));
     }
     if (hiddenRowCount.sum() > 0
         && possibleCounts.size() > 1

@@ -1,17 +1,20 @@
 package dev.pulsecache.store;
 
 import dev.pulsecache.api.ServiceException;
+import dev.pulsecache.store.client.KeyValue;
 import dev.pulsecache.store.client.PartitionMap;
 import dev.pulsecache.store.client.PartitionRange;
 import dev.pulsecache.store.client.ShardClient;
 import dev.pulsecache.store.client.WriteOperation;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,10 +30,12 @@ public final class Reshard {
   private static final int POLLS_PER_REPORT = 200;
 
   private final List<ShardClient> shards;
+  private final Path exportFile;
   private final Consumer<String> progressListener;
 
-  /** Takes every shard of the cluster file. */
-  public Reshard(List<ShardClient> shards, Consumer<String> progressListener) {
+  /** Takes every shard of the cluster file. {@code exportFile} receives any unrouted rows. */
+  public Reshard(List<ShardClient> shards, Path exportFile, Consumer<String> progressListener) {
+    this.exportFile = exportFile;
     this.shards = shards;
     this.progressListener = progressListener;
   }
@@ -79,6 +84,7 @@ public final class Reshard {
               "Another reshard has moved partitions meanwhile, so first check that --shards %d is still intended."
                   .formatted(shardCount));
         } else if (!layouts.getFirst().mayHaveMovedRows()) {
+          exportUnroutedRows(layouts);
           var _ =
               shards.getFirst().commitAsync(layouts.getFirst().createMapUpdate(List.of())).join();
         } else if (tryStartMove(move, layouts.get(map.findRange(move.start()).shardIndex()), map)) {
@@ -130,6 +136,28 @@ public final class Reshard {
     List<ShardLayout> layouts = ShardLayout.fetchLayouts(shards);
     Restore.checkNoRestore(layouts);
     return layouts;
+  }
+
+  /** From the first move on, they cannot be told from a move's own copies, and are deleted. */
+  private void exportUnroutedRows(List<ShardLayout> layouts) throws IOException {
+    if (layouts.getFirst().getMap().isOwnedByFirstShard()) {
+      return;
+    }
+    long rowCount =
+        RowExport.exportRows(
+            consumer -> layouts.forEach(layout -> readHiddenRows(layout, consumer)), exportFile);
+    if (rowCount > 0) {
+      progressListener.accept(RowExport.describeExport(rowCount, exportFile));
+    }
+  }
+
+  private void readHiddenRows(ShardLayout layout, ObjIntConsumer<KeyValue> consumer) {
+    for (var scan = new RowScan(shards.get(layout.shardIndex)); scan.hasNext(); ) {
+      KeyValue row = scan.takeRow();
+      if (layout.isHidden(row.key())) {
+        consumer.accept(row, layout.shardIndex);
+      }
+    }
   }
 
   private void recordPartCounts(Map<String, Integer> declaredCounts) throws IOException {

@@ -1,24 +1,14 @@
 package dev.pulsecache.store;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import dev.pulsecache.api.Codec;
 import dev.pulsecache.api.Key;
-import dev.pulsecache.api.Table;
 import dev.pulsecache.store.client.KeyValue;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.io.Writer;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Base64;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.ObjIntConsumer;
-import tools.jackson.databind.json.JsonMapper;
 
 /**
  * Divides the rows of a backup into those that their table's partition part count routes to the
@@ -63,24 +53,9 @@ final class RoutedRows {
     readRows(/* expectsRouted= */ true, consumer);
   }
 
-  /**
-   * Writes one line of JSON for each unrouted row, and returns their number. If there is none, it
-   * does not create {@code file}.
-   */
+  /** Returns the number of unrouted rows. */
   long exportUnroutedRows(Path file) throws IOException {
-    var rowCount = new LongAdder();
-    readRows(/* expectsRouted= */ false, (_, _) -> rowCount.increment());
-    if (rowCount.sum() > 0) {
-      try (Writer output = Files.newBufferedWriter(file, UTF_8)) {
-        readRows(/* expectsRouted= */ false, (row, index) -> writeLine(output, row, index));
-      } catch (IOException | UncheckedIOException e) {
-        throw new IOException(
-            "Cannot export %d unrouted rows to %s; name a writable file with --export-file: %s"
-                .formatted(rowCount.sum(), file, e),
-            e);
-      }
-    }
-    return rowCount.sum();
+    return RowExport.exportRows(consumer -> readRows(/* expectsRouted= */ false, consumer), file);
   }
 
   private void readRows(boolean expectsRouted, ObjIntConsumer<KeyValue> consumer)
@@ -98,20 +73,5 @@ final class RoutedRows {
     return partCount == null
         ? !layout.isHidden(key)
         : layout.getMap().findShardIndex(key, partCount) == layout.shardIndex;
-  }
-
-  private static void writeLine(Writer output, KeyValue row, int shardIndex) {
-    String table = Key.decodeTableName(row.key());
-    Base64.Encoder base64 = Base64.getEncoder();
-    Map<String, Object> fields = new LinkedHashMap<>();
-    fields.put("table", table);
-    fields.put("key", Key.decode(Table.of(table, Codec.bytes()), row.key()).getParts());
-    fields.put("shard", shardIndex);
-    fields.put("value_base64", base64.encodeToString(requireNonNull(row.value())));
-    try {
-      output.append(JsonMapper.shared().writeValueAsString(fields)).append('\n');
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 }

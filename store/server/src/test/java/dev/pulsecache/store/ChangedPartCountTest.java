@@ -96,6 +96,8 @@ final class ChangedPartCountTest extends StoreScenario {
         .asString()
         .startsWith("{\"table\":\"counters\",\"key\":[\"key-0\"]")
         .contains(Base64.getEncoder().encodeToString(COUNTERS.getCodec().encode(7L)));
+    assertThat(directory.resolve("unrouted.jsonl"))
+        .hasSameTextualContentAs(directory.resolve(EXPORT_FILE_NAME));
   }
 
   @Test

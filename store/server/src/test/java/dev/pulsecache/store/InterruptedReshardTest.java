@@ -106,7 +106,10 @@ final class InterruptedReshardTest extends StoreScenario {
 
   private void runReshard(int shardCount, Consumer<String> progressListener) {
     try {
-      new Reshard(cluster.listShardClients(WRITER), progressListener)
+      new Reshard(
+              cluster.listShardClients(WRITER),
+              directory.resolve("unrouted.jsonl"),
+              progressListener)
           .spreadPartitions(shardCount, cluster.listUsages(), Map.of());
     } catch (IOException | InterruptedException e) {
       throw new CompletionException(e);

@@ -150,7 +150,7 @@ public final class StoreCluster implements AutoCloseable {
   /** Spreads the partitions over the first {@code shardCount} shards, through an instance. */
   public void reshardStore(String instanceId, int shardCount, Map<String, Integer> partCounts)
       throws IOException, InterruptedException {
-    new Reshard(listShardClients(instanceId), _ -> {})
+    new Reshard(listShardClients(instanceId), directory.resolve("unrouted.jsonl"), _ -> {})
         .spreadPartitions(shardCount, listUsages(), partCounts);
   }
 
