@@ -1,5 +1,8 @@
 # Values that two versions share
 
+The merge described here remains. The detectors that later grew around it were replaced by [row stamps](row-stamps.md) and
+[a check of each type](encoded-state.md).
+
 ## Problem
 
 Four faults of the default codec were reproduced on `1cdd00b`, each with a wrong answer or a lost write:
