@@ -1,0 +1,40 @@
+# Cache overrides and audit failures are a row of the store
+
+## Problem
+
+Each instance saved its overrides in a file beside the cluster file, and instances exchanged them with samples of their peers and three
+backups. That was a second replication protocol, and two of its tests still failed. With a read-only directory, such as a Kubernetes ConfigMap, an
+`off` ended when all instances stopped. An instance on a new host that started first cached what an operator had switched off.
+
+## Decision
+
+One reserved row holds the state, and an instance caches nothing until it has read it. A command is still applied directly, so `off` needs no quorum.
+
+| How a running instance learns of a change | Result, by argument |
+|---|---|
+| Only by the command | An instance that starts between the push and the save misses it for good, and audit failures need a second push. |
+| An uncached read every second | 2,500 reads a second on one shard at 2,500 instances. |
+| Every result depends on the row | Immediate, but an outage of one shard would end all hits. |
+| **A cached read every second, on which no result depends** | Chosen. The store is asked only after a change. The cost is a link and a lease from each instance to that shard's leader, which was not measured at scale. |
+
+The plan was to delete the list of timestamped changes too. It stayed as the row's value, because three things need its order: a command arrives
+both directly and through the store; a command without a quorum is saved later; and the old files may be read-only, so a `reset` in the
+store must override them at every start. The same format lets an instance of the previous release copy the state from a new one, which
+keeps an override through a rollback.
+
+If every recipient of a command saved it, they would all race on one row. So the command has one of them save it, and the others try only after
+5 to 10 s, if the row still lacks the change.
+
+Waiting for the first read within a process's start would delay `pulse up`, which limits concurrent starts. Instead readiness waits for up to
+2 s, and `pulse up` waits for the read once the store is running.
+
+## Measurements
+
+Three instances and one shard, as separate processes, with a read every 10 ms through two services:
+
+| Case | Result |
+|---|---|
+| All three replicas paused for 15 s | 1,257 of 1,257 reads were hits. |
+| The leader killed, 8 s | 646 of 646 reads were hits. |
+| `pulse cache off` during the pause | Applied, exit status 1 after 1.6 s. After the replicas resumed and all instances restarted, it still applied. |
+| An override of the previous release, a rolling upgrade, then a full restart without the files | It still applied, and also after the rollback of one instance. |
