@@ -34,7 +34,8 @@ These were compared on paper.
 | Beside the data directory | On the same volume, and so in the same snapshot. `/var/lib` is not writable either |
 | The user's state directory, by data path | Returning to a superseded directory would find that directory's own, matching record |
 | The user's state directory, by cluster name and id | Two clusters with the default name on one host overwrite each other's records |
-| The user's state directory, by cluster name, `raft` address and id | Chosen. `XDG_STATE_HOME` moves it without a field in the file. A change of all addresses at once needs the operator |
+| The user's state directory, by cluster name, `raft` address and id | Built first. A deleted deployment's records refused the older data of a later one on the same ports |
+| The same, plus a hash of the real path of the cluster file's directory | Chosen. A link to a new directory at each deploy allows only rolling restarts, unless the directory is configured. `XDG_STATE_HOME` moves it without a field in the file. A change of all addresses at once needs the operator |
 
 Following the record's last path from the data directory was rejected: a copy of the data in a second cluster would take over the original's record.
 

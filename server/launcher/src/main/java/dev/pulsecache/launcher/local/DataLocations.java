@@ -160,7 +160,7 @@ final class DataLocations {
         addListedDirectory(replica);
         Path target = SyncRecordLocation.getFile(file.getConfig(), replica, state);
         SyncRecord.copyIfLater(
-            SyncRecordLocation.getFile(file.getConfig(), replica, /* state= */ null),
+            SyncRecordLocation.getStandaloneFile(file.getConfig(), replica, source),
             target,
             replica.dataDirectory());
         SyncRecordLocation.importEarlierRecord(source, target, replica);

@@ -43,7 +43,10 @@ public final class ReplicaHistory {
     this.clusterFile = clusterFile;
     var parent = new StateDirectory(clusterFile.toRealPath().resolveSibling(""));
     state = parent.containsCluster() ? parent : null;
-    syncRecordFile = SyncRecordLocation.getFile(config, replica, state);
+    syncRecordFile =
+        state == null
+            ? SyncRecordLocation.getStandaloneFile(config, replica, clusterFile)
+            : SyncRecordLocation.getFile(config, replica, state);
     hadCompleteData = DataDirectory.hasCompleteData(replica.dataDirectory());
     RecordedState recorded =
         state == null

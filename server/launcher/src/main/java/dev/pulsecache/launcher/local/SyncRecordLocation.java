@@ -5,23 +5,34 @@ import dev.pulsecache.config.ReplicaConfig;
 import dev.pulsecache.replication.disk.SyncRecord;
 import java.io.IOException;
 import java.nio.file.Path;
-import org.jspecify.annotations.Nullable;
 
 /** Where a replica keeps its {@link SyncRecord}. */
 final class SyncRecordLocation {
   private SyncRecordLocation() {}
 
-  /** {@code state} is null for a replica that runs without a state directory. */
-  static Path getFile(ClusterConfig config, ReplicaConfig replica, @Nullable StateDirectory state) {
+  /** Returns the record of a replica that runs in {@code state}. */
+  static Path getFile(ClusterConfig config, ReplicaConfig replica, StateDirectory state) {
     Path directory = config.store().syncRecordDirectory();
-    if (directory == null && state != null) {
-      return getFileBeside(state.getClusterFile(), replica);
-    }
+    return directory == null
+        ? getFileBeside(state.getClusterFile(), replica)
+        : directory.resolve(getFileName(replica));
+  }
+
+  /**
+   * Returns the record of a replica that runs from {@code clusterFile}, with no state directory.
+   */
+  static Path getStandaloneFile(ClusterConfig config, ReplicaConfig replica, Path clusterFile)
+      throws IOException {
+    Path directory = config.store().syncRecordDirectory();
     if (directory == null) {
-      // The address separates clusters with one name on one host.
+      // The file's directory and the address separate deployments with one name on one host.
+      Path fileDirectory = clusterFile.toAbsolutePath().resolveSibling("").toRealPath();
       directory =
           getUserStateDirectory()
-              .resolve("pulse-cache", config.name(), replica.raftAddress().toString());
+              .resolve(
+                  "pulse-cache",
+                  "%s-%08x".formatted(config.name(), fileDirectory.toString().hashCode()),
+                  replica.raftAddress().toString());
     }
     return directory.resolve(getFileName(replica));
   }
